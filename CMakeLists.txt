@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+project(sivf VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/Compiler.cmake)
+include(cmake/Dependencies.cmake)
+include(cmake/Module.cmake)
+enable_testing()
+
+add_subdirectory(proto)
+
+# A module may depend only on modules that precede it in this list.
+foreach(module IN ITEMS
+    base kernels routing tail segment formats rpc cluster simulation log
+    metadata worker controller coordinator api node client bench cli)
+  add_subdirectory(src/${module})
+endforeach()

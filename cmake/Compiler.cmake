@@ -1,0 +1,21 @@
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only")
+
+# Without contraction, floating-point results are equal on every instruction
+# set. Kernels request fused multiply-add explicitly.
+add_compile_options(-march=x86-64-v2 -ffp-contract=off -fno-math-errno)
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
+                    -Wno-missing-designated-field-initializers)
+add_link_options(-fuse-ld=lld-19)
+
+set(SIVF_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
+if(SIVF_SANITIZERS)
+  add_compile_options(-fsanitize=${SIVF_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${SIVF_SANITIZERS})
+else()
+  add_link_options(-static-libstdc++ -static-libgcc)
+endif()

@@ -1,0 +1,34 @@
+include(GoogleTest)
+
+# Defines the targets of the current directory from its file names:
+#   *_test.cc       the GoogleTest program <name>_test
+#   *_benchmark.cc  one program each, linked with Google Benchmark
+#   main.cc         left to the caller
+#   other *.cc      the library sivf_<name>
+function(sivf_add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|/main)\\.cc$")
+
+  add_library(sivf_${name} STATIC ${sources})
+  set_target_properties(sivf_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(sivf_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(sivf_${name} PUBLIC ${argument_DEPENDS})
+
+  if(test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_link_libraries(${name}_test PRIVATE sivf_${name}
+      ${argument_TEST_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
+    gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
+                         PROPERTIES TIMEOUT 900)
+  endif()
+
+  foreach(source IN LISTS benchmark_sources)
+    cmake_path(GET source STEM program)
+    add_executable(${program} ${source})
+    target_link_libraries(${program} PRIVATE sivf_${name}
+      ${argument_TEST_DEPENDS} benchmark::benchmark)
+  endforeach()
+endfunction()

@@ -1,0 +1,6 @@
+file(GLOB schemas CONFIGURE_DEPENDS sivf/*.proto)
+add_library(sivf_proto STATIC ${schemas})
+protobuf_generate(TARGET sivf_proto IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
+target_include_directories(sivf_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+target_link_libraries(sivf_proto PUBLIC protobuf::libprotobuf)
+target_compile_options(sivf_proto PRIVATE -w)

@@ -1,0 +1,1 @@
+sivf_add_module(api DEPENDS sivf_coordinator Boost::json)

@@ -1,0 +1,42 @@
+#include "base/executor.h"
+
+#include <algorithm>
+#include <atomic>
+#include <latch>
+#include <memory>
+
+namespace sivf {
+namespace {
+
+// Outlives ParallelFor, because a submitted closure may start after the last
+// iteration. Such a closure claims no index and does not call `body`.
+struct Iterations {
+  Iterations(size_t count, absl::FunctionRef<void(size_t)> body)
+      : count(count), body(body), finished(static_cast<ptrdiff_t>(count)) {}
+
+  void RunUnclaimed() {
+    for (size_t index = next++; index < count; index = next++) {
+      body(index);
+      finished.count_down();
+    }
+  }
+
+  const size_t count;
+  const absl::FunctionRef<void(size_t)> body;
+  std::atomic<size_t> next = 0;
+  std::latch finished;
+};
+
+}  // namespace
+
+void ParallelFor(Executor& executor, size_t count,
+                 absl::FunctionRef<void(size_t)> body) {
+  const auto iterations = std::make_shared<Iterations>(count, body);
+  for (size_t i = 1; i < std::min(count, executor.GetConcurrency()); ++i) {
+    executor.Submit([iterations] { iterations->RunUnclaimed(); });
+  }
+  iterations->RunUnclaimed();
+  iterations->finished.wait();
+}
+
+}  // namespace sivf

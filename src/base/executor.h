@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstddef>
+
+#include "absl/functional/any_invocable.h"
+#include "absl/functional/function_ref.h"
+
+namespace sivf {
+
+using Closure = absl::AnyInvocable<void()>;
+
+// Runs closures outside the event loop, in any order. Thread-safe.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  // Never runs `closure` before returning.
+  virtual void Submit(Closure closure) = 0;
+
+  // Returns how many closures can run at the same time.
+  virtual size_t GetConcurrency() const = 0;
+};
+
+// Calls `body(i)` for each i in [0, `count`) and returns when all calls have
+// returned. The calling thread takes part, so the function makes progress on a
+// busy executor and may be nested.
+void ParallelFor(Executor& executor, size_t count,
+                 absl::FunctionRef<void(size_t)> body);
+
+}  // namespace sivf

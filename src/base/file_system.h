@@ -1,0 +1,97 @@
+// The storage interface, injected so that tests can fail or drop writes.
+//
+// Calls block, so nodes make them on an executor. Errors name the path and have
+// the code NotFound for a missing file, ResourceExhausted for a full disk,
+// DataLoss for a read past the end, and Unavailable otherwise.
+
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+
+namespace sivf {
+
+using Path = std::filesystem::path;
+
+// A read-only view of a whole file, aligned to at least 64 bytes. It stays
+// valid after the file is closed, renamed or removed.
+class MappedFile {
+ public:
+  virtual ~MappedFile() = default;
+  virtual std::string_view GetBytes() const = 0;
+};
+
+// An open file. Thread-safe.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Fills all of `buffer` with the bytes at `offset`.
+  virtual absl::Status ReadAt(uint64_t offset,
+                              std::span<char> buffer) const = 0;
+
+  // Writes all of `bytes` at `offset`, extending the file if necessary.
+  virtual absl::Status WriteAt(uint64_t offset, std::string_view bytes) = 0;
+
+  virtual absl::Status Truncate(uint64_t byte_count) = 0;
+
+  // Makes the contents durable, but not the directory entry. After a failure,
+  // the unsynced writes may be lost even if a later call succeeds.
+  virtual absl::Status Sync() = 0;
+
+  virtual absl::StatusOr<uint64_t> GetByteCount() const = 0;
+
+  // Maps the file for random access. Requires that it is no longer written.
+  virtual absl::StatusOr<std::unique_ptr<MappedFile>> Map() const = 0;
+};
+
+// Thread-safe.
+class FileSystem {
+ public:
+  enum class OpenMode : uint8_t {
+    kRead,
+    kReadWrite,  // The file must exist.
+    kCreate,     // Creates the file or empties it, for reading and writing.
+  };
+
+  virtual ~FileSystem() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
+                                                         OpenMode mode) = 0;
+
+  // Atomically replaces `target`. Durable after SyncDirectory.
+  virtual absl::Status RenameFile(const Path& source, const Path& target) = 0;
+
+  // Removes a file or a directory tree. A missing `path` is no error.
+  virtual absl::Status RemovePath(const Path& path) = 0;
+
+  // Durably creates `directory` and its missing parents.
+  virtual absl::Status CreateDirectories(const Path& directory) = 0;
+
+  // Returns the names of the entries of `directory` in ascending order.
+  virtual absl::StatusOr<std::vector<std::string>> ListDirectory(
+      const Path& directory) = 0;
+
+  // Makes the creations, renames and removals in `directory` durable.
+  virtual absl::Status SyncDirectory(const Path& directory) = 0;
+};
+
+// Returns the operating system's file system.
+FileSystem& GetPosixFileSystem();
+
+absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
+                                          const Path& path);
+
+// Durably replaces `path`. A crash leaves the old or the new contents, and
+// possibly "`path`.tmp".
+absl::Status WriteFileAtomically(FileSystem& file_system, const Path& path,
+                                 std::string_view contents);
+
+}  // namespace sivf

@@ -1,0 +1,62 @@
+#include "base/thread_pool.h"
+
+#include <pthread.h>
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "base/status.h"
+
+namespace sivf {
+
+ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
+                       int niceness)
+    : thread_count_(thread_count) {
+  for (size_t i = 0; i < thread_count; ++i) {
+    threads_.emplace_back([this, name, niceness] {
+      pthread_setname_np(pthread_self(), name.c_str());
+      if (niceness != 0) setpriority(PRIO_PROCESS, gettid(), niceness);
+      RunClosures();
+    });
+  }
+}
+
+ThreadPool::~ThreadPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  queue_changed_.notify_all();
+  threads_.clear();
+}
+
+void ThreadPool::Submit(Closure closure) {
+  {
+    const std::lock_guard lock(mutex_);
+    queue_.push_back(std::move(closure));
+  }
+  queue_changed_.notify_one();
+}
+
+void ThreadPool::RunClosures() {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    queue_changed_.wait(lock,
+                        [this] { return is_stopping_ || !queue_.empty(); });
+    if (queue_.empty()) return;
+    Closure closure = std::move(queue_.front());
+    queue_.pop_front();
+    lock.unlock();
+    closure();
+  }
+}
+
+size_t GetAvailableCoreCount() {
+  cpu_set_t cores;
+  SIVF_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(bench DEPENDS sivf_client)

@@ -1,0 +1,1 @@
+sivf_add_module(cli DEPENDS sivf_bench sivf_node)

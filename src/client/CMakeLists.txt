@@ -1,0 +1,1 @@
+sivf_add_module(client DEPENDS sivf_formats sivf_rpc Boost::json)

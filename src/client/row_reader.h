@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/status.h"
+#include "kernels/matrix.h"
+
+namespace sivf {
+
+// The rows of an import, with random access. Thread-safe.
+class RowReader {
+ public:
+  virtual ~RowReader() = default;
+
+  virtual size_t GetDimension() const = 0;
+  virtual uint64_t GetRowCount() const = 0;
+
+  // Returns the rows [begin, begin + count).
+  virtual absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
+                                            size_t count) const = 0;
+};
+
+}  // namespace sivf

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/node_context.h"
+#include "sivf/cluster.pb.h"
+
+namespace sivf {
+
+struct Member {
+  proto::NodeRegistration registration;
+  // Whether the node's lease is unexpired. A hint for placement, never a
+  // condition of safety.
+  bool is_live = false;
+};
+
+// The cluster's membership and catalog at one revision of the store.
+struct ClusterView {
+  // Returns the collection called `name` that is not dropped, or nullptr.
+  const proto::CatalogEntry* FindCollection(const std::string& name) const;
+
+  std::map<NodeId, Member> members;  // Every node that has ever registered.
+  // Includes dropped collections: only such a tombstone permits deleting data.
+  std::map<CollectionId, proto::CatalogEntry> collections;
+  NodeId controller_node_id;  // Empty during an election.
+};
+
+// Registers this node, maintains its lease, takes part in the controller
+// election and follows the ClusterView. Passes each member's address to the
+// transport. While the store is unavailable, the last view remains. Use it on
+// the node's event loop.
+class ClusterDirectory {
+ public:
+  // Starts the background tasks, which retry until the store responds.
+  static std::unique_ptr<ClusterDirectory> Start(
+      const NodeContext& context, proto::NodeRegistration registration);
+
+  virtual ~ClusterDirectory() = default;
+
+  // Returns the latest known view, or nullptr before the first one.
+  virtual std::shared_ptr<const ClusterView> GetView() const = 0;
+
+  // Yields OK once GetView reflects every change made before this call.
+  // Concurrent calls share reads.
+  virtual Task<absl::Status> RefreshView(MonotonicTime deadline) = 0;
+
+  // Calls `callback` after each change of the view.
+  virtual void Subscribe(std::function<void()> callback) = 0;
+
+  // Adds `entry` to the catalog under a new collection_id, unless a collection
+  // has its name. Yields the entry that then has the name. GetView includes it.
+  virtual Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
+      proto::CatalogEntry entry, MonotonicTime deadline) = 0;
+
+  // Replaces the entry by a tombstone, which frees its name. Idempotent.
+  virtual Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
+                                                   MonotonicTime deadline) = 0;
+};
+
+}  // namespace sivf

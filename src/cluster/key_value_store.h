@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "base/types.h"
+
+namespace sivf {
+
+struct KeyValue {
+  std::string key;
+  std::string value;
+  int64_t revision = 0;  // The store's revision at the last write of `key`.
+};
+
+// The subset of etcd that the cluster uses. Every operation is linearizable
+// unless the store has lost data. Use it on the node's event loop. Operations
+// fail with Unavailable or DeadlineExceeded; a failed write may still apply.
+class KeyValueStore {
+ public:
+  using LeaseId = int64_t;
+
+  struct Range {
+    int64_t revision = 0;           // The store's revision at the read.
+    std::vector<KeyValue> entries;  // In ascending key order.
+  };
+
+  virtual ~KeyValueStore() = default;
+
+  virtual Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
+      std::string key, MonotonicTime deadline) = 0;
+
+  virtual Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
+                                                 MonotonicTime deadline) = 0;
+
+  // Writes `value` if the revision of `key` is `expected_revision`, where 0
+  // means absent. Yields the new revision, or Aborted if the comparison fails.
+  // The key is deleted when `lease_id` expires, unless that is 0.
+  virtual Task<absl::StatusOr<int64_t>> CompareAndSwap(
+      std::string key, int64_t expected_revision, std::string value,
+      LeaseId lease_id, MonotonicTime deadline) = 0;
+
+  // Yields OK once a key with `prefix` may have changed after `revision`, or
+  // DeadlineExceeded.
+  virtual Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
+                                           MonotonicTime deadline) = 0;
+
+  virtual Task<absl::StatusOr<LeaseId>> GrantLease(Duration time_to_live,
+                                                   MonotonicTime deadline) = 0;
+
+  // Yields NotFound if the lease has expired.
+  virtual Task<absl::Status> RenewLease(LeaseId lease_id,
+                                        MonotonicTime deadline) = 0;
+};
+
+}  // namespace sivf

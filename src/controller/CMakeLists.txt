@@ -1,0 +1,1 @@
+sivf_add_module(controller DEPENDS sivf_metadata TEST_DEPENDS sivf_simulation)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/cluster_directory.h"
+#include "kernels/matrix.h"
+#include "metadata/collection_registry.h"
+
+namespace sivf {
+
+struct ControllerOptions {
+  // How long a node must be absent before its data is rebuilt elsewhere.
+  Duration repair_delay = 60s;
+};
+
+// Yields the IDs of each query's `k` nearest rows in order, from an ordinary
+// complete search that probes `probe_count` lists.
+using SearchFunction =
+    std::function<Task<absl::StatusOr<std::vector<std::vector<RowId>>>>(
+        std::shared_ptr<Collection> collection, RowBatch queries, uint32_t k,
+        uint32_t probe_count)>;
+
+// While this node is the elected controller, executes each collection's jobs
+// and schedules its flushes, merges, training, calibration and repairs.
+class Controller {
+ public:
+  static std::unique_ptr<Controller> Start(const NodeContext& context,
+                                           ClusterDirectory& directory,
+                                           CollectionRegistry& registry,
+                                           SearchFunction search,
+                                           ControllerOptions options);
+
+  virtual ~Controller() = default;
+};
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(coordinator DEPENDS sivf_metadata TEST_DEPENDS sivf_simulation)

@@ -1,0 +1,231 @@
+// The operations of the public API, independent of the wire protocol.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "base/types.h"
+#include "kernels/matrix.h"
+#include "sivf/cluster.pb.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxDimension = 4096;
+inline constexpr size_t kMaxK = 10'000;
+inline constexpr size_t kMaxRowsPerRequest = 10'000;
+inline constexpr size_t kMaxQueriesPerRequest = 1024;
+inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
+inline constexpr Duration kMaxSearchTimeout = 60s;
+inline constexpr size_t kMaxListCount = size_t{1} << 20;
+inline constexpr size_t kMinSegmentRows = 1000;
+inline constexpr size_t kMaxSegmentRows = 100'000'000;
+
+// The vectors of a request as the client sent them, possibly of unequal sizes.
+struct RequestVectors {
+  std::vector<float> values;    // Vector after vector.
+  std::vector<uint32_t> sizes;  // The number of components of each.
+  // The request's name for a vector in error messages. "#" stands for its
+  // index, as in "rows[#].vector".
+  std::string field_name;
+};
+
+struct SearchOptions {
+  friend auto operator<=>(const SearchOptions&, const SearchOptions&) = default;
+
+  uint32_t k = 10;
+  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+  Duration timeout = 1s;
+  bool allow_partial = false;
+  bool force_per_segment_routing = false;
+  bool is_exact = false;
+};
+
+struct SearchRequest {
+  RequestVectors queries;
+  SearchOptions options;
+  MonotonicTime arrival_time;  // The timeout counts from here.
+};
+
+struct Hit {
+  friend bool operator==(const Hit&, const Hit&) = default;
+
+  RowId id = 0;
+  double distance = 0;
+};
+
+struct SearchStats {
+  uint32_t probe_count = 0;
+  uint32_t routing_count = 0;
+  uint32_t segment_count = 0;
+  uint32_t worker_count = 0;
+  uint64_t scanned_row_count = 0;
+  uint64_t tail_row_count = 0;
+};
+
+struct SearchResult {
+  std::vector<Hit> hits;                       // Ordered by (distance, ID).
+  std::vector<SegmentId> missing_segment_ids;  // Empty iff complete.
+  LogIndex snapshot_version = 0;
+  bool is_routing_shared = true;
+  SearchStats stats;
+};
+
+// Returns the segments named by the status of a refused read, if any.
+std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status);
+
+// Returns the error `status` with `segment_ids` attached.
+absl::Status AttachMissingSegmentIds(absl::Status status,
+                                     const std::vector<SegmentId>& segment_ids);
+
+// Makes retries of a write idempotent.
+struct WriteIdentity {
+  std::string session_id;
+  uint64_t sequence_number = 0;
+};
+
+struct SegmentDescription {
+  SegmentId segment_id = 0;
+  uint64_t row_count = 0;  // Live rows.
+  std::string fingerprint;
+  std::vector<NodeId> node_ids;
+};
+
+struct CollectionDescription {
+  std::string name;
+  proto::CollectionSettings settings;
+  uint64_t row_count = 0;
+  uint64_t tail_row_count = 0;
+  LogIndex snapshot_version = 0;
+  std::vector<NodeId> log_node_ids;  // The leader first.
+  uint64_t max_list_row_count = 0;
+  uint32_t default_probe_count = 0;  // 0 before the first model.
+  std::vector<SegmentDescription> segments;
+};
+
+struct SettingsUpdate {
+  std::optional<bool> auto_compaction;
+  std::optional<uint32_t> replication_factor;
+};
+
+struct ImportOptions {
+  // The number of parts, whose indexes are 0 to part_count - 1.
+  uint32_t part_count = 0;
+  // The number of centroid parts; 0 selects the collection's model.
+  uint32_t centroid_part_count = 0;
+  uint32_t list_count = 0;    // For training; 0 selects the collection's.
+  uint32_t segment_rows = 0;  // 0 selects the collection's.
+};
+
+struct ImportPart {
+  std::string job_id;
+  uint32_t part_index = 0;
+  bool has_centroids = false;  // If so, the IDs of `rows` are ignored.
+  RowBatch rows;
+};
+
+struct JobDescription {
+  std::string job_id;
+  std::string collection_name;
+  std::string kind;      // "compact", "train" or "import".
+  std::string state;     // "uploading", "running", "succeeded" or "failed".
+  std::string progress;  // The current step, for display.
+  absl::Status error;    // Not OK iff the state is "failed".
+};
+
+struct NodeDescription {
+  proto::NodeRegistration registration;
+  bool is_live = false;
+};
+
+// What the answering node knows of a collection, without contacting others.
+struct CollectionHealth {
+  std::string name;
+  std::vector<NodeId> log_node_ids;
+  uint64_t segment_count = 0;
+  uint64_t under_replicated_segment_count = 0;
+  uint64_t tail_row_count = 0;
+  std::string waiting_reason;  // Empty if the node is ready for it.
+};
+
+struct ClusterDescription {
+  NodeId node_id;  // The answering node.
+  NodeId controller_node_id;
+  std::vector<NodeDescription> nodes;
+  std::vector<CollectionHealth> collections;
+};
+
+// Call and await every method on the node's event loop.
+//
+// The protocol layer checks syntax and the limits above; the service checks
+// what depends on the collection. Errors have the codes InvalidArgument,
+// NotFound, AlreadyExists, ResourceExhausted, Unavailable and DeadlineExceeded.
+// After the last two a write may still take effect; after the others it does
+// not.
+class Service {
+ public:
+  template <typename T>
+  using Result = Task<absl::StatusOr<T>>;
+
+  virtual ~Service() = default;
+
+  // A replication_factor or segment_rows of 0 selects the default.
+  virtual Result<CollectionDescription> CreateCollection(
+      std::string name, proto::CollectionSettings settings) = 0;
+  virtual Result<CollectionDescription> DescribeCollection(
+      std::string name) = 0;
+  virtual Result<CollectionDescription> UpdateCollection(
+      std::string name, SettingsUpdate update) = 0;
+  virtual Task<absl::Status> DropCollection(std::string name) = 0;
+  virtual Result<std::vector<std::string>> ListCollections() = 0;
+
+  virtual Result<std::string> CreateSession(std::string name) = 0;
+  virtual Result<LogIndex> UpsertRows(
+      std::string name, std::vector<RowId> ids, RequestVectors vectors,
+      std::optional<WriteIdentity> identity) = 0;
+  virtual Result<LogIndex> DeleteRows(
+      std::string name, std::vector<RowId> ids,
+      std::optional<WriteIdentity> identity) = 0;
+
+  // Yields the rows that exist, in the order of `ids`.
+  virtual Result<RowBatch> GetRows(std::string name,
+                                   std::vector<RowId> ids) = 0;
+
+  // Yields one result per query, all of one snapshot.
+  virtual Result<std::vector<SearchResult>> Search(std::string name,
+                                                   SearchRequest request) = 0;
+
+  // These three yield a job ID. A `list_count` of 0 selects the collection's.
+  virtual Result<std::string> StartCompaction(std::string name,
+                                              bool is_full) = 0;
+  virtual Result<std::string> StartTraining(std::string name,
+                                            uint32_t list_count) = 0;
+  virtual Result<std::string> StartImport(std::string name) = 0;
+
+  // Stages a part on a worker, preferably this node. Repeating an index
+  // replaces the part. An import that receives no part for two minutes fails.
+  virtual Task<absl::Status> AddImportPart(ImportPart part) = 0;
+
+  // Starts building segments from the parts. Of rows with equal IDs, the last
+  // in part order wins. Idempotent.
+  virtual Task<absl::Status> CommitImport(std::string job_id,
+                                          ImportOptions options) = 0;
+
+  // Fails the job unless it has finished. A failed job publishes nothing more.
+  virtual Task<absl::Status> CancelJob(std::string job_id) = 0;
+
+  // Yields the job once it has finished, or as it is after `max_wait`.
+  virtual Result<JobDescription> DescribeJob(std::string job_id,
+                                             Duration max_wait) = 0;
+
+  virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
+
+  // Returns OK once this node has caught up, or else what it waits for.
+  virtual absl::Status CheckReadiness() = 0;
+};
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(formats DEPENDS sivf_kernels)

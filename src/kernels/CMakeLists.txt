@@ -1,0 +1,1 @@
+sivf_add_module(kernels DEPENDS sivf_base)

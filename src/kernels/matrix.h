@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+
+namespace sivf {
+
+// Row-major float32 vectors of one positive dimension, owned elsewhere.
+struct MatrixView {
+  size_t GetRowCount() const { return values.size() / dimension; }
+
+  std::span<const float> GetRow(size_t index) const {
+    return values.subspan(index * dimension, dimension);
+  }
+
+  MatrixView GetRows(size_t begin, size_t count) const {
+    return {values.subspan(begin * dimension, count * dimension), dimension};
+  }
+
+  std::span<const float> values;
+  size_t dimension = 1;
+};
+
+// Rows with their IDs. `values` holds ids.size() * dimension components.
+struct RowBatch {
+  MatrixView GetVectors() const { return {values, dimension}; }
+
+  void AppendRow(RowId id, std::span<const float> vector) {
+    ids.push_back(id);
+    values.insert(values.end(), vector.begin(), vector.end());
+  }
+
+  size_t dimension = 1;
+  std::vector<RowId> ids;
+  std::vector<float> values;
+};
+
+}  // namespace sivf

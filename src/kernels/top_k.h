@@ -1,0 +1,70 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <limits>
+#include <tuple>
+#include <vector>
+
+#include "base/types.h"
+
+namespace sivf {
+
+// A row that competes for a position in a result.
+struct Candidate {
+  friend bool operator==(const Candidate&, const Candidate&) = default;
+
+  // The selection key: max(distance, the lower bound that a quantized scan
+  // estimated for the row), or `distance` if the row was scanned exactly. The
+  // key depends only on the query and the stored row, so pruning by any
+  // threshold, learned in any order, selects the same rows.
+  double key = 0;
+  // The canonical distance.
+  double distance = 0;
+  RowId id = 0;
+};
+
+// Orders candidates for selection, by (key, ID).
+inline bool HasLowerKey(const Candidate& left, const Candidate& right) {
+  return std::tie(left.key, left.id) < std::tie(right.key, right.id);
+}
+
+// Keeps the k lowest of the offered candidates by (key, ID), in any order of
+// arrival. Not thread-safe.
+class TopK {
+ public:
+  // Requires k >= 1.
+  explicit TopK(size_t k) : k_(k) {}
+
+  size_t GetK() const { return k_; }
+
+  // Returns a bound such that no candidate with a greater key can be kept. One
+  // with an equal key can still win by its ID.
+  double GetThreshold() const {
+    return heap_.size() < k_ ? std::numeric_limits<double>::infinity()
+                             : heap_.front().key;
+  }
+
+  // Requires that `candidate.id` was not offered before.
+  void Offer(const Candidate& candidate) {
+    if (heap_.size() == k_) {
+      if (!HasLowerKey(candidate, heap_.front())) return;
+      std::ranges::pop_heap(heap_, HasLowerKey);
+      heap_.pop_back();
+    }
+    heap_.push_back(candidate);
+    std::ranges::push_heap(heap_, HasLowerKey);
+  }
+
+  // Returns the kept candidates ordered by (key, ID).
+  std::vector<Candidate> TakeSorted() && {
+    std::ranges::sort(heap_, HasLowerKey);
+    return std::move(heap_);
+  }
+
+ private:
+  size_t k_;
+  std::vector<Candidate> heap_;  // Max-heap.
+};
+
+}  // namespace sivf

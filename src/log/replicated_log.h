@@ -1,0 +1,116 @@
+// The replicated log of one collection, as seen from any node.
+
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "absl/functional/any_invocable.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/node_context.h"
+
+namespace sivf {
+
+inline constexpr size_t kLogReplicaCount = 3;
+
+// The deterministic state that a log drives. Called on the event loop.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Applies the committed entry that follows the previous entry or checkpoint.
+  // The log's own entries have an empty `payload`. The returned status is the
+  // outcome for the proposer, and equal on every node.
+  virtual absl::Status ApplyEntry(LogIndex index,
+                                  const std::string& payload) = 0;
+
+  // Captures the state after the last applied entry in constant time. The
+  // returned function serializes it, and may run later on any thread.
+  virtual absl::AnyInvocable<std::string()> CaptureCheckpoint() = 0;
+
+  // Replaces the state by a checkpoint captured at `index`, which is greater
+  // than every index applied so far. Changes nothing if it returns an error.
+  virtual absl::Status RestoreCheckpoint(LogIndex index,
+                                         const std::string& checkpoint) = 0;
+};
+
+struct LogStatus {
+  // The replicas of the latest known configuration, the leader first.
+  std::vector<NodeId> replica_node_ids;
+  // Whether that configuration has accepted writes and all its replicas hold
+  // the log, as far as this node knows.
+  bool is_stable = false;
+  // Whether this process has applied a read index obtained after it started
+  // and, if it is a replica, has finished recovering.
+  bool is_caught_up = false;
+  // What this node waits for, for an operator. Empty if nothing.
+  std::string waiting_reason;
+};
+
+// Every node applies the committed entries to its StateMachine in order; three
+// replicas also store them, checkpoint the state and trim the stored log. Use
+// it on the node's event loop.
+class ReplicatedLog {
+ public:
+  virtual ~ReplicatedLog() = default;
+
+  // Appends the non-empty `payload` at most once, retrying across leader
+  // changes. Yields its index after two replicas have synced it, every later
+  // read index includes it, and this node has applied it; or else the error of
+  // ApplyEntry. ResourceExhausted (overload, full disk) means that it will
+  // never be applied; after Unavailable or DeadlineExceeded it still may be.
+  virtual Task<absl::StatusOr<LogIndex>> Append(std::string payload,
+                                                MonotonicTime deadline) = 0;
+
+  // Yields a committed index that is at least that of every Append that
+  // succeeded, on any node, before this call. Takes one round trip to any two
+  // replicas, and needs neither the leader, the store nor a clock. One paused
+  // replica adds no more than a short hedge delay.
+  virtual Task<absl::StatusOr<LogIndex>> GetReadIndex(
+      MonotonicTime deadline) = 0;
+
+  // Yields OK once this node has applied the committed `index`. If the entries
+  // do not arrive promptly, fetches them from any replica.
+  virtual Task<absl::Status> WaitUntilApplied(LogIndex index,
+                                              MonotonicTime deadline) = 0;
+
+  // Replaces one replica. Yields OK once the new configuration is stable.
+  virtual Task<absl::Status> ReplaceReplica(NodeId old_node_id,
+                                            NodeId new_node_id,
+                                            MonotonicTime deadline) = 0;
+
+  virtual LogStatus GetStatus() const = 0;
+
+  // Fails pending and later calls with Unavailable, stops calling the state
+  // machine, and deletes this node's files of the log.
+  virtual void Drop() = 0;
+};
+
+// Opens the logs of one node and dispatches their RPCs.
+class LogService {
+ public:
+  // Returns the IDs of the live nodes in ascending order: a hint from which the
+  // tree that distributes entries is built.
+  using GetLiveNodeIds = std::function<std::vector<NodeId>()>;
+
+  static std::unique_ptr<LogService> Start(const NodeContext& context,
+                                           GetLiveNodeIds get_live_node_ids);
+
+  virtual ~LogService() = default;
+
+  // Starts following the log, at most once per collection. Its files are in
+  // <data directory>/logs/<collection_id>. `initial_replica_node_ids` is equal
+  // on all nodes. `state_machine` must stay valid until Drop.
+  virtual std::shared_ptr<ReplicatedLog> OpenLog(
+      CollectionId collection_id, std::vector<NodeId> initial_replica_node_ids,
+      StateMachine& state_machine) = 0;
+
+  // Deletes the files of a log that was dropped while this node was down.
+  virtual void DeleteLogFiles(CollectionId collection_id) = 0;
+};
+
+}  // namespace sivf

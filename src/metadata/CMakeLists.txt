@@ -1,0 +1,1 @@
+sivf_add_module(metadata DEPENDS sivf_log sivf_routing sivf_tail TEST_DEPENDS sivf_simulation)

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "log/replicated_log.h"
+#include "metadata/snapshot.h"
+#include "sivf/command.pb.h"
+
+namespace sivf {
+
+class CollectionState;
+
+// One node's view of a collection: its log and the recent snapshots. Use it on
+// the event loop, and hold a shared_ptr to it while awaiting its tasks.
+class Collection final : private StateMachine {
+ public:
+  // How long a snapshot stays available after a later one replaces it.
+  static constexpr Duration kSnapshotRetention = 5s;
+
+  Collection(EventLoop& loop, LogService& log_service,
+             const proto::CatalogEntry& entry);
+  ~Collection() override;
+
+  CollectionId GetId() const { return id_; }
+  const std::string& GetName() const { return name_; }
+  ReplicatedLog& GetLog() const { return *log_; }
+
+  // Returns the latest state that this node has applied, which may be stale.
+  const Snapshot& GetLatestSnapshot() const;
+
+  // Yields a snapshot that includes every command acknowledged before this
+  // call.
+  Task<absl::StatusOr<Snapshot>> GetFreshSnapshot(MonotonicTime deadline);
+
+  // Yields the snapshot at exactly the committed `index`, or OutOfRange if this
+  // node does not retain it.
+  Task<absl::StatusOr<Snapshot>> GetSnapshotAt(LogIndex index,
+                                               MonotonicTime deadline);
+
+  // Returns the manifests of the retained snapshots, oldest first.
+  std::vector<std::shared_ptr<const proto::Manifest>> GetRetainedManifests();
+
+  // Yields true at the next change of the manifest, or false at `deadline`.
+  Task<bool> WaitForManifestChange(MonotonicTime deadline);
+
+  // Appends `command` with the contract of ReplicatedLog::Append.
+  Task<absl::StatusOr<LogIndex>> Propose(const proto::Command& command,
+                                         MonotonicTime deadline);
+
+  // Stops following the log and deletes its files. Tasks that serve the
+  // collection end when IsClosed turns true; manifest waiters are notified.
+  void Close();
+  bool IsClosed() const { return is_closed_; }
+
+ private:
+  struct RetainedSnapshot {
+    Snapshot snapshot;
+    MonotonicTime apply_time;
+  };
+
+  absl::Status ApplyEntry(LogIndex index, const std::string& payload) override;
+  absl::AnyInvocable<std::string()> CaptureCheckpoint() override;
+  absl::Status RestoreCheckpoint(LogIndex index,
+                                 const std::string& checkpoint) override;
+
+  void PublishSnapshot();
+  void ExpireSnapshots();
+
+  EventLoop& loop_;
+  const CollectionId id_;
+  const std::string name_;
+  std::unique_ptr<CollectionState> state_;
+  std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
+  Notifier manifest_changed_;
+  bool is_closed_ = false;
+  std::shared_ptr<ReplicatedLog> log_;
+};
+
+}  // namespace sivf

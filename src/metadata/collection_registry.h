@@ -1,0 +1,57 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/cluster_directory.h"
+#include "log/replicated_log.h"
+#include "metadata/collection.h"
+
+namespace sivf {
+
+// Keeps one Collection open for each entry of the catalog. Use it on the loop.
+class CollectionRegistry {
+ public:
+  struct Listener {
+    std::function<void(const std::shared_ptr<Collection>&)> on_open;
+    // Called once per tombstone, also for a collection that was never opened.
+    std::function<void(CollectionId)> on_drop;
+  };
+
+  CollectionRegistry(const NodeContext& context, ClusterDirectory& directory);
+
+  // Requires that the loop has not run since construction.
+  void AddListener(Listener listener);
+
+  const std::map<CollectionId, std::shared_ptr<Collection>>& GetCollections()
+      const {
+    return collections_;
+  }
+
+  // Both yield NotFound only after a linearizable read of the catalog.
+  Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveId(
+      CollectionId collection_id, MonotonicTime deadline);
+  Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveName(
+      std::string name, MonotonicTime deadline);
+
+ private:
+  void ApplyCatalog();
+
+  // Closes `collection` and writes its tombstone once its log has dropped it.
+  Task<> FinishDrop(std::shared_ptr<Collection> collection);
+
+  EventLoop& loop_;
+  ClusterDirectory& directory_;
+  std::unique_ptr<LogService> log_service_;
+  std::map<CollectionId, std::shared_ptr<Collection>> collections_;
+  std::set<CollectionId> dropped_ids_;
+  std::vector<Listener> listeners_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <memory>
+
+#include "base/types.h"
+#include "metadata/change_history.h"
+#include "sivf/manifest.pb.h"
+#include "tail/tail.h"
+
+namespace sivf {
+
+// A collection at one log index. Each live ID has exactly one live row, in the
+// tail or in a segment. Immutable, thread-safe and cheap to copy.
+struct Snapshot {
+  LogIndex index = 0;
+  // The pointer is equal for snapshots with no manifest change between them.
+  std::shared_ptr<const proto::Manifest> manifest;
+  TailSnapshot tail;
+  // Complete after the base index of each segment and open transaction.
+  ChangeSnapshot changes;
+};
+
+}  // namespace sivf

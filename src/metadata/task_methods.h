@@ -1,0 +1,26 @@
+// The worker RPCs that the controller calls.
+
+#pragma once
+
+#include "rpc/rpc.h"
+#include "sivf/worker_task.pb.h"
+
+namespace sivf {
+
+inline constexpr Method<proto::SampleRowsRequest, proto::SampleRowsResponse>
+    kSampleRows{{110, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::BuildModelRequest, proto::BuildModelResponse>
+    kBuildModel{{111, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::BuildSegmentsRequest,
+                        proto::BuildSegmentsResponse>
+    kBuildSegments{{112, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::InstallFilesRequest, proto::InstallFilesResponse>
+    kInstallFiles{{113, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::BuildBitmapsRequest, proto::BuildBitmapsResponse>
+    kBuildBitmaps{{114, TrafficClass::kBulk}};
+
+}  // namespace sivf

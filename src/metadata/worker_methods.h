@@ -1,0 +1,17 @@
+// The worker RPCs that coordinators call.
+
+#pragma once
+
+#include "rpc/rpc.h"
+#include "sivf/worker.pb.h"
+
+namespace sivf {
+
+inline constexpr Method<proto::ReadSegmentsRequest, proto::ReadSegmentsResponse>
+    kReadSegments{{100, TrafficClass::kInteractive}};
+
+inline constexpr Method<proto::StageImportPartRequest,
+                        proto::StageImportPartResponse>
+    kStageImportPart{{101, TrafficClass::kBulk}};
+
+}  // namespace sivf

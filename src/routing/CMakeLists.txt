@@ -1,0 +1,1 @@
+sivf_add_module(routing DEPENDS sivf_kernels OpenSSL::Crypto)

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "kernels/distance.h"
+#include "kernels/matrix.h"
+
+namespace sivf {
+
+// The SHA-256 of everything that determines routing, as 64 lowercase hex
+// digits: format version, routing rule, metric, dimension, list count, scalar
+// type and the centroid bits in order.
+using Fingerprint = std::string;
+
+// Immutable centroid set shared by segments. Thread-safe.
+class RoutingModel {
+ public:
+  // Copies `centroids`; row i defines list i. Returns InvalidArgument if there
+  // is no centroid or one fails ValidateVector.
+  static absl::StatusOr<std::shared_ptr<const RoutingModel>> Create(
+      Metric metric, MatrixView centroids);
+
+  // The inverse of Serialize. Recomputes the fingerprint from the centroids.
+  // Returns DataLoss if `bytes` are malformed, fail their checksum or have
+  // another fingerprint than `expected_fingerprint`.
+  static absl::StatusOr<std::shared_ptr<const RoutingModel>> Parse(
+      std::string_view bytes, const Fingerprint& expected_fingerprint);
+
+  ~RoutingModel();
+
+  // Returns the contents of a model file.
+  std::string Serialize() const;
+
+  // Returns `probe_count` list IDs per query, query after query: the first
+  // lists by (canonical distance, list ID), in that order. Scratch memory does
+  // not depend on the list count times the query count. Requires valid queries
+  // of this dimension and `probe_count` in [1, GetListCount()].
+  std::vector<ListId> SelectLists(MatrixView queries, size_t probe_count) const;
+
+  // Returns the list that stores each row. Under kL2 and kCosine it equals
+  // SelectLists(rows, 1); under kDot it is the first by (L2 distance, list ID).
+  std::vector<ListId> AssignLists(MatrixView rows) const;
+
+  const Fingerprint& GetFingerprint() const;
+  Metric GetMetric() const;
+  size_t GetDimension() const;
+  size_t GetListCount() const;
+  MatrixView GetCentroids() const;
+
+ private:
+  struct Contents;
+
+  explicit RoutingModel(std::unique_ptr<const Contents> contents);
+
+  std::unique_ptr<const Contents> contents_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(segment DEPENDS sivf_routing TEST_DEPENDS sivf_simulation)

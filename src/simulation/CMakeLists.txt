@@ -1,0 +1,1 @@
+sivf_add_module(simulation DEPENDS sivf_cluster)

@@ -1,0 +1,1 @@
+sivf_add_module(tail DEPENDS sivf_kernels)

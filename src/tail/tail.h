@@ -1,0 +1,66 @@
+// The rows that were written to the log and are not in a segment yet.
+
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "absl/functional/function_ref.h"
+#include "base/types.h"
+#include "kernels/distance.h"
+#include "kernels/matrix.h"
+#include "kernels/top_k.h"
+
+namespace sivf {
+
+// The tail at one log index. Holds at most one live row per ID. Copying takes
+// constant time. Thread-safe, also while the Tail changes or after it is gone.
+class TailSnapshot {
+ public:
+  // Offers the live rows to `results[i]` for query i, with key = canonical
+  // distance, so that each result is as if every row had been offered. Only a
+  // proven error bound discards a row. Scratch memory is independent of the row
+  // count. Requires valid queries and one result per query.
+  void Scan(MatrixView queries, std::span<TopK> results) const;
+
+  // Calls `visit` for each live row in insertion order, with the log index that
+  // inserted it. The vector stays valid as long as this snapshot exists.
+  void VisitRows(
+      absl::FunctionRef<void(RowId, LogIndex, std::span<const float>)> visit)
+      const;
+
+  // Returns the number of live rows, in constant time.
+  size_t GetRowCount() const;
+
+  // Returns the number of rows that occupy memory, including removed ones.
+  size_t GetStoredRowCount() const;
+
+ private:
+  friend class Tail;
+};
+
+// The mutable tail of one collection. Not thread-safe. Each call's `index` is
+// at least that of the previous call and greater than that of every snapshot
+// taken.
+class Tail {
+ public:
+  Tail(Metric metric, size_t dimension);
+  ~Tail();
+
+  // Inserts a valid vector and removes the live row of `id`, if any.
+  void UpsertRow(RowId id, std::span<const float> vector, LogIndex index);
+
+  // Removes the live row of `id` if it was inserted at or before
+  // `max_insert_index`.
+  void RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index);
+
+  // Releases all rows inserted at or before `max_insert_index`. Snapshots taken
+  // earlier keep them.
+  void DropRows(LogIndex max_insert_index);
+
+  // Returns the current contents in constant time. Requires that `index` is at
+  // least that of every change so far.
+  TailSnapshot GetSnapshot(LogIndex index) const;
+};
+
+}  // namespace sivf

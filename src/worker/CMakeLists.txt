@@ -1,0 +1,1 @@
+sivf_add_module(worker DEPENDS sivf_metadata sivf_segment TEST_DEPENDS sivf_simulation)
