@@ -32,4 +32,28 @@ void SetInstructionSet(InstructionSet instruction_set);
 // Returns "scalar", "avx2" or "avx512".
 std::string_view GetInstructionSetName(InstructionSet instruction_set);
 
+namespace internal {
+
+template <typename Body>
+SIVF_TARGET_AVX2 [[gnu::flatten]] auto RunWithAvx2(const Body& body) {
+  return body();
+}
+
+template <typename Body>
+SIVF_TARGET_AVX512 [[gnu::flatten]] auto RunWithAvx512(const Body& body) {
+  return body();
+}
+
+}  // namespace internal
+
+// Returns `body()`, compiled for the selected set. This gives portable vector
+// code one variant per set. Functions that `body` calls must be always_inline.
+template <typename Body>
+auto RunVectorized(const Body& body) {
+  const InstructionSet selected = GetInstructionSet();
+  if (selected == InstructionSet::kAvx512) return internal::RunWithAvx512(body);
+  if (selected == InstructionSet::kAvx2) return internal::RunWithAvx2(body);
+  return body();
+}
+
 }  // namespace sivf
