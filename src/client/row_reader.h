@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "base/status.h"
 #include "kernels/matrix.h"
@@ -19,6 +20,11 @@ class RowReader {
   // Returns the rows [begin, begin + count).
   virtual absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
                                             size_t count) const = 0;
+
+  // Returns the name of the row at `index` in error messages.
+  virtual std::string DescribeRow(uint64_t index) const {
+    return absl::StrFormat("row %d", index);
+  }
 };
 
 }  // namespace sivf

@@ -1,0 +1,29 @@
+// What all subcommands share. Each subcommand has a file x_command.cc that
+// defines `void AddXCommand(CLI::App& app)`, which main.cc calls.
+
+#pragma once
+
+#include <CLI/App.hpp>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace sivf {
+
+// Runs `action` if the command line selects `command` and is valid. If `action`
+// fails, the process prints "error: <message>" and exits with status 1.
+void SetCommandAction(CLI::App& command, std::function<absl::Status()> action);
+
+// The options of every subcommand that calls a cluster.
+struct ClientOptions {
+  std::vector<std::string> endpoints;
+  bool prints_json = false;
+};
+
+// Adds --endpoint (required, repeatable) and --json. `options` must outlive the
+// parsing of the command line.
+void AddClientOptions(CLI::App& command, ClientOptions& options);
+
+}  // namespace sivf

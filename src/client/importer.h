@@ -1,0 +1,57 @@
+// Bulk import through the public HTTP API.
+
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "client/row_reader.h"
+#include "kernels/distance.h"
+
+namespace sivf {
+
+struct ImportSettings {
+  std::string collection_name;
+
+  // The metric of a new collection (default: kL2). If set, an existing
+  // collection must have it.
+  std::optional<Metric> metric;
+
+  // Apply to this import and become the settings of a new collection. 0 selects
+  // the collection's.
+  uint32_t list_count = 0;
+  uint32_t segment_rows = 0;
+
+  // The setting of a new collection.
+  bool auto_compaction = true;
+
+  // Routes the new segments in place of the collection's model. Not owned.
+  const RowReader* centroids = nullptr;
+
+  // Refuses a collection that has rows.
+  bool requires_empty_collection = false;
+
+  // Reads and checks every row before creating or uploading anything. Otherwise
+  // an invalid row fails the import during the upload.
+  bool validates_rows_first = false;
+
+  // Receives a one-line description of the current step, a few times a second.
+  std::function<void(std::string_view)> report_progress;
+};
+
+// Imports all `rows`, creating the collection if it is absent, and returns when
+// they are searchable. Spreads the segments over `endpoints`. Blocks the
+// calling thread, and reads `rows` on several others.
+//
+// Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
+// error it cancels the job, so that nothing is published, or else says so in
+// the message.
+absl::Status ImportRows(const std::vector<std::string>& endpoints,
+                        const RowReader& rows, const ImportSettings& settings);
+
+}  // namespace sivf
