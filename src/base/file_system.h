@@ -12,6 +12,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <vector>
 
 #include "base/status.h"
@@ -93,5 +94,13 @@ absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
 // possibly "`path`.tmp".
 absl::Status WriteFileAtomically(FileSystem& file_system, const Path& path,
                                  std::string_view contents);
+
+// Returns the directory that holds `path`: "." for a bare file name.
+Path GetParentDirectory(const Path& path);
+
+// The errors of FileSystem implementations. `operation` is a verb.
+absl::Status MakeFileError(std::string_view operation, const Path& path,
+                           std::error_code error);
+absl::Status MakeShortReadError(const Path& path, uint64_t end_offset);
 
 }  // namespace sivf

@@ -1,0 +1,56 @@
+#include "base/file_system.h"
+
+namespace sivf {
+
+absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
+                                          const Path& path) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> file,
+      file_system.OpenFile(path, FileSystem::OpenMode::kRead));
+  SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, file->GetByteCount());
+  std::string contents(byte_count, '\0');
+  SIVF_RETURN_IF_ERROR(file->ReadAt(0, contents));
+  return contents;
+}
+
+absl::Status WriteFileAtomically(FileSystem& file_system, const Path& path,
+                                 std::string_view contents) {
+  const Path temporary_path = path.string() + ".tmp";
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> file,
+      file_system.OpenFile(temporary_path, FileSystem::OpenMode::kCreate));
+  absl::Status status = file->WriteAt(0, contents);
+  if (status.ok()) status = file->Sync();
+  if (!status.ok()) {
+    // Frees the space, which matters most on a full disk.
+    file_system.RemovePath(temporary_path).IgnoreError();
+    return status;
+  }
+  SIVF_RETURN_IF_ERROR(file_system.RenameFile(temporary_path, path));
+  return file_system.SyncDirectory(GetParentDirectory(path));
+}
+
+Path GetParentDirectory(const Path& path) {
+  return path.has_parent_path() ? path.parent_path() : Path(".");
+}
+
+absl::Status MakeFileError(std::string_view operation, const Path& path,
+                           std::error_code error) {
+  absl::StatusCode code = absl::StatusCode::kUnavailable;
+  if (error == std::errc::no_such_file_or_directory) {
+    code = absl::StatusCode::kNotFound;
+  } else if (error == std::errc::no_space_on_device ||
+             error == std::errc::file_too_large || error.value() == EDQUOT) {
+    code = absl::StatusCode::kResourceExhausted;
+  }
+  return {code, absl::StrFormat("cannot %s %s: %s", operation, path.string(),
+                                error.message())};
+}
+
+absl::Status MakeShortReadError(const Path& path, uint64_t end_offset) {
+  return absl::DataLossError(
+      absl::StrFormat("%s is truncated: expected at least %d bytes",
+                      path.string(), end_offset));
+}
+
+}  // namespace sivf

@@ -1,0 +1,170 @@
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <utility>
+
+#include "absl/cleanup/cleanup.h"
+#include "base/file_system.h"
+
+namespace sivf {
+namespace {
+
+absl::Status MakeErrnoError(std::string_view operation, const Path& path) {
+  return MakeFileError(operation, path, {errno, std::generic_category()});
+}
+
+class PosixMappedFile final : public MappedFile {
+ public:
+  PosixMappedFile(void* address, size_t byte_count)
+      : address_(address), byte_count_(byte_count) {}
+  ~PosixMappedFile() override {
+    if (byte_count_ > 0) munmap(address_, byte_count_);
+  }
+
+  std::string_view GetBytes() const override {
+    return {static_cast<const char*>(address_), byte_count_};
+  }
+
+ private:
+  void* const address_;
+  const size_t byte_count_;
+};
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, Path path)
+      : descriptor_(descriptor), path_(std::move(path)) {}
+  ~PosixFile() override { close(descriptor_); }
+
+  absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const override {
+    while (!buffer.empty()) {
+      const ssize_t byte_count =
+          TEMP_FAILURE_RETRY(pread(descriptor_, buffer.data(), buffer.size(),
+                                   static_cast<off_t>(offset)));
+      if (byte_count < 0) return MakeErrnoError("read", path_);
+      if (byte_count == 0) {
+        return MakeShortReadError(path_, offset + buffer.size());
+      }
+      buffer = buffer.subspan(byte_count);
+      offset += byte_count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status WriteAt(uint64_t offset, std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(pwrite(
+          descriptor_, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
+      if (byte_count < 0) return MakeErrnoError("write", path_);
+      bytes.remove_prefix(byte_count);
+      offset += byte_count;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Truncate(uint64_t byte_count) override {
+    if (ftruncate(descriptor_, static_cast<off_t>(byte_count)) != 0) {
+      return MakeErrnoError("truncate", path_);
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status Sync() override {
+    if (fdatasync(descriptor_) != 0) return MakeErrnoError("sync", path_);
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<uint64_t> GetByteCount() const override {
+    struct stat attributes{};
+    if (fstat(descriptor_, &attributes) != 0) {
+      return MakeErrnoError("stat", path_);
+    }
+    return attributes.st_size;
+  }
+
+  absl::StatusOr<std::unique_ptr<MappedFile>> Map() const override {
+    SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, GetByteCount());
+    if (byte_count == 0) return std::make_unique<PosixMappedFile>(nullptr, 0);
+    void* address =
+        mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor_, 0);
+    if (address == MAP_FAILED) return MakeErrnoError("map", path_);
+    madvise(address, byte_count, MADV_RANDOM);
+    return std::make_unique<PosixMappedFile>(address, byte_count);
+  }
+
+ private:
+  const int descriptor_;
+  const Path path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
+                                                 OpenMode mode) override {
+    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
+    if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
+    const int descriptor = open(path.c_str(), flags, DEFFILEMODE);
+    if (descriptor < 0) return MakeErrnoError("open", path);
+    return std::make_unique<PosixFile>(descriptor, path);
+  }
+
+  absl::Status RenameFile(const Path& source, const Path& target) override {
+    std::error_code error;
+    std::filesystem::rename(source, target, error);
+    return error ? MakeFileError("rename", source, error) : absl::OkStatus();
+  }
+
+  absl::Status RemovePath(const Path& path) override {
+    std::error_code error;
+    std::filesystem::remove_all(path, error);
+    return error ? MakeFileError("remove", path, error) : absl::OkStatus();
+  }
+
+  absl::Status CreateDirectories(const Path& directory) override {
+    const Path parent = GetParentDirectory(directory);
+    std::error_code error;
+    const bool has_parent = std::filesystem::exists(parent, error);
+    if (!has_parent && !error) SIVF_RETURN_IF_ERROR(CreateDirectories(parent));
+    const bool is_created = std::filesystem::create_directory(directory, error);
+    if (error) return MakeFileError("create", directory, error);
+    // An existing directory may stem from a process that crashed before
+    // syncing it, but its parent need not be readable.
+    const absl::Status status = SyncDirectory(parent);
+    return is_created ? status : absl::OkStatus();
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListDirectory(
+      const Path& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(directory, error), end;
+         !error && entry != end; entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return MakeFileError("list", directory, error);
+    std::ranges::sort(names);
+    return names;
+  }
+
+  absl::Status SyncDirectory(const Path& directory) override {
+    const int descriptor =
+        open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return MakeErrnoError("open", directory);
+    const absl::Cleanup closer = [descriptor] { close(descriptor); };
+    if (fsync(descriptor) != 0) return MakeErrnoError("sync", directory);
+    return absl::OkStatus();
+  }
+};
+
+}  // namespace
+
+FileSystem& GetPosixFileSystem() {
+  static auto* const file_system = new PosixFileSystem;
+  return *file_system;
+}
+
+}  // namespace sivf

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "simulation/random.h"
+
+namespace sivf {
+
+// A file system in memory that tracks which changes are durable and injects
+// faults. Relative paths start at "/". Must outlive its open files; close them
+// before LosePower, RestoreImage or Wipe. Thread-safe.
+class MemoryFileSystem final : public FileSystem {
+ public:
+  // The contents by path; nullopt for a directory.
+  using Image = std::map<std::string, std::optional<std::string>>;
+
+  // What a power loss does with the changes that are not durable.
+  enum class UnsyncedChanges : uint8_t {
+    kDropAll,
+    // Keeps a random subset of the writes and directory operations, and may
+    // keep only a prefix of a write.
+    kKeepRandomSubset,
+  };
+
+  explicit MemoryFileSystem(uint64_t seed = 0);
+
+  absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
+                                                 OpenMode mode) override;
+  // Requires that `source` is not a directory.
+  absl::Status RenameFile(const Path& source, const Path& target) override;
+  absl::Status RemovePath(const Path& path) override;
+  absl::Status CreateDirectories(const Path& directory) override;
+  absl::StatusOr<std::vector<std::string>> ListDirectory(
+      const Path& directory) override;
+  absl::Status SyncDirectory(const Path& directory) override;
+
+  void LosePower(UnsyncedChanges changes = UnsyncedChanges::kKeepRandomSubset);
+
+  // Returns the current contents, including those that are not durable.
+  Image SaveImage() const;
+
+  // Durably replaces all contents.
+  void RestoreImage(const Image& image);
+  void Wipe() { RestoreImage({}); }
+
+  // Durably inverts one byte of a file. Existing mappings do not change.
+  absl::Status CorruptByte(const Path& path, uint64_t offset);
+
+  // While the disk is full, a write that extends a file stores a random prefix
+  // and fails with ResourceExhausted.
+  void SetDiskFull(bool is_full);
+
+  // While syncs fail, File::Sync also forgets the file's unsynced writes: as on
+  // Linux, they stay readable but never become durable.
+  void SetSyncFailing(bool is_failing);
+
+ private:
+  struct Inode;
+  class MemoryFile;
+
+  // The inodes by normalized path; nullptr for a directory.
+  using Entries = std::map<std::string, std::shared_ptr<Inode>>;
+
+  // Atomically removes the tree at `removed_path` and links `inode` at
+  // `added_path`. Either path may be empty.
+  struct DirectoryOperation {
+    void ApplyTo(Entries& entries) const;
+    // Returns the directory whose sync makes the operation durable.
+    std::string GetDirectory() const;
+
+    std::string removed_path;
+    std::string added_path;
+    std::shared_ptr<Inode> inode;
+  };
+
+  // These require `mutex_`.
+  absl::StatusOr<std::shared_ptr<Inode>> FindFile(const Path& path) const;
+  absl::Status CheckDirectory(const Path& directory) const;
+  void ApplyOperation(DirectoryOperation operation);
+  void PersistOperations(const std::string& directory);
+
+  mutable std::mutex mutex_;
+  Random random_;
+  Entries entries_;
+  Entries durable_entries_;
+  std::vector<DirectoryOperation> unsynced_operations_;
+  bool is_disk_full_ = false;
+  bool is_sync_failing_ = false;
+};
+
+}  // namespace sivf

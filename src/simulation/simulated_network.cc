@@ -1,0 +1,106 @@
+#include "simulation/simulated_network.h"
+
+namespace sivf {
+
+std::vector<Duration> SimulatedNetwork::DrawDelays(const NodeId& source,
+                                                   const NodeId& target) {
+  // Nonzero, so that time advances during a sequence of local calls.
+  if (source == target) return {1us};
+  Random& random = simulator_.GetRandom();
+  if (blocked_links_.contains({source, target}) ||
+      random.GenerateBool(conditions_.loss_probability)) {
+    return {};
+  }
+  std::vector<Duration> delays(
+      random.GenerateBool(conditions_.duplication_probability) ? 2 : 1);
+  for (Duration& delay : delays) {
+    delay = random.GenerateDuration(
+        random.GenerateBool(conditions_.long_delay_probability)
+            ? conditions_.long_delay
+            : conditions_.delay);
+  }
+  return delays;
+}
+
+struct SimulatedTransport::Request {
+  SimulatedNetwork& network;
+  NodeId source;
+  NodeId target;
+  uint16_t method_id;
+  std::string bytes;
+  Duration timeout;
+  SimulatedEventLoop& caller_loop;
+  PendingCalls* caller_calls;  // Valid until `caller_loop` is terminated.
+  PendingCalls::CallId call_id;
+};
+
+SimulatedTransport::SimulatedTransport(SimulatedNetwork& network,
+                                       SimulatedEventLoop& loop, NodeId node_id)
+    : network_(network), loop_(loop), node_id_(std::move(node_id)) {
+  SIVF_CHECK(network_.transports_.emplace(node_id_, this).second);
+}
+
+SimulatedTransport::~SimulatedTransport() {
+  network_.transports_.erase(node_id_);
+}
+
+void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
+                              std::string request, MonotonicTime deadline,
+                              ResponseCallback callback) {
+  SIVF_CHECK(request.size() <= kMaxMessageBytes);
+  ++network_.call_count_;
+  PendingCalls& calls =
+      pending_calls_.try_emplace(node_id, loop_, node_id).first->second;
+  const auto message = std::make_shared<const Request>(
+      Request{.network = network_,
+              .source = node_id_,
+              .target = node_id,
+              .method_id = method.id,
+              .bytes = std::move(request),
+              .timeout = ComputeCallTimeout(loop_.GetTime(), deadline),
+              .caller_loop = loop_,
+              .caller_calls = &calls,
+              .call_id = calls.AddCall(deadline, std::move(callback))});
+  for (const Duration delay : network_.DrawDelays(node_id_, node_id)) {
+    network_.simulator_.ScheduleAfter(delay,
+                                      [message] { DeliverRequest(message); });
+  }
+}
+
+void SimulatedTransport::DeliverRequest(
+    const std::shared_ptr<const Request>& request) {
+  SimulatedNetwork& network = request->network;
+  const auto entry = network.transports_.find(request->target);
+  if (entry == network.transports_.end()) {
+    // A host refuses the connection unless the host is down as well.
+    if (network.simulator_.GetRandom().GenerateBool()) {
+      SendResponse(*request, absl::UnavailableError(absl::StrFormat(
+                                 "node %s is down", request->target)));
+    }
+    return;
+  }
+  entry->second->loop_.Post([target = entry->second, request] {
+    target->handlers_.DispatchCall(
+        request->method_id,
+        {.request = request->bytes,
+         .deadline = target->loop_.GetTime() + request->timeout,
+         .respond = [request](const absl::StatusOr<std::string>& response) {
+           SendResponse(*request, response);
+         }});
+  });
+}
+
+void SimulatedTransport::SendResponse(
+    const Request& request, const absl::StatusOr<std::string>& response) {
+  for (const Duration delay :
+       request.network.DrawDelays(request.target, request.source)) {
+    request.caller_loop.StartTimer(
+        request.caller_loop.GetTime() + delay,
+        [calls = request.caller_calls, call_id = request.call_id,
+         copy = RemoveErrorPayloads(response)]() mutable {
+          calls->CompleteCall(call_id, std::move(copy));
+        });
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "rpc/pending_calls.h"
+#include "rpc/transport.h"
+#include "simulation/simulator.h"
+
+namespace sivf {
+
+// Applied independently to each message between different nodes.
+struct NetworkConditions {
+  DurationRange delay = {50us, 500us};  // Its spread reorders messages.
+  double loss_probability = 0;
+  double duplication_probability = 0;
+  // With this probability, `long_delay` replaces `delay`.
+  double long_delay_probability = 0;
+  DurationRange long_delay = {10ms, 3s};
+};
+
+// Carries messages between SimulatedTransports.
+class SimulatedNetwork {
+ public:
+  explicit SimulatedNetwork(Simulator& simulator) : simulator_(simulator) {}
+
+  NetworkConditions& GetConditions() { return conditions_; }
+
+  // Loses the messages that `source` sends to `target`, but not the reverse.
+  void BlockLink(const NodeId& source, const NodeId& target) {
+    blocked_links_.emplace(source, target);
+  }
+  void UnblockAllLinks() { blocked_links_.clear(); }
+
+  // Returns the number of calls so far, including local and lost ones.
+  uint64_t GetCallCount() const { return call_count_; }
+
+ private:
+  friend class SimulatedTransport;
+
+  // Returns the delay of each copy of a message that arrives: 0, 1 or 2.
+  std::vector<Duration> DrawDelays(const NodeId& source, const NodeId& target);
+
+  Simulator& simulator_;
+  NetworkConditions conditions_;
+  std::set<std::pair<NodeId, NodeId>> blocked_links_;
+  std::map<NodeId, class SimulatedTransport*> transports_;
+  uint64_t call_count_ = 0;
+};
+
+// The transport of one process. Reaches every node without SetAddress. A call
+// to a node that is down either fails with Unavailable or times out. A delayed
+// request may reach a later process of its target.
+class SimulatedTransport final : public Transport {
+ public:
+  // Terminate `loop` before destroying the transport.
+  SimulatedTransport(SimulatedNetwork& network, SimulatedEventLoop& loop,
+                     NodeId node_id);
+  ~SimulatedTransport() override;
+
+  void Call(const NodeId& node_id, MethodInfo method, std::string request,
+            MonotonicTime deadline, ResponseCallback callback) override;
+  void RegisterHandler(MethodInfo method, Handler handler) override {
+    handlers_.RegisterHandler(method.id, std::move(handler));
+  }
+  void SetAddress(const NodeId& /*node_id*/,
+                  const std::string& /*address*/) override {}
+
+  // Discards the callbacks of the pending calls without running them.
+  void DiscardPendingCalls() { pending_calls_.clear(); }
+
+ private:
+  struct Request;
+
+  static void DeliverRequest(const std::shared_ptr<const Request>& request);
+  static void SendResponse(const Request& request,
+                           const absl::StatusOr<std::string>& response);
+
+  SimulatedNetwork& network_;
+  SimulatedEventLoop& loop_;
+  const NodeId node_id_;
+  HandlerTable handlers_;
+  std::map<NodeId, PendingCalls> pending_calls_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,227 @@
+#include "simulation/simulated_store.h"
+
+#include <optional>
+#include <utility>
+
+#include "rpc/pending_calls.h"
+
+namespace sivf {
+
+class SimulatedStore::Client final : public KeyValueStore {
+ public:
+  Client(SimulatedStore& store, SimulatedEventLoop& loop, NodeId node_id)
+      : store_(store), loop_(loop), node_id_(std::move(node_id)) {}
+
+  Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
+      std::string key, MonotonicTime deadline) override {
+    return SendRequest<absl::StatusOr<std::optional<KeyValue>>>(
+        deadline, [key = std::move(key)](SimulatedStore& store, auto respond) {
+          const auto entry = store.image_.entries.find(key);
+          respond(entry == store.image_.entries.end()
+                      ? std::optional<KeyValue>()
+                      : entry->second.key_value);
+        });
+  }
+
+  Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
+                                         MonotonicTime deadline) override {
+    return SendRequest<absl::StatusOr<Range>>(
+        deadline,
+        [prefix = std::move(prefix)](SimulatedStore& store, auto respond) {
+          respond(store.ReadPrefix(prefix));
+        });
+  }
+
+  Task<absl::StatusOr<int64_t>> CompareAndSwap(
+      std::string key, int64_t expected_revision, std::string value,
+      LeaseId lease_id, MonotonicTime deadline) override {
+    return SendRequest<absl::StatusOr<int64_t>>(
+        deadline, [entry = Entry{{std::move(key), std::move(value)}, lease_id},
+                   expected_revision](SimulatedStore& store, auto respond) {
+          respond(store.CompareAndSwap(entry, expected_revision));
+        });
+  }
+
+  Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
+                                   MonotonicTime deadline) override {
+    const MonotonicTime expiry_time =
+        store_.simulator_.GetTime() +
+        ComputeCallTimeout(loop_.GetTime(), deadline);
+    return SendRequest<absl::Status>(
+        deadline, [prefix = std::move(prefix), revision, expiry_time](
+                      SimulatedStore& store, auto respond) {
+          store.AddWatch(
+              {prefix, expiry_time, [respond] { respond(absl::OkStatus()); }},
+              revision);
+        });
+  }
+
+  Task<absl::StatusOr<LeaseId>> GrantLease(Duration time_to_live,
+                                           MonotonicTime deadline) override {
+    return SendRequest<absl::StatusOr<LeaseId>>(
+        deadline, [time_to_live](SimulatedStore& store, auto respond) {
+          respond(store.GrantLease(time_to_live));
+        });
+  }
+
+  Task<absl::Status> RenewLease(LeaseId lease_id,
+                                MonotonicTime deadline) override {
+    return SendRequest<absl::Status>(
+        deadline, [lease_id](SimulatedStore& store, auto respond) {
+          respond(store.RenewLease(lease_id));
+        });
+  }
+
+ private:
+  // Calls `operation(store, respond)` when the request arrives, which may be
+  // after its deadline or after this client has been destroyed.
+  template <typename Result, typename Operation>
+  Task<Result> SendRequest(MonotonicTime deadline, Operation operation) {
+    ++store_.request_count_;
+    const Promise<Result> promise(loop_);
+    auto respond = [&store = store_, node_id = node_id_,
+                    promise](Result result) {
+      SendMessage(store, node_id, [promise, result = std::move(result)] {
+        promise.Resolve(result);
+      });
+    };
+    SendMessage(store_, node_id_, [&store = store_, operation, respond] {
+      if (store.is_available_) {
+        operation(store, respond);
+      } else if (store.simulator_.GetRandom().GenerateBool()) {
+        respond(absl::UnavailableError("the store has no quorum"));
+      }
+    });
+    co_return co_await promise.WaitUntil(
+        deadline, absl::DeadlineExceededError(
+                      "the store did not respond by the deadline"));
+  }
+
+  static void SendMessage(SimulatedStore& store, const NodeId& node_id,
+                          Closure deliver) {
+    if (store.unreachable_node_ids_.contains(node_id)) return;
+    store.simulator_.ScheduleAfter(
+        store.simulator_.GetRandom().GenerateDuration(store.latency_),
+        std::move(deliver));
+  }
+
+  SimulatedStore& store_;
+  SimulatedEventLoop& loop_;
+  const NodeId node_id_;
+};
+
+std::unique_ptr<KeyValueStore> SimulatedStore::CreateClient(
+    SimulatedEventLoop& loop, NodeId node_id) {
+  return std::make_unique<Client>(*this, loop, std::move(node_id));
+}
+
+void SimulatedStore::SetAvailable(bool is_available) {
+  if (is_available && !is_available_) RenewAllLeases();
+  is_available_ = is_available;
+}
+
+void SimulatedStore::SetReachable(const NodeId& node_id, bool is_reachable) {
+  if (is_reachable) {
+    unreachable_node_ids_.erase(node_id);
+  } else {
+    unreachable_node_ids_.insert(node_id);
+  }
+}
+
+void SimulatedStore::RestoreImage(Image image) {
+  image_ = std::move(image);
+  RenewAllLeases();
+}
+
+KeyValueStore::Range SimulatedStore::ReadPrefix(
+    const std::string& prefix) const {
+  KeyValueStore::Range range{.revision = image_.revision};
+  for (auto entry = image_.entries.lower_bound(prefix);
+       entry != image_.entries.end() && entry->first.starts_with(prefix);
+       ++entry) {
+    range.entries.push_back(entry->second.key_value);
+  }
+  return range;
+}
+
+absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
+    Entry entry, int64_t expected_revision) {
+  const std::string key = entry.key_value.key;
+  const auto current = image_.entries.find(key);
+  const int64_t revision =
+      current == image_.entries.end() ? 0 : current->second.key_value.revision;
+  if (revision != expected_revision) {
+    return absl::AbortedError(
+        absl::StrFormat("key %s has revision %d, expected %d", key, revision,
+                        expected_revision));
+  }
+  if (entry.lease_id != 0 && !image_.leases.contains(entry.lease_id)) {
+    return absl::NotFoundError("the lease has expired");
+  }
+  RecordChange(key);
+  entry.key_value.revision = image_.revision;
+  image_.entries[key] = std::move(entry);
+  return image_.revision;
+}
+
+void SimulatedStore::AddWatch(Watch watch, int64_t revision) {
+  for (auto change = image_.change_revisions.lower_bound(watch.prefix);
+       change != image_.change_revisions.end() &&
+       change->first.starts_with(watch.prefix);
+       ++change) {
+    if (change->second > revision) return watch.notify();
+  }
+  watches_.remove_if([&](const Watch& other) {
+    return other.expiry_time < simulator_.GetTime();
+  });
+  watches_.push_back(std::move(watch));
+}
+
+KeyValueStore::LeaseId SimulatedStore::GrantLease(Duration time_to_live) {
+  image_.leases[++last_lease_id_].time_to_live = time_to_live;
+  RenewLease(last_lease_id_).IgnoreError();
+  return last_lease_id_;
+}
+
+absl::Status SimulatedStore::RenewLease(KeyValueStore::LeaseId lease_id) {
+  const auto entry = image_.leases.find(lease_id);
+  if (entry == image_.leases.end()) {
+    return absl::NotFoundError("the lease has expired");
+  }
+  Lease& lease = entry->second;
+  lease.expiry_time = simulator_.GetTime() + lease.time_to_live;
+  simulator_.ScheduleAfter(lease.time_to_live,
+                           [this, lease_id] { ExpireLease(lease_id); });
+  return absl::OkStatus();
+}
+
+void SimulatedStore::RenewAllLeases() {
+  for (const auto& [lease_id, lease] : image_.leases) {
+    RenewLease(lease_id).IgnoreError();
+  }
+}
+
+void SimulatedStore::ExpireLease(KeyValueStore::LeaseId lease_id) {
+  const auto lease = image_.leases.find(lease_id);
+  if (!is_available_ || lease == image_.leases.end() ||
+      lease->second.expiry_time > simulator_.GetTime()) {
+    return;
+  }
+  image_.leases.erase(lease);
+  std::erase_if(image_.entries, [&](const auto& entry) {
+    if (entry.second.lease_id != lease_id) return false;
+    RecordChange(entry.first);
+    return true;
+  });
+}
+
+void SimulatedStore::RecordChange(const std::string& key) {
+  image_.change_revisions[key] = ++image_.revision;
+  watches_.remove_if([&](Watch& watch) {
+    if (!key.starts_with(watch.prefix)) return false;
+    watch.notify();
+    return true;
+  });
+}
+
+}  // namespace sivf

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/async.h"
+#include "cluster/key_value_store.h"
+#include "simulation/simulator.h"
+
+namespace sivf {
+
+// An in-memory replacement for an etcd cluster.
+class SimulatedStore {
+ public:
+  struct Entry {
+    KeyValue key_value;
+    KeyValueStore::LeaseId lease_id = 0;
+  };
+
+  struct Lease {
+    Duration time_to_live;
+    MonotonicTime expiry_time;
+  };
+
+  // The store's whole contents.
+  struct Image {
+    int64_t revision = 1;
+    std::map<std::string, Entry> entries;
+    // The revision of the last write or deletion of each key.
+    std::map<std::string, int64_t> change_revisions;
+    std::map<KeyValueStore::LeaseId, Lease> leases;
+  };
+
+  explicit SimulatedStore(Simulator& simulator) : simulator_(simulator) {}
+
+  // Returns the client for the process of `node_id` that runs on `loop`.
+  std::unique_ptr<KeyValueStore> CreateClient(SimulatedEventLoop& loop,
+                                              NodeId node_id);
+
+  // Sets the delay of each request and of each response.
+  void SetLatency(DurationRange latency) { latency_ = latency; }
+
+  // During an outage, operations fail or time out and no lease expires. As in
+  // etcd, its end renews all leases.
+  void SetAvailable(bool is_available);
+
+  // Loses the requests and responses of `node_id` while it is unreachable.
+  void SetReachable(const NodeId& node_id, bool is_reachable);
+  void MakeAllNodesReachable() { unreachable_node_ids_.clear(); }
+
+  // Restoring an earlier image, or Image{}, makes the revision regress.
+  const Image& GetImage() const { return image_; }
+  void RestoreImage(Image image);
+
+  // Returns the number of requests so far.
+  uint64_t GetRequestCount() const { return request_count_; }
+
+ private:
+  class Client;
+
+  struct Watch {
+    std::string prefix;
+    MonotonicTime expiry_time;
+    Closure notify;
+  };
+
+  KeyValueStore::Range ReadPrefix(const std::string& prefix) const;
+  absl::StatusOr<int64_t> CompareAndSwap(Entry entry,
+                                         int64_t expected_revision);
+  void AddWatch(Watch watch, int64_t revision);
+  KeyValueStore::LeaseId GrantLease(Duration time_to_live);
+  absl::Status RenewLease(KeyValueStore::LeaseId lease_id);
+  void RenewAllLeases();
+  void ExpireLease(KeyValueStore::LeaseId lease_id);
+  void RecordChange(const std::string& key);
+
+  Simulator& simulator_;
+  Image image_;
+  std::list<Watch> watches_;
+  DurationRange latency_ = {200us, 2ms};
+  bool is_available_ = true;
+  std::set<NodeId> unreachable_node_ids_;
+  KeyValueStore::LeaseId last_lease_id_ = 0;
+  uint64_t request_count_ = 0;
+};
+
+}  // namespace sivf
