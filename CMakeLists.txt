@@ -14,3 +14,5 @@ foreach(module IN ITEMS
     metadata worker controller coordinator api node client bench cli)
   add_subdirectory(src/${module})
 endforeach()
+
+include(cmake/Tidy.cmake)
