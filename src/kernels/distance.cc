@@ -133,4 +133,8 @@ double ComputeDistance(Metric metric, std::span<const float> query,
                                            row.size());
 }
 
+double ComputeNorm(std::span<const float> vector) {
+  return std::sqrt(0.0 - ComputeDistance(Metric::kDot, vector, vector));
+}
+
 }  // namespace sivf

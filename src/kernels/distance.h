@@ -35,4 +35,7 @@ absl::Status ValidateVector(Metric metric, std::span<const float> vector);
 double ComputeDistance(Metric metric, std::span<const float> query,
                        std::span<const float> row);
 
+// Returns the Euclidean norm, with the same guarantees.
+double ComputeNorm(std::span<const float> vector);
+
 }  // namespace sivf

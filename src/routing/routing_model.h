@@ -18,6 +18,17 @@ namespace sivf {
 // type and the centroid bits in order.
 using Fingerprint = std::string;
 
+// Returns the metric by which rows are assigned to lists. Under kDot the
+// longest centroids would attract all rows, so it is kL2.
+constexpr Metric GetAssignmentMetric(Metric metric) {
+  return metric == Metric::kDot ? Metric::kL2 : metric;
+}
+
+// Returns InvalidArgument, calling a row `row_name`, unless `vectors` are one
+// or more valid vectors of a supported dimension.
+absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
+                                    std::string_view row_name);
+
 // Immutable centroid set shared by segments. Thread-safe.
 class RoutingModel {
  public:

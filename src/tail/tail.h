@@ -4,7 +4,9 @@
 
 #include <memory>
 #include <span>
+#include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "base/types.h"
 #include "kernels/distance.h"
@@ -12,6 +14,9 @@
 #include "kernels/top_k.h"
 
 namespace sivf {
+
+class TailChunk;
+struct TailRow;
 
 // The tail at one log index. Holds at most one live row per ID. Copying takes
 // constant time. Thread-safe, also while the Tail changes or after it is gone.
@@ -30,13 +35,28 @@ class TailSnapshot {
       const;
 
   // Returns the number of live rows, in constant time.
-  size_t GetRowCount() const;
+  size_t GetRowCount() const { return live_row_count_; }
 
-  // Returns the number of rows that occupy memory, including removed ones.
-  size_t GetStoredRowCount() const;
+  // Returns the number of rows that occupy memory, including removed ones but
+  // not dropped ones, of which less than one chunk (4 MiB) can remain.
+  size_t GetStoredRowCount() const { return stored_row_count_; }
 
  private:
   friend class Tail;
+  using ChunkList = std::vector<std::shared_ptr<TailChunk>>;
+
+  // Calls `visit` for each chunk with the range of its rows in this snapshot.
+  void VisitChunks(
+      absl::FunctionRef<void(const TailChunk&, size_t begin, size_t end)> visit)
+      const;
+
+  Metric metric_ = Metric::kL2;
+  LogIndex index_ = 0;
+  // Null if there is no stored row. All chunks but the last are full.
+  std::shared_ptr<const ChunkList> chunks_;
+  size_t first_chunk_begin_ = 0;  // The rows before it are dropped.
+  size_t stored_row_count_ = 0;
+  size_t live_row_count_ = 0;
 };
 
 // The mutable tail of one collection. Not thread-safe. Each call's `index` is
@@ -45,7 +65,8 @@ class TailSnapshot {
 class Tail {
  public:
   Tail(Metric metric, size_t dimension);
-  ~Tail();
+  Tail(Tail&&) = default;
+  Tail& operator=(Tail&&) = default;
 
   // Inserts a valid vector and removes the live row of `id`, if any.
   void UpsertRow(RowId id, std::span<const float> vector, LogIndex index);
@@ -61,6 +82,13 @@ class Tail {
   // Returns the current contents in constant time. Requires that `index` is at
   // least that of every change so far.
   TailSnapshot GetSnapshot(LogIndex index) const;
+
+ private:
+  void AppendChunk();
+
+  size_t dimension_;
+  TailSnapshot contents_;  // Without an index and a live row count.
+  absl::flat_hash_map<RowId, TailRow*> live_rows_;
 };
 
 }  // namespace sivf

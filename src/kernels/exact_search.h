@@ -1,0 +1,76 @@
+// Exact nearest rows: an int8 screen with a proven bound discards most rows,
+// and the canonical distance ranks the rest.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "kernels/distance.h"
+#include "kernels/matrix.h"
+#include "kernels/screen_codes.h"
+#include "kernels/top_k.h"
+
+namespace sivf {
+
+// Searches any number of row sets for one batch of queries. Scratch memory
+// depends on the queries and their k, not on the rows. Not thread-safe.
+class ExactSearch {
+ public:
+  // Returns the ID of the row with this index, or nothing to skip the row.
+  using RowResolver = absl::FunctionRef<std::optional<RowId>(size_t)>;
+
+  // Requires valid queries and one result per query. Candidates that are in a
+  // result already tighten its threshold.
+  ExactSearch(Metric metric, MatrixView queries, std::span<TopK> results);
+  ~ExactSearch();
+
+  // Scans `rows`, which must stay valid until FinishSearch. Requires that
+  // `codes` has this metric and has encoded `rows`.
+  void ScanRows(MatrixView rows, const ScreenRowCodes& codes,
+                RowResolver resolve_row);
+
+  // Leaves each result as if every resolved row had been offered to it, with
+  // key = canonical distance. Returns how many distances the search computed.
+  size_t FinishSearch();
+
+ private:
+  class Selection;
+
+  void ScreenBlocks(size_t first_query, size_t query_count, MatrixView rows,
+                    const ScreenRowCodes& codes, RowResolver resolve_row);
+
+  const MatrixView queries_;
+  const ScreenKernel kernel_;
+  ScreenEncoder encoder_;
+  std::vector<Selection> selections_;
+  // One element, or one vector of codes, per query of a pass.
+  std::vector<int8_t> query_codes_;
+  std::vector<ScreenQuery> screen_queries_;
+  std::vector<ScreenQueryBounds> query_bounds_;
+  std::unique_ptr<ScreenSurvivors[]> survivors_;
+};
+
+// Exact search over fixed rows, which are identified by index. Thread-safe.
+class ExactIndex {
+ public:
+  // Requires valid `rows` that outlive the index.
+  ExactIndex(Metric metric, MatrixView rows);
+
+  // Returns `k` row indexes per query, query after query: the first by
+  // (canonical distance, index), in that order. Requires valid queries and `k`
+  // in [1, row count].
+  std::vector<uint32_t> FindNearestRows(MatrixView queries, size_t k) const;
+
+ private:
+  const Metric metric_;
+  const MatrixView rows_;
+  ScreenRowCodes codes_;
+};
+
+}  // namespace sivf

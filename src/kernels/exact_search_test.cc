@@ -1,0 +1,69 @@
+#include "kernels/exact_search.h"
+
+#include <gtest/gtest.h>
+
+#include "kernels/test_support.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kDimension = 32;
+constexpr size_t kRowCount = 4000;
+constexpr size_t kResultSize = 10;
+
+RowBatch GenerateBatch(Distribution distribution) {
+  RowBatch rows = {
+      .dimension = kDimension,
+      .values = GenerateTestRows(distribution, kRowCount, kDimension, 1)};
+  for (RowId id = 0; id < kRowCount; ++id) rows.ids.push_back(id);
+  return rows;
+}
+
+// Returns the number of canonical distances that the search computed.
+size_t Search(Metric metric, const RowBatch& rows, MatrixView queries,
+              std::span<TopK> results) {
+  ScreenRowCodes codes(metric, kDimension, kRowCount);
+  codes.EncodeNewBlocks(rows.GetVectors());
+  ExactSearch search(metric, queries, results);
+  search.ScanRows(rows.GetVectors(), codes,
+                  [](size_t row) { return std::optional<RowId>(row); });
+  return search.FinishSearch();
+}
+
+TEST(ExactSearchTest, RescoresFewRowsDespiteLargeOffsetAndHugeOutlier) {
+  constexpr size_t kQueryCount = 131;  // More than one pass.
+  for (const auto distribution :
+       {Distribution::kNormal, Distribution::kLargeOffset}) {
+    RowBatch rows = GenerateBatch(distribution);
+    rows.values[0] = 3e38F;
+    const std::vector<float> values =
+        GenerateTestRows(distribution, kQueryCount, kDimension, 2);
+    const MatrixView queries = {values, kDimension};
+    for (const Metric metric : kAllMetrics) {
+      SCOPED_TRACE(GetMetricName(metric));
+      std::vector<TopK> results(kQueryCount, TopK(kResultSize));
+      EXPECT_LT(Search(metric, rows, queries, results),
+                kQueryCount * kRowCount / 20);
+      for (size_t i = 0; i < kQueryCount; ++i) {
+        ASSERT_EQ(
+            std::move(results[i]).TakeSorted(),
+            SearchByBruteForce(metric, queries.GetRow(i), rows, kResultSize));
+      }
+    }
+  }
+}
+
+TEST(ExactSearchTest, PrunesByCandidatesAlreadyInTheResult) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal);
+  TopK result(2);
+  result.Offer({1, 1, kRowCount});
+  result.Offer({2, 2, kRowCount + 1});
+  EXPECT_EQ(
+      Search(Metric::kL2, rows, rows.GetVectors().GetRows(7, 1), {&result, 1}),
+      1);
+  const std::vector<Candidate> expected = {{0, 0, 7}, {1, 1, kRowCount}};
+  EXPECT_EQ(std::move(result).TakeSorted(), expected);
+}
+
+}  // namespace
+}  // namespace sivf

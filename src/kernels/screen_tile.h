@@ -1,0 +1,81 @@
+// The inner loop of the int8 screen: a batch of queries against a tile of rows.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "kernels/instruction_set.h"
+
+namespace sivf {
+
+// A block is the rows whose int32 sums fill one AVX-512 register.
+inline constexpr size_t kScreenBlockRows = 16;
+// A group is the components that one VNNI instruction adds to each sum.
+inline constexpr size_t kScreenGroupComponents = 4;
+inline constexpr size_t kScreenTileBlocks = 4;
+// Makes row codes unsigned, as the multiply-add instructions require.
+inline constexpr int kScreenRowCodeOffset = 128;
+
+// One group of one block. Each byte is a code plus kScreenRowCodeOffset.
+struct alignas(64) ScreenCodeGroup {
+  std::array<std::array<uint8_t, kScreenGroupComponents>, kScreenBlockRows>
+      rows;
+};
+
+struct alignas(64) ScreenBlockFactors {
+  std::array<float, kScreenBlockRows> scales;
+  std::array<float, kScreenBlockRows> biases;
+  std::array<float, kScreenBlockRows> radii;
+};
+
+struct ScreenTile {
+  float GetRadius(size_t row) const {
+    return factors[row / kScreenBlockRows].radii[row % kScreenBlockRows];
+  }
+
+  const ScreenCodeGroup* groups = nullptr;  // `group_count` per block.
+  const ScreenBlockFactors* factors = nullptr;
+  size_t group_count = 0;
+  size_t block_count = 0;  // In [1, kScreenTileBlocks].
+};
+
+// With `product` the inner product of the query's and the row's codes, a row
+// has
+//   score = float(product) * row scale * multiplier + row bias.
+struct ScreenQuery {
+  // Returns whether the screen discards a row. False if an operand is NaN.
+  bool Discards(float score, float row_radius) const {
+    return score > slope * row_radius + limit;
+  }
+
+  const int8_t* codes = nullptr;
+  int32_t initial_sum = 0;  // -kScreenRowCodeOffset * the sum of `codes`.
+  float multiplier = 0;
+  float slope = 0;
+  float limit = 0;
+};
+
+// The rows of a tile that one query did not discard.
+struct alignas(64) ScreenSurvivors {
+  std::array<float, kScreenTileBlocks * kScreenBlockRows> scores;
+  uint64_t row_mask;
+  size_t query_index;
+};
+
+struct ScreenKernel {
+  // Writes one element for each query with survivors, in query order, and
+  // returns their number. `survivors` needs capacity for all queries.
+  size_t (*screen_tile)(const ScreenTile& tile,
+                        std::span<const ScreenQuery> queries,
+                        ScreenSurvivors* survivors);
+  // The largest magnitude of a query code that cannot saturate a sum.
+  int max_query_code;
+};
+
+// Given equal inputs, all kernels have equal outputs.
+ScreenKernel GetScreenKernel(InstructionSet instruction_set);
+
+}  // namespace sivf

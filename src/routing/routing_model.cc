@@ -1,0 +1,212 @@
+#include "routing/routing_model.h"
+
+#include <openssl/sha.h>
+
+#include <array>
+#include <cstring>
+#include <limits>
+#include <optional>
+
+#include "absl/strings/escaping.h"
+#include "base/bytes.h"
+#include "base/crc32c.h"
+#include "kernels/exact_search.h"
+
+namespace sivf {
+namespace {
+
+constexpr std::array<char, 8> kMagic = {'S', 'I', 'V', 'F', 'R', 'O', 'U', 'T'};
+constexpr uint32_t kFormatVersion = 1;
+// The rule of SelectLists and AssignLists, including the summation order of
+// ComputeDistance. A change to any of them needs a new value.
+constexpr uint32_t kRoutingRule = 1;
+constexpr uint32_t kScalarTypeFloat32 = 1;
+
+// A file is this header, the centroids, and the CRC-32C of both.
+struct FileHeader {
+  std::array<char, 8> magic = kMagic;
+  uint32_t format_version = kFormatVersion;
+  uint32_t routing_rule = kRoutingRule;
+  uint32_t metric = 0;
+  uint32_t dimension = 0;
+  uint32_t list_count = 0;
+  uint32_t scalar_type = kScalarTypeFloat32;
+};
+static_assert(sizeof(FileHeader) == 32);
+
+// Returns the file without its checksum, which is the fingerprint's input.
+std::string SerializeBody(Metric metric, MatrixView centroids) {
+  const FileHeader header = {
+      .metric = static_cast<uint32_t>(metric),
+      .dimension = static_cast<uint32_t>(centroids.dimension),
+      .list_count = static_cast<uint32_t>(centroids.GetRowCount())};
+  std::string body;
+  body.reserve(sizeof(header) + centroids.values.size_bytes() +
+               sizeof(uint32_t));
+  body.append(ViewAsBytes(std::span(&header, 1)));
+  body.append(ViewAsBytes(centroids.values));
+  return body;
+}
+
+Fingerprint ComputeFingerprint(Metric metric, MatrixView centroids) {
+  const std::string body = SerializeBody(metric, centroids);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SIVF_CHECK(SHA256(reinterpret_cast<const unsigned char*>(body.data()),
+                    body.size(), digest.data()) != nullptr);
+  return absl::BytesToHexString(std::string(ViewAsBytes(digest)));
+}
+
+// Returns the header of an intact file of the supported format.
+absl::StatusOr<FileHeader> ParseHeader(std::string_view bytes) {
+  FileHeader header;
+  uint32_t stored_checksum = 0;
+  constexpr size_t kOverhead = sizeof(header) + sizeof(stored_checksum);
+  if (bytes.size() < kOverhead || !bytes.starts_with(ViewAsBytes(kMagic))) {
+    return absl::DataLossError(absl::StrFormat(
+        "the file of %d bytes is not a routing model", bytes.size()));
+  }
+  const std::string_view body =
+      bytes.substr(0, bytes.size() - sizeof(stored_checksum));
+  std::memcpy(&header, bytes.data(), sizeof(header));
+  std::memcpy(&stored_checksum, &bytes[body.size()], sizeof(stored_checksum));
+  if (const uint32_t checksum = ComputeCrc32c(body);
+      checksum != stored_checksum) {
+    return absl::DataLossError(
+        absl::StrFormat("routing model has checksum %08x, expected %08x",
+                        checksum, stored_checksum));
+  }
+  if (header.format_version != kFormatVersion ||
+      header.routing_rule != kRoutingRule ||
+      header.scalar_type != kScalarTypeFloat32 ||
+      header.metric > static_cast<uint32_t>(Metric::kDot)) {
+    return absl::DataLossError(absl::StrFormat(
+        "routing model has format version %d, routing rule %d, scalar type %d "
+        "and metric %d, expected %d, %d, %d and at most %d",
+        header.format_version, header.routing_rule, header.scalar_type,
+        header.metric, kFormatVersion, kRoutingRule, kScalarTypeFloat32,
+        static_cast<int>(Metric::kDot)));
+  }
+  const size_t centroid_bytes = bytes.size() - kOverhead;
+  if (centroid_bytes % sizeof(float) != 0 ||
+      centroid_bytes / sizeof(float) !=
+          uint64_t{header.list_count} * header.dimension) {
+    return absl::DataLossError(absl::StrFormat(
+        "routing model has %d bytes of centroids, expected %d lists of "
+        "dimension %d",
+        centroid_bytes, header.list_count, header.dimension));
+  }
+  return header;
+}
+
+}  // namespace
+
+absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
+                                    std::string_view row_name) {
+  if (vectors.dimension == 0 || vectors.dimension > kMaxScreenDimension) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("each %s has dimension %d, expected 1 to %d", row_name,
+                        vectors.dimension, kMaxScreenDimension));
+  }
+  if (vectors.values.empty() ||
+      vectors.values.size() % vectors.dimension != 0 ||
+      vectors.GetRowCount() > std::numeric_limits<ListId>::max()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "got %d components, expected at least one %s of dimension %d, fewer "
+        "than 2^32 and no partial one",
+        vectors.values.size(), row_name, vectors.dimension));
+  }
+  for (size_t i = 0; i < vectors.GetRowCount(); ++i) {
+    const absl::Status status = ValidateVector(metric, vectors.GetRow(i));
+    if (!status.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("%s %d %s", row_name, i, GetMessage(status)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+struct RoutingModel::Contents {
+  Contents(Metric metric, MatrixView source)
+      : metric(metric),
+        values(source.values.begin(), source.values.end()),
+        centroids{values, source.dimension},
+        fingerprint(ComputeFingerprint(metric, centroids)),
+        selection_index(metric, centroids) {
+    if (GetAssignmentMetric(metric) != metric) {
+      assignment_index.emplace(GetAssignmentMetric(metric), centroids);
+    }
+  }
+
+  const Metric metric;
+  const std::vector<float> values;
+  const MatrixView centroids;
+  const Fingerprint fingerprint;
+  const ExactIndex selection_index;
+  std::optional<ExactIndex> assignment_index;  // If its metric differs.
+};
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Create(
+    Metric metric, MatrixView centroids) {
+  SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, centroids, "centroid"));
+  return std::shared_ptr<const RoutingModel>(
+      new RoutingModel(std::make_unique<Contents>(metric, centroids)));
+}
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Parse(
+    std::string_view bytes, const Fingerprint& expected_fingerprint) {
+  SIVF_ASSIGN_OR_RETURN(const FileHeader header, ParseHeader(bytes));
+  const std::vector<float> values = CopyFromBytes<float>(bytes.substr(
+      sizeof(header), sizeof(float) * header.list_count * header.dimension));
+  auto model =
+      Create(static_cast<Metric>(header.metric), {values, header.dimension});
+  if (!model.ok()) {
+    return absl::DataLossError(absl::StrFormat("routing model is malformed: %s",
+                                               GetMessage(model.status())));
+  }
+  if ((*model)->GetFingerprint() != expected_fingerprint) {
+    return absl::DataLossError(
+        absl::StrFormat("routing model has fingerprint %s, expected %s",
+                        (*model)->GetFingerprint(), expected_fingerprint));
+  }
+  return model;
+}
+
+RoutingModel::RoutingModel(std::unique_ptr<const Contents> contents)
+    : contents_(std::move(contents)) {}
+
+RoutingModel::~RoutingModel() = default;
+
+std::string RoutingModel::Serialize() const {
+  std::string bytes = SerializeBody(GetMetric(), GetCentroids());
+  const uint32_t checksum = ComputeCrc32c(bytes);
+  bytes.append(ViewAsBytes(std::span(&checksum, 1)));
+  return bytes;
+}
+
+std::vector<ListId> RoutingModel::SelectLists(MatrixView queries,
+                                              size_t probe_count) const {
+  return contents_->selection_index.FindNearestRows(queries, probe_count);
+}
+
+std::vector<ListId> RoutingModel::AssignLists(MatrixView rows) const {
+  const ExactIndex& index = contents_->assignment_index
+                                ? *contents_->assignment_index
+                                : contents_->selection_index;
+  return index.FindNearestRows(rows, 1);
+}
+
+const Fingerprint& RoutingModel::GetFingerprint() const {
+  return contents_->fingerprint;
+}
+
+Metric RoutingModel::GetMetric() const { return contents_->metric; }
+
+size_t RoutingModel::GetDimension() const { return GetCentroids().dimension; }
+
+size_t RoutingModel::GetListCount() const {
+  return GetCentroids().GetRowCount();
+}
+
+MatrixView RoutingModel::GetCentroids() const { return contents_->centroids; }
+
+}  // namespace sivf

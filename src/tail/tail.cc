@@ -1,0 +1,135 @@
+#include "tail/tail.h"
+
+#include <algorithm>
+#include <bit>
+#include <optional>
+
+#include "kernels/exact_search.h"
+#include "tail/tail_chunk.h"
+
+namespace sivf {
+namespace {
+
+// A scan encodes each query once per chunk, so chunks should be long. These
+// limits bound the memory of unused capacity and of dropped rows.
+constexpr size_t kMaxChunkBytes = 4 << 20;
+constexpr size_t kMaxChunkRows = 8192;
+
+// The ID table shrinks when it has this many slots per live row.
+constexpr size_t kMaxSlotsPerRow = 8;
+
+}  // namespace
+
+void TailSnapshot::VisitChunks(
+    absl::FunctionRef<void(const TailChunk&, size_t, size_t)> visit) const {
+  if (chunks_ == nullptr) return;
+  size_t begin = first_chunk_begin_;
+  size_t remaining_count = stored_row_count_;
+  for (const auto& chunk : *chunks_) {
+    const size_t end = std::min(chunk->GetCapacity(), begin + remaining_count);
+    visit(*chunk, begin, end);
+    remaining_count -= end - begin;
+    begin = 0;
+  }
+}
+
+void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
+  if (live_row_count_ == 0) return;
+  ExactSearch search(metric_, queries, results);
+  VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
+    search.ScanRows(chunk.GetVectors(end), chunk.GetCodes(),
+                    [&](size_t row_index) -> std::optional<RowId> {
+                      const TailRow& row = chunk.GetRow(row_index);
+                      if (row_index < begin || !row.IsLiveAt(index_)) {
+                        return std::nullopt;
+                      }
+                      return row.id;
+                    });
+  });
+  search.FinishSearch();
+}
+
+void TailSnapshot::VisitRows(
+    absl::FunctionRef<void(RowId, LogIndex, std::span<const float>)> visit)
+    const {
+  VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
+    for (size_t i = begin; i < end; ++i) {
+      const TailRow& row = chunk.GetRow(i);
+      if (!row.IsLiveAt(index_)) continue;
+      visit(row.id, row.insert_index, chunk.GetVectors(end).GetRow(i));
+    }
+  });
+}
+
+Tail::Tail(Metric metric, size_t dimension) : dimension_(dimension) {
+  contents_.metric_ = metric;
+}
+
+void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index) {
+  SIVF_CHECK(vector.size() == dimension_);
+  if (contents_.chunks_ == nullptr || contents_.chunks_->back()->IsFull()) {
+    AppendChunk();
+  }
+  TailRow*& live_row = live_rows_[id];
+  if (live_row != nullptr) live_row->MarkRemoved(index);
+  live_row = &contents_.chunks_->back()->AppendRow(id, vector, index);
+  ++contents_.stored_row_count_;
+}
+
+void Tail::RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index) {
+  const auto entry = live_rows_.find(id);
+  if (entry == live_rows_.end()) return;
+  if (entry->second->insert_index > max_insert_index) return;
+  entry->second->MarkRemoved(index);
+  live_rows_.erase(entry);
+}
+
+void Tail::DropRows(LogIndex max_insert_index) {
+  size_t dropped_row_count = 0;
+  size_t first_chunk_begin = 0;
+  TailSnapshot::ChunkList kept_chunks;
+  size_t chunk_index = 0;
+  contents_.VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
+    for (; begin < end; ++begin) {
+      const TailRow& row = chunk.GetRow(begin);
+      if (row.insert_index > max_insert_index) break;
+      if (!row.IsRemoved()) live_rows_.erase(row.id);
+      ++dropped_row_count;
+    }
+    if (kept_chunks.empty()) first_chunk_begin = begin;
+    if (begin < end) kept_chunks.push_back((*contents_.chunks_)[chunk_index]);
+    ++chunk_index;
+  });
+  contents_.stored_row_count_ -= dropped_row_count;
+  contents_.first_chunk_begin_ = kept_chunks.empty() ? 0 : first_chunk_begin;
+  contents_.chunks_ =
+      kept_chunks.empty()
+          ? nullptr
+          : std::make_shared<TailSnapshot::ChunkList>(std::move(kept_chunks));
+  if (live_rows_.capacity() > kMaxSlotsPerRow * live_rows_.size()) {
+    live_rows_.rehash(0);
+  }
+}
+
+TailSnapshot Tail::GetSnapshot(LogIndex index) const {
+  TailSnapshot snapshot = contents_;
+  snapshot.index_ = index;
+  snapshot.live_row_count_ = live_rows_.size();
+  return snapshot;
+}
+
+void Tail::AppendChunk() {
+  // Capacity grows with the tail, so a small tail takes little memory.
+  const size_t max_capacity =
+      std::min(kMaxChunkRows, kMaxChunkBytes / (dimension_ * sizeof(float)));
+  const size_t capacity = std::bit_floor(std::clamp(
+      4 * contents_.stored_row_count_, kScreenBlockRows, max_capacity));
+  // Snapshots share the old list.
+  auto chunks = std::make_shared<TailSnapshot::ChunkList>();
+  if (contents_.chunks_ != nullptr) *chunks = *contents_.chunks_;
+  chunks->push_back(
+      std::make_shared<TailChunk>(contents_.metric_, dimension_, capacity));
+  contents_.chunks_ = std::move(chunks);
+}
+
+}  // namespace sivf

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <algorithm>
+#include <atomic>
+#include <limits>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "kernels/matrix.h"
+#include "kernels/screen_codes.h"
+
+namespace sivf {
+
+struct TailRow {
+  static constexpr LogIndex kNeverRemoved =
+      std::numeric_limits<LogIndex>::max();
+
+  // Relaxed order suffices: a removal that races with a reader has an index
+  // beyond the reader's snapshot, so either value gives the same answer.
+  bool IsLiveAt(LogIndex index) const {
+    return index < removal_index.load(std::memory_order_relaxed);
+  }
+
+  bool IsRemoved() const { return !IsLiveAt(kNeverRemoved - 1); }
+
+  void MarkRemoved(LogIndex index) {
+    removal_index.store(index, std::memory_order_relaxed);
+  }
+
+  RowId id = 0;
+  LogIndex insert_index = 0;
+  std::atomic<LogIndex> removal_index = kNeverRemoved;
+};
+
+// Append-only rows of fixed capacity. One thread appends, while any thread may
+// read the rows that were appended before it received its snapshot.
+class TailChunk {
+ public:
+  TailChunk(Metric metric, size_t dimension, size_t capacity)
+      : dimension_(dimension),
+        rows_(capacity),
+        values_(new float[capacity * dimension]),
+        codes_(metric, dimension, capacity) {}
+
+  // Only for the appending thread.
+  bool IsFull() const { return row_count_ == GetCapacity(); }
+
+  // Requires !IsFull().
+  TailRow& AppendRow(RowId id, std::span<const float> vector, LogIndex index) {
+    std::ranges::copy(vector, &values_[row_count_ * dimension_]);
+    TailRow& row = rows_[row_count_++];
+    row.id = id;
+    row.insert_index = index;
+    codes_.EncodeNewBlocks(GetVectors(row_count_));
+    return row;
+  }
+
+  size_t GetCapacity() const { return rows_.size(); }
+  const TailRow& GetRow(size_t index) const { return rows_[index]; }
+  const ScreenRowCodes& GetCodes() const { return codes_; }
+
+  MatrixView GetVectors(size_t row_count) const {
+    return {{values_.get(), row_count * dimension_}, dimension_};
+  }
+
+ private:
+  const size_t dimension_;
+  size_t row_count_ = 0;
+  std::vector<TailRow> rows_;
+  std::unique_ptr<float[]> values_;  // Unused capacity stays untouched.
+  ScreenRowCodes codes_;
+};
+
+}  // namespace sivf
