@@ -18,10 +18,15 @@ struct ControllerOptions {
   Duration repair_delay = 60s;
 };
 
-// Yields the IDs of each query's `k` nearest rows in order, from an ordinary
-// complete search that probes `probe_count` lists.
+struct Neighbor {
+  RowId id = 0;
+  double distance = 0;
+};
+
+// Yields each query's `k` nearest rows in order, from an ordinary complete
+// search that probes `probe_count` lists.
 using SearchFunction =
-    std::function<Task<absl::StatusOr<std::vector<std::vector<RowId>>>>(
+    std::function<Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>>(
         std::shared_ptr<Collection> collection, RowBatch queries, uint32_t k,
         uint32_t probe_count)>;
 
