@@ -1,0 +1,26 @@
+// The request body of an import part: a .fbin file followed by the row IDs.
+//
+//   uint32   row_count
+//   uint32   dimension
+//   float32  values[row_count][dimension]
+//   uint64   ids[row_count]                 Absent from a centroid part.
+//
+// All numbers are little-endian.
+
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "kernels/matrix.h"
+
+namespace sivf {
+
+std::string EncodeImportPart(const RowBatch& rows, bool has_ids);
+
+// Returns InvalidArgument if the part is empty or its size contradicts its
+// header. Without `has_ids`, all IDs of the result are 0.
+absl::StatusOr<RowBatch> DecodeImportPart(std::string_view bytes, bool has_ids);
+
+}  // namespace sivf
