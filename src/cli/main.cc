@@ -3,8 +3,6 @@
 
 #include "cli/command.h"
 
-// NOLINTNEXTLINE(bugprone-exception-escape): only a defect throws anything
-// else.
 int main(int argc, char** argv) {
   CLI::App app("A distributed vector search engine.", "sivf");
   app.set_version_flag("--version", SIVF_VERSION);

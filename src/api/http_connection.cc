@@ -1,0 +1,335 @@
+#include "api/http_connection.h"
+
+#include <array>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "api/routes.h"
+
+namespace sivf {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using ErrorCode = boost::system::error_code;
+using Clock = std::chrono::steady_clock;
+
+// A search with the greatest dimension is small, and decodes in about 0.2 ms.
+constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
+constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
+constexpr size_t kSmallReadBytes = size_t{16} << 10;
+constexpr size_t kLargeReadBytes = size_t{256} << 10;
+// The progress that renews the transfer timeout.
+constexpr size_t kProgressBytes = size_t{64} << 10;
+// Checking periodically keeps timer operations off the path of a request.
+constexpr int kChecksPerTransferTimeout = 8;
+
+ApiResponse MakeProtocolError(int status_code, const std::string& message) {
+  ApiResponse response = MakeErrorResponse(absl::InvalidArgumentError(message));
+  response.status_code = status_code;
+  return response;
+}
+
+ApiResponse MakeParserError(ErrorCode error) {
+  if (error == http::error::body_limit) {
+    return MakeProtocolError(
+        413, absl::StrFormat("the request body exceeds the limit of %d bytes",
+                             kMaxBodyBytes));
+  }
+  if (error == http::error::header_limit) {
+    return MakeProtocolError(
+        400, absl::StrFormat("the request header exceeds the limit of %d bytes",
+                             kMaxHeaderBytes));
+  }
+  return MakeProtocolError(400, "malformed HTTP request: " + error.message());
+}
+
+ApiResponse MakeOverloadError(std::string_view resource, size_t limit) {
+  return MakeErrorResponse(absl::ResourceExhaustedError(absl::StrFormat(
+      "the node is at its limit of %d %s; retry later", limit, resource)));
+}
+
+// Reads a request, calls the service, writes the response, and repeats.
+//
+// The pending deadline check owns the connection. It has no deadline and does
+// not close during a call, so other threads may refer to it until they reply.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(HttpSocket socket, HttpServerContext& context)
+      : context_(context),
+        is_admitted_(++context.connection_count <=
+                     context.limits.max_connection_count),
+        executor_(socket.get_executor()),
+        socket_(std::move(socket)),
+        timer_(executor_) {}
+
+  ~Connection() {
+    SetInFlightBytes(0);
+    --context_.connection_count;
+  }
+
+  void Start() {
+    asio::post(executor_, [this, self = shared_from_this()] {
+      ErrorCode ignored;
+      std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
+      ScheduleDeadlineCheck();
+      if (is_admitted_) return BeginRequest();
+      Refuse(MakeOverloadError("connections",
+                               context_.limits.max_connection_count));
+    });
+  }
+
+ private:
+  // Returns a completion handler that closes the connection after an error, and
+  // otherwise calls `next` with the number of bytes transferred.
+  template <typename Next>
+  auto MakeHandler(Next next) {
+    return [this, self = shared_from_this(), next](ErrorCode error,
+                                                   size_t byte_count) {
+      if (error || !socket_.is_open()) return Close();
+      next(byte_count);
+    };
+  }
+
+  void Close() {
+    ErrorCode ignored;
+    std::ignore = socket_.close(ignored);
+    timer_.cancel();
+  }
+
+  void ScheduleDeadlineCheck() {
+    timer_.expires_after(context_.limits.transfer_timeout /
+                         kChecksPerTransferTimeout);
+    timer_.async_wait([this, self = shared_from_this()](ErrorCode /*error*/) {
+      if (!socket_.is_open() || Clock::now() >= deadline_) return Close();
+      ScheduleDeadlineCheck();
+    });
+  }
+
+  void RenewTransferDeadline() {
+    deadline_ = Clock::now() + context_.limits.transfer_timeout;
+    progress_bytes_ = 0;
+  }
+
+  void RecordProgress(size_t byte_count) {
+    progress_bytes_ += byte_count;
+    if (progress_bytes_ >= kProgressBytes) RenewTransferDeadline();
+  }
+
+  // Accounts for a body of `byte_count` bytes in place of the previous one.
+  // Returns false if it has grown and the server's total exceeds the limit.
+  bool SetInFlightBytes(size_t byte_count) {
+    if (byte_count <= kMaxSmallBodyBytes) byte_count = 0;
+    const size_t previous = std::exchange(in_flight_bytes_, byte_count);
+    if (byte_count == previous) return true;
+    // Unsigned wraparound makes the addition a subtraction if the body shrinks.
+    const size_t total = context_.in_flight_bytes += byte_count - previous;
+    return byte_count < previous ||
+           total <= context_.limits.max_in_flight_bytes;
+  }
+
+  void BeginRequest() {
+    parser_.emplace();
+    parser_->eager(true);
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    has_sent_continue_ = false;
+    is_head_ = false;
+    if (buffer_.size() > 0) {
+      RenewTransferDeadline();
+      return ParseRequest();
+    }
+    if (buffer_.capacity() >= kLargeReadBytes) buffer_.shrink_to_fit();
+    deadline_ = Clock::now() + context_.limits.idle_timeout;
+    ReadRequest();
+  }
+
+  void ReadRequest() {
+    socket_.async_read_some(
+        buffer_.prepare(in_flight_bytes_ > 0 ? kLargeReadBytes
+                                             : kSmallReadBytes),
+        MakeHandler([this](size_t byte_count) {
+          if (!parser_->got_some()) RenewTransferDeadline();
+          RecordProgress(byte_count);
+          buffer_.commit(byte_count);
+          ParseRequest();
+        }));
+  }
+
+  void ParseRequest() {
+    ErrorCode error;
+    while (buffer_.size() > 0 && !parser_->is_done() && !error) {
+      buffer_.consume(parser_->put(buffer_.data(), error));
+    }
+    // The parser does not bound chunk extensions and trailers.
+    if (error == http::error::need_more && buffer_.size() > kMaxHeaderBytes) {
+      error = http::error::header_limit;
+    }
+    if (error && error != http::error::need_more) {
+      return Refuse(MakeParserError(error));
+    }
+    if (!parser_->is_header_done()) return ReadRequest();
+
+    const auto& request = parser_->get();
+    if (!SetInFlightBytes(
+            parser_->content_length().value_or(request.body().size()))) {
+      return Refuse(MakeOverloadError("body bytes in flight",
+                                      context_.limits.max_in_flight_bytes));
+    }
+    if (parser_->is_done()) return DispatchRequest();
+    if (!has_sent_continue_ && request.version() >= 11 &&
+        boost::beast::iequals(request[http::field::expect], "100-continue")) {
+      return SendContinue();
+    }
+    ReadRequest();
+  }
+
+  void SendContinue() {
+    static constexpr std::string_view kContinue =
+        "HTTP/1.1 100 Continue\r\n\r\n";
+    has_sent_continue_ = true;
+    asio::async_write(socket_, asio::buffer(kContinue),
+                      MakeHandler([this](size_t) { ReadRequest(); }));
+  }
+
+  void DispatchRequest() {
+    deadline_ = MonotonicTime::max();
+    arrival_time_ = Clock::now();
+    keeps_alive_ = parser_->keep_alive();
+    is_head_ = parser_->get().method() == http::verb::head;
+    const auto decode_and_call = [this] {
+      context_.loop.Post([this, call = DecodeRequest()]() mutable {
+        call(context_.loop, context_.service,
+             [this](Reply reply) { EncodeReply(std::move(reply)); });
+      });
+    };
+    if (in_flight_bytes_ == 0) return decode_and_call();
+    context_.large_body_executor->Submit(decode_and_call);
+  }
+
+  // Also frees the request's body.
+  ServiceCall DecodeRequest() {
+    const auto request = parser_->release();
+    return RouteRequest(
+        {.method = is_head_ ? "GET" : std::string_view(request.method_string()),
+         .target = request.target(),
+         .body = request.body(),
+         .arrival_time = arrival_time_});
+  }
+
+  // Runs on the event loop.
+  void EncodeReply(Reply reply) {
+    const auto encode = [this](Reply& encoded) {
+      return encoded.encode(Clock::now() - arrival_time_);
+    };
+    if (reply.is_large) {
+      context_.large_body_executor->Submit(
+          [this, encode, reply = std::move(reply)]() mutable {
+            asio::post(executor_, [this, response = encode(reply)]() mutable {
+              SendResponse(std::move(response));
+            });
+          });
+    } else {
+      asio::post(executor_, [this, encode, reply = std::move(reply)]() mutable {
+        SendResponse(encode(reply));
+      });
+    }
+  }
+
+  // Answers before the end of the request, and so ends the connection.
+  void Refuse(ApiResponse response) {
+    parser_.reset();
+    keeps_alive_ = false;
+    SendResponse(std::move(response));
+  }
+
+  void SendResponse(ApiResponse response) {
+    response_body_ = std::move(response.body);
+    response_header_.clear();
+    absl::StrAppendFormat(
+        &response_header_,
+        "HTTP/1.1 %d %s\r\nContent-Type: application/json\r\n"
+        "Content-Length: %d\r\nConnection: %s\r\n%s\r\n",
+        response.status_code,
+        std::string_view(
+            http::obsolete_reason(http::int_to_status(response.status_code))),
+        response_body_.size(), keeps_alive_ ? "keep-alive" : "close",
+        response.headers);
+    unsent_ = {
+        asio::buffer(response_header_),
+        asio::buffer(response_body_, is_head_ ? 0 : response_body_.size())};
+    // The work is done, so a response is counted but never refused.
+    SetInFlightBytes(response_body_.size());
+    RenewTransferDeadline();
+    WriteResponse();
+  }
+
+  void WriteResponse() {
+    socket_.async_write_some(unsent_, MakeHandler([this](size_t byte_count) {
+                               RecordProgress(byte_count);
+                               const size_t header_bytes =
+                                   std::min(byte_count, unsent_[0].size());
+                               unsent_[0] += header_bytes;
+                               unsent_[1] += byte_count - header_bytes;
+                               if (asio::buffer_size(unsent_) > 0)
+                                 return WriteResponse();
+                               FinishResponse();
+                             }));
+  }
+
+  void FinishResponse() {
+    std::string().swap(response_body_);
+    SetInFlightBytes(0);
+    if (keeps_alive_) return BeginRequest();
+    ErrorCode ignored;
+    std::ignore = socket_.shutdown(HttpSocket::shutdown_send, ignored);
+    buffer_.clear();
+    DiscardInput();
+  }
+
+  // Reads until the client closes or the transfer timeout expires. Closing with
+  // unread input would reset the connection, and a client that is still sending
+  // would never read the response.
+  void DiscardInput() {
+    socket_.async_read_some(buffer_.prepare(kSmallReadBytes),
+                            MakeHandler([this](size_t) { DiscardInput(); }));
+  }
+
+  HttpServerContext& context_;
+  const bool is_admitted_;
+  const HttpSocket::executor_type executor_;
+  HttpSocket socket_;
+
+  asio::steady_timer timer_;
+  MonotonicTime deadline_ = MonotonicTime::max();
+  size_t progress_bytes_ = 0;
+  size_t in_flight_bytes_ = 0;  // Nonzero iff the current body is large.
+
+  boost::beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  MonotonicTime arrival_time_;
+  bool has_sent_continue_ = false;
+  bool is_head_ = false;
+  bool keeps_alive_ = false;
+
+  std::string response_header_;
+  std::string response_body_;
+  std::array<asio::const_buffer, 2> unsent_;  // Of the header and the body.
+};
+
+}  // namespace
+
+void ServeHttpConnection(HttpSocket socket, HttpServerContext& context) {
+  std::make_shared<Connection>(std::move(socket), context)->Start();
+}
+
+}  // namespace sivf

@@ -1,0 +1,35 @@
+// The part of HttpServer that serves one client.
+
+#pragma once
+
+#include <atomic>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include "api/http_server.h"
+#include "base/executor.h"
+
+namespace sivf {
+
+// The concrete executor type avoids type erasure in every socket operation.
+using HttpSocket =
+    boost::asio::basic_stream_socket<boost::asio::ip::tcp,
+                                     boost::asio::io_context::executor_type>;
+
+// What all connections of a server share. Thread-safe.
+struct HttpServerContext {
+  EventLoop& loop;
+  Service& service;
+  // Decodes and encodes large bodies, which would delay other connections.
+  Executor* large_body_executor = nullptr;
+  HttpLimits limits;
+  std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> in_flight_bytes = 0;
+};
+
+// Answers the requests on `socket` in order, on the single thread that runs its
+// io_context, until the connection ends. Counts the connection in `context`
+// before it returns. `context` must outlive the io_context.
+void ServeHttpConnection(HttpSocket socket, HttpServerContext& context);
+
+}  // namespace sivf

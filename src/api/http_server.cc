@@ -1,0 +1,131 @@
+#include "api/http_server.h"
+
+#include <pthread.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+#include <optional>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "api/http_connection.h"
+#include "api/json_decoder.h"
+#include "base/logging.h"
+#include "base/thread_pool.h"
+
+namespace sivf {
+namespace {
+
+namespace asio = boost::asio;
+using Tcp = asio::ip::tcp;
+using ErrorCode = boost::system::error_code;
+
+// A failure such as EMFILE persists, so an immediate retry would spin.
+constexpr Duration kAcceptRetryDelay = 200ms;
+
+// With one thread, a 64 MiB body would delay every other large one.
+constexpr size_t kMinLargeBodyThreadCount = 2;
+
+class BeastHttpServer final : public HttpServer {
+ public:
+  BeastHttpServer(size_t thread_count, EventLoop& loop, Service& service,
+                  const HttpLimits& limits)
+      : context_{.loop = loop, .service = service, .limits = limits},
+        io_contexts_(MakeIoContexts(thread_count)),
+        acceptor_(io_contexts_.front()),
+        retry_timer_(io_contexts_.front()),
+        large_body_pool_("http-large",
+                         std::max(thread_count, kMinLargeBodyThreadCount)) {
+    context_.large_body_executor = &large_body_pool_;
+  }
+
+  ~BeastHttpServer() override {
+    for (asio::io_context& io_context : io_contexts_) io_context.stop();
+  }
+
+  uint16_t GetPort() const override { return port_; }
+
+  // Throws boost::system::system_error.
+  void Listen(const std::string& host, uint16_t port) {
+    const Tcp::endpoint endpoint = *Tcp::resolver(io_contexts_.front())
+                                        .resolve(host, std::to_string(port))
+                                        .begin();
+    acceptor_ = Tcp::acceptor(io_contexts_.front(), endpoint);
+    port_ = acceptor_.local_endpoint().port();
+    AcceptConnection();
+    for (asio::io_context& io_context : io_contexts_) {
+      threads_.emplace_back([&io_context] {
+        pthread_setname_np(pthread_self(), "http");
+        const auto work_guard = asio::make_work_guard(io_context);
+        io_context.run();
+      });
+    }
+  }
+
+ private:
+  // One thread per io_context needs no strands and keeps its caches warm.
+  static std::deque<asio::io_context> MakeIoContexts(size_t count) {
+    std::deque<asio::io_context> io_contexts;
+    while (io_contexts.size() < count) {
+      io_contexts.emplace_back(/*concurrency_hint=*/1);
+    }
+    return io_contexts;
+  }
+
+  void AcceptConnection() {
+    acceptor_.async_accept(
+        io_contexts_[accept_count_++ % io_contexts_.size()].get_executor(),
+        [this](ErrorCode error, HttpSocket socket) {
+          if (error) return RetryAccepting(error);
+          // Connections that are being refused are bounded too.
+          if (context_.connection_count <
+              2 * context_.limits.max_connection_count) {
+            ServeHttpConnection(std::move(socket), context_);
+          }
+          AcceptConnection();
+        });
+  }
+
+  void RetryAccepting(ErrorCode error) {
+    LogWarning("cannot accept an HTTP connection on port %d: %s", port_,
+               error.message());
+    retry_timer_.expires_after(kAcceptRetryDelay);
+    retry_timer_.async_wait([this](ErrorCode) { AcceptConnection(); });
+  }
+
+  // Each member may refer to those above it.
+  HttpServerContext context_;
+  std::deque<asio::io_context> io_contexts_;
+  Tcp::acceptor acceptor_;
+  asio::steady_timer retry_timer_;
+  uint16_t port_ = 0;
+  size_t accept_count_ = 0;
+  ThreadPool large_body_pool_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
+    const std::string& address, size_t thread_count, EventLoop& loop,
+    Service& service, const HttpLimits& limits) {
+  SIVF_CHECK(thread_count >= 1);
+  const size_t colon = address.rfind(':');
+  const auto port = ParseInteger(address.substr(colon + 1), 0, 65535);
+  if (colon == std::string::npos || !port.ok()) {
+    return absl::InvalidArgumentError("expected host:port: " + address);
+  }
+  auto server =
+      std::make_unique<BeastHttpServer>(thread_count, loop, service, limits);
+  try {
+    server->Listen(address.substr(0, colon), *port);
+  } catch (const boost::system::system_error& error) {
+    return absl::UnavailableError(absl::StrFormat(
+        "cannot serve HTTP on %s: %s", address, error.code().message()));
+  }
+  return server;
+}
+
+}  // namespace sivf

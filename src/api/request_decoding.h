@@ -1,0 +1,46 @@
+// Converts JSON request bodies to the arguments of Service. The functions
+// perform no I/O. They check the syntax and the limits that do not depend on
+// the collection, and return InvalidArgument otherwise.
+
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "coordinator/service.h"
+
+namespace sivf {
+
+struct WriteRequest {
+  std::vector<RowId> ids;
+  RequestVectors vectors;  // Empty for a delete.
+  std::optional<WriteIdentity> identity;
+};
+
+struct JobRequest {
+  bool is_full = false;     // Compaction only.
+  uint32_t list_count = 0;  // Training only.
+  bool waits = true;
+};
+
+absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
+    std::string_view body);
+absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body);
+
+absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body);
+absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body);
+absl::StatusOr<std::vector<RowId>> DecodeGetRequest(std::string_view body);
+
+// Leaves `arrival_time` to the caller.
+absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
+                                                  bool is_batch);
+
+absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body);
+absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body);
+absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body);
+
+// For the calls without parameters.
+absl::Status DecodeEmptyRequest(std::string_view body);
+
+}  // namespace sivf

@@ -1,0 +1,276 @@
+#include "api/response_encoding.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/json/serialize.hpp>
+#include <boost/json/value.hpp>
+#include <charconv>
+#include <chrono>
+#include <cmath>
+#include <utility>
+
+#include "kernels/distance.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// Search results and rows are appended directly to the body, because they are
+// frequent or large. The other responses use Boost.JSON's document.
+
+constexpr size_t kMaxNumberBytes = 24;  // As in -2.2250738585072014e-308.
+
+void AppendPiece(std::string& body, std::string_view text) { body += text; }
+
+// Appends the shortest text that parses to the finite `number`.
+template <typename Number>
+  requires std::is_arithmetic_v<Number>
+void AppendPiece(std::string& body, Number number) {
+  std::array<char, kMaxNumberBytes> text;
+  const char* end = std::to_chars(text.begin(), text.end(), number).ptr;
+  body.append(text.data(), end - text.data());
+}
+
+template <typename... Pieces>
+void Append(std::string& body, const Pieces&... pieces) {
+  (AppendPiece(body, pieces), ...);
+}
+
+// Appends an array, calling `append_element` with each index.
+template <typename Function>
+void AppendArray(std::string& body, size_t size, Function append_element) {
+  body += '[';
+  for (size_t i = 0; i < size; ++i) {
+    if (i > 0) body += ',';
+    append_element(i);
+  }
+  body += ']';
+}
+
+// Appends `number` with a fraction or an exponent, because
+// a parser that reads "-0" as an integer loses the sign.
+void AppendFloat(std::string& body, double number) {
+  const size_t offset = body.size();
+  Append(body, number);
+  if (number == std::trunc(number) && body.find('e', offset) == body.npos) {
+    body += ".0";
+  }
+}
+
+void AppendSearchResult(std::string& body, const SearchResult& result,
+                        Duration server_time) {
+  Append(body, R"({"hits":)");
+  AppendArray(body, result.hits.size(), [&](size_t i) {
+    Append(body, R"({"id":")", result.hits[i].id, R"(","distance":)");
+    AppendFloat(body, result.hits[i].distance);
+    body += '}';
+  });
+  const std::vector<SegmentId>& missing_ids = result.missing_segment_ids;
+  Append(body, R"(,"partial":)", missing_ids.empty() ? "false" : "true",
+         R"(,"missing_segment_ids":)");
+  AppendArray(body, missing_ids.size(),
+              [&](size_t i) { Append(body, "\"", missing_ids[i], "\""); });
+  const SearchStats& stats = result.stats;
+  Append(body, R"(,"snapshot_version":")", result.snapshot_version);
+  Append(body, R"(","routing":")",
+         result.is_routing_shared ? "shared" : "per_segment");
+  Append(body, R"(","stats":{"nprobe":)", stats.probe_count);
+  Append(body, R"(,"routing_count":)", stats.routing_count);
+  Append(body, R"(,"segment_count":)", stats.segment_count);
+  Append(body, R"(,"worker_count":)", stats.worker_count);
+  Append(body, R"(,"scanned_row_count":)", stats.scanned_row_count);
+  Append(body, R"(,"tail_row_count":)", stats.tail_row_count);
+  Append(body, R"(,"server_time_ms":)");
+  AppendFloat(body,
+              std::chrono::duration<double, std::milli>(server_time).count());
+  body += "}}";
+}
+
+size_t EstimateEncodedBytes(const SearchResult& result) {
+  constexpr size_t kBytesBesideHits = 320;
+  constexpr size_t kBytesPerHit = 56;
+  return kBytesBesideHits + (result.hits.size() * kBytesPerHit);
+}
+
+template <typename Range, typename Function>
+json::array ConvertArray(const Range& values, Function convert) {
+  json::array array;
+  for (const auto& value : values) array.emplace_back(convert(value));
+  return array;
+}
+
+json::array ConvertStrings(const std::vector<std::string>& values) {
+  return json::array(values.begin(), values.end());
+}
+
+// 0 stands for a value that is chosen later.
+json::value ConvertZeroToNull(uint32_t value) {
+  return value == 0 ? json::value() : json::value(value);
+}
+
+json::object ConvertError(const absl::Status& error) {
+  json::object object = {{"code", absl::StatusCodeToString(error.code())},
+                         {"retryable", IsRetryable(error.code())},
+                         {"message", json::string_view(GetMessage(error))}};
+  const std::vector<SegmentId> missing_ids = GetMissingSegmentIds(error);
+  if (!missing_ids.empty()) {
+    object["missing_segment_ids"] = ConvertArray(
+        missing_ids, [](SegmentId id) { return std::to_string(id); });
+  }
+  return object;
+}
+
+json::object ConvertSegment(const SegmentDescription& segment) {
+  return {{"segment_id", std::to_string(segment.segment_id)},
+          {"row_count", segment.row_count},
+          {"fingerprint", segment.fingerprint},
+          {"node_ids", ConvertStrings(segment.node_ids)}};
+}
+
+json::object ConvertNode(const NodeDescription& node) {
+  const proto::NodeRegistration& registration = node.registration;
+  json::array roles;
+  if (registration.is_worker()) roles.emplace_back("worker");
+  if (registration.is_log_replica()) roles.emplace_back("log_replica");
+  if (registration.is_controller()) roles.emplace_back("controller");
+  return {{"node_id", registration.node_id()},
+          {"endpoint", registration.http_endpoint()},
+          {"rpc_address", registration.rpc_address()},
+          {"roles", std::move(roles)},
+          {"live", node.is_live}};
+}
+
+json::object ConvertHealth(const CollectionHealth& health) {
+  return {
+      {"name", health.name},
+      {"ready", health.waiting_reason.empty()},
+      {"waiting_reason", health.waiting_reason},
+      {"log_node_ids", ConvertStrings(health.log_node_ids)},
+      {"segment_count", health.segment_count},
+      {"under_replicated_segment_count", health.under_replicated_segment_count},
+      {"tail_row_count", health.tail_row_count}};
+}
+
+}  // namespace
+
+int GetHttpStatusCode(absl::StatusCode code) {
+  switch (code) {
+    case absl::StatusCode::kInvalidArgument:
+      return 400;
+    case absl::StatusCode::kUnauthenticated:
+      return 401;
+    case absl::StatusCode::kPermissionDenied:
+      return 403;
+    case absl::StatusCode::kNotFound:
+      return 404;
+    case absl::StatusCode::kAlreadyExists:
+      return 409;
+    case absl::StatusCode::kResourceExhausted:
+      return 429;
+    case absl::StatusCode::kUnavailable:
+      return 503;
+    case absl::StatusCode::kDeadlineExceeded:
+      return 504;
+    default:
+      return 500;
+  }
+}
+
+bool IsRetryable(absl::StatusCode code) {
+  return code == absl::StatusCode::kResourceExhausted ||
+         code == absl::StatusCode::kUnavailable ||
+         code == absl::StatusCode::kDeadlineExceeded;
+}
+
+std::string EncodeError(const absl::Status& error) {
+  return json::serialize(json::object{{"error", ConvertError(error)}});
+}
+
+std::string EncodeSearchResult(const SearchResult& result,
+                               Duration server_time) {
+  std::string body;
+  body.reserve(EstimateEncodedBytes(result));
+  AppendSearchResult(body, result, server_time);
+  return body;
+}
+
+std::string EncodeSearchResults(std::span<const SearchResult> results,
+                                Duration server_time) {
+  std::string body = R"({"results":)";
+  AppendArray(body, results.size(), [&](size_t i) {
+    AppendSearchResult(body, results[i], server_time);
+  });
+  body += '}';
+  return body;
+}
+
+std::string EncodeRows(const RowBatch& rows) {
+  std::string body = R"({"rows":)";
+  AppendArray(body, rows.ids.size(), [&](size_t row_index) {
+    const std::span<const float> vector = rows.GetVectors().GetRow(row_index);
+    Append(body, R"({"id":")", rows.ids[row_index], R"(","vector":)");
+    AppendArray(body, vector.size(),
+                [&](size_t i) { AppendFloat(body, vector[i]); });
+    Append(body, R"(,"attributes":{}})");
+  });
+  body += '}';
+  return body;
+}
+
+std::string EncodeSnapshotVersion(LogIndex version) {
+  std::string body;
+  Append(body, R"({"snapshot_version":")", version, R"("})");
+  return body;
+}
+
+std::string EncodeCollection(const CollectionDescription& collection) {
+  const proto::CollectionSettings& settings = collection.settings;
+  return json::serialize(json::object{
+      {"name", collection.name},
+      {"dimension", settings.dimension()},
+      {"metric", json::string_view(
+                     GetMetricName(static_cast<Metric>(settings.metric())))},
+      {"replication_factor", settings.replication_factor()},
+      {"attributes", json::object()},
+      {"list_count", ConvertZeroToNull(settings.list_count())},
+      {"segment_rows", settings.segment_rows()},
+      {"auto_compaction", settings.auto_compaction()},
+      {"row_count", collection.row_count},
+      {"tail_row_count", collection.tail_row_count},
+      {"snapshot_version", std::to_string(collection.snapshot_version)},
+      {"log_node_ids", ConvertStrings(collection.log_node_ids)},
+      {"max_list_row_count", collection.max_list_row_count},
+      {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
+      {"segments", ConvertArray(collection.segments, ConvertSegment)}});
+}
+
+std::string EncodeCollectionNames(const std::vector<std::string>& names) {
+  return json::serialize(json::object{{"collections", ConvertStrings(names)}});
+}
+
+std::string EncodeJob(const JobDescription& job) {
+  json::object object = {{"job_id", job.job_id},
+                         {"collection", job.collection_name},
+                         {"kind", job.kind},
+                         {"state", job.state},
+                         {"progress", job.progress}};
+  if (!job.error.ok()) object["error"] = ConvertError(job.error);
+  return json::serialize(object);
+}
+
+std::string EncodeCluster(const ClusterDescription& cluster) {
+  return json::serialize(json::object{
+      {"node_id", cluster.node_id},
+      {"controller_node_id", cluster.controller_node_id},
+      {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
+      {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
+}
+
+std::string EncodeStringField(std::string_view name, std::string_view value) {
+  json::object object;
+  object[name] = value;
+  return json::serialize(object);
+}
+
+}  // namespace sivf

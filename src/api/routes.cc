@@ -1,0 +1,200 @@
+#include "api/routes.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "api/json_decoder.h"
+#include "api/response_encoding.h"
+#include "api/service_calls.h"
+#include "formats/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kMaxCollectionNameBytes = 64;
+constexpr size_t kMaxJobIdBytes = 128;
+constexpr Duration kMaxJobWait = 60s;
+
+struct Route {
+  std::string_view method;
+  std::string_view pattern;  // A name in braces matches one path segment.
+  BoundCall (*bind)(CallArguments);
+  bool accepts_wait = false;  // The query parameter wait_ms.
+};
+
+// Searched in order, so the frequent calls come first.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"POST", "/v1/collections/{name}/search", BindSearch},
+    {"POST", "/v1/collections/{name}/upsert", BindUpsert},
+    {"POST", "/v1/collections/{name}/delete", BindDelete},
+    {"POST", "/v1/collections/{name}/get", BindGet},
+    {"POST", "/v1/collections/{name}/search_batch", BindSearchBatch},
+    {"POST", "/v1/collections/{name}/sessions", BindCreateSession},
+    {"POST", "/v1/collections/{name}/compact", BindCompact},
+    {"POST", "/v1/collections/{name}/train", BindTrain},
+    {"POST", "/v1/collections/{name}/imports", BindStartImport},
+    {"GET", "/v1/collections/{name}", BindDescribeCollection},
+    {"PUT", "/v1/collections/{name}", BindCreateCollection},
+    {"PATCH", "/v1/collections/{name}", BindUpdateCollection},
+    {"DELETE", "/v1/collections/{name}", BindDropCollection},
+    {"GET", "/v1/collections", BindListCollections},
+    {"GET", "/v1/jobs/{job_id}", BindDescribeJob, /*accepts_wait=*/true},
+    {"DELETE", "/v1/jobs/{job_id}", BindCancelJob},
+    {"PUT", "/v1/jobs/{job_id}/parts/{index}", BindAddRowPart},
+    {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", BindAddCentroidPart},
+    {"POST", "/v1/jobs/{job_id}/commit", BindCommitImport},
+    {"GET", "/v1/cluster", BindDescribeCluster},
+    {"GET", "/livez", BindLiveness},
+    {"GET", "/readyz", BindReadiness},
+});
+
+// Removes and returns the text before the first `delimiter`, and removes that.
+std::string_view ConsumeUntil(std::string_view& text, char delimiter) {
+  const std::string_view prefix = text.substr(0, text.find(delimiter));
+  text.remove_prefix(std::min(text.size(), prefix.size() + 1));
+  return prefix;
+}
+
+struct PathParameters {
+  std::optional<std::string_view> name;
+  std::optional<std::string_view> job_id;
+  std::optional<std::string_view> index;
+};
+
+std::optional<PathParameters> MatchPath(std::string_view pattern,
+                                        std::string_view path) {
+  PathParameters parameters;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view expected = ConsumeUntil(pattern, '/');
+    const std::string_view segment = ConsumeUntil(path, '/');
+    if (expected == "{name}") {
+      parameters.name = segment;
+    } else if (expected == "{job_id}") {
+      parameters.job_id = segment;
+    } else if (expected == "{index}") {
+      parameters.index = segment;
+    } else if (expected != segment) {
+      return std::nullopt;
+    }
+  }
+  if (!pattern.empty() || !path.empty()) return std::nullopt;
+  return parameters;
+}
+
+absl::Status ValidateJobId(std::string_view job_id) {
+  if (job_id.size() <= kMaxJobIdBytes &&
+      std::ranges::all_of(job_id, absl::ascii_isgraph)) {
+    return absl::OkStatus();
+  }
+  return absl::NotFoundError(
+      absl::StrFormat("job %s does not exist", QuoteText(job_id)));
+}
+
+absl::StatusOr<uint64_t> ParseParameter(std::string_view name,
+                                        std::string_view text, uint64_t max) {
+  absl::StatusOr<uint64_t> value = ParseInteger(text, 0, max);
+  if (value.ok()) return value;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s %s", name, GetMessage(value.status())));
+}
+
+absl::StatusOr<Duration> ParseQueryString(const Route& route,
+                                          std::string_view query) {
+  if (query.empty()) return Duration::zero();
+  const std::string_view name = ConsumeUntil(query, '=');
+  if (!route.accepts_wait || name != "wait_ms") {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s %s has no query parameter %s", route.method,
+                        route.pattern, QuoteText(name)));
+  }
+  SIVF_ASSIGN_OR_RETURN(const uint64_t wait_ms,
+                        ParseParameter(name, query, kMaxJobWait / 1ms));
+  return std::chrono::milliseconds(wait_ms);
+}
+
+BoundCall BindRoute(const Route& route, const PathParameters& parameters,
+                    std::string_view query, const ApiRequest& request) {
+  CallArguments arguments{.body = request.body,
+                          .arrival_time = request.arrival_time};
+  if (parameters.name.has_value()) {
+    SIVF_RETURN_IF_ERROR(ValidateCollectionName(*parameters.name));
+    arguments.name = *parameters.name;
+  }
+  if (parameters.job_id.has_value()) {
+    SIVF_RETURN_IF_ERROR(ValidateJobId(*parameters.job_id));
+    arguments.name = *parameters.job_id;
+  }
+  if (parameters.index.has_value()) {
+    SIVF_ASSIGN_OR_RETURN(
+        arguments.part_index,
+        ParseParameter("the part index", *parameters.index,
+                       std::numeric_limits<uint32_t>::max() - 1));
+  }
+  SIVF_ASSIGN_OR_RETURN(arguments.max_wait, ParseQueryString(route, query));
+  return route.bind(std::move(arguments));
+}
+
+ServiceCall MakeRefusal(ApiResponse response) {
+  return
+      [response = std::move(response)](
+          EventLoop& /*loop*/, Service& /*service*/, ReplyCallback callback) {
+        callback({[response](Duration /*server_time*/) { return response; }});
+      };
+}
+
+}  // namespace
+
+ServiceCall RouteRequest(const ApiRequest& request) {
+  std::string_view query = request.target;
+  const std::string_view path = ConsumeUntil(query, '?');
+  std::string allowed_methods;
+  for (const Route& route : kRoutes) {
+    const std::optional<PathParameters> parameters =
+        MatchPath(route.pattern, path);
+    if (!parameters.has_value()) continue;
+    if (route.method == request.method) {
+      BoundCall call = BindRoute(route, *parameters, query, request);
+      return call.ok() ? *std::move(call)
+                       : MakeRefusal(MakeErrorResponse(call.status()));
+    }
+    if (!allowed_methods.empty()) allowed_methods += ", ";
+    allowed_methods += route.method;
+  }
+  if (allowed_methods.empty()) {
+    return MakeRefusal(MakeErrorResponse(absl::NotFoundError(
+        absl::StrFormat("the API has no path %s", QuoteText(path)))));
+  }
+  return MakeRefusal(
+      {.status_code = 405,
+       .body = EncodeError(absl::InvalidArgumentError(absl::StrFormat(
+           "%s does not accept the method %s, expected %s", QuoteText(path),
+           QuoteText(request.method), allowed_methods))),
+       .headers = absl::StrFormat("Allow: %s\r\n", allowed_methods)});
+}
+
+ApiResponse MakeErrorResponse(const absl::Status& error) {
+  return {.status_code = GetHttpStatusCode(error.code()),
+          .body = EncodeError(error),
+          .headers = IsRetryable(error.code()) ? "Retry-After: 1\r\n" : ""};
+}
+
+absl::Status ValidateCollectionName(std::string_view name) {
+  const auto is_valid = [](char character) {
+    return absl::ascii_isalnum(character) || character == '_' ||
+           character == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxCollectionNameBytes &&
+      std::ranges::all_of(name, is_valid)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the collection name %s does not match [A-Za-z0-9_-]{1,%d}",
+      QuoteText(name), kMaxCollectionNameBytes));
+}
+
+}  // namespace sivf
