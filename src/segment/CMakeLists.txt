@@ -1,1 +1,2 @@
-sivf_add_module(segment DEPENDS sivf_routing TEST_DEPENDS sivf_simulation)
+sivf_add_module(segment DEPENDS sivf_routing
+                TEST_DEPENDS sivf_bench sivf_simulation)

@@ -1,41 +1,50 @@
 #pragma once
 
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
+#include <string_view>
 
-#include "absl/functional/function_ref.h"
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
 #include "routing/routing_model.h"
+#include "segment/list_directory.h"
+#include "segment/resident_buffer.h"
+#include "segment/segment_format.h"
 
 namespace sivf {
 
-// Position of a row in its segment. Rows are grouped by ascending list ID.
-using RowPosition = uint32_t;
+class SectionTable;
 
 // An immutable file of rows with distinct IDs, grouped by the lists of one
 // routing model. Compact codes are resident; float32 rows are mapped from the
 // file and verified when read. Thread-safe.
 class Segment {
  public:
-  // Verifies the header and resident sections, that the file carries the
-  // fingerprint of `model`, and that `model` assigns a sample of rows to the
-  // lists that store them. Returns DataLoss if a check fails.
+  struct Row {
+    RowId id = 0;
+    std::span<const float> vector;
+  };
+
+  // Verifies every section but the float32 rows, that the file carries the
+  // fingerprint of `model` and was encoded with its centroids, and that `model`
+  // assigns a sample of rows to the lists that store them. Returns DataLoss if
+  // a check fails.
   static absl::StatusOr<std::shared_ptr<const Segment>> Open(
       const File& file, std::shared_ptr<const RoutingModel> model);
 
-  ~Segment();
-
-  const RoutingModel& GetModel() const;
-  size_t GetRowCount() const;
+  const RoutingModel& GetModel() const { return *model_; }
+  size_t GetRowCount() const { return row_ids_.size(); }
 
   // Returns the position of the first row whose list ID is at least `list_id`,
   // which may equal the list count.
-  RowPosition GetListBegin(ListId list_id) const;
+  RowPosition GetListBegin(ListId list_id) const {
+    return directory_.GetListBegin(list_id);
+  }
 
-  RowId GetRowId(RowPosition position) const;
+  RowId GetRowId(RowPosition position) const { return row_ids_[position]; }
 
   // Takes logarithmic time.
   std::optional<RowPosition> FindRow(RowId id) const;
@@ -43,6 +52,57 @@ class Segment {
   // Returns the stored bits, valid as long as the segment exists, or DataLoss
   // if they fail their checksum.
   absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
+
+  // The following methods serve scans.
+
+  // Returns the codes from `position` on, which begins a list or a block of it.
+  const uint32_t* GetCodes(RowPosition position) const {
+    return reinterpret_cast<const uint32_t*>(codes_->GetBytes().data()) +
+           position * code_word_count_;
+  }
+
+  // Returns the unverified bytes that ReadRow reads.
+  std::string_view GetRecord(RowPosition position) const {
+    const size_t byte_count = GetRecordByteCount(dimension_);
+    return {records_ + position * byte_count, byte_count};
+  }
+
+  // Returns nothing if the row fails its checksum.
+  std::optional<Row> ReadRow(RowPosition position) const {
+    const char* const record = GetRecord(position).data();
+    Row row = {
+        .vector = {reinterpret_cast<const float*>(record + sizeof(RowId)),
+                   dimension_}};
+    uint32_t checksum = 0;
+    std::memcpy(&row.id, record, sizeof(row.id));
+    std::memcpy(&checksum, row.vector.data() + dimension_, sizeof(checksum));
+    if (ComputeRecordChecksum(position, row.id, row.vector) != checksum) {
+      return std::nullopt;
+    }
+    return row;
+  }
+
+  // Returns the error for a row that fails its checksum.
+  static absl::Status MakeCorruptRowError(RowPosition position);
+
+ private:
+  Segment(std::shared_ptr<const RoutingModel> model,
+          std::unique_ptr<MappedFile> mapping);
+
+  absl::Status LoadRows(const SectionTable& table);
+  absl::Status LoadLists(const SectionTable& table);
+  absl::Status VerifyAssignments() const;
+
+  size_t dimension_;
+  size_t code_word_count_;
+  ListDirectory directory_;
+  std::optional<ResidentBuffer> codes_;
+  std::shared_ptr<const RoutingModel> model_;
+  std::unique_ptr<MappedFile> mapping_;
+  // These point into `mapping_`.
+  const char* records_ = nullptr;
+  std::span<const RowId> row_ids_;
+  std::span<const RowPosition> id_index_;
 };
 
 }  // namespace sivf

@@ -1,0 +1,240 @@
+#include "kernels/code_scan.h"
+
+#include <immintrin.h>
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "kernels/instruction_set.h"
+
+namespace sivf {
+namespace {
+
+float ComputeLowerBound(const CodeQuery& query, int sum, uint32_t factor_word) {
+  const float offset = GetOffsetFactor(factor_word);
+  float bound = std::fma(offset, query.offset_weight, query.constant);
+  bound = std::fma(std::abs(offset), query.offset_magnitude_weight, bound);
+  const float weight =
+      std::fma(static_cast<float>(sum), query.sum_weight, query.scale_weight);
+  return std::fma(GetScaleFactor(factor_word), weight, bound);
+}
+
+size_t ScanCodesScalar(const CodeRun& run, const CodeQuery& query,
+                       float threshold, float* lower_bounds,
+                       uint32_t* row_indexes) {
+  size_t count = 0;
+  for (size_t row = 0; row < run.row_count; ++row) {
+    const size_t block_begin = row - row % kCodeBlockRowCount;
+    const size_t stride =
+        std::min(kCodeBlockRowCount, run.row_count - block_begin);
+    const uint32_t* word =
+        run.words + block_begin * (query.tables.size() + 1) + row - block_begin;
+    int sum = 0;
+    for (const SignWordTable& table : query.tables) {
+      for (size_t nibble = 0; nibble < 8; ++nibble) {
+        sum += table.sums[nibble % 2][nibble / 2][(*word >> (4 * nibble)) & 15];
+      }
+      word += stride;
+    }
+    const float bound = ComputeLowerBound(query, sum, *word);
+    if (bound > threshold) continue;
+    lower_bounds[count] = bound;
+    row_indexes[count++] = run.first_row_index + row;
+  }
+  return count;
+}
+
+SIVF_TARGET_AVX2 inline __m256i LoadAvx2(const void* address) {
+  return _mm256_loadu_si256(static_cast<const __m256i*>(address));
+}
+
+// 16-bit sums of the even and odd bytes. Each grows by at most 240 per sign
+// word, so 128 words do not overflow.
+struct ByteSumsAvx2 {
+  __m256i even;
+  __m256i odd;
+};
+
+// Adds the table entries for bytes `byte` and `byte` + 1 of 16 sign words. The
+// 64-bit elements of `bytes` alternate between the two.
+SIVF_TARGET_AVX2 inline void AddBytePairAvx2(__m256i bytes,
+                                             const SignWordTable& table,
+                                             size_t byte, ByteSumsAvx2& sums) {
+  const __m256i mask = _mm256_set1_epi8(15);
+  const __m256i planes =
+      _mm256_permute4x64_epi64(bytes, _MM_SHUFFLE(3, 1, 2, 0));
+  const __m256i entries = _mm256_add_epi8(
+      _mm256_shuffle_epi8(LoadAvx2(table.sums[0][byte]), planes & mask),
+      _mm256_shuffle_epi8(LoadAvx2(table.sums[1][byte]),
+                          _mm256_srli_epi16(planes, 4) & mask));
+  sums.even = _mm256_add_epi16(
+      sums.even, _mm256_maddubs_epi16(_mm256_set1_epi16(1), entries));
+  sums.odd = _mm256_add_epi16(sums.odd, _mm256_srai_epi16(entries, 8));
+}
+
+// Writes the bounds of 8 rows and returns the mask of those that pass. The two
+// halves of `partial_sums` are added.
+SIVF_TARGET_AVX2 inline uint32_t ComputeBoundsAvx2(const CodeQuery& query,
+                                                   __m256i partial_sums,
+                                                   const uint32_t* factor_words,
+                                                   float threshold,
+                                                   float* bounds) {
+  const __m256i sums = _mm256_add_epi32(
+      _mm256_cvtepi16_epi32(_mm256_castsi256_si128(partial_sums)),
+      _mm256_cvtepi16_epi32(_mm256_extracti128_si256(partial_sums, 1)));
+  const __m256i factors = LoadAvx2(factor_words);
+  __m256 bound = _mm256_fmadd_ps(
+      _mm256_castsi256_ps(factors & _mm256_set1_epi32(~0xffff)),
+      _mm256_set1_ps(query.offset_weight), _mm256_set1_ps(query.constant));
+  bound = _mm256_fmadd_ps(
+      _mm256_castsi256_ps(factors & _mm256_set1_epi32(0x7fff0000)),
+      _mm256_set1_ps(query.offset_magnitude_weight), bound);
+  bound = _mm256_fmadd_ps(_mm256_castsi256_ps(_mm256_slli_epi32(factors, 16)),
+                          _mm256_fmadd_ps(_mm256_cvtepi32_ps(sums),
+                                          _mm256_set1_ps(query.sum_weight),
+                                          _mm256_set1_ps(query.scale_weight)),
+                          bound);
+  _mm256_storeu_ps(bounds, bound);
+  return _mm256_movemask_ps(
+      _mm256_cmp_ps(bound, _mm256_set1_ps(threshold), _CMP_NGT_UQ));
+}
+
+// A byte shuffle has one table per 128-bit half, so the words of a block are
+// transposed until each half holds one byte position of all 16 rows.
+SIVF_TARGET_AVX2 size_t ScanCodesAvx2(const CodeRun& run, const CodeQuery query,
+                                      float threshold, float* lower_bounds,
+                                      uint32_t* row_indexes) {
+  const __m256i transposition = _mm256_broadcastsi128_si256(
+      _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
+  const uint32_t* words = run.words;
+  size_t count = 0;
+  for (size_t row = 0; row < run.row_count; row += kCodeBlockRowCount) {
+    const size_t stride = std::min(kCodeBlockRowCount, run.row_count - row);
+    ByteSumsAvx2 sums = {};
+    for (const SignWordTable& table : query.tables) {
+      const __m256i first = _mm256_shuffle_epi8(LoadAvx2(words), transposition);
+      const __m256i second =
+          _mm256_shuffle_epi8(LoadAvx2(words + 8), transposition);
+      AddBytePairAvx2(_mm256_unpacklo_epi32(first, second), table, 0, sums);
+      AddBytePairAvx2(_mm256_unpackhi_epi32(first, second), table, 2, sums);
+      words += stride;
+    }
+    // Rows 0-3 and 8-11, and rows 4-7 and 12-15.
+    const __m256i low = _mm256_unpacklo_epi16(sums.even, sums.odd);
+    const __m256i high = _mm256_unpackhi_epi16(sums.even, sums.odd);
+    float bounds[kCodeBlockRowCount];
+    uint32_t mask = ComputeBoundsAvx2(query, _mm256_unpacklo_epi64(low, high),
+                                      words, threshold, bounds) |
+                    ComputeBoundsAvx2(query, _mm256_unpackhi_epi64(low, high),
+                                      words + 8, threshold, bounds + 8)
+                        << 8;
+    words += stride;
+    for (mask = _bzhi_u32(mask, stride); mask != 0; mask &= mask - 1) {
+      const int lane = std::countr_zero(mask);
+      lower_bounds[count] = bounds[lane];
+      row_indexes[count++] = run.first_row_index + row + lane;
+    }
+  }
+  return count;
+}
+
+// Returns the sums of the two table entries of each byte of `words`. A byte
+// permutation has 64 entries: the nibble and its byte position form the index.
+SIVF_TARGET_AVX512 inline __m512i LookUpAvx512(__m512i words,
+                                               const SignWordTable& table) {
+  const __m512i mask = _mm512_set1_epi8(15);
+  const __m512i positions = _mm512_set1_epi32(0x30201000);
+  return _mm512_add_epi8(
+      _mm512_permutexvar_epi8((words & mask) | positions,
+                              _mm512_load_si512(table.sums[0])),
+      _mm512_permutexvar_epi8((_mm512_srli_epi32(words, 4) & mask) | positions,
+                              _mm512_load_si512(table.sums[1])));
+}
+
+// `kWordCount` is the number of sign words, or 0 if it is not a constant.
+template <size_t kWordCount>
+SIVF_TARGET_AVX512 size_t ScanCodesAvx512(const CodeRun run,
+                                          const CodeQuery query,
+                                          float threshold, float* lower_bounds,
+                                          uint32_t* row_indexes) {
+  const size_t word_count = kWordCount != 0 ? kWordCount : query.tables.size();
+  const SignWordTable* __restrict tables = query.tables.data();
+  const uint32_t* words = run.words;
+  __m512i indexes = _mm512_add_epi32(
+      _mm512_set1_epi32(static_cast<int>(run.first_row_index)),
+      _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
+  size_t count = 0;
+  for (size_t row = 0; row < run.row_count; row += kCodeBlockRowCount) {
+    const size_t stride = std::min(kCodeBlockRowCount, run.row_count - row);
+    __m512i sums = _mm512_setzero_si512();
+#pragma unroll 4
+    for (size_t word = 0; word < word_count; ++word, words += stride) {
+      sums = _mm512_dpbusd_epi32(
+          sums, _mm512_set1_epi8(1),
+          LookUpAvx512(_mm512_loadu_si512(words), tables[word]));
+    }
+    const __m512i factors = _mm512_loadu_si512(words);
+    words += stride;
+    __m512 bounds = _mm512_fmadd_ps(
+        _mm512_castsi512_ps(factors & _mm512_set1_epi32(~0xffff)),
+        _mm512_set1_ps(query.offset_weight), _mm512_set1_ps(query.constant));
+    bounds = _mm512_fmadd_ps(
+        _mm512_castsi512_ps(factors & _mm512_set1_epi32(0x7fff0000)),
+        _mm512_set1_ps(query.offset_magnitude_weight), bounds);
+    bounds =
+        _mm512_fmadd_ps(_mm512_castsi512_ps(_mm512_slli_epi32(factors, 16)),
+                        _mm512_fmadd_ps(_mm512_cvtepi32_ps(sums),
+                                        _mm512_set1_ps(query.sum_weight),
+                                        _mm512_set1_ps(query.scale_weight)),
+                        bounds);
+    // About a fifth of the blocks hold a passing row, so a branch around the
+    // stores would be mispredicted often.
+    const __mmask16 mask =
+        _mm512_mask_cmp_ps_mask(_bzhi_u32(0xffff, stride), bounds,
+                                _mm512_set1_ps(threshold), _CMP_NGT_UQ);
+    _mm512_storeu_ps(lower_bounds + count,
+                     _mm512_mask_compress_ps(bounds, mask, bounds));
+    _mm512_storeu_si512(row_indexes + count,
+                        _mm512_mask_compress_epi32(indexes, mask, indexes));
+    count += std::popcount(uint32_t{mask});
+    indexes = _mm512_add_epi32(indexes, _mm512_set1_epi32(kCodeBlockRowCount));
+  }
+  return count;
+}
+
+}  // namespace
+
+void BuildSignWordTables(std::span<const int8_t> levels,
+                         std::span<SignWordTable> tables) {
+  // Byte i of element b is 1 iff bit b of i is set.
+  static constexpr uint64_t kSubsets[] = {
+      0x0100010001000100, 0x0101000001010000, 0x0101010100000000};
+  static constexpr uint64_t kEachByte = 0x0101010101010101;
+  // Adding 128 to each byte keeps it positive, so no borrow crosses bytes.
+  static constexpr uint64_t kBias = 128 * kEachByte;
+  for (size_t nibble = 0; nibble < levels.size() / 4; ++nibble) {
+    const int8_t* level = &levels[4 * nibble];
+    const uint64_t low = kBias + level[0] * kSubsets[0] +
+                         level[1] * kSubsets[1] + level[2] * kSubsets[2];
+    const uint64_t sums[] = {low ^ kBias, (low + level[3] * kEachByte) ^ kBias};
+    std::memcpy(tables[nibble / 8].sums[nibble % 2][nibble / 2 % 4], sums,
+                sizeof(sums));
+  }
+}
+
+size_t ScanCodes(const CodeRun& run, const CodeQuery& query, float threshold,
+                 float* lower_bounds, uint32_t* row_indexes) {
+  const InstructionSet instruction_set = GetInstructionSet();
+  if (instruction_set == InstructionSet::kAvx512) {
+    const auto scan =
+        query.tables.size() == 4 ? ScanCodesAvx512<4> : ScanCodesAvx512<0>;
+    return scan(run, query, threshold, lower_bounds, row_indexes);
+  }
+  if (instruction_set == InstructionSet::kAvx2) {
+    return ScanCodesAvx2(run, query, threshold, lower_bounds, row_indexes);
+  }
+  return ScanCodesScalar(run, query, threshold, lower_bounds, row_indexes);
+}
+
+}  // namespace sivf

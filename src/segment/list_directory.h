@@ -1,0 +1,56 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "segment/segment_format.h"
+
+namespace sivf {
+
+// Maps list IDs to positions in constant time, with 4 bytes per non-empty list
+// and 2 bits per list up to the last non-empty one.
+class ListDirectory {
+ public:
+  ListDirectory() = default;
+
+  // Requires at least one entry, and ascending list IDs and ends.
+  explicit ListDirectory(std::span<const ListEntry> lists)
+      : groups_(lists.back().list_id / kGroupSize + 1), begins_(1) {
+    begins_.reserve(lists.size() + 1);
+    for (const ListEntry& list : lists) {
+      groups_[list.list_id / kGroupSize].non_empty_bits |=
+          1U << (list.list_id % kGroupSize);
+      begins_.push_back(list.end);
+    }
+    uint32_t rank = 0;
+    for (Group& group : groups_) {
+      group.rank = rank;
+      rank += std::popcount(group.non_empty_bits);
+    }
+  }
+
+  // Returns the position of the first row whose list ID is at least `list_id`.
+  RowPosition GetListBegin(ListId list_id) const {
+    if (list_id / kGroupSize >= groups_.size()) return begins_.back();
+    const Group& group = groups_[list_id / kGroupSize];
+    const uint32_t lower_bits = (1U << (list_id % kGroupSize)) - 1;
+    return begins_[group.rank +
+                   std::popcount(group.non_empty_bits & lower_bits)];
+  }
+
+ private:
+  static constexpr size_t kGroupSize = 32;
+
+  struct Group {
+    uint32_t non_empty_bits = 0;
+    uint32_t rank = 0;  // The number of non-empty lists in earlier groups.
+  };
+
+  std::vector<Group> groups_;
+  // The begin of each non-empty list, then the row count.
+  std::vector<RowPosition> begins_;
+};
+
+}  // namespace sivf

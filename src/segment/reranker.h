@@ -1,0 +1,69 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "segment/segment_scan.h"
+#include "segment/survivor_buffer.h"
+
+namespace sivf {
+
+// A row of the scanned segments.
+struct RowLocation {
+  size_t segment_index = 0;
+  RowPosition position = 0;
+};
+
+// Returns the threshold of `query` in the precision of lower bounds. Rounding
+// is monotonic, so a bound above it is also above the float64 threshold.
+inline float GetBoundThreshold(const ScanQuery& query) {
+  return static_cast<float>(query.result->GetThreshold());
+}
+
+// Reads float32 rows and offers them to queries at their canonical distance.
+// Rows are numbered consecutively across segments. Memory is reused.
+class Reranker {
+ public:
+  // Starts on the longest prefix of `segments` from `first_segment_index` whose
+  // rows 32 bits can number, and returns the index of its end. The arguments
+  // must outlive the following calls.
+  size_t Reset(std::span<const Segment* const> segments,
+               size_t first_segment_index, const RowFilter& filter);
+
+  uint32_t GetRowIndex(RowLocation location) const {
+    return first_row_indexes_[location.segment_index - first_segment_index_] +
+           location.position;
+  }
+
+  // Reranks and removes the lowest rows of `survivors`, then drops those above
+  // the new threshold. Removes at least one row unless the buffer is empty.
+  void RerankLowestRows(SurvivorBuffer& survivors, const ScanQuery& query);
+
+  // Offers all rows of `run` to each of `queries`.
+  void ScanExactly(const CodeRun& run, std::span<ScanQuery* const> queries);
+
+  // Returns a row that failed its checksum since Reset, if any.
+  const std::optional<RowLocation>& GetCorruptRow() const {
+    return corrupt_row_;
+  }
+
+ private:
+  RowLocation LocateRow(uint32_t row_index) const;
+  void PrefetchRow(RowLocation location) const;
+  std::optional<Segment::Row> ReadRow(RowLocation location);
+  void OfferRow(RowLocation location, const Segment::Row& row,
+                float lower_bound, const ScanQuery& query) const;
+
+  std::span<const Segment* const> segments_;
+  size_t first_segment_index_ = 0;
+  const RowFilter* filter_ = nullptr;
+  Metric metric_ = Metric::kL2;
+  std::optional<RowLocation> corrupt_row_;
+  std::vector<uint32_t> first_row_indexes_;
+  SurvivorBuffer round_;
+  std::vector<RowLocation> locations_;  // Of the rows in `round_`.
+};
+
+}  // namespace sivf

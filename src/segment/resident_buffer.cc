@@ -1,0 +1,42 @@
+#include "segment/resident_buffer.h"
+
+#include <sys/mman.h>
+
+#include <cstdint>
+
+#include "base/status.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kHugePageByteCount = size_t{2} << 20;
+
+}  // namespace
+
+ResidentBuffer::ResidentBuffer(size_t byte_count) {
+  if (byte_count < kHugePageByteCount) {
+    bytes_ = {new char[byte_count](), byte_count};
+    return;
+  }
+  // The excess allows for alignment. It is never touched, so it uses no memory.
+  const size_t mapped_byte_count = byte_count + kHugePageByteCount;
+  void* const address = mmap(nullptr, mapped_byte_count, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  SIVF_CHECK(address != MAP_FAILED);
+  mapping_ = {static_cast<char*>(address), mapped_byte_count};
+  bytes_ = mapping_.subspan(
+      -reinterpret_cast<uintptr_t>(address) % kHugePageByteCount, byte_count);
+  // A failure costs only speed.
+  madvise(bytes_.data(), byte_count - byte_count % kHugePageByteCount,
+          MADV_HUGEPAGE);
+}
+
+ResidentBuffer::~ResidentBuffer() {
+  if (mapping_.empty()) {
+    delete[] bytes_.data();
+  } else {
+    munmap(mapping_.data(), mapping_.size());
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+namespace sivf {
+
+// Zeroed memory for data that scans read. Each whole 2 MiB of it is a huge page
+// if the kernel has one; a smaller buffer is an ordinary allocation.
+class ResidentBuffer {
+ public:
+  // Aborts if memory is exhausted, like any other allocation.
+  explicit ResidentBuffer(size_t byte_count);
+  ResidentBuffer(const ResidentBuffer&) = delete;
+  ResidentBuffer& operator=(const ResidentBuffer&) = delete;
+  ~ResidentBuffer();
+
+  std::span<char> GetBytes() const { return bytes_; }
+
+ private:
+  std::span<char> bytes_;
+  std::span<char> mapping_;  // Empty for an ordinary allocation.
+};
+
+}  // namespace sivf

@@ -1,0 +1,183 @@
+#include "segment/segment_scan.h"
+
+#include "base/test_support.h"
+#include "segment/test_support.h"
+
+namespace sivf {
+namespace {
+
+Results SearchAllByBruteForce(Metric metric, const RowBatch& queries,
+                              const RowBatch& rows, size_t k) {
+  Results results;
+  for (size_t i = 0; i < queries.ids.size(); ++i) {
+    results.push_back(
+        SearchByBruteForce(metric, queries.GetVectors().GetRow(i), rows, k));
+  }
+  return results;
+}
+
+// Returns the share of results that are no farther than the last expected one.
+double ComputeRecall(const Results& actual, const Results& expected) {
+  double hit_count = 0;
+  for (size_t i = 0; i < expected.size(); ++i) {
+    EXPECT_EQ(actual[i].size(), expected[i].size());
+    for (const Candidate& candidate : actual[i]) {
+      hit_count += candidate.distance <= expected[i].back().distance ? 1 : 0;
+    }
+  }
+  return hit_count / (expected.size() * expected.front().size());
+}
+
+class ScanDistributionTest : public testing::TestWithParam<int> {
+ protected:
+  // Runs `check` on segments of every metric and of several dimensions.
+  void ForEachCollection(absl::FunctionRef<void()> check) {
+    const auto distribution = static_cast<Distribution>(GetParam());
+    for (const size_t dimension : {1, 2, 3, 8, 32, 100, 128, 300}) {
+      rows_ = GenerateBatch(distribution, 3000, dimension, 1);
+      queries_ = GenerateBatch(distribution, 20, dimension, 2);
+      for (const Metric metric : kAllMetrics) {
+        SCOPED_TRACE(absl::StrFormat("dimension=%d metric=%s", dimension,
+                                     GetMetricName(metric)));
+        metric_ = metric;
+        segments_ = BuildSegments(MakeModel(metric, rows_, 12), rows_, 3);
+        check();
+      }
+    }
+  }
+
+  Metric metric_ = Metric::kL2;
+  RowBatch rows_;
+  RowBatch queries_;
+  std::vector<SegmentPointer> segments_;
+  TestSearch search_;
+};
+
+TEST_P(ScanDistributionTest, ExactScanEqualsBruteForce) {
+  search_.precision = Precision::kExact;
+  ForEachCollection([&] {
+    EXPECT_EQ(search_.Run(segments_, queries_.GetVectors()).value(),
+              SearchAllByBruteForce(metric_, queries_, rows_, search_.k));
+  });
+}
+
+TEST_P(ScanDistributionTest, QuantizationLosesLittleRecall) {
+  ForEachCollection([&] {
+    RowBatch far_queries =
+        GenerateBatch(Distribution::kNormal, 20, rows_.dimension, 3);
+    for (float& value : far_queries.values) value *= 1e6F;
+    for (const RowBatch& queries : {queries_, far_queries}) {
+      EXPECT_GE(ComputeRecall(
+                    search_.Run(segments_, queries.GetVectors()).value(),
+                    SearchAllByBruteForce(metric_, queries, rows_, search_.k)),
+                0.985);
+    }
+  });
+}
+
+TEST_P(ScanDistributionTest, NeverOverestimatesAStoredVector) {
+  search_.k = 1;
+  search_.probe_count = 1;
+  ForEachCollection([&] {
+    if (metric_ == Metric::kDot) return;  // A row need not be its own best.
+    const MatrixView stored = rows_.GetVectors().GetRows(0, 200);
+    const Results results = search_.Run(segments_, stored).value();
+    for (size_t i = 0; i < results.size(); ++i) {
+      ASSERT_LE(results[i].at(0).key,
+                ComputeDistance(metric_, stored.GetRow(i), stored.GetRow(i)));
+    }
+  });
+}
+
+TEST_P(ScanDistributionTest, KeepsEqualCandidatesHoweverTheWorkIsDivided) {
+  search_.probe_count = 7;
+  search_.k = 10;
+  ForEachCollection([&] {
+    const MatrixView queries = queries_.GetVectors();
+    const Results expected = search_.Run(segments_, queries).value();
+    RunOnEachInstructionSet(
+        [&] { EXPECT_EQ(search_.Run(segments_, queries).value(), expected); });
+    TestSearch divided = search_;
+    divided.queries_per_call = 1;
+    divided.segments_per_call = 2;
+    std::ranges::reverse(segments_);
+    EXPECT_EQ(divided.Run(segments_, queries).value(), expected);
+    const auto merged = BuildSegments(MakeModel(metric_, rows_, 12), rows_, 1);
+    EXPECT_EQ(search_.Run(merged, queries).value(), expected);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    AllDistributions, ScanDistributionTest,
+    testing::Range(0, static_cast<int>(Distribution::kCount)));
+
+// Exceeds the limits on queries per batch and visit, runs and survivors.
+TEST(SegmentScanTest, KeepsEqualCandidatesPastTheScratchLimits) {
+  for (const auto& [list_count, segment_count, query_count] :
+       {std::tuple(2, 1, 100), std::tuple(300, 30, 1100)}) {
+    const RowBatch rows = GenerateBatch(Distribution::kNormal, 50000, 24, 1);
+    const RowBatch queries =
+        GenerateBatch(Distribution::kNormal, query_count, 24, 2);
+    const auto segments = BuildSegments(
+        MakeModel(Metric::kL2, rows, list_count), rows, segment_count);
+    TestSearch search;
+    search.is_live = [](RowId id) { return id % 20 == 0; };
+    const Results batched = search.Run(segments, queries.GetVectors()).value();
+    search.queries_per_call = 1;
+    EXPECT_EQ(search.Run(segments, queries.GetVectors()).value(), batched);
+    EXPECT_EQ(search.scanned_row_count, rows.ids.size());
+  }
+}
+
+TEST(SegmentScanTest, ReturnsAllLiveRowsOfTheProbedListsWhenFewerThanK) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 2000, 4096, 1);
+  const ModelPointer model = MakeModel(Metric::kCosine, rows, 10);
+  const MatrixView query = rows.GetVectors().GetRows(77, 1);
+  const std::vector<ListId> probed = model->SelectLists(query, 3);
+  const std::vector<ListId> list_ids = model->AssignLists(rows.GetVectors());
+  const auto segments = BuildSegments(model, rows, 2);
+  TestSearch search;
+  search.probe_count = 3;
+  search.is_live = [](RowId id) { return id % 41 == 0; };
+  std::vector<RowId> expected;
+  uint64_t probed_row_count = 0;
+  for (const RowId id : rows.ids) {
+    if (std::ranges::count(probed, list_ids[id]) == 0) continue;
+    ++probed_row_count;
+    if (search.is_live(id)) expected.push_back(id);
+  }
+  for (const Precision precision : {Precision::kQuantized, Precision::kExact}) {
+    search.precision = precision;
+    const Results results = search.Run(segments, query).value();
+    std::vector<RowId> ids;
+    for (const Candidate& candidate : results[0]) ids.push_back(candidate.id);
+    EXPECT_THAT(ids, testing::UnorderedElementsAreArray(expected));
+    EXPECT_EQ(search.scanned_row_count, probed_row_count);
+  }
+}
+
+TEST(SegmentScanTest, ReturnsTheLowestIdsOfIdenticalVectors) {
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    RowBatch rows = GenerateBatch(Distribution::kNormal, 1000, 128, 1);
+    const auto vector = GenerateTestRows(Distribution::kNormal, 1, 128, 2);
+    for (RowId id = 5099; id >= 5000; --id) rows.AppendRow(id, vector);
+    const Results results =
+        TestSearch()
+            .Run(BuildSegments(MakeModel(metric, rows, 8), rows, 3),
+                 {vector, 128})
+            .value();
+    for (size_t i = 0; i < 50; ++i) EXPECT_EQ(results[0].at(i).id, 5000 + i);
+  }
+}
+
+TEST(SegmentScanTest, OrdersCloseRowsAtALargeOffset) {
+  const ModelPointer model = MakeModel(Metric::kL2, {2, {0}, {0, 0}}, 1);
+  const auto segments =
+      BuildSegments(model, {2, {1, 2}, {10002, 0, 10000.5, 0}}, 1);
+  const std::vector<float> query = {10000, 0};
+  EXPECT_EQ(TestSearch().Run(segments, {query, 2}).value(),
+            (Results{{{0.25, 0.25, 2}, {4, 4, 1}}}));
+}
+
+}  // namespace
+}  // namespace sivf

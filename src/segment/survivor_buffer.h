@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "kernels/code_scan.h"
+
+namespace sivf {
+
+// The rows that passed a quantized scan for one query and await reranking, with
+// their lower bounds. A NaN bound passes every threshold. Memory is reused.
+class SurvivorBuffer {
+ public:
+  size_t GetSize() const { return size_; }
+  float GetLowerBound(size_t index) const { return lower_bounds_[index]; }
+  uint32_t GetRowIndex(size_t index) const { return row_indexes_[index]; }
+
+  void Clear() { size_ = 0; }
+
+  // Adds the rows of `run` whose bound is at most `threshold`.
+  void AddPassingRows(const CodeRun& run, const CodeQuery& query,
+                      float threshold) {
+    Reserve(size_ + run.row_count);
+    size_ += ScanCodes(run, query, threshold, &lower_bounds_[size_],
+                       &row_indexes_[size_]);
+  }
+
+  // Replaces the contents by the rows of `source` whose bound is at most
+  // `threshold`. `source` may be this buffer.
+  void AssignPassingRows(const SurvivorBuffer& source, float threshold);
+
+  // Replaces the contents of `output` by about `count` rows with the lowest
+  // bounds, and removes them. Moves at least one row unless the buffer is
+  // empty.
+  void MoveLowestRows(size_t count, SurvivorBuffer& output);
+
+ private:
+  void Reserve(size_t size) {
+    if (size + kCodeBlockRowCount <= lower_bounds_.size()) return;
+    lower_bounds_.resize(size + size / 2 + kCodeBlockRowCount);
+    row_indexes_.resize(lower_bounds_.size());
+  }
+
+  // Returns a bound that about `count` rows do not exceed.
+  float EstimateCutoff(size_t count) const;
+
+  size_t size_ = 0;
+  std::vector<float> lower_bounds_;
+  std::vector<uint32_t> row_indexes_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,138 @@
+// Builds and searches segments in memory, for tests.
+
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <memory>
+#include <numeric>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/thread_pool.h"
+#include "kernels/test_support.h"
+#include "segment/segment_scan.h"
+#include "segment/segment_writer.h"
+#include "simulation/memory_file_system.h"
+
+namespace sivf {
+
+using ModelPointer = std::shared_ptr<const RoutingModel>;
+using SegmentPointer = std::shared_ptr<const Segment>;
+using Results = std::vector<std::vector<Candidate>>;
+
+// Returns rows with the IDs 0, 1, 2 and so on.
+inline RowBatch GenerateBatch(Distribution distribution, size_t row_count,
+                              size_t dimension, uint64_t seed) {
+  RowBatch rows = {dimension, std::vector<RowId>(row_count),
+                   GenerateTestRows(distribution, row_count, dimension, seed)};
+  std::iota(rows.ids.begin(), rows.ids.end(), 0);
+  return rows;
+}
+
+// Returns a model whose centroids are the first rows.
+inline ModelPointer MakeModel(Metric metric, const RowBatch& rows,
+                              size_t list_count) {
+  return RoutingModel::Create(metric, rows.GetVectors().GetRows(0, list_count))
+      .value();
+}
+
+struct SegmentFile {
+  std::string bytes;
+  SegmentSummary summary;
+};
+
+inline SegmentFile WriteSegmentFile(const RoutingModel& model,
+                                    const RowBatch& rows,
+                                    std::span<const ListId> list_ids = {},
+                                    size_t thread_count = 1) {
+  MemoryFileSystem file_system;
+  ThreadPool pool("writer", thread_count);
+  const std::unique_ptr<File> file =
+      file_system.OpenFile("segment", FileSystem::OpenMode::kCreate).value();
+  const SegmentSummary summary =
+      WriteSegment(model, rows, list_ids, pool, *file).value();
+  return {ReadWholeFile(file_system, "segment").value(), summary};
+}
+
+inline absl::StatusOr<SegmentPointer> OpenSegment(std::string_view bytes,
+                                                  ModelPointer model) {
+  MemoryFileSystem file_system;
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> file,
+      file_system.OpenFile("segment", FileSystem::OpenMode::kCreate));
+  SIVF_RETURN_IF_ERROR(file->WriteAt(0, bytes));
+  return Segment::Open(*file, std::move(model));
+}
+
+// Stores row i in segment i % `segment_count`.
+inline std::vector<SegmentPointer> BuildSegments(const ModelPointer& model,
+                                                 const RowBatch& rows,
+                                                 size_t segment_count) {
+  std::vector<SegmentPointer> segments;
+  for (size_t first = 0; first < segment_count; ++first) {
+    RowBatch part = {.dimension = rows.dimension};
+    for (size_t i = first; i < rows.ids.size(); i += segment_count) {
+      part.AppendRow(rows.ids[i], rows.GetVectors().GetRow(i));
+    }
+    segments.push_back(
+        OpenSegment(WriteSegmentFile(*model, part).bytes, model).value());
+  }
+  return segments;
+}
+
+// A search through ScanSegments, by default of all lists in one call.
+struct TestSearch : RowFilter {
+  bool IsLive(size_t segment_index, RowPosition position,
+              RowId id) const override {
+    SIVF_CHECK(call_segments[segment_index]->GetRowId(position) == id);
+    return is_live(id);
+  }
+
+  absl::StatusOr<Results> Run(std::span<const SegmentPointer> segments,
+                              MatrixView vectors) {
+    const RoutingModel& model = segments.front()->GetModel();
+    const size_t list_count = std::min(probe_count, model.GetListCount());
+    const std::vector<ListId> list_ids = model.SelectLists(vectors, list_count);
+    std::vector<TopK> tops(vectors.GetRowCount(), TopK(k));
+    std::vector<ScanQuery> queries;
+    for (size_t i = 0; i < tops.size(); ++i) {
+      queries.push_back(
+          {vectors.GetRow(i),
+           std::span(list_ids).subspan(i * list_count, list_count), &tops[i]});
+    }
+    while (!segments.empty()) {
+      call_segments.clear();
+      for (; !segments.empty() && call_segments.size() < segments_per_call;
+           segments = segments.subspan(1)) {
+        call_segments.push_back(segments.front().get());
+      }
+      for (std::span<ScanQuery> rest = queries; !rest.empty();) {
+        const size_t count = std::min(queries_per_call, rest.size());
+        SIVF_RETURN_IF_ERROR(ScanSegments(call_segments, *this, precision,
+                                          rest.first(count),
+                                          corrupt_segment_index));
+        rest = rest.subspan(count);
+      }
+    }
+    scanned_row_count = queries.front().scanned_row_count;
+    Results results;
+    for (TopK& top : tops) results.push_back(std::move(top).TakeSorted());
+    return results;
+  }
+
+  size_t k = 50;
+  Precision precision = Precision::kQuantized;
+  size_t probe_count = SIZE_MAX;
+  size_t queries_per_call = SIZE_MAX;
+  size_t segments_per_call = SIZE_MAX;
+  std::function<bool(RowId)> is_live = [](RowId) { return true; };
+
+  // Set by Run.
+  std::vector<const Segment*> call_segments;
+  size_t corrupt_segment_index = SIZE_MAX;
+  uint64_t scanned_row_count = 0;  // Of the first query.
+};
+
+}  // namespace sivf
