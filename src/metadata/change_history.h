@@ -43,7 +43,7 @@ class ChangeHistory {
   // Requires that `index` is at least that of the previous change.
   void RecordChange(RowId id, LogIndex index);
 
-  // Forgets the changes at or before `index`. Earlier snapshots keep them.
+  // May forget the changes at or before `index`. Earlier snapshots keep them.
   void DropChanges(LogIndex index);
 
   ChangeSnapshot GetSnapshot() const;

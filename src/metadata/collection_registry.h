@@ -40,11 +40,22 @@ class CollectionRegistry {
   Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveName(
       std::string name, MonotonicTime deadline);
 
+  // Yields OK once every change of the catalog before this call is in effect
+  // here, or else Unavailable.
+  Task<absl::Status> RefreshCatalog(MonotonicTime deadline);
+
+  // Drops the collection in its log and then in the catalog, so that a node
+  // with a stale catalog cannot serve it afterwards. Idempotent.
+  Task<absl::Status> DropCollection(std::shared_ptr<Collection> collection,
+                                    MonotonicTime deadline);
+
  private:
   void ApplyCatalog();
 
-  // Closes `collection` and writes its tombstone once its log has dropped it.
-  Task<> FinishDrop(std::shared_ptr<Collection> collection);
+  std::shared_ptr<Collection> FindByName(const std::string& name) const;
+
+  // Completes a DropCollection that another node began and did not finish.
+  Task<> ResumeDrop(std::shared_ptr<Collection> collection);
 
   EventLoop& loop_;
   ClusterDirectory& directory_;

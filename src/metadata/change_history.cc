@@ -1,0 +1,133 @@
+#include "metadata/change_history.h"
+
+#include <algorithm>
+#include <atomic>
+#include <bit>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "absl/hash/hash.h"
+
+namespace sivf {
+
+// A fixed-capacity array of changes with a hash index by row ID. One thread
+// appends; any number read the prefix that existed when they took a snapshot.
+class ChangeTable {
+ public:
+  struct Change {
+    RowId id = 0;
+    LogIndex index = 0;
+    uint32_t previous_ordinal = 0;  // Of the preceding change of `id`.
+  };
+
+  // Requires that `capacity` is a power of two.
+  explicit ChangeTable(size_t capacity)
+      : changes_(capacity), ordinals_(2 * capacity) {}
+
+  // These two are for the appending thread.
+  size_t GetChangeCount() const { return change_count_; }
+  bool IsFull() const { return change_count_ == changes_.size(); }
+
+  void AppendChange(RowId id, LogIndex index) {
+    const auto [slot, previous_ordinal] = FindSlot(id);
+    changes_[change_count_] = {id, index, previous_ordinal};
+    ordinals_[slot].store(++change_count_, std::memory_order_release);
+  }
+
+  // Returns the index of the last change of `id` among the first
+  // `change_count`, or 0.
+  LogIndex FindLastChange(RowId id, size_t change_count) const {
+    uint32_t ordinal = FindSlot(id).second;
+    while (ordinal > change_count) {
+      ordinal = changes_[ordinal - 1].previous_ordinal;
+    }
+    return ordinal == 0 ? 0 : changes_[ordinal - 1].index;
+  }
+
+  // Returns those of the first `change_count` changes that follow `index`.
+  std::span<const Change> GetChangesAfter(LogIndex index,
+                                          size_t change_count) const {
+    const auto visible = std::span(changes_).first(change_count);
+    return {std::ranges::upper_bound(visible, index, {}, &Change::index),
+            visible.end()};
+  }
+
+ private:
+  // Returns the slot of `id`, or a free one, and the ordinal in it.
+  std::pair<size_t, uint32_t> FindSlot(RowId id) const {
+    const size_t mask = ordinals_.size() - 1;
+    for (size_t slot = absl::Hash<RowId>()(id) & mask;;
+         slot = (slot + 1) & mask) {
+      const uint32_t ordinal = ordinals_[slot].load(std::memory_order_acquire);
+      if (ordinal == 0 || changes_[ordinal - 1].id == id) {
+        return {slot, ordinal};
+      }
+    }
+  }
+
+  std::vector<Change> changes_;
+  // Open addressing. An ordinal is a position in `changes_` plus one; 0 is
+  // none.
+  std::vector<std::atomic<uint32_t>> ordinals_;
+  uint32_t change_count_ = 0;
+};
+
+namespace {
+
+constexpr size_t kMinCapacity = 64;
+
+}  // namespace
+
+bool ChangeSnapshot::HasChanged(RowId id, LogIndex base_index) const {
+  return change_count_ > 0 &&
+         table_->FindLastChange(id, change_count_) > base_index;
+}
+
+void ChangeSnapshot::VisitChanges(
+    LogIndex base_index, absl::FunctionRef<void(RowId, LogIndex)> visit) const {
+  if (change_count_ == 0) return;
+  for (const auto& change :
+       table_->GetChangesAfter(base_index, change_count_)) {
+    visit(change.id, change.index);
+  }
+}
+
+size_t ChangeSnapshot::CountChanges(LogIndex base_index) const {
+  return change_count_ == 0
+             ? 0
+             : table_->GetChangesAfter(base_index, change_count_).size();
+}
+
+ChangeHistory::ChangeHistory()
+    : table_(std::make_shared<ChangeTable>(kMinCapacity)) {}
+
+void ChangeHistory::RecordChange(RowId id, LogIndex index) {
+  if (table_->IsFull()) RebuildTable(0);
+  table_->AppendChange(id, index);
+}
+
+void ChangeHistory::DropChanges(LogIndex index) {
+  // Waiting until half are obsolete makes the cost constant per change.
+  if (2 * GetSnapshot().CountChanges(index) < table_->GetChangeCount()) {
+    RebuildTable(index);
+  }
+}
+
+ChangeSnapshot ChangeHistory::GetSnapshot() const {
+  ChangeSnapshot snapshot;
+  snapshot.table_ = table_;
+  snapshot.change_count_ = table_->GetChangeCount();
+  return snapshot;
+}
+
+void ChangeHistory::RebuildTable(LogIndex index) {
+  const ChangeSnapshot previous = GetSnapshot();
+  table_ = std::make_shared<ChangeTable>(
+      std::bit_ceil(std::max(kMinCapacity, 2 * previous.CountChanges(index))));
+  previous.VisitChanges(index, [this](RowId id, LogIndex change_index) {
+    table_->AppendChange(id, change_index);
+  });
+}
+
+}  // namespace sivf

@@ -1,0 +1,119 @@
+#include "metadata/collection.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "metadata/collection_state.h"
+#include "rpc/rpc.h"
+
+namespace sivf {
+
+Collection::Collection(EventLoop& loop, LogService& log_service,
+                       const proto::CatalogEntry& entry)
+    : loop_(loop),
+      id_(entry.collection_id()),
+      name_(entry.name()),
+      state_(std::make_unique<CollectionState>(entry.initial_settings())),
+      snapshots_{{state_->GetSnapshot(), loop.GetTime()}},
+      manifest_changed_(loop),
+      log_(log_service.OpenLog(id_,
+                               {entry.initial_log_node_ids().begin(),
+                                entry.initial_log_node_ids().end()},
+                               *this)) {}
+
+Collection::~Collection() = default;
+
+const Snapshot& Collection::GetLatestSnapshot() const {
+  return snapshots_.back().snapshot;
+}
+
+Task<absl::StatusOr<Snapshot>> Collection::GetFreshSnapshot(
+    MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(const LogIndex read_index,
+                           co_await log_->GetReadIndex(deadline));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await log_->WaitUntilApplied(read_index, deadline));
+  co_return GetLatestSnapshot();
+}
+
+Task<absl::StatusOr<Snapshot>> Collection::GetSnapshotAt(
+    LogIndex index, MonotonicTime deadline) {
+  if (GetLatestSnapshot().index < index) {
+    SIVF_CO_RETURN_IF_ERROR(co_await log_->WaitUntilApplied(index, deadline));
+  }
+  const auto found = std::ranges::lower_bound(
+      snapshots_, index, {},
+      [](const RetainedSnapshot& retained) { return retained.snapshot.index; });
+  if (found == snapshots_.end() || found->snapshot.index != index) {
+    co_return absl::OutOfRangeError(
+        absl::StrFormat("snapshot %d is not retained", index));
+  }
+  co_return found->snapshot;
+}
+
+std::vector<std::shared_ptr<const proto::Manifest>>
+Collection::GetRetainedManifests() {
+  ExpireSnapshots();
+  std::vector<std::shared_ptr<const proto::Manifest>> manifests;
+  for (const RetainedSnapshot& retained : snapshots_) {
+    if (manifests.empty() || manifests.back() != retained.snapshot.manifest) {
+      manifests.push_back(retained.snapshot.manifest);
+    }
+  }
+  return manifests;
+}
+
+Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
+  return manifest_changed_.WaitUntil(deadline);
+}
+
+Task<absl::StatusOr<LogIndex>> Collection::Propose(
+    const proto::Command& command, MonotonicTime deadline) {
+  return log_->Append(command.SerializeAsString(), deadline);
+}
+
+void Collection::Close() {
+  is_closed_ = true;
+  log_->Drop();
+  manifest_changed_.NotifyAll();
+}
+
+absl::Status Collection::ApplyEntry(LogIndex index,
+                                    const std::string& payload) {
+  const absl::StatusOr<proto::Command> command =
+      ParseMessage<proto::Command>(payload);
+  const absl::Status outcome = state_->ApplyCommand(
+      index, command.ok() ? *command : proto::Command::default_instance());
+  PublishSnapshot();
+  return command.ok() ? outcome : command.status();
+}
+
+absl::AnyInvocable<std::string()> Collection::CaptureCheckpoint() {
+  return state_->CaptureCheckpoint();
+}
+
+absl::Status Collection::RestoreCheckpoint(LogIndex index,
+                                           const std::string& checkpoint) {
+  SIVF_ASSIGN_OR_RETURN(state_,
+                        CollectionState::RestoreCheckpoint(index, checkpoint));
+  PublishSnapshot();
+  return absl::OkStatus();
+}
+
+void Collection::PublishSnapshot() {
+  Snapshot snapshot = state_->GetSnapshot();
+  if (snapshot.manifest != GetLatestSnapshot().manifest) {
+    manifest_changed_.NotifyAll();
+  }
+  snapshots_.push_back({std::move(snapshot), loop_.GetTime()});
+  ExpireSnapshots();
+}
+
+void Collection::ExpireSnapshots() {
+  const MonotonicTime min_replace_time = loop_.GetTime() - kSnapshotRetention;
+  while (snapshots_.size() > 1 && snapshots_[1].apply_time < min_replace_time) {
+    snapshots_.pop_front();
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,279 @@
+#include "metadata/collection_state.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "metadata/job_edits.h"
+#include "metadata/manifest.h"
+#include "metadata/transaction_edits.h"
+#include "rpc/rpc.h"
+
+namespace sivf {
+namespace {
+
+constexpr uint32_t kCheckpointFormatVersion = 1;
+
+// The memory of a tail row besides its components.
+constexpr size_t kTailRowOverheadBytes = 64;
+
+// The tail is compacted when it stores more than this many rows per live row,
+// plus a constant that spares small tails.
+constexpr size_t kMaxStoredRowsPerLiveRow = 4;
+constexpr size_t kMinCompactedRowCount = 16'384;
+
+absl::Status UpdateSettings(const proto::UpdateSettings& update,
+                            proto::CollectionSettings& settings) {
+  if (update.has_auto_compaction()) {
+    settings.set_auto_compaction(update.auto_compaction());
+  }
+  if (!update.has_replication_factor()) return absl::OkStatus();
+  if (update.replication_factor() < kMinReplicationFactor) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("replication_factor is %d, expected at least %d",
+                        update.replication_factor(), kMinReplicationFactor));
+  }
+  settings.set_replication_factor(update.replication_factor());
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+CollectionState::CollectionState(const proto::CollectionSettings& settings) {
+  auto manifest = std::make_shared<proto::Manifest>();
+  *manifest->mutable_settings() = settings;
+  manifest_ = std::move(manifest);
+  tail_ = CreateTail();
+}
+
+absl::Status CollectionState::ApplyCommand(LogIndex index,
+                                           const proto::Command& command) {
+  index_ = index;
+  if (command.action_case() == proto::Command::ACTION_NOT_SET) {
+    return absl::OkStatus();
+  }
+  if (manifest_->is_dropped()) {
+    return absl::NotFoundError("the collection was deleted");
+  }
+  if (command.controller_token() != 0 &&
+      command.controller_token() != manifest_->controller_token()) {
+    return absl::PermissionDeniedError(absl::StrFormat(
+        "controller_token is %d, expected %d", command.controller_token(),
+        manifest_->controller_token()));
+  }
+  if (command.has_write_rows()) return WriteRows(command.write_rows());
+  if (command.has_open_session()) {
+    sessions_.OpenSession(index);
+    return absl::OkStatus();
+  }
+  auto edited = std::make_shared<proto::Manifest>(*manifest_);
+  SIVF_RETURN_IF_ERROR(EditManifest(command, *edited));
+  manifest_ = std::move(edited);
+  TrimChanges();
+  return absl::OkStatus();
+}
+
+Snapshot CollectionState::GetSnapshot() const {
+  return {index_, manifest_, tail_->GetSnapshot(index_),
+          changes_.GetSnapshot()};
+}
+
+absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
+  if (write.session_id() != 0) {
+    SIVF_ASSIGN_OR_RETURN(
+        const bool is_applied,
+        sessions_.IsApplied(write.session_id(), write.sequence_number()));
+    if (is_applied) return absl::OkStatus();
+  }
+  const std::vector<float> values =
+      CopyFromBytes<float>(write.upsert_vectors());
+  const MatrixView vectors{values, manifest_->settings().dimension()};
+  SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
+
+  // A future segment has a later base index than any change so far.
+  const bool is_history_needed =
+      !manifest_->segments().empty() || !manifest_->transactions().empty();
+  for (size_t row = 0; const RowId id : write.upsert_ids()) {
+    tail_->UpsertRow(id, vectors.GetRow(row++), index_);
+    if (is_history_needed) changes_.RecordChange(id, index_);
+  }
+  for (const RowId id : write.delete_ids()) {
+    tail_->RemoveRow(id, index_, index_);
+    if (is_history_needed) changes_.RecordChange(id, index_);
+  }
+  if (write.session_id() != 0) {
+    sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_);
+  }
+  CompactTail();
+  return absl::OkStatus();
+}
+
+absl::Status CollectionState::ValidateRows(const proto::WriteRows& write,
+                                           MatrixView vectors) const {
+  const size_t row_count = write.upsert_ids_size();
+  if (vectors.values.size() != row_count * vectors.dimension) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "upsert_vectors has %d components, expected %d rows of dimension %d",
+        vectors.values.size(), row_count, vectors.dimension));
+  }
+  if (row_count == 0) return absl::OkStatus();
+  for (size_t row = 0; row < row_count; ++row) {
+    SIVF_RETURN_IF_ERROR(
+        ValidateVector(GetMetric(manifest_->settings()), vectors.GetRow(row)));
+  }
+  // Applied entries precede `index_`, so this snapshot restricts no change.
+  const size_t tail_row_count = tail_->GetSnapshot(index_ - 1).GetRowCount();
+  const size_t row_bytes =
+      (vectors.dimension * sizeof(float)) + kTailRowOverheadBytes;
+  if ((tail_row_count + row_count) * row_bytes > kMaxTailBytes) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the tail has %d rows and its limit is %d; retry after compaction",
+        tail_row_count, kMaxTailBytes / row_bytes));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CollectionState::EditManifest(const proto::Command& command,
+                                           proto::Manifest& manifest) {
+  switch (command.action_case()) {
+    case proto::Command::kUpdateSettings:
+      return UpdateSettings(command.update_settings(),
+                            *manifest.mutable_settings());
+    case proto::Command::kDropCollection:
+      manifest.set_is_dropped(true);
+      break;
+    case proto::Command::kClaimCollection:
+      manifest.set_controller_token(index_);
+      manifest.clear_transactions();
+      break;
+    case proto::Command::kBeginTransaction:
+      return BeginTransaction(command.begin_transaction(), index_, manifest);
+    case proto::Command::kAbortTransaction:
+      EndTransaction(command.abort_transaction().transaction_id(), manifest);
+      break;
+    case proto::Command::kCommitTransactions:
+      return Commit(command.commit_transactions(), manifest);
+    case proto::Command::kSetCalibration:
+      *manifest.mutable_calibration() = command.set_calibration();
+      break;
+    case proto::Command::kSubmitJob:
+      return SubmitJob(command.submit_job(), index_, manifest);
+    case proto::Command::kAddImportPart:
+      return AddImportPart(command.add_import_part(), index_, manifest);
+    case proto::Command::kCommitImport:
+      return CommitImport(command.commit_import(), index_, manifest);
+    case proto::Command::kReportJobProgress:
+      return ReportJobProgress(command.report_job_progress(), index_, manifest);
+    case proto::Command::kFinishJob:
+      return FinishJob(command.finish_job(), index_, manifest);
+    case proto::Command::kWriteRows:
+    case proto::Command::kOpenSession:
+    case proto::Command::ACTION_NOT_SET:
+      break;
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CollectionState::Commit(const proto::CommitTransactions& command,
+                                     proto::Manifest& manifest) {
+  if (command.job_id() != 0) {
+    SIVF_RETURN_IF_ERROR(PublishJob(command.job_id(), index_, manifest));
+  }
+  SIVF_ASSIGN_OR_RETURN(const LogIndex tail_transaction_id,
+                        CommitTransactions(command, manifest));
+  // Nothing below can fail, so the tail changes together with the manifest.
+  for (const RowId id : command.hidden_tail_ids()) {
+    tail_->RemoveRow(id, tail_transaction_id, index_);
+  }
+  if (command.flush_tail()) tail_->DropRows(tail_transaction_id);
+  return absl::OkStatus();
+}
+
+void CollectionState::TrimChanges() {
+  LogIndex min_base_index = index_;
+  for (const proto::SegmentInfo& segment : manifest_->segments()) {
+    min_base_index = std::min(min_base_index, segment.base_index());
+  }
+  for (const proto::Transaction& transaction : manifest_->transactions()) {
+    min_base_index = std::min(min_base_index, transaction.transaction_id());
+  }
+  changes_.DropChanges(min_base_index);
+}
+
+void CollectionState::CompactTail() {
+  const TailSnapshot rows = tail_->GetSnapshot(index_);
+  if (rows.GetStoredRowCount() <=
+      (kMaxStoredRowsPerLiveRow * rows.GetRowCount()) + kMinCompactedRowCount) {
+    return;
+  }
+  tail_ = CreateTail();
+  rows.VisitRows([this](RowId id, LogIndex index, std::span<const float> row) {
+    tail_->UpsertRow(id, row, index);
+  });
+}
+
+std::unique_ptr<Tail> CollectionState::CreateTail() const {
+  return std::make_unique<Tail>(GetMetric(manifest_->settings()),
+                                manifest_->settings().dimension());
+}
+
+absl::AnyInvocable<std::string()> CollectionState::CaptureCheckpoint() const {
+  proto::Checkpoint checkpoint;
+  sessions_.SaveSessions(checkpoint);
+  return
+      [checkpoint = std::move(checkpoint), snapshot = GetSnapshot()]() mutable {
+        checkpoint.set_format_version(kCheckpointFormatVersion);
+        *checkpoint.mutable_manifest() = *snapshot.manifest;
+        snapshot.changes.VisitChanges(0, [&](RowId id, LogIndex index) {
+          checkpoint.add_changed_ids(id);
+          checkpoint.add_change_indexes(index);
+        });
+        snapshot.tail.VisitRows(
+            [&](RowId id, LogIndex index, std::span<const float> row) {
+              checkpoint.add_tail_ids(id);
+              checkpoint.add_tail_indexes(index);
+              checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
+            });
+        return std::exchange(checkpoint, {}).SerializeAsString();
+      };
+}
+
+absl::StatusOr<std::unique_ptr<CollectionState>>
+CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
+  SIVF_ASSIGN_OR_RETURN(const proto::Checkpoint checkpoint,
+                        ParseMessage<proto::Checkpoint>(bytes));
+  if (checkpoint.format_version() != kCheckpointFormatVersion) {
+    return absl::DataLossError(
+        absl::StrFormat("the checkpoint has format version %d, expected %d",
+                        checkpoint.format_version(), kCheckpointFormatVersion));
+  }
+  const size_t dimension = checkpoint.manifest().settings().dimension();
+  const size_t row_bytes = dimension * sizeof(float);
+  const std::string_view vectors = checkpoint.tail_vectors();
+  if (dimension == 0 ||
+      checkpoint.changed_ids_size() != checkpoint.change_indexes_size() ||
+      checkpoint.tail_ids_size() != checkpoint.tail_indexes_size() ||
+      vectors.size() != checkpoint.tail_ids_size() * row_bytes) {
+    return absl::DataLossError("the checkpoint's arrays differ in length");
+  }
+
+  auto state =
+      std::make_unique<CollectionState>(checkpoint.manifest().settings());
+  state->index_ = index;
+  state->manifest_ = std::make_shared<proto::Manifest>(checkpoint.manifest());
+  state->sessions_ = SessionTable::RestoreSessions(checkpoint);
+  for (int i = 0; i < checkpoint.changed_ids_size(); ++i) {
+    state->changes_.RecordChange(checkpoint.changed_ids(i),
+                                 checkpoint.change_indexes(i));
+  }
+  for (int i = 0; i < checkpoint.tail_ids_size(); ++i) {
+    state->tail_->UpsertRow(
+        checkpoint.tail_ids(i),
+        CopyFromBytes<float>(vectors.substr(i * row_bytes, row_bytes)),
+        checkpoint.tail_indexes(i));
+  }
+  return state;
+}
+
+}  // namespace sivf

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <string>
+
+#include "absl/functional/any_invocable.h"
+#include "base/status.h"
+#include "metadata/change_history.h"
+#include "metadata/session_table.h"
+#include "metadata/snapshot.h"
+#include "sivf/command.pb.h"
+#include "tail/tail.h"
+
+namespace sivf {
+
+// The result of applying a collection's commands in log order. Deterministic:
+// performs no I/O and reads no clock. Not thread-safe.
+class CollectionState {
+ public:
+  // Upserts are refused beyond this estimate of the live tail rows' size. It
+  // also keeps a checkpoint below protobuf's limit of 2 GiB.
+  static constexpr size_t kMaxTailBytes = size_t{3} << 29;
+
+  explicit CollectionState(const proto::CollectionSettings& settings);
+
+  // The inverse of CaptureCheckpoint. Returns DataLoss for malformed `bytes`.
+  static absl::StatusOr<std::unique_ptr<CollectionState>> RestoreCheckpoint(
+      LogIndex index, const std::string& bytes);
+
+  // Advances to `index`. A rejected command changes nothing else.
+  absl::Status ApplyCommand(LogIndex index, const proto::Command& command);
+
+  Snapshot GetSnapshot() const;
+
+  // Returns a function that serializes the present state, on any thread.
+  absl::AnyInvocable<std::string()> CaptureCheckpoint() const;
+
+ private:
+  absl::Status WriteRows(const proto::WriteRows& write);
+  absl::Status ValidateRows(const proto::WriteRows& write,
+                            MatrixView vectors) const;
+
+  // Applies a command other than WriteRows and OpenSession to `manifest`.
+  absl::Status EditManifest(const proto::Command& command,
+                            proto::Manifest& manifest);
+  absl::Status Commit(const proto::CommitTransactions& command,
+                      proto::Manifest& manifest);
+
+  // Releases the changes that no segment or transaction depends on.
+  void TrimChanges();
+
+  // Releases removed tail rows once they dominate, which bounds the memory of a
+  // collection that is never flushed.
+  void CompactTail();
+
+  std::unique_ptr<Tail> CreateTail() const;
+
+  LogIndex index_ = 0;
+  std::shared_ptr<const proto::Manifest> manifest_;
+  std::unique_ptr<Tail> tail_;
+  ChangeHistory changes_;
+  SessionTable sessions_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,158 @@
+#include "metadata/job_edits.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "metadata/manifest.h"
+#include "metadata/repeated_field.h"
+
+namespace sivf {
+namespace {
+
+using Parts = google::protobuf::RepeatedPtrField<proto::ImportPartInfo>;
+
+// Returns the job for modification at `index`.
+absl::StatusOr<proto::Job*> EditJob(LogIndex job_id, LogIndex index,
+                                    proto::Manifest& manifest) {
+  for (proto::Job& job : *manifest.mutable_jobs()) {
+    if (job.job_id() != job_id) continue;
+    job.set_update_index(index);
+    return &job;
+  }
+  return absl::NotFoundError("the job does not exist or has expired");
+}
+
+absl::Status CheckUploading(const proto::Job& job) {
+  if (job.state() == proto::Job::UPLOADING) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      job.state() == proto::Job::FAILED
+          ? absl::StrFormat("the job has failed: %s", job.error_message())
+          : "the job is not an import that accepts parts");
+}
+
+absl::Status CheckPartCount(const Parts& parts, uint32_t expected_count,
+                            std::string_view name) {
+  // Parts are ordered by their distinct indexes.
+  if (std::cmp_equal(parts.size(), expected_count) &&
+      (parts.empty() || parts.rbegin()->part_index() == expected_count - 1)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the import has %d %s, expected %d with consecutive indexes from 0",
+      parts.size(), name, expected_count));
+}
+
+void ExpireOldestFinishedJob(proto::Manifest& manifest) {
+  auto& jobs = *manifest.mutable_jobs();
+  if (std::cmp_less_equal(std::ranges::count_if(jobs, IsFinished),
+                          kMaxFinishedJobCount)) {
+    return;
+  }
+  jobs.erase(std::ranges::min_element(jobs, {}, [](const proto::Job& job) {
+    return std::pair(!IsFinished(job), job.update_index());
+  }));
+}
+
+}  // namespace
+
+absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
+                       proto::Manifest& manifest) {
+  const size_t unfinished_count =
+      manifest.jobs_size() - std::ranges::count_if(manifest.jobs(), IsFinished);
+  if (unfinished_count >= kMaxUnfinishedJobCount) {
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("the collection has %d unfinished jobs, the maximum",
+                        unfinished_count));
+  }
+  proto::Job& job = *manifest.add_jobs();
+  job.set_job_id(index);
+  job.set_update_index(index);
+  job.set_kind(command.job().kind());
+  job.set_is_full(command.job().is_full());
+  job.set_list_count(command.job().list_count());
+  job.set_state(job.kind() == proto::Job::IMPORT ? proto::Job::UPLOADING
+                                                 : proto::Job::RUNNING);
+  return absl::OkStatus();
+}
+
+absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
+                           proto::Manifest& manifest) {
+  SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
+                        EditJob(command.job_id(), index, manifest));
+  SIVF_RETURN_IF_ERROR(CheckUploading(*job));
+  const uint32_t part_index = command.part().part_index();
+  if (part_index >= kMaxImportPartCount) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the part index is %d, expected less than %d",
+                        part_index, kMaxImportPartCount));
+  }
+  Parts& parts = command.has_centroids() ? *job->mutable_centroid_parts()
+                                         : *job->mutable_parts();
+  EraseIf(parts, [&](const proto::ImportPartInfo& part) {
+    return part.part_index() == part_index;
+  });
+  *parts.Add() = command.part();
+  for (int i = parts.size() - 1;
+       i > 0 && parts[i - 1].part_index() > part_index; --i) {
+    parts.SwapElements(i - 1, i);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CommitImport(const proto::CommitImport& command, LogIndex index,
+                          proto::Manifest& manifest) {
+  SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
+                        EditJob(command.job_id(), index, manifest));
+  if (job->has_import_options()) return absl::OkStatus();
+  SIVF_RETURN_IF_ERROR(CheckUploading(*job));
+  const proto::ImportOptions& options = command.options();
+  SIVF_RETURN_IF_ERROR(
+      CheckPartCount(job->parts(), options.part_count(), "parts"));
+  SIVF_RETURN_IF_ERROR(CheckPartCount(
+      job->centroid_parts(), options.centroid_part_count(), "centroid parts"));
+  *job->mutable_import_options() = options;
+  job->set_state(proto::Job::RUNNING);
+  return absl::OkStatus();
+}
+
+absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
+                               LogIndex index, proto::Manifest& manifest) {
+  SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
+                        EditJob(command.job_id(), index, manifest));
+  if (!IsFinished(*job)) job->set_progress(command.progress());
+  return absl::OkStatus();
+}
+
+absl::Status PublishJob(LogIndex job_id, LogIndex index,
+                        proto::Manifest& manifest) {
+  const absl::StatusOr<proto::Job*> job = EditJob(job_id, index, manifest);
+  if (!job.ok() || (*job)->state() != proto::Job::RUNNING ||
+      (*job)->is_published()) {
+    return absl::AbortedError(
+        absl::StrFormat("job %d is not running or is published", job_id));
+  }
+  (*job)->set_is_published(true);
+  return absl::OkStatus();
+}
+
+absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
+                       proto::Manifest& manifest) {
+  SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
+                        EditJob(command.job_id(), index, manifest));
+  if (IsFinished(*job)) return absl::OkStatus();
+  if (command.error_code() == 0 || job->is_published()) {
+    job->set_state(proto::Job::SUCCEEDED);
+  } else {
+    job->set_state(proto::Job::FAILED);
+    job->set_error_code(command.error_code());
+    job->set_error_message(command.error_message());
+  }
+  job->clear_parts();
+  job->clear_centroid_parts();
+  job->clear_progress();
+  ExpireOldestFinishedJob(manifest);
+  return absl::OkStatus();
+}
+
+}  // namespace sivf

@@ -1,0 +1,37 @@
+// The effects of the job commands, at log index `index`, on a manifest. After
+// an error the manifest is unspecified, so callers edit a copy.
+
+#pragma once
+
+#include <cstddef>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "sivf/command.pb.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxUnfinishedJobCount = 64;
+inline constexpr size_t kMaxFinishedJobCount = 128;
+inline constexpr size_t kMaxImportPartCount = 1'000'000;
+
+absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
+                       proto::Manifest& manifest);
+
+absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
+                           proto::Manifest& manifest);
+
+absl::Status CommitImport(const proto::CommitImport& command, LogIndex index,
+                          proto::Manifest& manifest);
+
+absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
+                               LogIndex index, proto::Manifest& manifest);
+
+// Returns Aborted unless the job is running and unpublished.
+absl::Status PublishJob(LogIndex job_id, LogIndex index,
+                        proto::Manifest& manifest);
+
+absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
+                       proto::Manifest& manifest);
+
+}  // namespace sivf

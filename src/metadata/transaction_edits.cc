@@ -1,0 +1,206 @@
+#include "metadata/transaction_edits.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <string>
+
+#include "metadata/manifest.h"
+#include "metadata/repeated_field.h"
+
+namespace sivf {
+namespace {
+
+// What the transactions of one commit have locked.
+struct Locks {
+  std::set<LogIndex> transaction_ids;
+  std::set<SegmentId> segment_ids;
+  LogIndex tail_transaction_id = 0;
+};
+
+absl::StatusOr<Locks> ReleaseLocks(const proto::CommitTransactions& command,
+                                   proto::Manifest& manifest) {
+  Locks locks;
+  for (const LogIndex id : command.transaction_ids()) {
+    const proto::Transaction* transaction = FindTransaction(manifest, id);
+    if (transaction == nullptr) {
+      return absl::AbortedError(
+          absl::StrFormat("transaction %d is not open", id));
+    }
+    locks.transaction_ids.insert(id);
+    locks.segment_ids.insert(transaction->segment_ids().begin(),
+                             transaction->segment_ids().end());
+    if (transaction->locks_tail()) locks.tail_transaction_id = id;
+    EndTransaction(id, manifest);
+  }
+  if (locks.transaction_ids.empty()) {
+    return absl::InvalidArgumentError("transaction_ids is empty");
+  }
+  if ((command.flush_tail() || !command.hidden_tail_ids().empty()) &&
+      locks.tail_transaction_id == 0) {
+    return absl::InvalidArgumentError("no transaction locks the tail");
+  }
+  return locks;
+}
+
+absl::Status CheckLocked(const Locks& locks, SegmentId segment_id) {
+  if (locks.segment_ids.contains(segment_id)) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("no transaction locks segment %d", segment_id));
+}
+
+absl::Status CheckBaseIndex(const Locks& locks, LogIndex base_index) {
+  if (locks.transaction_ids.contains(base_index)) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "base_index is %d, expected one of transaction_ids", base_index));
+}
+
+absl::Status CheckHolders(const proto::SegmentInfo& segment,
+                          uint32_t min_count) {
+  const std::set<NodeId> holders(segment.node_ids().begin(),
+                                 segment.node_ids().end());
+  if (holders.size() >= min_count &&
+      std::cmp_equal(holders.size(), segment.node_ids_size())) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(absl::StrFormat(
+      "a segment has %d distinct holders among %d, expected at least %d",
+      holders.size(), segment.node_ids_size(), min_count));
+}
+
+absl::Status UpdateSegments(const proto::CommitTransactions& command,
+                            const Locks& locks, proto::Manifest& manifest) {
+  std::map<SegmentId, const proto::SegmentInfo*> updates;
+  for (const proto::SegmentInfo& update : command.updated_segments()) {
+    SIVF_RETURN_IF_ERROR(CheckLocked(locks, update.segment_id()));
+    SIVF_RETURN_IF_ERROR(CheckHolders(update, kMinReplicationFactor));
+    updates[update.segment_id()] = &update;
+  }
+  for (proto::SegmentInfo& segment : *manifest.mutable_segments()) {
+    const auto found = updates.find(segment.segment_id());
+    if (found == updates.end()) continue;
+    const proto::SegmentInfo& update = *found->second;
+    if (update.base_index() != segment.base_index()) {
+      SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, update.base_index()));
+    }
+    segment.set_base_index(update.base_index());
+    *segment.mutable_node_ids() = update.node_ids();
+    segment.set_deleted_row_count(update.deleted_row_count());
+    segment.clear_delete_bitmap();
+    if (update.has_delete_bitmap()) {
+      *segment.mutable_delete_bitmap() = update.delete_bitmap();
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RemoveSegments(const proto::CommitTransactions& command,
+                            const Locks& locks, proto::Manifest& manifest) {
+  const std::set<SegmentId> removed_ids(command.removed_segment_ids().begin(),
+                                        command.removed_segment_ids().end());
+  for (const SegmentId id : removed_ids) {
+    SIVF_RETURN_IF_ERROR(CheckLocked(locks, id));
+  }
+  EraseIf(*manifest.mutable_segments(), [&](const proto::SegmentInfo& segment) {
+    return removed_ids.contains(segment.segment_id());
+  });
+  return absl::OkStatus();
+}
+
+absl::Status AddSegments(const proto::CommitTransactions& command,
+                         const Locks& locks, proto::Manifest& manifest) {
+  for (const proto::SegmentInfo& segment : command.added_segments()) {
+    SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, segment.base_index()));
+    SIVF_RETURN_IF_ERROR(
+        CheckHolders(segment, manifest.settings().replication_factor()));
+    manifest.set_last_segment_id(manifest.last_segment_id() + 1);
+    proto::SegmentInfo& added = *manifest.add_segments() = segment;
+    added.set_segment_id(manifest.last_segment_id());
+  }
+  return absl::OkStatus();
+}
+
+// Leaves exactly the current model and those that segments use.
+absl::Status UpdateModels(const proto::CommitTransactions& command,
+                          proto::Manifest& manifest) {
+  for (const proto::ModelInfo& model : command.added_models()) {
+    if (FindModel(manifest, model.fingerprint()) == nullptr) {
+      *manifest.add_models() = model;
+    }
+  }
+  std::set<std::string> used;
+  if (!command.current_fingerprint().empty()) {
+    manifest.set_current_fingerprint(command.current_fingerprint());
+  }
+  if (!manifest.current_fingerprint().empty()) {
+    used.insert(manifest.current_fingerprint());
+  }
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    used.insert(segment.fingerprint());
+  }
+  for (const std::string& fingerprint : used) {
+    if (FindModel(manifest, fingerprint) == nullptr) {
+      return absl::AbortedError(absl::StrFormat(
+          "the manifest has no model with fingerprint %s", fingerprint));
+    }
+  }
+  EraseIf(*manifest.mutable_models(), [&](const proto::ModelInfo& model) {
+    return !used.contains(model.fingerprint());
+  });
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status BeginTransaction(const proto::BeginTransaction& command,
+                              LogIndex index, proto::Manifest& manifest) {
+  std::set<SegmentId> segment_ids(command.segment_ids().begin(),
+                                  command.segment_ids().end());
+  if (command.lock_all_segments()) {
+    for (const proto::SegmentInfo& segment : manifest.segments()) {
+      segment_ids.insert(segment.segment_id());
+    }
+  }
+  for (const SegmentId id : segment_ids) {
+    if (FindSegment(manifest, id) == nullptr || IsSegmentLocked(manifest, id)) {
+      return absl::AbortedError(
+          absl::StrFormat("segment %d is absent or locked", id));
+    }
+  }
+  if (command.lock_tail() &&
+      std::ranges::any_of(manifest.transactions(),
+                          &proto::Transaction::locks_tail)) {
+    return absl::AbortedError("the tail is locked");
+  }
+  proto::Transaction& transaction = *manifest.add_transactions();
+  transaction.set_transaction_id(index);
+  transaction.mutable_segment_ids()->Add(segment_ids.begin(),
+                                         segment_ids.end());
+  transaction.set_locks_tail(command.lock_tail());
+  return absl::OkStatus();
+}
+
+void EndTransaction(LogIndex transaction_id, proto::Manifest& manifest) {
+  EraseIf(*manifest.mutable_transactions(),
+          [&](const proto::Transaction& transaction) {
+            return transaction.transaction_id() == transaction_id;
+          });
+}
+
+absl::StatusOr<LogIndex> CommitTransactions(
+    const proto::CommitTransactions& command, proto::Manifest& manifest) {
+  SIVF_ASSIGN_OR_RETURN(const Locks locks, ReleaseLocks(command, manifest));
+  SIVF_RETURN_IF_ERROR(UpdateSegments(command, locks, manifest));
+  SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, manifest));
+  SIVF_RETURN_IF_ERROR(AddSegments(command, locks, manifest));
+  SIVF_RETURN_IF_ERROR(UpdateModels(command, manifest));
+  if (command.flush_tail()) {
+    manifest.set_flushed_index(locks.tail_transaction_id);
+  }
+  if (command.has_calibration()) {
+    *manifest.mutable_calibration() = command.calibration();
+  }
+  return locks.tail_transaction_id;
+}
+
+}  // namespace sivf
