@@ -17,7 +17,6 @@ constexpr size_t kPassQueries = 128;
 constexpr size_t kDeferredRowsPerResult = 4;
 constexpr size_t kMinDeferredRows = 16;
 
-constexpr size_t kCacheLineFloats = 16;
 // Rescoring prefetches this many rows ahead.
 constexpr size_t kPrefetchRows = 4;
 
@@ -54,7 +53,8 @@ class ExactSearch::Selection {
     for (size_t i = 0; i < deferred_rows_.size(); ++i) {
       while (prefetched_count <
              std::min(i + kPrefetchRows, deferred_rows_.size())) {
-        PrefetchVector(deferred_rows_[prefetched_count++].vector);
+        PrefetchVector(
+            {deferred_rows_[prefetched_count++].vector, query_.size()});
       }
       const DeferredRow& row = deferred_rows_[i];
       const double distance =
@@ -103,12 +103,6 @@ class ExactSearch::Selection {
       end += row.lower_bound <= threshold_ ? 1 : 0;
     }
     deferred_rows_.resize(end - deferred_rows_.data());
-  }
-
-  void PrefetchVector(const float* vector) const {
-    for (size_t i = 0; i < query_.size(); i += kCacheLineFloats) {
-      __builtin_prefetch(vector + i);
-    }
   }
 
   Metric metric_;

@@ -24,6 +24,15 @@ struct MatrixView {
   size_t dimension = 1;
 };
 
+// Starts loading `vector` into the cache.
+inline void PrefetchVector(std::span<const float> vector) {
+  constexpr size_t kCacheLineFloats = 16;
+  for (size_t i = 0; i < vector.size(); i += kCacheLineFloats) {
+    __builtin_prefetch(&vector[i]);
+  }
+  __builtin_prefetch(&vector.back());  // The vector may be unaligned.
+}
+
 // Rows with their IDs. `values` holds ids.size() * dimension components.
 struct RowBatch {
   MatrixView GetVectors() const { return {values, dimension}; }

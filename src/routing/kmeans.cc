@@ -1,0 +1,180 @@
+#include "routing/kmeans.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "kernels/exact_search.h"
+#include "routing/clustering.h"
+#include "routing/list_order.h"
+
+namespace sivf {
+namespace {
+// journal/kmeans.md has the measurements behind these constants.
+
+// The fan-out of the initial tree: one block of the screen.
+constexpr size_t kBranchCount = kScreenBlockRows;
+constexpr size_t kRefinementIterations = 10;
+// The rows of this many consecutive lists share their candidate centroids: the
+// kNeighborCount nearest of each of these lists.
+constexpr size_t kGroupLists = 16;
+constexpr size_t kNeighborCount = 64;
+// A list with under 1 / this of the mean row count is moved to a large list.
+constexpr size_t kSmallListDivisor = 4;
+// Moved lists need this many iterations to converge.
+constexpr size_t kIterationsWithoutRepair = 2;
+
+// Initializes by a tree of small k-means problems, then runs Lloyd iterations
+// in which a row considers only the centroids around its current one.
+class Trainer {
+ public:
+  Trainer(Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
+          Executor& executor)
+      : metric_(metric),
+        sample_(sample),
+        list_count_(list_count),
+        seed_(seed),
+        executor_(executor),
+        clustering_(metric, sample, executor),
+        all_rows_(ListAllRows(sample.GetRowCount())),
+        list_ids_(sample.GetRowCount()),
+        centroids_(list_count * sample.dimension) {}
+
+  std::vector<float> TrainCentroids() {
+    InitializeLists(all_rows_, 0, list_count_);
+    for (size_t remaining = kRefinementIterations;; --remaining) {
+      const ClusterPartition lists(all_rows_, list_ids_, list_count_);
+      ParallelFor(executor_, list_count_, [&](size_t list) {
+        clustering_.UpdateCentroid(lists.GetRows(list), GetCentroid(list));
+      });
+      if (remaining == 0) break;
+      if (remaining > kIterationsWithoutRepair) RepairSmallLists(lists);
+      ReassignRows(lists);
+    }
+    return GatherRows(GetCentroids(),
+                      OrderByLocality(metric_, GetCentroids(), executor_));
+  }
+
+ private:
+  MatrixView GetCentroids() const { return {centroids_, sample_.dimension}; }
+
+  std::span<float> GetCentroid(size_t list) {
+    return {&centroids_[list * sample_.dimension], sample_.dimension};
+  }
+
+  // Divides `rows` among `list_count` lists, which do not outnumber them.
+  void InitializeLists(RowIndexes rows, size_t first_list, size_t list_count) {
+    const size_t branch_count = std::min(list_count, kBranchCount);
+    const std::vector<float> centers =
+        clustering_.FitCentroids(rows, branch_count, seed_ + first_list);
+    const std::vector<uint32_t> branches =
+        clustering_.AssignRows(rows, {centers, sample_.dimension});
+    if (branch_count == list_count) {
+      std::ranges::copy(centers, GetCentroid(first_list).data());
+      for (size_t i = 0; i < rows.size(); ++i) {
+        list_ids_[rows[i]] = first_list + branches[i];
+      }
+      return;
+    }
+    const ClusterPartition partition(rows, branches, branch_count);
+    const auto count_lists = [&](size_t row_offset) {
+      return row_offset * list_count / rows.size();
+    };
+    // Each subtree gets lists in proportion to its rows, which balances them. A
+    // branch too small for one list joins the next.
+    std::vector<size_t> offsets = {0};
+    for (const size_t offset : partition.offsets) {
+      if (count_lists(offset) > count_lists(offsets.back())) {
+        offsets.push_back(offset);
+      }
+    }
+    // Equal rows all choose one branch.
+    if (offsets.size() == 2) offsets = {0, rows.size() / 2, rows.size()};
+    ParallelFor(executor_, offsets.size() - 1, [&](size_t i) {
+      InitializeLists(RowIndexes(partition.sorted_rows)
+                          .subspan(offsets[i], offsets[i + 1] - offsets[i]),
+                      first_list + count_lists(offsets[i]),
+                      count_lists(offsets[i + 1]) - count_lists(offsets[i]));
+    });
+  }
+
+  // Uses the centroids of empty and small lists to split the largest lists.
+  void RepairSmallLists(const ClusterPartition& lists) {
+    const auto get_size = [&](size_t list) {
+      return lists.GetRows(list).size();
+    };
+    std::vector<ListId> by_size = ListAllRows(list_count_);
+    std::ranges::sort(by_size, {}, [&](ListId list) {
+      return std::pair(get_size(list), list);
+    });
+    size_t small_rank = 0;
+    for (size_t rank = list_count_ - 1; rank > small_rank; --rank) {
+      const ListId small = by_size[small_rank];
+      const ListId large = by_size[rank];
+      if (get_size(small) * kSmallListDivisor * list_count_ >=
+              all_rows_.size() ||
+          get_size(large) < 2 * (get_size(small) + 1)) {
+        return;
+      }
+      const std::vector<float> values =
+          clustering_.FitCentroids(lists.GetRows(large), 2, seed_ + small);
+      const MatrixView halves = {values, sample_.dimension};
+      // A list of equal rows cannot be split.
+      if (ComputeDistance(metric_, halves.GetRow(0), halves.GetRow(1)) == 0) {
+        continue;
+      }
+      std::ranges::copy(halves.GetRow(0), GetCentroid(large).begin());
+      std::ranges::copy(halves.GetRow(1), GetCentroid(small).begin());
+      ++small_rank;
+    }
+  }
+
+  void ReassignRows(const ClusterPartition& lists) {
+    const ExactIndex index(metric_, GetCentroids());
+    const size_t group_count = (list_count_ + kGroupLists - 1) / kGroupLists;
+    ParallelFor(executor_, group_count, [&](size_t group) {
+      const size_t first = group * kGroupLists;
+      const size_t count = std::min(kGroupLists, list_count_ - first);
+      std::vector<ListId> candidates =
+          index.FindNearestRows(GetCentroids().GetRows(first, count),
+                                std::min(kNeighborCount, list_count_));
+      std::ranges::sort(candidates);
+      candidates.erase(std::ranges::unique(candidates).begin(),
+                       candidates.end());
+      const std::vector<float> values = GatherRows(GetCentroids(), candidates);
+      const RowIndexes rows = lists.GetRows(first, count);
+      const std::vector<uint32_t> nearest =
+          clustering_.AssignRows(rows, {values, sample_.dimension});
+      for (size_t i = 0; i < rows.size(); ++i) {
+        list_ids_[rows[i]] = candidates[nearest[i]];
+      }
+    });
+  }
+
+  const Metric metric_;
+  const MatrixView sample_;
+  const size_t list_count_;
+  const uint64_t seed_;
+  Executor& executor_;
+  const Clustering clustering_;
+  const std::vector<uint32_t> all_rows_;
+  std::vector<ListId> list_ids_;  // Per sample row.
+  std::vector<float> centroids_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(
+    Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
+    Executor& executor) {
+  SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, sample, "sample row"));
+  if (list_count == 0) {
+    return absl::InvalidArgumentError("list_count is 0, expected at least 1");
+  }
+  const std::vector<float> centroids =
+      Trainer(GetAssignmentMetric(metric), sample,
+              std::min(list_count, sample.GetRowCount()), seed, executor)
+          .TrainCentroids();
+  return RoutingModel::Create(metric, {centroids, sample.dimension});
+}
+
+}  // namespace sivf

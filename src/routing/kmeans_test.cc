@@ -1,0 +1,142 @@
+#include "routing/kmeans.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include "base/test_support.h"
+#include "base/thread_pool.h"
+#include "kernels/search_problem.h"
+#include "routing/clustering.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kDimension = 6;
+
+std::vector<float> GenerateSample(size_t row_count) {
+  return GenerateTestRows(Distribution::kNormal, row_count, kDimension, 1);
+}
+
+std::shared_ptr<const RoutingModel> Train(Metric metric, MatrixView sample,
+                                          size_t list_count,
+                                          size_t thread_count = 2) {
+  ThreadPool pool("kmeans", thread_count);
+  return TrainRoutingModel(metric, sample, list_count, /*seed=*/1, pool)
+      .value();
+}
+
+std::vector<size_t> CountListSizes(const RoutingModel& model, MatrixView rows) {
+  std::vector<size_t> sizes(model.GetListCount());
+  for (const ListId list : model.AssignLists(rows)) ++sizes[list];
+  return sizes;
+}
+
+double SumErrors(const RoutingModel& model, MatrixView rows) {
+  const std::vector<ListId> list_ids = model.AssignLists(rows);
+  double sum = 0;
+  for (size_t i = 0; i < list_ids.size(); ++i) {
+    sum += ComputeDistance(model.GetMetric(), rows.GetRow(i),
+                           model.GetCentroids().GetRow(list_ids[i]));
+  }
+  return sum;
+}
+
+// Runs 25 unrestricted iterations from the first rows.
+std::shared_ptr<const RoutingModel> TrainByPlainLloyd(Metric metric,
+                                                      MatrixView sample,
+                                                      size_t list_count) {
+  ThreadPool pool("lloyd", 1);
+  const Clustering clustering(metric, sample, pool);
+  const std::vector<uint32_t> rows = ListAllRows(sample.GetRowCount());
+  std::vector<float> values = GatherRows(sample, ListAllRows(list_count));
+  for (int iteration = 0; iteration < 25; ++iteration) {
+    const ClusterPartition lists(
+        rows, clustering.AssignRows(rows, {values, kDimension}), list_count);
+    for (size_t i = 0; i < list_count; ++i) {
+      clustering.UpdateCentroid(lists.GetRows(i),
+                                {&values[i * kDimension], kDimension});
+    }
+  }
+  return RoutingModel::Create(metric, {values, kDimension}).value();
+}
+
+RC_GTEST_PROP(KmeansTest, TrainsOnAnyValidSample, ()) {
+  const SearchProblem problem = GenerateSearchProblem(/*max_row_count=*/200);
+  RC_ASSERT(Train(problem.metric, problem.rows.GetVectors(), problem.k)
+                ->GetListCount() ==
+            std::min(problem.k, problem.rows.ids.size()));
+}
+
+TEST(KmeansTest, ResultIsIndependentOfThreadCountAndInstructionSet) {
+  const std::vector<float> values = GenerateSample(3000);
+  for (const Metric metric : kAllMetrics) {
+    const Fingerprint expected =
+        Train(metric, {values, kDimension}, 100, 1)->GetFingerprint();
+    RunOnEachInstructionSet([&] {
+      EXPECT_EQ(Train(metric, {values, kDimension}, 100, 4)->GetFingerprint(),
+                expected);
+    });
+  }
+}
+
+TEST(KmeansTest, MatchesPlainLloydAndBalancesLists) {
+  const std::vector<float> values = GenerateSample(20'000);
+  const MatrixView sample = {values, kDimension};
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    const auto model = Train(metric, sample, 400);
+    EXPECT_LT(
+        SumErrors(*model, sample),
+        1.03 * SumErrors(*TrainByPlainLloyd(metric, sample, 400), sample));
+    EXPECT_THAT(
+        CountListSizes(*model, sample),
+        testing::Each(testing::AllOf(testing::Gt(5), testing::Lt(150))));
+  }
+}
+
+TEST(KmeansTest, RepairsEmptyListsWhenHalfOfTheRowsAreEqual) {
+  std::vector<float> values = GenerateSample(8000);
+  std::fill_n(values.begin(), values.size() / 2, 1.0F);
+  const MatrixView sample = {values, kDimension};
+  EXPECT_THAT(CountListSizes(*Train(Metric::kL2, sample, 100), sample),
+              testing::Each(testing::Gt(0)));
+}
+
+TEST(KmeansTest, AcceptsEqualRowsAndRowsThatCancel) {
+  const std::vector<float> equal_values(1000, 3e38F);
+  for (const Metric metric : kAllMetrics) {
+    EXPECT_EQ(Train(metric, {equal_values, 2}, 300)->GetListCount(), 300);
+  }
+  const std::vector<float> opposite_values = {1, -1};
+  EXPECT_EQ(Train(Metric::kCosine, {opposite_values, 1}, 1)->GetListCount(), 1);
+}
+
+TEST(KmeansTest, CosineCentroidsHaveUnitNorm) {
+  const std::vector<float> values = GenerateSample(1000);
+  const auto model = Train(Metric::kCosine, {values, kDimension}, 20);
+  for (size_t i = 0; i < model->GetListCount(); ++i) {
+    EXPECT_NEAR(ComputeNorm(model->GetCentroids().GetRow(i)), 1, 1e-6);
+  }
+}
+
+TEST(KmeansTest, NumbersListsOnALineMonotonically) {
+  const std::vector<float> values = GenerateSample(1000);
+  const auto model = Train(Metric::kL2, {values, 1}, 100);
+  const std::span<const float> centroids = model->GetCentroids().values;
+  EXPECT_TRUE(std::ranges::is_sorted(centroids) ||
+              std::ranges::is_sorted(centroids, std::greater()));
+}
+
+TEST(KmeansTest, RejectsInvalidArguments) {
+  constexpr auto kCode = absl::StatusCode::kInvalidArgument;
+  ThreadPool pool("kmeans", 1);
+  const std::vector<float> values = {1, 0};
+  EXPECT_THAT(TrainRoutingModel(Metric::kL2, {{}, 2}, 1, 1, pool),
+              IsError(kCode, "at least one sample row"));
+  EXPECT_THAT(TrainRoutingModel(Metric::kL2, {values, 1}, 0, 1, pool),
+              IsError(kCode, "list_count is 0"));
+  EXPECT_THAT(TrainRoutingModel(Metric::kCosine, {values, 1}, 1, 1, pool),
+              IsError(kCode, "sample row 1 is the zero vector"));
+}
+
+}  // namespace
+}  // namespace sivf
