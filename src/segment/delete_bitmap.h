@@ -31,6 +31,7 @@ class DeleteBitmap {
   // Idempotent.
   void MarkDeleted(RowPosition position);
 
+  size_t GetRowCount() const { return row_count_; }
   size_t GetDeletedCount() const { return deleted_count_; }
 
  private:

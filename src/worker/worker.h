@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cstddef>
+#include <cstdint>
 #include <memory>
 
 #include "base/status.h"
@@ -9,6 +11,19 @@
 
 namespace sivf {
 
+struct WorkerOptions {
+  // The interval between two verifications of all files of a collection.
+  Duration scrub_period = 1h;
+  // Verifies 8 GB in 4 minutes, with a few percent of a disk's bandwidth.
+  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
+  // Each build holds one output segment or one training sample in memory. With
+  // two, the I/O of one overlaps the computation of the other.
+  size_t max_concurrent_builds = 2;
+  // The estimated bytes that admitted scans read, per query thread: about a
+  // second of work, which is the default timeout of a query.
+  uint64_t max_queued_scan_bytes_per_thread = uint64_t{4} << 30;
+};
+
 // Keeps the files that each manifest assigns to this node, under
 // <data directory>/files/<collection_id>, and serves reads and maintenance
 // tasks on them. Every node runs one, since every node needs the models; only a
@@ -17,7 +32,8 @@ class Worker : public ModelSource {
  public:
   static std::unique_ptr<Worker> Start(const NodeContext& context,
                                        ClusterDirectory& directory,
-                                       CollectionRegistry& registry);
+                                       CollectionRegistry& registry,
+                                       WorkerOptions options = {});
 
   // Returns OK if the models and this node's segments in the latest manifest
   // are loaded, or else Unavailable with what is missing.

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+
+#include "metadata/collection.h"
+#include "worker/file_cache.h"
+#include "worker/file_store.h"
+#include "worker/file_transfer.h"
+
+namespace sivf {
+
+// A collection and this node's files of it. Use it on the event loop.
+struct CollectionContext {
+  CollectionContext(const NodeContext& node, const ClusterDirectory& directory,
+                    Semaphore disk_slots,
+                    std::shared_ptr<Collection> opened_collection)
+      : node(node),
+        collection(std::move(opened_collection)),
+        store(node, std::move(disk_slots), collection->GetId()),
+        transfer(node, directory, collection->GetId(), store),
+        cache(store, transfer) {}
+
+  std::shared_ptr<const proto::Manifest> GetLatestManifest() const {
+    return collection->GetLatestSnapshot().manifest;
+  }
+
+  // Returns NotFound once the collection is dropped.
+  absl::Status CheckOpen() const {
+    if (!collection->IsClosed()) return absl::OkStatus();
+    return absl::NotFoundError(
+        absl::StrFormat("collection %s was dropped", collection->GetName()));
+  }
+
+  // Returns a throttle that cancels once the collection is dropped.
+  Throttle MakeThrottle(uint64_t bytes_per_second) const {
+    return {node.loop, bytes_per_second, [this] { return CheckOpen(); }};
+  }
+
+  const NodeContext& node;
+  const std::shared_ptr<Collection> collection;
+  FileStore store;
+  FileTransfer transfer;
+  FileCache cache;
+};
+
+}  // namespace sivf

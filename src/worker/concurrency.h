@@ -1,0 +1,86 @@
+// Limits on concurrent work. Use them on the loop's thread only.
+
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/event_loop.h"
+#include "base/status.h"
+#include "base/task.h"
+
+namespace sivf {
+
+// A counting semaphore for tasks. Copies share state.
+class Semaphore {
+  struct State;
+
+ public:
+  // Releases its units when destroyed.
+  class Permit {
+   public:
+    Permit(std::shared_ptr<State> state, uint64_t unit_count)
+        : state_(std::move(state)), unit_count_(unit_count) {}
+    Permit(Permit&&) = default;
+    Permit& operator=(Permit&&) = delete;
+    ~Permit();
+
+   private:
+    std::shared_ptr<State> state_;
+    uint64_t unit_count_;
+  };
+
+  Semaphore(EventLoop& loop, uint64_t capacity);
+
+  // Yields one unit, in the order of the calls.
+  Task<Permit> Acquire();
+
+  // Returns nullopt if fewer than `unit_count` units are free.
+  std::optional<Permit> TryAcquire(uint64_t unit_count = 1);
+
+  uint64_t GetCapacity() const;
+  bool IsIdle() const;
+
+ private:
+  std::shared_ptr<State> state_;
+};
+
+// Limits the rate of, and cancels, operations that process files in chunks.
+class Throttle {
+ public:
+  // A `bytes_per_second` of 0 means no limit. An error from
+  // `check_cancellation` ends the operations.
+  Throttle(EventLoop& loop, uint64_t bytes_per_second,
+           std::function<absl::Status()> check_cancellation);
+
+  // Waits until the earlier bytes are within the limit, then accounts for
+  // `byte_count` more. Yields the result of `check_cancellation`.
+  Task<absl::Status> AdmitBytes(uint64_t byte_count);
+
+  absl::Status CheckCancellation() const { return check_cancellation_(); }
+
+ private:
+  EventLoop& loop_;
+  uint64_t bytes_per_second_;
+  std::function<absl::Status()> check_cancellation_;
+  MonotonicTime next_admission_time_;
+};
+
+// Awaits `make_task(i)` for each i in [0, `count`), at most `max_concurrency`
+// at a time. Starts none after an error, and yields the first error once all
+// started tasks have finished.
+Task<absl::Status> RunConcurrently(
+    EventLoop& loop, size_t count, size_t max_concurrency,
+    std::function<Task<absl::Status>(size_t)> make_task);
+
+// Awaits `task` and stores its value in `output`.
+template <typename T>
+Task<absl::Status> StoreResult(Task<absl::StatusOr<T>> task, T& output) {
+  SIVF_CO_ASSIGN_OR_RETURN(output, co_await task);
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf

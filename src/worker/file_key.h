@@ -1,0 +1,36 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+// The fields of a FileReference that determine the file's name.
+struct FileKey {
+  // Returns the key for which GetFileName returns `name`, if there is one.
+  static std::optional<FileKey> ParseFileName(std::string_view name);
+
+  // Returns "<owner_id>-<nonce in hex>.<kind>".
+  std::string GetFileName() const;
+
+  proto::FileReference MakeReference(uint64_t byte_count,
+                                     uint32_t checksum) const;
+
+  friend auto operator<=>(const FileKey&, const FileKey&) = default;
+
+  uint64_t nonce = 0;
+  LogIndex owner_id = 0;
+  proto::FileReference::Kind kind = proto::FileReference::SEGMENT;
+};
+
+inline FileKey GetFileKey(const proto::FileReference& file) {
+  return {file.nonce(), file.owner_id(), file.kind()};
+}
+
+}  // namespace sivf

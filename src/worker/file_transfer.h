@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/cluster_directory.h"
+#include "sivf/worker_peer.pb.h"
+#include "worker/file_store.h"
+
+namespace sivf {
+
+// Copies one collection's files between nodes. Use it on the event loop.
+class FileTransfer {
+ public:
+  FileTransfer(const NodeContext& node, const ClusterDirectory& directory,
+               CollectionId collection_id, FileStore& store);
+
+  // Returns `node_ids` without this node, the live members first and otherwise
+  // in random order, which spreads the load.
+  std::vector<NodeId> OrderPeers(std::vector<NodeId> node_ids) const;
+
+  std::vector<NodeId> GetMemberIds() const;
+
+  // Writes `file` to the store from the first of `holder_ids` whose copy
+  // matches the reference. Yields Unavailable if none supplies it. Requires the
+  // file's lock.
+  Task<absl::Status> FetchFile(const proto::FileReference& file,
+                               std::vector<NodeId> holder_ids,
+                               Throttle& throttle);
+
+  Task<absl::StatusOr<proto::ReadFileResponse>> ReadChunk(
+      const proto::ReadFileRequest& request);
+
+ private:
+  // Yields Unavailable if the holder or its copy is at fault.
+  Task<absl::Status> CopyChunks(const proto::FileReference& file,
+                                const NodeId& holder_id, Throttle& throttle,
+                                File& output);
+
+  const NodeContext& node_;
+  const ClusterDirectory& directory_;
+  const CollectionId collection_id_;
+  FileStore& store_;
+};
+
+}  // namespace sivf

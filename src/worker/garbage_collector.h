@@ -1,0 +1,13 @@
+#pragma once
+
+#include <memory>
+
+#include "worker/collection_context.h"
+
+namespace sivf {
+
+// Until the collection is closed, removes the files that no present or future
+// snapshot needs on this node. journal/file-ownership.md has the proof.
+Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context);
+
+}  // namespace sivf

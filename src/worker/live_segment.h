@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "metadata/change_history.h"
+#include "segment/delete_bitmap.h"
+#include "segment/segment.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+// A loaded segment with the bitmap and base index that `info` names. Methods
+// take the changes of the snapshot from which `info` is. An unpublished segment
+// ignores them. Thread-safe.
+struct LiveSegment {
+  bool IsLive(const ChangeSnapshot& changes, RowPosition position,
+              RowId id) const {
+    if (bitmap && bitmap->IsDeleted(position)) return false;
+    return info->segment_id() == 0 ||
+           !changes.HasChanged(id, info->base_index());
+  }
+
+  bool MayContain(RowId id) const {
+    return info->min_row_id() <= id && id <= info->max_row_id();
+  }
+
+  // Returns the rows that are not live.
+  DeleteBitmap FindDeadRows(const ChangeSnapshot& changes) const;
+
+  // Marks the rows whose ID changed after `index`, which is at least the base
+  // index.
+  void MarkChangedRows(const ChangeSnapshot& changes, LogIndex index,
+                       DeleteBitmap& dead_rows) const;
+
+  const proto::SegmentInfo* info = nullptr;
+  std::shared_ptr<const Segment> segment;
+  std::shared_ptr<const DeleteBitmap> bitmap;  // Null if `info` names none.
+};
+
+}  // namespace sivf

@@ -1,0 +1,144 @@
+#include <algorithm>
+#include <string>
+
+#include "base/bytes.h"
+#include "metadata/manifest.h"
+#include "routing/kmeans.h"
+#include "worker/row_stream.h"
+#include "worker/tasks.h"
+#include "worker/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+// Training time is proportional to the sample rows times the lists, so models
+// with many lists get fewer rows per list.
+constexpr uint64_t kMinSampleRowsPerList = 64;
+constexpr uint64_t kMaxSampleRowsPerList = 256;
+constexpr uint64_t kPreferredSampleRowCount = uint64_t{1} << 18;
+
+// Holds 64 rows for each of 65,536 lists at dimension 128.
+constexpr uint64_t kMaxSampleBytes = uint64_t{5} << 29;
+
+// Reads about `row_count` of the `source_row_count` rows of `stream`.
+Task<absl::StatusOr<RowBatch>> ReadSample(const TaskContext& task,
+                                          RowStream& stream,
+                                          uint64_t source_row_count,
+                                          uint64_t row_count, uint64_t seed) {
+  RowBatch sample{.dimension = task.settings.dimension()};
+  row_count = std::min(row_count, source_row_count);
+  if (row_count == 0) co_return sample;
+  stream.SelectSample(
+      static_cast<double>(row_count) / static_cast<double>(source_row_count),
+      seed);
+  // The margin avoids a reallocation when the sample exceeds its expectation.
+  constexpr uint64_t kMarginDivisor = 16;
+  sample.values.reserve((row_count + row_count / kMarginDivisor + 1) *
+                        sample.dimension);
+  while (!stream.IsAtEnd()) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto chunks, co_await stream.ReadChunks());
+    co_await task.RunInBackground([&] {
+      for (const RowChunk& chunk : chunks) {
+        for (size_t row = 0; row < chunk.row_count; ++row) {
+          sample.AppendRow(chunk.rows.ids[row],
+                           chunk.rows.GetVectors().GetRow(row));
+        }
+      }
+    });
+  }
+  co_return sample;
+}
+
+// A `list_count` of 0 makes each source row a centroid.
+absl::StatusOr<uint64_t> ChooseSampleRowCount(uint64_t list_count,
+                                              uint64_t source_row_count,
+                                              size_t dimension) {
+  const uint64_t max_row_count = kMaxSampleBytes / GetRowBytes(dimension);
+  const uint64_t centroid_count = list_count == 0
+                                      ? source_row_count
+                                      : std::min(list_count, source_row_count);
+  if (centroid_count > max_row_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the model has %d lists, expected at most %d at dimension %d",
+        centroid_count, max_row_count, dimension));
+  }
+  if (list_count == 0) return source_row_count;
+  return std::min(
+      max_row_count,
+      std::clamp(kPreferredSampleRowCount, list_count * kMinSampleRowsPerList,
+                 list_count * kMaxSampleRowsPerList));
+}
+
+}  // namespace
+
+Task<absl::StatusOr<proto::SampleRowsResponse>> SampleRows(
+    const TaskContext& task, const proto::SampleRowsRequest& request) {
+  // Half a message, since the sample may exceed its expected size.
+  const uint64_t max_row_count =
+      kMaxMessageBytes / 2 / GetRowBytes(task.settings.dimension());
+  if (request.row_count() > max_row_count) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("row_count is %d, expected at most %d",
+                        request.row_count(), max_row_count));
+  }
+  RowStream stream(task);
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t source_row_count,
+                           co_await stream.AddSources(request.sources()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const RowBatch sample,
+      co_await ReadSample(task, stream, source_row_count, request.row_count(),
+                          request.seed()));
+  proto::SampleRowsResponse response;
+  proto::Rows& rows = *response.mutable_rows();
+  rows.mutable_ids()->Add(sample.ids.begin(), sample.ids.end());
+  rows.mutable_vectors()->assign(ViewAsBytes(sample.values));
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
+    const TaskContext& task, const proto::BuildModelRequest& request) {
+  RowStream stream(task);
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t source_row_count,
+                           co_await stream.AddSources(request.sources()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint64_t sample_row_count,
+      ChooseSampleRowCount(request.list_count(), source_row_count,
+                           task.settings.dimension()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      RowBatch sample, co_await ReadSample(task, stream, source_row_count,
+                                           sample_row_count, request.seed()));
+  proto::BuildModelResponse response;
+  if (sample.ids.empty()) co_return response;
+
+  CollectionContext& context = task.context;
+  proto::ModelInfo& info = *response.mutable_model();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string contents,
+      co_await task.RunInBackground([&]() -> absl::StatusOr<std::string> {
+        const RowBatch rows = std::move(sample);  // Freed on this thread.
+        const Metric metric = GetMetric(task.settings);
+        SIVF_ASSIGN_OR_RETURN(
+            const std::shared_ptr<const RoutingModel> model,
+            request.list_count() == 0
+                ? RoutingModel::Create(metric, rows.GetVectors())
+                : TrainRoutingModel(metric, rows.GetVectors(),
+                                    request.list_count(), request.seed(),
+                                    context.node.background_executor));
+        info.set_fingerprint(model->GetFingerprint());
+        info.set_list_count(model->GetListCount());
+        return model->Serialize();
+      }));
+  SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+  info.set_trained_row_count(request.list_count() == 0 ? 0 : source_row_count);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *info.mutable_file(),
+      co_await context.store.CreateFile(proto::FileReference::MODEL,
+                                        task.scope.owner_id(), contents));
+  Throttle throttle = task.MakeThrottle();
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await context.cache.LoadModel(info, throttle)).status());
+  SIVF_CO_RETURN_IF_ERROR(co_await context.store.SyncDirectory());
+  co_return response;
+}
+
+}  // namespace sivf

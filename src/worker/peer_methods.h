@@ -1,0 +1,16 @@
+// The RPCs that workers call on each other.
+
+#pragma once
+
+#include "rpc/rpc.h"
+#include "sivf/worker_peer.pb.h"
+
+namespace sivf {
+
+inline constexpr Method<proto::ReadFileRequest, proto::ReadFileResponse>
+    kReadFile{{120, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::ReadRowsRequest, proto::ReadRowsResponse>
+    kReadRows{{121, TrafficClass::kBulk}};
+
+}  // namespace sivf

@@ -1,0 +1,90 @@
+// What the operations of ReadSegments share. Each moves from the loop to the
+// query executor, and back when its response is complete.
+
+#pragma once
+
+#include <atomic>
+#include <coroutine>
+#include <cstdint>
+#include <vector>
+
+#include "cluster/node_context.h"
+#include "metadata/snapshot.h"
+#include "worker/live_segment.h"
+
+namespace sivf {
+
+// Awaiting it continues the task at the end of the executor's queue. The task
+// must await ResumeOnLoop before it touches the loop's state or finishes.
+struct ResumeOnExecutor : std::suspend_always {
+  explicit ResumeOnExecutor(Executor& executor) : executor(executor) {}
+  void await_suspend(std::coroutine_handle<> task) const {
+    executor.Submit([task] { task.resume(); });
+  }
+  Executor& executor;
+};
+
+struct ResumeOnLoop : std::suspend_always {
+  explicit ResumeOnLoop(EventLoop& loop) : loop(loop) {}
+  void await_suspend(std::coroutine_handle<> task) const {
+    loop.Post([task] { task.resume(); });
+  }
+  EventLoop& loop;
+};
+
+// The inputs of one request. Thread-safe once the operation has started.
+struct ReadOperation {
+  // Records that `segment` failed a checksum. Returns the error for the caller,
+  // which can read another copy.
+  absl::Status ReportCorruption(const LiveSegment& segment,
+                                const absl::Status& error) {
+    corrupt_segment = &segment;
+    return absl::UnavailableError(absl::StrFormat(
+        "the copy of segment %d on node %s is corrupt: %s",
+        segment.info->segment_id(), node.node_id, GetMessage(error)));
+  }
+
+  const NodeContext& node;
+  Snapshot snapshot;
+  std::vector<LiveSegment> segments;
+  std::atomic<bool> is_expired = false;
+  std::atomic<const LiveSegment*> corrupt_segment = nullptr;
+};
+
+// Shares a thread of the query executor among requests, in round-robin order.
+// Work is estimated in bytes read, since executors have no clock.
+class TimeSlice {
+ public:
+  // About a millisecond at the memory bandwidth of one core.
+  static constexpr uint64_t kMaxBytes = uint64_t{8} << 20;
+
+  explicit TimeSlice(const ReadOperation& operation) : operation_(operation) {}
+
+  // Lets the queued requests run first if a step of `byte_count` exceeds this
+  // slice. Yields DeadlineExceeded if the request has expired.
+  Task<absl::Status> BeginStep(uint64_t byte_count) {
+    if (used_byte_count_ > 0 && used_byte_count_ + byte_count > kMaxBytes) {
+      used_byte_count_ = 0;
+      co_await ResumeOnExecutor(operation_.node.query_executor);
+    }
+    used_byte_count_ += byte_count;
+    if (!operation_.is_expired) co_return absl::OkStatus();
+    co_return absl::DeadlineExceededError(absl::StrFormat(
+        "the read expired in the queue of node %s", operation_.node.node_id));
+  }
+
+ private:
+  const ReadOperation& operation_;
+  uint64_t used_byte_count_ = 0;
+};
+
+// Awaits `task` on the query executor and yields its result on the loop.
+template <typename T>
+Task<T> AwaitOnQueryExecutor(const NodeContext& node, Task<T> task) {
+  co_await ResumeOnExecutor(node.query_executor);
+  T result = co_await task;
+  co_await ResumeOnLoop(node.loop);
+  co_return result;
+}
+
+}  // namespace sivf

@@ -1,0 +1,153 @@
+#include "worker/reconciler.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Bounds the time until a corrupt file or a failed load is noticed.
+constexpr Duration kPollInterval = 250ms;
+
+constexpr Duration kRetryDelay = 500ms;
+
+// Enough to overlap the syncs and round trips of small segments.
+constexpr size_t kMaxConcurrentSegmentLoads = 8;
+
+}  // namespace
+
+Reconciler::Reconciler(std::shared_ptr<CollectionContext> context)
+    : context_(std::move(context)),
+      segment_load_slots_(context_->node.loop, kMaxConcurrentSegmentLoads),
+      load_finished_(context_->node.loop) {}
+
+void Reconciler::Start() { Spawn(context_->node.loop, FollowManifest()); }
+
+absl::Status Reconciler::CheckReadiness() const {
+  const auto manifest = context_->GetLatestManifest();
+  for (const proto::ModelInfo& model : manifest->models()) {
+    if (!context_->cache.FindLoadedModel(model.fingerprint())) {
+      return MakeNotLoadedError(model.file());
+    }
+  }
+  for (const proto::SegmentInfo& segment : manifest->segments()) {
+    if (IsHolder(segment, context_->node.node_id) &&
+        !context_->cache.GetLoadedSegment(segment).ok()) {
+      return AddContext(MakeNotLoadedError(segment.file()),
+                        absl::StrFormat("segment %d", segment.segment_id()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> Reconciler::GetModel(
+    Fingerprint fingerprint, MonotonicTime deadline) {
+  const auto self = shared_from_this();
+  while (true) {
+    if (auto model = context_->cache.FindLoadedModel(fingerprint)) {
+      co_return model;
+    }
+    SIVF_CO_RETURN_IF_ERROR(context_->CheckOpen());
+    const auto manifests = context_->collection->GetRetainedManifests();
+    const proto::ModelInfo* info = nullptr;
+    for (const auto& manifest : manifests) {
+      if (const auto* found = FindModel(*manifest, fingerprint)) info = found;
+    }
+    if (info == nullptr) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "model %s is in no retained manifest of collection %s", fingerprint,
+          context_->collection->GetName()));
+    }
+    if (context_->node.loop.GetTime() >= deadline) {
+      co_return MakeNotLoadedError(info->file());
+    }
+    StartModelLoad(*info);
+    co_await load_finished_.WaitUntil(
+        std::min(deadline, context_->node.loop.GetTime() + kPollInterval));
+  }
+}
+
+Task<> Reconciler::FollowManifest() {
+  const auto self = shared_from_this();
+  while (!context_->collection->IsClosed()) {
+    const auto manifest = context_->GetLatestManifest();
+    for (const proto::ModelInfo& model : manifest->models()) {
+      StartModelLoad(model);
+    }
+    for (const proto::SegmentInfo& segment : manifest->segments()) {
+      if (IsHolder(segment, context_->node.node_id)) StartSegmentLoad(segment);
+    }
+    std::erase_if(load_errors_, [&](const auto& entry) {
+      return !pending_files_.contains(entry.first);
+    });
+    co_await context_->collection->WaitForManifestChange(
+        context_->node.loop.GetTime() + kPollInterval);
+  }
+}
+
+void Reconciler::StartModelLoad(const proto::ModelInfo& info) {
+  const FileKey key = GetFileKey(info.file());
+  if (!context_->cache.IsIntact(info.file()) &&
+      pending_files_.insert(key).second) {
+    Spawn(context_->node.loop, RunLoad(key, LoadModel(info)));
+  }
+}
+
+void Reconciler::StartSegmentLoad(const proto::SegmentInfo& info) {
+  const FileKey key = GetFileKey(info.file());
+  const bool is_intact = context_->cache.IsIntact(info.file()) &&
+                         (!info.has_delete_bitmap() ||
+                          context_->cache.IsIntact(info.delete_bitmap()));
+  if (!is_intact && pending_files_.insert(key).second) {
+    Spawn(context_->node.loop, RunLoad(key, LoadSegment(info.segment_id())));
+  }
+}
+
+Task<absl::Status> Reconciler::LoadModel(proto::ModelInfo info) {
+  Throttle throttle = context_->MakeThrottle(/*bytes_per_second=*/0);
+  co_return (co_await context_->cache.LoadModel(info, throttle)).status();
+}
+
+Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id) {
+  const Semaphore::Permit slot = co_await segment_load_slots_.Acquire();
+  const auto manifest = context_->GetLatestManifest();
+  const proto::SegmentInfo* info = FindSegment(*manifest, segment_id);
+  if (info == nullptr || !IsHolder(*info, context_->node.node_id)) {
+    co_return absl::OkStatus();
+  }
+  // The manifest counts this copy, so the segment lacks redundancy until then.
+  Throttle throttle = context_->MakeThrottle(/*bytes_per_second=*/0);
+  co_return (co_await context_->cache.LoadSegment(*info, *manifest, throttle))
+      .status();
+}
+
+Task<> Reconciler::RunLoad(FileKey key, Task<absl::Status> load) {
+  const auto self = shared_from_this();
+  absl::Status status = co_await load;
+  load_finished_.NotifyAll();
+  if (status.ok()) status = co_await context_->store.SyncDirectory();
+  // The files of a manifest that is being replayed may rightly be gone.
+  if (!status.ok() && context_->collection->GetLog().GetStatus().is_caught_up &&
+      load_errors_.insert_or_assign(key, status).second) {
+    LogWarning("collection %s: retrying after an error: %s",
+               context_->collection->GetName(), GetMessage(status));
+  }
+  if (!status.ok()) co_await SleepFor(context_->node.loop, kRetryDelay);
+  pending_files_.erase(key);
+}
+
+absl::Status Reconciler::MakeNotLoadedError(
+    const proto::FileReference& file) const {
+  const FileKey key = GetFileKey(file);
+  const auto error = load_errors_.find(key);
+  if (error != load_errors_.end()) {
+    return absl::UnavailableError(error->second.message());
+  }
+  return absl::UnavailableError(
+      absl::StrFormat("file %s is loading", key.GetFileName()));
+}
+
+}  // namespace sivf

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "worker/collection_context.h"
+
+namespace sivf {
+
+// Loads the files that a collection's latest manifest assigns to this node, and
+// retries until they are loaded. Use it on the event loop, through a
+// shared_ptr.
+class Reconciler : public std::enable_shared_from_this<Reconciler> {
+ public:
+  explicit Reconciler(std::shared_ptr<CollectionContext> context);
+
+  // Follows the manifest until the collection is closed.
+  void Start();
+
+  // These have the contracts of Worker's methods.
+  absl::Status CheckReadiness() const;
+  Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetModel(
+      Fingerprint fingerprint, MonotonicTime deadline);
+
+ private:
+  Task<> FollowManifest();
+  void StartModelLoad(const proto::ModelInfo& info);
+  void StartSegmentLoad(const proto::SegmentInfo& info);
+  Task<absl::Status> LoadModel(proto::ModelInfo info);
+  Task<absl::Status> LoadSegment(SegmentId segment_id);
+
+  // Awaits `load` and records its result. Requires `key` in `pending_files_`.
+  Task<> RunLoad(FileKey key, Task<absl::Status> load);
+
+  // Returns Unavailable, with the last error of loading `file` if there is one.
+  absl::Status MakeNotLoadedError(const proto::FileReference& file) const;
+
+  const std::shared_ptr<CollectionContext> context_;
+  Semaphore segment_load_slots_;
+  // The models and segments that are loading or waiting for a retry.
+  std::set<FileKey> pending_files_;
+  std::map<FileKey, absl::Status> load_errors_;
+  Notifier load_finished_;
+};
+
+}  // namespace sivf

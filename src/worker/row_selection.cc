@@ -1,0 +1,125 @@
+#include "worker/row_selection.h"
+
+#include <limits>
+#include <random>
+
+#include "worker/index_range.h"
+#include "worker/part_file.h"
+#include "worker/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+using Selection = proto::RowSelection;
+
+absl::Status ValidateSelection(const Selection& selection, uint64_t row_count,
+                               size_t dimension) {
+  const uint64_t limit = GetMaxStratumCount(selection.columns(), dimension);
+  if (selection.begin() <= selection.end() && selection.end() <= row_count &&
+      selection.stratum_count() <= selection.end() - selection.begin() &&
+      selection.stratum_count() <= limit) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the selection has %d of the positions [%d, %d), expected at most %d "
+      "within %d rows",
+      selection.stratum_count(), selection.begin(), selection.end(), limit,
+      row_count));
+}
+
+bool SelectsEveryPosition(const Selection& selection) {
+  return selection.stratum_count() == selection.end() - selection.begin();
+}
+
+// Calls `visit(position)` in ascending order, until it returns an error.
+template <typename Visit>
+absl::Status VisitPositions(const Selection& selection, Visit visit) {
+  const IndexRange positions{selection.begin(), selection.end()};
+  const bool is_sample = !SelectsEveryPosition(selection);
+  std::mt19937_64 random(selection.seed());
+  for (uint64_t index = 0; index < selection.stratum_count(); ++index) {
+    uint64_t position = positions.begin + index;
+    if (is_sample) {
+      const IndexRange stratum =
+          positions.GetPart(index, selection.stratum_count());
+      position = stratum.begin + random() % stratum.GetSize();
+    }
+    SIVF_RETURN_IF_ERROR(visit(position));
+  }
+  return absl::OkStatus();
+}
+
+RowChunk MakeEmptyChunk(const Selection& selection, size_t dimension) {
+  RowChunk chunk{.rows = {.dimension = dimension}};
+  if (selection.columns() == Selection::ALL) {
+    chunk.rows.values.reserve(selection.stratum_count() * dimension);
+  }
+  return chunk;
+}
+
+}  // namespace
+
+uint64_t GetMaxStratumCount(Selection::Columns columns, size_t dimension) {
+  if (columns == Selection::NONE) return std::numeric_limits<uint64_t>::max();
+  return kMaxRowChunkBytes /
+         GetRowBytes(columns == Selection::IDS ? 0 : dimension);
+}
+
+RowChunk SelectTailRows(std::span<const TailRow> rows, size_t dimension,
+                        const Selection& selection) {
+  RowChunk chunk = MakeEmptyChunk(selection, dimension);
+  chunk.row_count = selection.stratum_count();
+  VisitPositions(selection, [&](uint64_t position) {
+    chunk.rows.AppendRow(rows[position].id, rows[position].vector);
+    return absl::OkStatus();
+  }).IgnoreError();
+  return chunk;
+}
+
+absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
+                                           const ChangeSnapshot& changes,
+                                           const Selection& selection) {
+  const Segment& segment = *live.segment;
+  const size_t dimension = segment.GetModel().GetDimension();
+  SIVF_RETURN_IF_ERROR(
+      ValidateSelection(selection, segment.GetRowCount(), dimension));
+  RowChunk chunk = MakeEmptyChunk(selection, dimension);
+  ListId list_id = 0;
+  SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](RowPosition position) {
+    const RowId id = segment.GetRowId(position);
+    if (!live.IsLive(changes, position, id)) return absl::OkStatus();
+    ++chunk.row_count;
+    if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
+    if (selection.columns() != Selection::ALL) return absl::OkStatus();
+    SIVF_ASSIGN_OR_RETURN(const auto vector, segment.GetVector(position));
+    chunk.rows.AppendRow(id, vector);
+    while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
+    chunk.list_ids.push_back(list_id);
+    return absl::OkStatus();
+  }));
+  return chunk;
+}
+
+absl::StatusOr<RowChunk> SelectPartRows(const File& file, uint64_t row_count,
+                                        size_t dimension,
+                                        const Selection& selection) {
+  if (selection.columns() != Selection::ALL) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "columns is %d, expected ALL for an import part", selection.columns()));
+  }
+  SIVF_RETURN_IF_ERROR(ValidateSelection(selection, row_count, dimension));
+  SIVF_RETURN_IF_ERROR(CheckPartFileHeader(file, row_count, dimension));
+  RowChunk chunk = MakeEmptyChunk(selection, dimension);
+  chunk.row_count = selection.stratum_count();
+  if (SelectsEveryPosition(selection)) {
+    SIVF_RETURN_IF_ERROR(ReadPartFileRows(
+        file, {selection.begin(), selection.end()}, chunk.rows));
+    return chunk;
+  }
+  SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](uint64_t position) {
+    return ReadPartFileRows(file, {position, position + 1}, chunk.rows);
+  }));
+  return chunk;
+}
+
+}  // namespace sivf

@@ -1,0 +1,344 @@
+#include "worker/scan_operation.h"
+
+#include <algorithm>
+#include <climits>
+#include <utility>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "metadata/manifest.h"
+#include "worker/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+// Cost estimates, in bytes read. They affect scheduling, never a result.
+constexpr uint64_t kListLookupBytes = 128;
+constexpr uint64_t kCodeOverheadBytesPerRow = 8;
+
+// Less work than this does not repay waking another thread.
+constexpr uint64_t kMinShardBytes = uint64_t{2} << 20;
+
+// An exact scan is limited by memory bandwidth unless queries share its lists.
+constexpr uint64_t kMinExactQueriesPerStep = 16;
+
+// Bounds the list IDs that one routing call returns.
+constexpr uint64_t kMaxQueriesPerStep = 64;
+
+// Covers a query's two counters in the response.
+constexpr uint64_t kResultBytesPerQuery = 16;
+
+class LivenessFilter final : public RowFilter {
+ public:
+  LivenessFilter(std::span<const LiveSegment> segments,
+                 const ChangeSnapshot& changes)
+      : segments_(segments), changes_(changes) {}
+
+  bool IsLive(size_t segment_index, RowPosition position,
+              RowId id) const override {
+    return segments_[segment_index].IsLive(changes_, position, id);
+  }
+
+ private:
+  std::span<const LiveSegment> segments_;
+  const ChangeSnapshot& changes_;
+};
+
+const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
+  return segment.segment->GetModel().GetFingerprint();
+}
+
+// `is_seen` has one element per list, all false before and after a success.
+absl::Status ValidateListIds(std::span<const ListId> list_ids,
+                             std::vector<bool>& is_seen) {
+  for (const ListId list_id : list_ids) {
+    if (list_id >= is_seen.size() || is_seen[list_id]) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "has the list ID %d, expected distinct list IDs below %d", list_id,
+          is_seen.size()));
+    }
+    is_seen[list_id] = true;
+  }
+  for (const ListId list_id : list_ids) is_seen[list_id] = false;
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+ScanOperation::ScanOperation(ReadOperation& read,
+                             const proto::ScanQueries& request)
+    : read_(read),
+      request_(request),
+      queries_{ViewBytesAs<float>(request.vectors()),
+               read.snapshot.manifest->settings().dimension()},
+      query_count_(queries_.GetRowCount()) {}
+
+absl::Status ScanOperation::Prepare() {
+  SIVF_RETURN_IF_ERROR(ValidateSizes());
+  if (IsRoutingShared()) SIVF_RETURN_IF_ERROR(ValidateSharedRouting());
+  GroupSegments();
+  for (const LiveSegment& segment : read_.segments) {
+    segments_.push_back(segment.segment.get());
+  }
+  for (const Group& group : groups_) {
+    query_work_bytes_ += group.scan_bytes + group.routing_bytes;
+  }
+  PlanShards();
+  return absl::OkStatus();
+}
+
+uint64_t ScanOperation::GetResultBytes() const {
+  return query_count_ *
+         (request_.k() * sizeof(Candidate) + kResultBytesPerQuery);
+}
+
+Task<absl::StatusOr<proto::ScanResults>> ScanOperation::Run() {
+  std::vector<Task<bool>> tasks;
+  tasks.reserve(shards_.size());
+  for (Shard& shard : shards_) {
+    tasks.push_back(AwaitOnQueryExecutor(read_.node, RunShard(shard)));
+  }
+  if (tasks.size() == 1) {
+    co_await tasks.front();
+  } else {
+    co_await WaitForAll(read_.node.loop, std::move(tasks));
+  }
+  co_return std::move(results_);
+}
+
+absl::Status ScanOperation::ValidateSizes() const {
+  const size_t vector_bytes = queries_.dimension * sizeof(float);
+  if (query_count_ == 0 || request_.vectors().size() % vector_bytes != 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "vectors has %d bytes, expected a positive multiple of %d",
+        request_.vectors().size(), vector_bytes));
+  }
+  if (request_.k() == 0 || request_.probe_count() == 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "k is %d and probe_count is %d, expected both to be positive",
+        request_.k(), request_.probe_count()));
+  }
+  if (GetResultBytes() >= kMaxMessageBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the results of %d queries with k %d exceed the limit of %d bytes",
+        query_count_, request_.k(), kMaxMessageBytes));
+  }
+  const size_t expected_byte_count =
+      IsRoutingShared() ? query_count_ * request_.probe_count() * sizeof(ListId)
+                        : 0;
+  if (request_.list_ids().size() != expected_byte_count) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("list_ids has %d bytes, expected %d",
+                        request_.list_ids().size(), expected_byte_count));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ScanOperation::ValidateSharedRouting() const {
+  for (const LiveSegment& segment : read_.segments) {
+    if (GetVerifiedFingerprint(segment) != request_.fingerprint()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "segment %d has the fingerprint %s, but the list IDs are for %.64s",
+          segment.info->segment_id(), GetVerifiedFingerprint(segment),
+          request_.fingerprint()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ScanOperation::ValidateQueries(IndexRange queries) const {
+  const Metric metric = GetMetric(read_.snapshot.manifest->settings());
+  const bool has_list_ids = IsRoutingShared() && !groups_.empty();
+  const size_t probe_count = request_.probe_count();
+  const auto list_ids = ViewBytesAs<ListId>(request_.list_ids());
+  std::vector<bool> is_seen(has_list_ids ? groups_[0].model->GetListCount()
+                                         : 0);
+  for (size_t query = queries.begin; query < queries.end; ++query) {
+    absl::Status status = ValidateVector(metric, queries_.GetRow(query));
+    if (status.ok() && has_list_ids) {
+      status = ValidateListIds(
+          list_ids.subspan(query * probe_count, probe_count), is_seen);
+    }
+    if (!status.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("query %d %s", query, GetMessage(status)));
+    }
+  }
+  return absl::OkStatus();
+}
+
+ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
+  const RoutingModel& model =
+      read_.segments[segments.begin].segment->GetModel();
+  const uint64_t list_count = model.GetListCount();
+  const uint64_t probe_count =
+      std::min<uint64_t>(request_.probe_count(), list_count);
+  uint64_t row_count = 0;
+  for (size_t index = segments.begin; index < segments.end; ++index) {
+    row_count += read_.segments[index].info->row_count();
+  }
+  const uint64_t dimension = queries_.dimension;
+  const uint64_t row_bytes =
+      request_.is_exact() ? GetRowBytes(dimension)
+                          : dimension / CHAR_BIT + kCodeOverheadBytesPerRow;
+  const uint64_t list_bytes = row_count * row_bytes / list_count +
+                              segments.GetSize() * kListLookupBytes;
+  return {.segments = segments,
+          .model = &model,
+          .probe_count = probe_count,
+          .scan_bytes = probe_count * list_bytes,
+          .routing_bytes = IsRoutingShared() ? 0 : list_count * dimension};
+}
+
+void ScanOperation::GroupSegments() {
+  std::vector<LiveSegment>& segments = read_.segments;
+  if (segments.empty()) return;
+  if (IsRoutingShared()) {
+    groups_.push_back(MakeGroup({0, segments.size()}));
+    return;
+  }
+  std::ranges::sort(segments, {}, GetVerifiedFingerprint);
+  for (size_t begin = 0, end = 1; begin < segments.size(); ++end) {
+    if (end == segments.size() || request_.disable_memoization() ||
+        GetVerifiedFingerprint(segments[end]) !=
+            GetVerifiedFingerprint(segments[begin])) {
+      groups_.push_back(MakeGroup({std::exchange(begin, end), end}));
+    }
+  }
+}
+
+void ScanOperation::PlanShards() {
+  const uint64_t thread_count = read_.node.query_executor.GetConcurrency();
+  const uint64_t query_range_count =
+      std::clamp<uint64_t>(GetWorkBytes() / kMinShardBytes, 1,
+                           std::min<uint64_t>(thread_count, query_count_));
+  // Dividing a group that this node routes would repeat its routing.
+  const size_t divisible_count =
+      IsRoutingShared() ? segments_.size() : groups_.size();
+  shards_per_query_ = std::max<uint64_t>(
+      1, std::min({thread_count / query_range_count, divisible_count,
+                   query_work_bytes_ / TimeSlice::kMaxBytes}));
+  if (IsRoutingShared() && shards_per_query_ > 1) {
+    groups_.clear();
+    for (size_t part = 0; part < shards_per_query_; ++part) {
+      groups_.push_back(MakeGroup(
+          IndexRange{0, segments_.size()}.GetPart(part, shards_per_query_)));
+    }
+  }
+  for (size_t range = 0; range < query_range_count; ++range) {
+    for (size_t part = 0; part < shards_per_query_; ++part) {
+      shards_.push_back(
+          {IndexRange{0, query_count_}.GetPart(range, query_range_count),
+           IndexRange{0, groups_.size()}.GetPart(part, shards_per_query_)});
+    }
+  }
+}
+
+Task<bool> ScanOperation::RunShard(Shard& shard) {
+  shard.status = co_await ScanShard(shard);
+  const bool is_last = ++finished_shard_count_ == shards_.size();
+  if (is_last) results_ = MergeShards();
+  co_return is_last;
+}
+
+Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
+  SIVF_CO_RETURN_IF_ERROR(ValidateQueries(shard.queries));
+  const size_t query_count = shard.queries.GetSize();
+  shard.results.assign(query_count, TopK(request_.k()));
+  shard.scans.reserve(query_count);
+  for (size_t index = 0; index < query_count; ++index) {
+    shard.scans.push_back(
+        {.vector = queries_.GetRow(shard.queries.begin + index),
+         .result = &shard.results[index]});
+  }
+  TimeSlice slice(read_);
+  for (size_t index = shard.groups.begin; index < shard.groups.end; ++index) {
+    const Group& group = groups_[index];
+    const size_t batch_size = std::clamp<uint64_t>(
+        TimeSlice::kMaxBytes / (group.scan_bytes + group.routing_bytes),
+        request_.is_exact() ? kMinExactQueriesPerStep : 1, kMaxQueriesPerStep);
+    for (size_t offset = 0; offset < query_count; offset += batch_size) {
+      const size_t count = std::min(batch_size, query_count - offset);
+      const size_t begin = shard.queries.begin + offset;
+      SIVF_CO_RETURN_IF_ERROR(co_await ScanGroup(
+          group, {begin, begin + count},
+          std::span(shard.scans).subspan(offset, count), slice));
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
+                                            IndexRange queries,
+                                            std::span<ScanQuery> scans,
+                                            TimeSlice& slice) {
+  std::vector<ListId> routed_list_ids;
+  std::span<const ListId> list_ids;
+  if (IsRoutingShared()) {
+    list_ids = ViewBytesAs<ListId>(request_.list_ids())
+                   .subspan(queries.begin * group.probe_count);
+  } else {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(group.routing_bytes * scans.size()));
+    list_ids = routed_list_ids = group.model->SelectLists(
+        queries_.GetRows(queries.begin, scans.size()), group.probe_count);
+  }
+  // Divides by lists first, so that the nearest ones set the threshold.
+  const uint64_t byte_count = group.scan_bytes * scans.size();
+  const uint64_t min_step_count =
+      DivideRoundingUp(byte_count, TimeSlice::kMaxBytes);
+  const uint64_t probe_steps = std::min(min_step_count, group.probe_count);
+  const uint64_t segment_steps = std::min(
+      DivideRoundingUp(min_step_count, probe_steps), group.segments.GetSize());
+  const uint64_t step_count = probe_steps * segment_steps;
+  for (uint64_t step = 0; step < step_count; ++step) {
+    SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(byte_count / step_count));
+    const IndexRange probes = IndexRange{0, group.probe_count}.GetPart(
+        step / segment_steps, probe_steps);
+    for (size_t query = 0; query < scans.size(); ++query) {
+      scans[query].list_ids = list_ids.subspan(
+          query * group.probe_count + probes.begin, probes.GetSize());
+    }
+    const IndexRange range =
+        group.segments.GetPart(step % segment_steps, segment_steps);
+    const auto segments =
+        std::span(read_.segments).subspan(range.begin, range.GetSize());
+    size_t corrupt_index = 0;
+    const absl::Status status = ScanSegments(
+        std::span(segments_).subspan(range.begin, range.GetSize()),
+        LivenessFilter(segments, read_.snapshot.changes),
+        request_.is_exact() ? Precision::kExact : Precision::kQuantized, scans,
+        corrupt_index);
+    if (!status.ok()) {
+      co_return read_.ReportCorruption(segments[corrupt_index], status);
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
+  for (const Shard& shard : shards_) SIVF_RETURN_IF_ERROR(shard.status);
+  proto::ScanResults results;
+  results.set_routing_count(IsRoutingShared() ? 0 : groups_.size());
+  for (size_t first = 0; first < shards_.size(); first += shards_per_query_) {
+    const auto shards = std::span(shards_).subspan(first, shards_per_query_);
+    for (size_t query = 0; query < shards[0].results.size(); ++query) {
+      TopK& merged = shards[0].results[query];
+      uint64_t scanned_row_count = shards[0].scans[query].scanned_row_count;
+      for (Shard& shard : shards.subspan(1)) {
+        scanned_row_count += shard.scans[query].scanned_row_count;
+        for (const Candidate& candidate :
+             std::move(shard.results[query]).TakeSorted()) {
+          merged.Offer(candidate);
+        }
+      }
+      const std::vector<Candidate> candidates = std::move(merged).TakeSorted();
+      results.add_candidate_counts(candidates.size());
+      results.add_scanned_row_counts(scanned_row_count);
+      results.mutable_candidates()->append(ViewAsBytes(candidates));
+    }
+  }
+  return results;
+}
+
+}  // namespace sivf

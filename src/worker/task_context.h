@@ -1,0 +1,42 @@
+#pragma once
+
+#include <type_traits>
+#include <utility>
+
+#include "sivf/worker_task.pb.h"
+#include "worker/collection_context.h"
+
+namespace sivf {
+
+// One running maintenance task. Use it on the event loop.
+struct TaskContext {
+  // Returns an error once the task's result is useless: Aborted if its owner
+  // has ended, DeadlineExceeded, or NotFound if the collection was dropped.
+  // Requires that this node has applied the owner.
+  absl::Status CheckCancellation() const;
+
+  // Returns a throttle that cancels as CheckCancellation does.
+  Throttle MakeThrottle(uint64_t bytes_per_second = 0) const {
+    return {context.node.loop, bytes_per_second,
+            [this] { return CheckCancellation(); }};
+  }
+
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> RunInBackground(
+      Function function) const {
+    return RunOn(context.node.loop, context.node.background_executor,
+                 std::move(function));
+  }
+
+  CollectionContext& context;
+  proto::TaskScope scope;
+  MonotonicTime deadline;
+  // Its dimension and metric never change, so any thread may read them.
+  proto::CollectionSettings settings;
+};
+
+// Returns Aborted if `segment_id` is not in `manifest`.
+absl::StatusOr<const proto::SegmentInfo*> GetPublishedSegment(
+    const proto::Manifest& manifest, SegmentId segment_id);
+
+}  // namespace sivf

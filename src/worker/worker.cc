@@ -1,0 +1,223 @@
+#include "worker/worker.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "base/logging.h"
+#include "metadata/task_methods.h"
+#include "metadata/worker_methods.h"
+#include "worker/garbage_collector.h"
+#include "worker/peer_methods.h"
+#include "worker/reconciler.h"
+#include "worker/row_access.h"
+#include "worker/scrubber.h"
+#include "worker/segment_reader.h"
+#include "worker/tasks.h"
+
+namespace sivf {
+namespace {
+
+// Bounds the running and waiting requests other than ReadSegments. Each is
+// charged its size and kMinBulkRequestBytes.
+constexpr uint64_t kMaxBulkRequestBytes = uint64_t{1} << 30;
+constexpr uint64_t kMinBulkRequestBytes = uint64_t{256} << 10;
+
+constexpr Duration kDirectoryRemovalRetryDelay = 5s;
+
+const proto::TaskScope& GetScope(const auto& request) {
+  return request.scope();
+}
+
+proto::TaskScope GetScope(const proto::StageImportPartRequest& request) {
+  proto::TaskScope scope;
+  scope.set_collection_id(request.collection_id());
+  scope.set_owner_id(request.job_id());
+  return scope;
+}
+
+class WorkerImpl final : public Worker {
+ public:
+  WorkerImpl(const NodeContext& node, ClusterDirectory& directory,
+             CollectionRegistry& registry, const WorkerOptions& options)
+      : node_(node),
+        directory_(directory),
+        registry_(registry),
+        options_(options),
+        // The other disk threads stay free for the log's syncs.
+        disk_slots_(node.loop, std::max<size_t>(
+                                   1, node.disk_executor.GetConcurrency() / 2)),
+        build_slots_(node.loop, options.max_concurrent_builds),
+        bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
+        segment_reader_(node_, options) {
+    registry.AddListener(
+        {.on_open = [this](const auto& opened) { OpenCollection(opened); },
+         .on_drop =
+             [this](CollectionId id) { Spawn(node_.loop, RemoveFiles(id)); }});
+    const Rpc rpc = node.GetRpc();
+    rpc.Serve(kReadSegments, [this](auto request, MonotonicTime deadline) {
+      return ReadSegments(std::move(request), deadline);
+    });
+    rpc.Serve(kReadFile, [this](auto request, MonotonicTime deadline) {
+      return ReadFile(std::move(request), deadline);
+    });
+    ServeTask(kReadRows, ServeRows);
+    ServeTask(kStageImportPart, StageImportPart);
+    ServeTask(kSampleRows, SampleRows);
+    ServeTask(kInstallFiles, InstallFiles);
+    ServeTask(kBuildBitmaps, BuildBitmaps);
+    ServeTask(kBuildModel, BuildModel, &build_slots_);
+    ServeTask(kBuildSegments, BuildSegments, &build_slots_);
+  }
+
+  absl::Status CheckReadiness(CollectionId collection_id) const override {
+    const auto entry = collections_.find(collection_id);
+    if (entry == collections_.end()) {
+      return absl::UnavailableError(
+          absl::StrFormat("collection %d is not open", collection_id));
+    }
+    return entry->second.reconciler->CheckReadiness();
+  }
+
+  Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetModel(
+      CollectionId collection_id, Fingerprint fingerprint,
+      MonotonicTime deadline) override {
+    SIVF_CO_ASSIGN_OR_RETURN(const OpenedCollection opened,
+                             co_await Resolve(collection_id, deadline));
+    co_return co_await opened.reconciler->GetModel(std::move(fingerprint),
+                                                   deadline);
+  }
+
+ private:
+  struct OpenedCollection {
+    std::shared_ptr<CollectionContext> context;
+    std::shared_ptr<Reconciler> reconciler;
+    std::shared_ptr<RowCounter> row_counter;
+  };
+
+  template <typename Request, typename Response>
+  using TaskHandler = Task<absl::StatusOr<Response>> (*)(const TaskContext&,
+                                                         const Request&);
+
+  void OpenCollection(const std::shared_ptr<Collection>& collection) {
+    const auto context = std::make_shared<CollectionContext>(
+        node_, directory_, disk_slots_, collection);
+    const auto reconciler = std::make_shared<Reconciler>(context);
+    collections_[collection->GetId()] = {context, reconciler,
+                                         std::make_shared<RowCounter>()};
+    reconciler->Start();
+    Spawn(node_.loop, RunGarbageCollector(context));
+    Spawn(node_.loop, RunScrubber(context, options_));
+  }
+
+  Task<> RemoveFiles(CollectionId collection_id) {
+    const auto opened = collections_.extract(collection_id);
+    FileStore unopened_store(node_, disk_slots_, collection_id);
+    FileStore& store = opened ? opened.mapped().context->store : unopened_store;
+    while (true) {
+      const absl::Status status = co_await store.RemoveDirectory();
+      if (status.ok()) co_return;
+      LogWarning("removing the files of dropped collection %d: %s",
+                 collection_id, GetMessage(status));
+      co_await SleepFor(node_.loop, kDirectoryRemovalRetryDelay);
+    }
+  }
+
+  Task<absl::StatusOr<OpenedCollection>> Resolve(CollectionId collection_id,
+                                                 MonotonicTime deadline) {
+    auto entry = collections_.find(collection_id);
+    if (entry == collections_.end()) {
+      SIVF_CO_RETURN_IF_ERROR(
+          (co_await registry_.ResolveId(collection_id, deadline)).status());
+      entry = collections_.find(collection_id);
+    }
+    if (entry != collections_.end()) co_return entry->second;
+    co_return absl::NotFoundError(
+        absl::StrFormat("collection %d was dropped", collection_id));
+  }
+
+  absl::StatusOr<Semaphore::Permit> AdmitBulkRequest(
+      const google::protobuf::MessageLite& request) {
+    auto permit = bulk_request_bytes_.TryAcquire(request.ByteSizeLong() +
+                                                 kMinBulkRequestBytes);
+    if (permit) return *std::move(permit);
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "node %s is overloaded: its maintenance requests exceed %d bytes",
+        node_.node_id, kMaxBulkRequestBytes));
+  }
+
+  Task<absl::StatusOr<proto::ReadSegmentsResponse>> ReadSegments(
+      proto::ReadSegmentsRequest request, MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const OpenedCollection opened,
+        co_await Resolve(request.collection_id(), deadline));
+    co_return co_await segment_reader_.ReadSegments(
+        *opened.context, *opened.row_counter, request, deadline);
+  }
+
+  Task<absl::StatusOr<proto::ReadFileResponse>> ReadFile(
+      proto::ReadFileRequest request, MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto permit, AdmitBulkRequest(request));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const OpenedCollection opened,
+        co_await Resolve(request.collection_id(), deadline));
+    co_return co_await opened.context->transfer.ReadChunk(request);
+  }
+
+  // Unless `slots` is null, each call of `handler` holds one of its units.
+  template <typename Request, typename Response>
+  void ServeTask(Method<Request, Response> method,
+                 TaskHandler<Request, Response> handler,
+                 Semaphore* slots = nullptr) {
+    node_.GetRpc().Serve(method, [this, handler, slots](
+                                     Request request, MonotonicTime deadline) {
+      return RunTask(handler, slots, std::move(request), deadline);
+    });
+  }
+
+  template <typename Request, typename Response>
+  Task<absl::StatusOr<Response>> RunTask(TaskHandler<Request, Response> handler,
+                                         Semaphore* slots, Request request,
+                                         MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto permit, AdmitBulkRequest(request));
+    const proto::TaskScope scope = GetScope(request);
+    SIVF_CO_ASSIGN_OR_RETURN(const OpenedCollection opened,
+                             co_await Resolve(scope.collection_id(), deadline));
+    CollectionContext& context = *opened.context;
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await context.collection->GetLog().WaitUntilApplied(
+            std::max(scope.min_index(), scope.owner_id()), deadline));
+    const TaskContext task{context, scope, deadline,
+                           context.GetLatestManifest()->settings()};
+    std::optional<Semaphore::Permit> slot;
+    if (slots != nullptr) slot.emplace(co_await slots->Acquire());
+    SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+    absl::StatusOr<Response> response = co_await handler(task, request);
+    // Once the owner has ended, garbage collection may have removed the task's
+    // inputs and outputs.
+    SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+    co_return response;
+  }
+
+  const NodeContext node_;
+  ClusterDirectory& directory_;
+  CollectionRegistry& registry_;
+  const WorkerOptions options_;
+  Semaphore disk_slots_;
+  Semaphore build_slots_;
+  Semaphore bulk_request_bytes_;
+  SegmentReader segment_reader_;
+  std::map<CollectionId, OpenedCollection> collections_;
+};
+
+}  // namespace
+
+std::unique_ptr<Worker> Worker::Start(const NodeContext& context,
+                                      ClusterDirectory& directory,
+                                      CollectionRegistry& registry,
+                                      WorkerOptions options) {
+  return std::make_unique<WorkerImpl>(context, directory, registry, options);
+}
+
+}  // namespace sivf
