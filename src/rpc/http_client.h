@@ -1,7 +1,9 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
+#include <string_view>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -16,6 +18,9 @@ struct HttpRequest {
   std::string target;  // Such as "/v1/collections".
   std::string body;
   std::string content_type = "application/json";
+  // For a response that streams: if set, called with the body received so far.
+  // Returning true completes the request and closes its connection.
+  std::function<bool(std::string_view)> is_body_sufficient;
 };
 
 struct HttpResponse {
@@ -35,6 +40,7 @@ class HttpClient {
 
   // Yields the response, whatever its status code, Unavailable if the
   // connection fails, or DeadlineExceeded. Never sends the request twice.
+  // The task may outlive the client.
   virtual Task<absl::StatusOr<HttpResponse>> Send(HttpRequest request,
                                                   MonotonicTime deadline) = 0;
 };

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "rpc/asio_event_loop.h"
+#include "rpc/transport.h"
+
+namespace sivf {
+
+struct TcpTransportOptions {
+  // Equal on all nodes, and at most a quarter of the timeouts below.
+  Duration heartbeat_interval = 500ms;
+  // A connection fails with its calls if the peer is silent for this long.
+  // Failing a bulk call can waste minutes of work, so its timeout is longer.
+  Duration interactive_silence_timeout = 3s;
+  Duration bulk_silence_timeout = 10s;
+  // Per connection and direction. One message may exceed it.
+  size_t max_queued_bytes = size_t{128} << 20;
+  // The total of the incomplete requests of all connections.
+  size_t max_incomplete_request_bytes = 4 * kMaxMessageBytes;
+  // Two for each node of a large cluster.
+  size_t max_inbound_connection_count = 8192;
+};
+
+// Multiplexes calls over one TCP connection per peer and traffic class, opened
+// on demand. Sends no request until the listener has stated the expected node
+// ID. Local calls use no socket. A message above kMaxMessageBytes fails its
+// call with InvalidArgument. See journal/transport.md.
+class TcpTransport : public Transport {
+ public:
+  // Listens on `address`, "host:port", where port 0 selects a free port.
+  // `loop` must outlive the transport.
+  static absl::StatusOr<std::unique_ptr<TcpTransport>> Listen(
+      AsioEventLoop& loop, NodeId node_id, const std::string& address,
+      const TcpTransportOptions& options = {});
+
+  virtual uint16_t GetPort() const = 0;
+};
+
+}  // namespace sivf
