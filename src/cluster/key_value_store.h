@@ -12,6 +12,8 @@
 namespace sivf {
 
 struct KeyValue {
+  bool operator==(const KeyValue&) const = default;
+
   std::string key;
   std::string value;
   int64_t revision = 0;  // The store's revision at the last write of `key`.
@@ -39,7 +41,8 @@ class KeyValueStore {
 
   // Writes `value` if the revision of `key` is `expected_revision`, where 0
   // means absent. Yields the new revision, or Aborted if the comparison fails.
-  // The key is deleted when `lease_id` expires, unless that is 0.
+  // The key is deleted when `lease_id` expires, unless that is 0; yields
+  // NotFound if it already has.
   virtual Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) = 0;

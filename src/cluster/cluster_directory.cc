@@ -1,0 +1,295 @@
+#include "cluster/cluster_directory.h"
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+#include "base/logging.h"
+#include "cluster/cluster_keys.h"
+
+namespace sivf {
+namespace {
+
+// Survives five missed renewals, such as during an election in the store.
+constexpr Duration kLeaseTimeToLive = 3s;
+constexpr Duration kLeaseRenewalInterval = 500ms;
+constexpr Duration kStoreTimeout = 2s;
+constexpr Duration kRetryDelay = 50ms;
+// A watch on a paused member of the store is silent, so it is replaced often.
+constexpr Duration kWatchTimeout = 1s;
+// A read of the view costs the store time proportional to the node count, so
+// the intervals between a node's reads grow with that count. The longest one
+// bounds the time to notice a regression of the store, which no watch reports.
+constexpr Duration kMinReadIntervalPerNode = 1ms;
+constexpr Duration kMaxReadIntervalPerNode = 200ms;
+
+class StoreBackedDirectory final : public ClusterDirectory {
+ public:
+  StoreBackedDirectory(const NodeContext& context,
+                       proto::NodeRegistration registration)
+      : loop_(context.loop),
+        store_(context.store),
+        transport_(context.transport),
+        registration_(std::move(registration)),
+        read_completed_(loop_),
+        state_changed_(loop_) {
+    Spawn(loop_, MaintainLease());
+    Spawn(loop_, FollowStore());
+    Spawn(loop_, PublishMissingKeys());
+  }
+
+  std::shared_ptr<const ClusterView> GetView() const override { return view_; }
+
+  Task<absl::Status> RefreshView(MonotonicTime deadline) override {
+    // A read that has already started may miss the latest changes.
+    const uint64_t read_number = started_read_count_ + 1;
+    requested_read_number_ = read_number;
+    if (!is_reading_) Spawn(loop_, ReadViews());
+    while (completed_read_number_ < read_number) {
+      if (!co_await read_completed_.WaitUntil(deadline)) {
+        co_return AddContext(last_read_status_.ok()
+                                 ? absl::DeadlineExceededError("no response")
+                                 : last_read_status_,
+                             "cannot read the cluster's catalog");
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  void Subscribe(std::function<void()> callback) override {
+    subscribers_.push_back(std::move(callback));
+  }
+
+  Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
+      proto::CatalogEntry entry, MonotonicTime deadline) override {
+    entry.set_is_dropped(false);
+    while (true) {
+      SIVF_CO_RETURN_IF_ERROR(co_await RefreshView(deadline));
+      if (const auto* existing = view_->FindCollection(entry.name())) {
+        co_return *existing;
+      }
+      // Never 0, which is the value of an unset field.
+      entry.set_collection_id(loop_.GenerateRandomBits() | 1);
+      co_await AttemptWrite({MakeClusterKey(KeyKind::kName, entry.name()),
+                             entry.SerializeAsString()},
+                            deadline);
+    }
+  }
+
+  Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
+                                           MonotonicTime deadline) override {
+    while (true) {
+      SIVF_CO_RETURN_IF_ERROR(co_await RefreshView(deadline));
+      const auto known = view_->collections.find(collection_id);
+      if (known == view_->collections.end()) {
+        co_return absl::NotFoundError(absl::StrFormat(
+            "collection %d is not in the catalog", collection_id));
+      }
+      if (known->second.is_dropped()) co_return absl::OkStatus();
+      proto::CatalogEntry tombstone = known->second;
+      tombstone.set_is_dropped(true);
+      co_await AttemptWrite(MakeCatalogWrite(tombstone), deadline);
+    }
+  }
+
+ private:
+  struct Write {
+    std::string key;
+    std::string value;
+    KeyValueStore::LeaseId lease_id = 0;
+  };
+
+  static Write MakeCatalogWrite(const proto::CatalogEntry& entry) {
+    return {MakeClusterKey(KeyKind::kCollection,
+                           std::to_string(entry.collection_id())),
+            entry.SerializeAsString()};
+  }
+
+  MonotonicTime GetStoreDeadline() const {
+    return loop_.GetTime() + kStoreTimeout;
+  }
+
+  const KeyValue* FindStoredKey(const std::string& key) const {
+    const auto entry =
+        std::ranges::lower_bound(range_.entries, key, {}, &KeyValue::key);
+    return entry != range_.entries.end() && entry->key == key ? &*entry
+                                                              : nullptr;
+  }
+
+  // Applies `write` unless its key has changed since the last read. Only a new
+  // read tells the outcome, because a failed write may have applied.
+  Task<> AttemptWrite(Write write, MonotonicTime deadline) {
+    const KeyValue* stored = FindStoredKey(write.key);
+    const absl::StatusOr<int64_t> revision = co_await store_.CompareAndSwap(
+        std::move(write.key), stored != nullptr ? stored->revision : 0,
+        std::move(write.value), write.lease_id,
+        std::min(deadline, GetStoreDeadline()));
+    if (!revision.ok() && !absl::IsAborted(revision.status()) &&
+        loop_.GetTime() + kRetryDelay < deadline) {
+      co_await SleepFor(loop_, kRetryDelay);
+    }
+  }
+
+  // Performs the requested reads one at a time, so that views never go back.
+  Task<> ReadViews() {
+    is_reading_ = true;
+    while (completed_read_number_ < requested_read_number_) {
+      const uint64_t read_number = ++started_read_count_;
+      absl::StatusOr<KeyValueStore::Range> range = co_await store_.ReadPrefix(
+          std::string(kClusterKeyPrefix), GetStoreDeadline());
+      if (!range.ok() && last_read_status_.ok()) {
+        LogWarning("cannot read the cluster's state, retrying: %s",
+                   range.status().message());
+      }
+      last_read_status_ = range.status();
+      if (!range.ok()) {
+        co_await SleepFor(loop_, kRetryDelay);
+        continue;
+      }
+      ApplyRange(*std::move(range));
+      completed_read_number_ = read_number;
+      read_completed_.NotifyAll();
+    }
+    is_reading_ = false;
+  }
+
+  void ApplyRange(KeyValueStore::Range range) {
+    if (range.revision < range_.revision) {
+      LogError("the store lost data: its revision fell from %d to %d",
+               range_.revision, range.revision);
+    }
+    const bool is_changed = view_ == nullptr || range.entries != range_.entries;
+    range_ = std::move(range);
+    if (!is_changed) return;
+    ClusterView view = ParseClusterView(range_.entries);
+    lost_collection_ids_.clear();
+    if (view_ != nullptr)
+      lost_collection_ids_ = RetainLostEntries(*view_, view);
+    view_ = std::make_shared<const ClusterView>(std::move(view));
+    for (const auto& [node_id, member] : view_->members) {
+      transport_.SetAddress(node_id, member.registration.rpc_address());
+    }
+    state_changed_.NotifyAll();
+    for (const auto& subscriber : subscribers_) subscriber();
+  }
+
+  Task<> FollowStore() {
+    while (true) {
+      (co_await RefreshView(MonotonicTime::max())).IgnoreError();
+      const auto node_count = static_cast<int64_t>(view_->members.size());
+      const MonotonicTime next_read_time =
+          loop_.GetTime() + kMaxReadIntervalPerNode * node_count;
+      co_await SleepFor(loop_, kMinReadIntervalPerNode * node_count);
+      absl::Status status;
+      do {
+        status = co_await store_.WaitForChange(std::string(kClusterKeyPrefix),
+                                               range_.revision,
+                                               loop_.GetTime() + kWatchTimeout);
+      } while (absl::IsDeadlineExceeded(status) &&
+               loop_.GetTime() < next_read_time);
+      if (absl::IsUnavailable(status)) co_await SleepFor(loop_, kRetryDelay);
+    }
+  }
+
+  Task<> MaintainLease() {
+    while (true) {
+      const absl::StatusOr<KeyValueStore::LeaseId> lease_id =
+          co_await store_.GrantLease(kLeaseTimeToLive, GetStoreDeadline());
+      if (!lease_id.ok()) {
+        co_await SleepFor(loop_, kRetryDelay);
+        continue;
+      }
+      lease_id_ = *lease_id;
+      state_changed_.NotifyAll();
+      absl::Status status;
+      while (!absl::IsNotFound(status)) {
+        co_await SleepFor(loop_,
+                          status.ok() ? kLeaseRenewalInterval : kRetryDelay);
+        status = co_await store_.RenewLease(lease_id_, GetStoreDeadline());
+      }
+      LogWarning("the lease of node %s expired, registering again",
+                 registration_.node_id());
+      lease_id_ = 0;
+    }
+  }
+
+  // Returns the next write that the store needs from this node, if any.
+  std::optional<Write> FindMissingWrite() const {
+    if (view_ == nullptr) return std::nullopt;
+    if (!lost_collection_ids_.empty()) {
+      return MakeCatalogWrite(view_->collections.at(lost_collection_ids_[0]));
+    }
+    const NodeId& node_id = registration_.node_id();
+    std::vector<Write> writes = {{MakeClusterKey(KeyKind::kMember, node_id),
+                                  registration_.SerializeAsString()}};
+    if (lease_id_ != 0) {
+      // These also replace the keys of this node's previous process.
+      const std::string holder = EncodeLeaseHolder(node_id, lease_id_);
+      writes.push_back(
+          {MakeClusterKey(KeyKind::kLiveness, node_id), holder, lease_id_});
+      const NodeId& controller = view_->controller_node_id;
+      if (registration_.is_controller() &&
+          (controller.empty() || controller == node_id)) {
+        writes.push_back(
+            {MakeClusterKey(KeyKind::kController, ""), holder, lease_id_});
+      }
+    }
+    for (const Write& write : writes) {
+      const KeyValue* stored = FindStoredKey(write.key);
+      if (stored == nullptr || stored->value != write.value) return write;
+    }
+    return std::nullopt;
+  }
+
+  // Registers the node, runs for controller and restores lost catalog entries.
+  Task<> PublishMissingKeys() {
+    while (true) {
+      if (std::optional<Write> write = FindMissingWrite()) {
+        co_await AttemptWrite(*std::move(write), MonotonicTime::max());
+        (co_await RefreshView(MonotonicTime::max())).IgnoreError();
+      } else {
+        co_await state_changed_.WaitUntil(MonotonicTime::max());
+      }
+    }
+  }
+
+  EventLoop& loop_;
+  KeyValueStore& store_;
+  Transport& transport_;
+  const proto::NodeRegistration registration_;
+  std::deque<std::function<void()>> subscribers_;
+
+  KeyValueStore::Range range_;  // The result of the last read.
+  std::shared_ptr<const ClusterView> view_;
+  // The entries of `view_` that `range_` lacks, or has without the tombstone.
+  std::vector<CollectionId> lost_collection_ids_;
+  KeyValueStore::LeaseId lease_id_ = 0;
+
+  bool is_reading_ = false;
+  uint64_t started_read_count_ = 0;
+  uint64_t requested_read_number_ = 0;
+  uint64_t completed_read_number_ = 0;
+  absl::Status last_read_status_;
+  Notifier read_completed_;
+  Notifier state_changed_;  // For `view_` and `lease_id_`.
+};
+
+}  // namespace
+
+const proto::CatalogEntry* ClusterView::FindCollection(
+    const std::string& name) const {
+  for (const auto& [collection_id, entry] : collections) {
+    if (!entry.is_dropped() && entry.name() == name) return &entry;
+  }
+  return nullptr;
+}
+
+std::unique_ptr<ClusterDirectory> ClusterDirectory::Start(
+    const NodeContext& context, proto::NodeRegistration registration) {
+  return std::make_unique<StoreBackedDirectory>(context,
+                                                std::move(registration));
+}
+
+}  // namespace sivf

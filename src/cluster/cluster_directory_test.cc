@@ -1,0 +1,239 @@
+#include "cluster/cluster_directory.h"
+
+#include <set>
+
+#include "base/logging.h"
+#include "base/test_support.h"
+#include "simulation/simulated_cluster.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+
+// Every node but the last may become the controller.
+class DirectoryCluster : public SimulatedCluster {
+ public:
+  explicit DirectoryCluster(uint64_t seed = 1, size_t node_count = 3)
+      : SimulatedCluster(
+            seed, node_count,
+            [node_count](size_t node_index, const NodeContext& context) {
+              proto::NodeRegistration registration;
+              registration.set_node_id(context.node_id);
+              registration.set_is_controller(node_index + 1 < node_count);
+              return ClusterDirectory::Start(context, registration);
+            }) {
+    RunFor(1s);
+  }
+
+  ClusterDirectory& GetDirectory(size_t node_index) {
+    return GetComponents<ClusterDirectory>(node_index);
+  }
+
+  const ClusterView& GetView(size_t node_index) {
+    return *GetDirectory(node_index).GetView();
+  }
+
+  MonotonicTime GetDeadline(size_t node_index) {
+    return GetContext(node_index).loop.GetTime() + 1s;
+  }
+
+  Task<absl::StatusOr<proto::CatalogEntry>> StartCreate(
+      size_t node_index, const std::string& name) {
+    proto::CatalogEntry entry;
+    entry.set_name(name);
+    return GetDirectory(node_index)
+        .CreateCollection(entry, GetDeadline(node_index));
+  }
+
+  CollectionId Create(size_t node_index, const std::string& name) {
+    return RunTask(node_index, StartCreate(node_index, name))
+        .value()
+        .collection_id();
+  }
+
+  absl::Status Drop(size_t node_index, CollectionId collection_id) {
+    return RunTask(node_index, GetDirectory(node_index)
+                                   .MarkCollectionDropped(
+                                       collection_id, GetDeadline(node_index)));
+  }
+
+  absl::Status Refresh(size_t node_index) {
+    return RunTask(
+        node_index,
+        GetDirectory(node_index).RefreshView(GetDeadline(node_index)));
+  }
+
+  // Expects that all nodes see all as live, and the same eligible controller.
+  void ExpectConvergence() {
+    const NodeId controller = GetView(0).controller_node_id;
+    EXPECT_NE(controller, "");
+    EXPECT_NE(controller, GetNodeId(GetNodeCount() - 1));
+    for (size_t i = 0; i < GetNodeCount(); ++i) {
+      EXPECT_EQ(GetView(i).controller_node_id, controller);
+      EXPECT_EQ(GetView(i).members.size(), GetNodeCount());
+      for (const auto& [node_id, member] : GetView(i).members) {
+        EXPECT_TRUE(member.is_live) << node_id;
+      }
+    }
+  }
+
+  size_t GetControllerIndex() {
+    return std::stoul(GetView(0).controller_node_id.substr(1));
+  }
+};
+
+TEST(ClusterDirectoryTest, ElectsAnotherControllerAfterALeaseExpires) {
+  DirectoryCluster cluster;
+  cluster.ExpectConvergence();
+  const size_t paused = cluster.GetControllerIndex();
+  int change_count = 0;
+  cluster.GetDirectory(2).Subscribe([&] { ++change_count; });
+  cluster.RunFor(10s);
+  EXPECT_EQ(change_count, 0);
+  cluster.PauseNode(paused);
+  cluster.RunFor(4s);
+  EXPECT_GT(change_count, 0);
+  const ClusterView& view = cluster.GetView(2);
+  EXPECT_FALSE(view.members.at(cluster.GetNodeId(paused)).is_live);
+  EXPECT_EQ(view.controller_node_id, cluster.GetNodeId(1 - paused));
+  cluster.ResumeNode(paused);
+  cluster.RunFor(1s);
+  cluster.ExpectConvergence();
+}
+
+TEST(ClusterDirectoryTest, RestartedNodeTakesOverTheKeysOfItsPredecessor) {
+  DirectoryCluster cluster;
+  const size_t controller = cluster.GetControllerIndex();
+  cluster.GetDirectory(2).Subscribe([&] {
+    const NodeId node_id = cluster.GetNodeId(controller);
+    EXPECT_TRUE(cluster.GetView(2).members.at(node_id).is_live);
+    EXPECT_EQ(cluster.GetView(2).controller_node_id, node_id);
+  });
+  cluster.RestartNode(controller);
+  cluster.RunFor(10s);
+  cluster.ExpectConvergence();
+}
+
+TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {
+  DirectoryCluster cluster;
+  std::vector<CollectionId> ids;
+  for (size_t i = 0; i < 3; ++i) {
+    Spawn(cluster.GetContext(i).loop, cluster.StartCreate(i, "a"),
+          [&](const auto& entry) { ids.push_back(entry->collection_id()); });
+  }
+  ASSERT_TRUE(cluster.RunUntil([&] { return ids.size() == 3; }, 1s));
+  EXPECT_THAT(ids, testing::Each(ids[0]));
+  EXPECT_EQ(cluster.GetView(0).collections.size(), 1);
+}
+
+TEST(ClusterDirectoryTest, DropFreesTheNameAndKeepsTheTombstone) {
+  DirectoryCluster cluster;
+  const CollectionId first_id = cluster.Create(0, "a");
+  ASSERT_OK(cluster.Drop(1, first_id));
+  EXPECT_EQ(cluster.GetView(1).FindCollection("a"), nullptr);
+  const CollectionId second_id = cluster.Create(2, "a");
+  ASSERT_OK(cluster.Drop(1, first_id));
+  cluster.RestartNode(0);
+  ASSERT_OK(cluster.Refresh(0));
+  EXPECT_TRUE(cluster.GetView(0).collections.at(first_id).is_dropped());
+  EXPECT_EQ(cluster.GetView(0).FindCollection("a")->collection_id(), second_id);
+  EXPECT_THAT(cluster.Drop(0, 2), IsError(StatusCode::kNotFound, "2"));
+}
+
+TEST(ClusterDirectoryTest, KeepsTheViewButFailsRefreshDuringAnOutage) {
+  DirectoryCluster cluster;
+  cluster.Create(0, "a");
+  cluster.GetStore().SetAvailable(false);
+  cluster.RunFor(30s);
+  EXPECT_FALSE(cluster.Refresh(0).ok());
+  EXPECT_NE(cluster.GetView(0).FindCollection("a"), nullptr);
+  cluster.ExpectConvergence();
+}
+
+TEST(ClusterDirectoryTest, ConcurrentRefreshesShareReads) {
+  DirectoryCluster cluster;
+  const uint64_t initial_count = cluster.GetStore().GetRequestCount();
+  int success_count = 0;
+  for (int i = 0; i < 100; ++i) {
+    Spawn(cluster.GetContext(0).loop,
+          cluster.GetDirectory(0).RefreshView(cluster.GetDeadline(0)),
+          [&](const absl::Status& status) { success_count += status.ok(); });
+  }
+  ASSERT_TRUE(cluster.RunUntil([&] { return success_count == 100; }, 1s));
+  EXPECT_LT(cluster.GetStore().GetRequestCount() - initial_count, 10);
+}
+
+TEST(ClusterDirectoryTest, RestoresTheCatalogAfterTheStoreRegresses) {
+  for (const bool is_wiped : {false, true}) {
+    DirectoryCluster cluster;
+    const CollectionId dropped_id = cluster.Create(0, "dropped");
+    const SimulatedStore::Image image = cluster.GetStore().GetImage();
+    ASSERT_OK(cluster.Drop(0, dropped_id));
+    const CollectionId kept_id = cluster.Create(0, "kept");
+    const auto expect_catalog = [&](size_t node_index) {
+      const auto& collections = cluster.GetView(node_index).collections;
+      EXPECT_TRUE(collections.at(dropped_id).is_dropped());
+      EXPECT_FALSE(collections.at(kept_id).is_dropped());
+    };
+    cluster.GetDirectory(0).Subscribe([&] { expect_catalog(0); });
+    cluster.GetStore().RestoreImage(is_wiped ? SimulatedStore::Image{} : image);
+    cluster.RunFor(5s);
+    cluster.RestartNode(1);
+    cluster.RunFor(1s);
+    expect_catalog(1);
+    cluster.ExpectConvergence();
+  }
+}
+
+void InjectRandomFault(DirectoryCluster& cluster) {
+  Random& random = cluster.GetRandom();
+  const size_t node_index = random.GenerateIndex(cluster.GetNodeCount());
+  const bool is_healthy = random.GenerateBool(0.7);
+  cluster.GetStore().SetAvailable(random.GenerateBool(0.8));
+  cluster.GetStore().SetReachable(cluster.GetNodeId(node_index), is_healthy);
+  if (random.GenerateBool(0.2)) cluster.RestartNode(node_index);
+  cluster.PauseNode(node_index);
+  cluster.RunFor(random.GenerateDuration({0s, is_healthy ? 10ms : 4s}));
+  cluster.ResumeNode(node_index);
+}
+
+TEST(ClusterDirectoryTest, AcknowledgedCreatesSurviveRandomFaults) {
+  SetMinimumSeverity(Severity::kError);
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    DirectoryCluster cluster(seed, 5);
+    std::map<std::string, CollectionId> expected_ids;
+    for (size_t step = 0; step < 30; ++step) {
+      const std::string name = std::to_string(step % 7);
+      Spawn(cluster.GetContext(step % 5).loop,
+            cluster.StartCreate(step % 5, name), [&, name](const auto& entry) {
+              if (!entry.ok()) return;
+              const CollectionId id = entry->collection_id();
+              EXPECT_EQ(expected_ids.emplace(name, id).first->second, id);
+            });
+      InjectRandomFault(cluster);
+    }
+    cluster.GetStore().SetAvailable(true);
+    cluster.HealPartitions();
+    cluster.RunFor(10s);
+    cluster.ExpectConvergence();
+    ASSERT_FALSE(expected_ids.empty());
+    for (const auto& [name, id] : expected_ids) {
+      EXPECT_EQ(cluster.GetView(4).FindCollection(name)->collection_id(), id);
+    }
+  }
+}
+
+TEST(ClusterDirectoryTest, RequestsPerNodeDoNotGrowWithTheNodeCount) {
+  const auto count_requests_per_node = [](size_t node_count) {
+    DirectoryCluster cluster(1, node_count);
+    cluster.RunFor(10s);
+    cluster.ExpectConvergence();
+    return cluster.GetStore().GetRequestCount() / node_count;
+  };
+  EXPECT_LE(count_requests_per_node(100), count_requests_per_node(5));
+}
+
+}  // namespace
+}  // namespace sivf

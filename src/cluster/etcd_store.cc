@@ -1,0 +1,147 @@
+#include "cluster/etcd_store.h"
+
+#include <utility>
+
+#include "absl/strings/escaping.h"
+#include "cluster/etcd_gateway.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// Returns the request fields that select the keys with the non-empty `prefix`.
+json::object SelectPrefix(const std::string& prefix) {
+  // The smallest key above all of them; "\0" stands for no bound.
+  std::string range_end = prefix.substr(0, prefix.find_last_not_of('\xff') + 1);
+  if (range_end.empty()) {
+    range_end.push_back('\0');
+  } else {
+    ++range_end.back();
+  }
+  return {{"key", absl::Base64Escape(prefix)},
+          {"range_end", absl::Base64Escape(range_end)}};
+}
+
+absl::StatusOr<std::string> DecodeBytes(const json::value& message,
+                                        std::string_view pointer) {
+  const std::string_view text = GetJsonString(message, pointer);
+  std::string bytes;
+  if (absl::Base64Unescape({text.data(), text.size()}, &bytes)) return bytes;
+  return absl::UnavailableError(
+      absl::StrFormat("etcd responded with invalid base64 in %s", pointer));
+}
+
+class EtcdStore final : public KeyValueStore {
+ public:
+  explicit EtcdStore(EtcdGateway gateway) : gateway_(std::move(gateway)) {}
+
+  Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
+      std::string key, MonotonicTime deadline) override {
+    json::object request = {{"key", absl::Base64Escape(key)}};
+    SIVF_CO_ASSIGN_OR_RETURN(Range range,
+                             co_await ReadRange(std::move(request), deadline));
+    if (range.entries.empty()) co_return std::nullopt;
+    co_return std::move(range.entries.front());
+  }
+
+  Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
+                                         MonotonicTime deadline) override {
+    return ReadRange(SelectPrefix(prefix), deadline);
+  }
+
+  Task<absl::StatusOr<int64_t>> CompareAndSwap(
+      std::string key, int64_t expected_revision, std::string value,
+      LeaseId lease_id, MonotonicTime deadline) override {
+    const json::object comparison = {
+        {"key", absl::Base64Escape(key)},
+        {"target", "MOD"},
+        {"result", "EQUAL"},
+        {"mod_revision", std::to_string(expected_revision)}};
+    const json::object put = {{"request_put",
+                               {{"key", absl::Base64Escape(key)},
+                                {"value", absl::Base64Escape(value)},
+                                {"lease", std::to_string(lease_id)}}}};
+    const json::object request = {{"compare", json::array(1, comparison)},
+                                  {"success", json::array(1, put)}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/kv/txn", request, deadline));
+    if (GetJsonBool(response.body, "/succeeded")) {
+      co_return GetJsonInteger(response.body, "/header/revision");
+    }
+    // The comparison may have failed because of another copy of this request.
+    co_return absl::Status(response.was_duplicated
+                               ? absl::StatusCode::kUnavailable
+                               : absl::StatusCode::kAborted,
+                           absl::StrFormat("key %s no longer has revision %d",
+                                           key, expected_revision));
+  }
+
+  Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
+                                   MonotonicTime deadline) override {
+    json::object watch = SelectPrefix(prefix);
+    watch["start_revision"] = std::to_string(revision + 1);
+    const json::object request = {{"create_request", std::move(watch)}};
+    // The first message confirms the watch. The second holds events, or reports
+    // that `revision` has been compacted.
+    co_return (co_await gateway_.ReadStream("/v3/watch", request,
+                                            /*message_count=*/2, deadline))
+        .status();
+  }
+
+  Task<absl::StatusOr<LeaseId>> GrantLease(Duration time_to_live,
+                                           MonotonicTime deadline) override {
+    const json::object request = {
+        {"TTL", std::chrono::ceil<std::chrono::seconds>(time_to_live).count()}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/lease/grant", request, deadline));
+    co_return GetJsonInteger(response.body, "/ID");
+  }
+
+  Task<absl::Status> RenewLease(LeaseId lease_id,
+                                MonotonicTime deadline) override {
+    const json::object request = {{"ID", std::to_string(lease_id)}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/lease/keepalive", request, deadline));
+    if (GetJsonInteger(response.body, "/result/TTL") > 0) {
+      co_return absl::OkStatus();
+    }
+    co_return absl::NotFoundError(
+        absl::StrFormat("lease %x has expired", lease_id));
+  }
+
+ private:
+  Task<absl::StatusOr<Range>> ReadRange(json::object request,
+                                        MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/kv/range", request, deadline));
+    Range range{.revision = GetJsonInteger(response.body, "/header/revision")};
+    if (range.revision == 0) {
+      co_return absl::UnavailableError("etcd responded without a revision");
+    }
+    for (const json::value& message : GetJsonArray(response.body, "/kvs")) {
+      KeyValue& entry = range.entries.emplace_back();
+      SIVF_CO_ASSIGN_OR_RETURN(entry.key, DecodeBytes(message, "/key"));
+      SIVF_CO_ASSIGN_OR_RETURN(entry.value, DecodeBytes(message, "/value"));
+      entry.revision = GetJsonInteger(message, "/mod_revision");
+    }
+    co_return range;
+  }
+
+  EtcdGateway gateway_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
+    AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
+  SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
+                        EtcdGateway::Create(loop, endpoints));
+  return std::make_unique<EtcdStore>(std::move(gateway));
+}
+
+}  // namespace sivf
