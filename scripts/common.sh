@@ -10,8 +10,8 @@ readonly VIRTUAL_ENVIRONMENT=$CACHE_DIRECTORY/venv
 readonly BUILD_PACKAGES=(
   clang-19 lld-19 cmake ninja-build protobuf-compiler
   libabsl-dev libbenchmark-dev libboost1.81-dev libboost-json1.81-dev
-  libcli11-dev libfmt-dev libgmock-dev libgtest-dev libprotobuf-dev
-  librapidcheck-dev libspdlog-dev libssl-dev
+  libcli11-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev
+  libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev
 )
 
 # The peak memory of compiling a source file that includes Beast, with slack.
