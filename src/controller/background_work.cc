@@ -1,0 +1,113 @@
+#include "controller/background_work.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "controller/flush.h"
+#include "controller/fold.h"
+#include "controller/merge.h"
+#include "controller/move.h"
+#include "controller/training_policy.h"
+#include "controller/transaction.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// After a training job failed or was cancelled.
+constexpr Duration kTrainingRetryDelay = 60s;
+
+// The new replica receives a checkpoint, which contains the tail.
+constexpr Duration kReplicaReplacementTimeout = 30s;
+
+const TailSnapshot& GetTail(const Term& term) {
+  return term.GetCollection()->GetLatestSnapshot().tail;
+}
+
+}  // namespace
+
+Task<absl::Status> TailFlusher::operator()(Term& term) {
+  const MonotonicTime now = term.GetLoop().GetTime();
+  const auto manifest = term.GetManifest();
+  TailState tail{GetTail(term).GetRowCount(),
+                 GetTail(term).GetStoredRowCount()};
+  if (!oldest_row_time_.has_value() || tail.live_row_count == 0 ||
+      manifest->flushed_index() != flushed_index_) {
+    oldest_row_time_ = now;
+    flushed_index_ = manifest->flushed_index();
+  }
+  tail.age = now - *oldest_row_time_;
+  if (!ShouldFlush(*manifest, tail)) co_return absl::OkStatus();
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction, co_await LockTail(term));
+  co_return co_await FlushTail(*transaction);
+}
+
+Task<absl::Status> TrainingScheduler::operator()(Term& term) {
+  const MonotonicTime now = term.GetLoop().GetTime();
+  const auto manifest = term.GetManifest();
+  if (const proto::Job* job = FindJob(*manifest, last_job_id_)) {
+    if (!IsFinished(*job)) last_running_time_ = now;
+    if (job->state() == proto::Job::FAILED &&
+        now - last_running_time_ < kTrainingRetryDelay) {
+      co_return absl::OkStatus();
+    }
+  }
+  const auto job = PlanTrainingJob(*manifest, GetTail(term).GetRowCount());
+  if (!job.has_value()) co_return absl::OkStatus();
+  proto::Command command;
+  *command.mutable_submit_job()->mutable_job() = *job;
+  SIVF_CO_ASSIGN_OR_RETURN(last_job_id_,
+                           co_await term.Propose(std::move(command)));
+  last_running_time_ = now;
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> MergeNextSegments(Term& term) {
+  const Segments inputs = SelectMergeInputs(*term.GetManifest());
+  if (inputs.empty()) co_return absl::OkStatus();
+  co_return co_await MergeSegments(term, GetSegmentIds(inputs));
+}
+
+Task<absl::Status> FoldNextSegments(Term& term) {
+  const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
+  Segments inputs = SelectFoldInputs(
+      *snapshot.manifest,
+      [&](LogIndex index) { return snapshot.changes.CountChanges(index); },
+      [&](const NodeId& node_id) { return term.GetNodes().IsLive(node_id); });
+  if (inputs.empty()) co_return absl::OkStatus();
+  co_return co_await FoldChanges(term, GetSegmentIds(inputs));
+}
+
+Task<absl::Status> RepairSegments(Term& term) {
+  const NodeTracker& nodes = term.GetNodes();
+  const NodeIds workers = nodes.GetLiveWorkers();
+  std::vector<SegmentMove> moves = PlanRepairs(
+      *term.GetManifest(),
+      {workers, nodes.SelectResponsive(workers, 0), nodes.GetLostNodes()});
+  if (moves.empty()) co_return absl::OkStatus();
+  LogInfo("collection %s: changing the holders of %d segments",
+          term.GetCollection()->GetName(), moves.size());
+  co_return co_await MoveSegments(term, std::move(moves));
+}
+
+Task<absl::Status> RepairLog(Term& term) {
+  const NodeIds lost_nodes = term.GetNodes().GetLostNodes();
+  if (lost_nodes.empty()) co_return absl::OkStatus();
+  ReplicatedLog& log = term.GetCollection()->GetLog();
+  const NodeIds replicas = log.GetStatus().replica_node_ids;
+  const auto lost_replica = std::ranges::find_first_of(replicas, lost_nodes);
+  NodeIds candidates = term.GetNodes().GetLiveLogHosts();
+  std::erase_if(candidates,
+                [&](const NodeId& id) { return ContainsNode(replicas, id); });
+  if (lost_replica == replicas.end() || candidates.empty()) {
+    co_return absl::OkStatus();
+  }
+  LogInfo("collection %s: replacing log replica %s by %s",
+          term.GetCollection()->GetName(), *lost_replica, candidates.front());
+  co_return co_await log.ReplaceReplica(
+      *lost_replica, candidates.front(),
+      term.GetLoop().GetTime() + kReplicaReplacementTimeout);
+}
+
+}  // namespace sivf

@@ -1,0 +1,43 @@
+// The activities that apply the policies to a collection. Each call does one
+// unit of work, or yields OK at once if none is due.
+
+#pragma once
+
+#include <optional>
+
+#include "controller/term.h"
+
+namespace sivf {
+
+class TailFlusher {
+ public:
+  Task<absl::Status> operator()(Term& term);
+
+ private:
+  // No live tail row is older than this.
+  std::optional<MonotonicTime> oldest_row_time_;
+  LogIndex flushed_index_ = 0;
+};
+
+// Submits the first training and retraining as jobs, which serializes them with
+// the jobs of users and lets another controller resume them.
+class TrainingScheduler {
+ public:
+  Task<absl::Status> operator()(Term& term);
+
+ private:
+  LogIndex last_job_id_ = 0;
+  MonotonicTime last_running_time_;
+};
+
+Task<absl::Status> MergeNextSegments(Term& term);
+
+Task<absl::Status> FoldNextSegments(Term& term);
+
+// Restores `replication_factor` copies of segments.
+Task<absl::Status> RepairSegments(Term& term);
+
+// Replaces a log replica on a lost node.
+Task<absl::Status> RepairLog(Term& term);
+
+}  // namespace sivf

@@ -1,0 +1,40 @@
+// The steps that write delete bitmaps.
+
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "controller/install_step.h"
+#include "controller/term.h"
+
+namespace sivf {
+
+// The rows that the bitmaps of `targets` mark: those that are not live, and
+// those whose ID is in an overriding segment.
+struct BitmapPlan {
+  Segments targets;
+  Segments overriding_segments;
+  // The targets equal the overriding segments, and only later ones override.
+  bool is_self_overriding = false;
+  // The model of the targets, if the manifest may lack it.
+  const proto::ModelInfo* model = nullptr;
+};
+
+// Returns whether the segment's ID range intersects [`min_id`, `max_id`].
+bool OverlapsIdRange(const proto::SegmentInfo& segment, RowId min_id,
+                     RowId max_id);
+
+// Makes one attempt to write each bitmap on one holder of its segment. Yields
+// the targets in order. One whose bitmap changed has its present holders as
+// destinations; the others have none.
+Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
+    const Scope& scope, const BitmapPlan& plan);
+
+// Builds the bitmaps and syncs them on `replication_factor` workers, with
+// retries. A segment whose bitmap changes is copied away from a holder that
+// does not respond. Yields the targets in order.
+Task<absl::StatusOr<Segments>> ReplaceBitmaps(const Scope& scope,
+                                              BitmapPlan plan);
+
+}  // namespace sivf

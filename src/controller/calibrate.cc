@@ -1,0 +1,211 @@
+#include "controller/calibrate.h"
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/logging.h"
+#include "controller/calibration_policy.h"
+#include "controller/task_input.h"
+#include "controller/transaction.h"
+#include "controller/worker_calls.h"
+#include "metadata/manifest.h"
+#include "metadata/task_methods.h"
+
+namespace sivf {
+namespace {
+
+// The standard error of the mean recall is then about 0.003.
+constexpr uint64_t kQueryCount = 512;
+
+// Small batches keep the delay that other queries see short.
+constexpr size_t kQueryBatchSize = 16;
+
+// Leaves kRecallDepth rows after the excluded ones are removed.
+constexpr uint32_t kTruthK = 200;
+
+// The truth probes at least this many lists, and this multiple of the result.
+constexpr uint32_t kMinTruthProbeCount = 512;
+constexpr uint32_t kTruthProbeFactor = 8;
+
+// Up to this size, probing every list costs less than a round trip.
+constexpr uint64_t kMaxExhaustiveRowCount = 2000;
+
+using IdLists = std::vector<std::vector<RowId>>;
+
+// Each holder samples its share from its own disk.
+Task<absl::StatusOr<RowBatch>> SampleQueries(const Scope& scope) {
+  const auto manifest = scope.term.GetManifest();
+  const Segments segments = GetSegments(*manifest);
+  SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
+                           AssignToHolders(scope.term, segments));
+  const uint64_t row_count = std::max<uint64_t>(CountUnmarkedRows(segments), 1);
+  std::vector<Task<absl::StatusOr<proto::SampleRowsResponse>>> tasks;
+  for (const auto& [node_id, indexes] : assignments) {
+    Segments assigned;
+    for (const size_t index : indexes) assigned.push_back(segments[index]);
+    const TaskInput input = MakeSegmentInput(assigned);
+    proto::SampleRowsRequest request;
+    request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
+    request.set_row_count(1 + kQueryCount * input.row_count / row_count);
+    request.set_seed(scope.term.GetLoop().GenerateRandomBits());
+    tasks.push_back(CallWorker(scope, node_id, kSampleRows, std::move(request),
+                               EstimateTaskTimeout(scope, kQueryCount, 0)));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto responses,
+      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
+  proto::Rows rows;
+  for (const proto::SampleRowsResponse& response : responses) {
+    rows.mutable_ids()->MergeFrom(response.rows().ids());
+    rows.mutable_vectors()->append(response.rows().vectors());
+  }
+  co_return RowBatch{manifest->settings().dimension(),
+                     {rows.ids().begin(), rows.ids().end()},
+                     CopyFromBytes<float>(rows.vectors())};
+}
+
+// Measures recall with stored rows as queries. Results and truth exclude the
+// rows that would bias it: the query's own row and its duplicates, and rows
+// that were in the tail, all of which any probe count finds; and rows written
+// during the measurement.
+class RecallMeter {
+ public:
+  RecallMeter(const Scope& scope, RowBatch queries)
+      : scope_(scope),
+        manifest_(scope.term.GetManifest()),
+        queries_(std::move(queries)) {}
+
+  // Yields the smallest probe count that is sufficient relative to a search of
+  // `truth_probe_count` lists, or nullopt if all neighbors are excluded.
+  Task<absl::StatusOr<std::optional<uint32_t>>> FindProbeCount(
+      uint32_t truth_probe_count) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto truth,
+                             co_await Search(kTruthK, truth_probe_count));
+    const IdLists initial_truth = SelectIds(truth);
+    if (ComputeRecalls(initial_truth, initial_truth).size() < 2) {
+      co_return std::nullopt;
+    }
+    const uint32_t k = ChooseK(truth, initial_truth);
+    ProbeCountSearch search(truth_probe_count);
+    while (!search.IsFinished()) {
+      SIVF_CO_ASSIGN_OR_RETURN(const auto results,
+                               co_await Search(k, search.GetCandidate()));
+      search.RecordOutcome(IsRecallSufficient(
+          ComputeRecalls(SelectIds(results), SelectIds(truth))));
+    }
+    co_return search.GetResult();
+  }
+
+ private:
+  using Results = std::vector<std::vector<Neighbor>>;
+
+  // Returns the k that leaves kRecallDepth rows on average after the
+  // exclusions.
+  static uint32_t ChooseK(const Results& truth, const IdLists& truth_ids) {
+    size_t depth_sum = 0;
+    for (size_t query = 0; query < truth.size(); ++query) {
+      const std::vector<RowId>& ids = truth_ids[query];
+      depth_sum += ids.size() < kRecallDepth
+                       ? kTruthK
+                       : std::ranges::find(truth[query], ids[kRecallDepth - 1],
+                                           &Neighbor::id) -
+                             truth[query].begin() + 1;
+    }
+    return (depth_sum + truth.size() - 1) / truth.size();
+  }
+
+  Task<absl::StatusOr<Results>> Search(uint32_t k, uint32_t probe_count) const {
+    Results results;
+    while (results.size() < queries_.ids.size()) {
+      RowBatch batch{queries_.dimension};
+      for (size_t i = results.size();
+           i < queries_.ids.size() && batch.ids.size() < kQueryBatchSize; ++i) {
+        batch.AppendRow(queries_.ids[i], queries_.GetVectors().GetRow(i));
+      }
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const Results batch_results, co_await RetryStep(scope_, [&] {
+            return scope_.term.GetContext().search(scope_.term.GetCollection(),
+                                                   batch, k, probe_count);
+          }));
+      results.insert(results.end(), batch_results.begin(), batch_results.end());
+    }
+    co_return results;
+  }
+
+  IdLists SelectIds(const Results& results) const {
+    const ChangeSnapshot changes =
+        scope_.term.GetCollection()->GetLatestSnapshot().changes;
+    IdLists ids(results.size());
+    for (size_t query = 0; query < results.size(); ++query) {
+      const std::span<const float> vector = queries_.GetVectors().GetRow(query);
+      const double own_distance =
+          ComputeDistance(GetMetric(manifest_->settings()), vector, vector);
+      for (const Neighbor& neighbor : results[query]) {
+        if (ids[query].size() == kRecallDepth) break;
+        if (neighbor.distance != own_distance &&
+            !changes.HasChanged(neighbor.id, manifest_->flushed_index())) {
+          ids[query].push_back(neighbor.id);
+        }
+      }
+    }
+    return ids;
+  }
+
+  const Scope& scope_;
+  const std::shared_ptr<const proto::Manifest> manifest_;
+  const RowBatch queries_;
+};
+
+Task<absl::StatusOr<uint32_t>> MeasureProbeCount(
+    const Scope& scope, const proto::Manifest& manifest) {
+  uint32_t list_count = 1;
+  for (const proto::ModelInfo& model : manifest.models()) {
+    list_count = std::max(list_count, model.list_count());
+  }
+  if (CountUnmarkedRows(manifest) <= kMaxExhaustiveRowCount) {
+    co_return list_count;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(RowBatch queries, co_await RetryStep(scope, [&] {
+                             return SampleQueries(scope);
+                           }));
+  RecallMeter meter(scope, std::move(queries));
+  uint32_t truth_probe_count = kMinTruthProbeCount;
+  while (true) {
+    truth_probe_count = std::min(truth_probe_count, list_count);
+    SIVF_CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> probe_count,
+                             co_await meter.FindProbeCount(truth_probe_count));
+    if (!probe_count.has_value()) {
+      co_return MakeProvisionalCalibration(manifest, list_count).probe_count();
+    }
+    if (truth_probe_count == list_count ||
+        *probe_count * kTruthProbeFactor <= truth_probe_count) {
+      co_return *probe_count;
+    }
+    truth_probe_count = *probe_count * kTruthProbeFactor * 2;
+  }
+}
+
+}  // namespace
+
+Task<absl::Status> CalibrateCollection(Term& term) {
+  // The transaction locks nothing. A job aborts it before changing the models,
+  // so a delayed commit cannot overwrite the job's provisional calibration.
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, {}));
+  const auto manifest = term.GetManifest();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint32_t probe_count,
+      co_await MeasureProbeCount(transaction->GetScope(), *manifest));
+  proto::CommitTransactions edit;
+  *edit.mutable_calibration() = MakeCalibration(*manifest, probe_count);
+  SIVF_CO_RETURN_IF_ERROR(co_await transaction->Commit(std::move(edit)));
+  LogInfo("collection %s: calibrated nprobe %d on %d rows",
+          term.GetCollection()->GetName(), probe_count,
+          CountUnmarkedRows(*manifest));
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf

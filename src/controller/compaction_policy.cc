@@ -1,0 +1,220 @@
+#include "controller/compaction_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Every query scans the tail, and every node holds it in memory.
+constexpr uint64_t kFlushRowCount = 30'000;
+constexpr uint64_t kFlushByteCount = uint64_t{64} << 20;
+constexpr Duration kFlushAge = 30s;
+
+// Smaller segments count as this size: rewriting them costs next to nothing.
+constexpr uint64_t kMinTierRowCount = 1000;
+
+// A rewrite at this fraction writes at most three rows per row that it drops.
+constexpr double kMaxDeletedFraction = 0.25;
+
+// A full compaction does not rewrite rows to fill segments further than this.
+constexpr double kSufficientFillFraction = 0.9;
+
+// The maximum bounds the memory of the change history. Small collections fold
+// sooner, because only a fold reveals how many rows of a segment are deleted.
+constexpr uint64_t kMinFoldChangeCount = 1000;
+constexpr uint64_t kMaxFoldChangeCount = 200'000;
+
+uint64_t CountOutputs(uint64_t row_count, uint64_t segment_rows) {
+  return (row_count + segment_rows - 1) / segment_rows;
+}
+
+bool HasDeletedRows(const proto::SegmentInfo& segment) {
+  return segment.deleted_row_count() > 0;
+}
+
+std::map<std::string, Segments> GroupByFingerprint(const Segments& segments) {
+  std::map<std::string, Segments> groups;
+  for (const proto::SegmentInfo& segment : segments) {
+    groups[segment.fingerprint()].push_back(segment);
+  }
+  return groups;
+}
+
+Segments GetUnlockedSegments(const proto::Manifest& manifest) {
+  Segments segments;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    if (!IsSegmentLocked(manifest, segment.segment_id())) {
+      segments.push_back(segment);
+    }
+  }
+  return segments;
+}
+
+Segments SelectTier(Segments segments, uint64_t segment_rows,
+                    uint64_t merge_factor) {
+  std::erase_if(segments, [&](const proto::SegmentInfo& segment) {
+    return CountUnmarkedRows(segment) > segment_rows / 2;
+  });
+  std::ranges::sort(segments, {}, [](const proto::SegmentInfo& segment) {
+    return CountUnmarkedRows(segment);
+  });
+  size_t input_count = 0;
+  uint64_t row_count = 0;
+  uint64_t total_weight = 0;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    row_count += CountUnmarkedRows(segments[i]);
+    if (row_count > segment_rows) {
+      // The output is more than half full, so it is never merged again.
+      input_count = i;
+      break;
+    }
+    const uint64_t weight =
+        std::max(CountUnmarkedRows(segments[i]), kMinTierRowCount);
+    total_weight += weight;
+    if (total_weight >= weight * merge_factor) input_count = i + 1;
+  }
+  segments.resize(input_count);
+  return segments;
+}
+
+// Partitions `segments` into groups whose outputs are sufficiently full, except
+// possibly the last.
+std::vector<Segments> PackSegments(const Segments& segments,
+                                   uint64_t segment_rows) {
+  const auto get_capacity = [&](uint64_t row_count) {
+    return CountOutputs(row_count, segment_rows) * segment_rows;
+  };
+  const auto is_filled = [&](uint64_t row_count) {
+    return row_count > 0 &&
+           row_count >= kSufficientFillFraction * get_capacity(row_count);
+  };
+  std::vector<Segments> groups;
+  Segments remainder;
+  uint64_t remainder_row_count = 0;
+  for (const proto::SegmentInfo& segment : segments) {
+    if (is_filled(CountUnmarkedRows(segment))) {
+      groups.push_back({segment});
+      continue;
+    }
+    remainder.push_back(segment);
+    remainder_row_count += CountUnmarkedRows(segment);
+    if (is_filled(remainder_row_count)) {
+      groups.push_back(std::exchange(remainder, {}));
+      remainder_row_count = 0;
+    }
+  }
+  auto target = std::ranges::find_if(groups, [&](const Segments& group) {
+    const uint64_t row_count = CountUnmarkedRows(group);
+    return remainder_row_count > 0 &&
+           row_count + remainder_row_count <= get_capacity(row_count);
+  });
+  if (target == groups.end()) target = groups.emplace(groups.end());
+  target->insert(target->end(), remainder.begin(), remainder.end());
+  return groups;
+}
+
+}  // namespace
+
+Segments GetSegments(const proto::Manifest& manifest) {
+  return {manifest.segments().begin(), manifest.segments().end()};
+}
+
+std::vector<SegmentId> GetSegmentIds(const Segments& segments) {
+  std::vector<SegmentId> segment_ids;
+  for (const proto::SegmentInfo& segment : segments) {
+    segment_ids.push_back(segment.segment_id());
+  }
+  return segment_ids;
+}
+
+uint64_t CountUnmarkedRows(const proto::SegmentInfo& segment) {
+  return segment.row_count() - segment.deleted_row_count();
+}
+
+uint64_t CountUnmarkedRows(const Segments& segments) {
+  uint64_t row_count = 0;
+  for (const auto& segment : segments) row_count += CountUnmarkedRows(segment);
+  return row_count;
+}
+
+uint64_t CountUnmarkedRows(const proto::Manifest& manifest) {
+  uint64_t row_count = 0;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    row_count += CountUnmarkedRows(segment);
+  }
+  return row_count;
+}
+
+bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
+  if (!manifest.settings().auto_compaction() ||
+      manifest.current_fingerprint().empty() ||
+      std::ranges::any_of(manifest.transactions(),
+                          &proto::Transaction::locks_tail)) {
+    return false;
+  }
+  const uint64_t byte_count =
+      tail.stored_row_count * manifest.settings().dimension() * sizeof(float);
+  return tail.stored_row_count >= kFlushRowCount ||
+         byte_count >= kFlushByteCount ||
+         (tail.live_row_count > 0 && tail.age >= kFlushAge);
+}
+
+Segments SelectMergeInputs(const proto::Manifest& manifest,
+                           uint64_t merge_factor) {
+  if (!manifest.settings().auto_compaction()) return {};
+  const Segments unlocked = GetUnlockedSegments(manifest);
+  for (auto& [fingerprint, segments] : GroupByFingerprint(unlocked)) {
+    Segments inputs = SelectTier(
+        std::move(segments), manifest.settings().segment_rows(), merge_factor);
+    if (!inputs.empty()) return inputs;
+  }
+  for (const proto::SegmentInfo& segment : unlocked) {
+    if (segment.deleted_row_count() >=
+        kMaxDeletedFraction * segment.row_count()) {
+      return {segment};
+    }
+  }
+  return {};
+}
+
+std::vector<Segments> PlanFullCompaction(const Segments& segments,
+                                         uint64_t segment_rows) {
+  std::vector<Segments> plan;
+  for (const auto& [fingerprint, inputs] : GroupByFingerprint(segments)) {
+    for (Segments& group : PackSegments(inputs, segment_rows)) {
+      if (std::ranges::any_of(group, HasDeletedRows) ||
+          CountOutputs(CountUnmarkedRows(group), segment_rows) < group.size()) {
+        plan.push_back(std::move(group));
+      }
+    }
+  }
+  return plan;
+}
+
+Segments SelectFoldInputs(const proto::Manifest& manifest,
+                          absl::FunctionRef<uint64_t(LogIndex)> count_changes,
+                          absl::FunctionRef<bool(const NodeId&)> is_live) {
+  const uint64_t threshold =
+      std::clamp<uint64_t>(kMaxDeletedFraction * CountUnmarkedRows(manifest),
+                           kMinFoldChangeCount, kMaxFoldChangeCount);
+  Segments segments;
+  bool is_due = false;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    const uint64_t change_count = count_changes(segment.base_index());
+    // Segments that are due soon join, so that folds stay infrequent.
+    if (change_count >= threshold / 2 &&
+        !IsSegmentLocked(manifest, segment.segment_id()) &&
+        std::ranges::all_of(segment.node_ids(), is_live)) {
+      segments.push_back(segment);
+      is_due |= change_count >= threshold;
+    }
+  }
+  return is_due ? segments : Segments();
+}
+
+}  // namespace sivf

@@ -1,0 +1,58 @@
+// Decides when to flush and which segments to merge or fold. Performs no I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "base/types.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+using Segments = std::vector<proto::SegmentInfo>;
+
+// A background merge multiplies the size of each input row's segment by at
+// least this factor. See journal/merge-policy.md.
+inline constexpr uint64_t kMergeFactor = 4;
+
+Segments GetSegments(const proto::Manifest& manifest);
+
+std::vector<SegmentId> GetSegmentIds(const Segments& segments);
+
+// Returns the rows that the bitmap does not mark: a bound on the live rows.
+uint64_t CountUnmarkedRows(const proto::SegmentInfo& segment);
+uint64_t CountUnmarkedRows(const Segments& segments);
+uint64_t CountUnmarkedRows(const proto::Manifest& manifest);
+
+struct TailState {
+  uint64_t live_row_count = 0;
+  uint64_t stored_row_count = 0;  // Including removed rows.
+  Duration age{};                 // Of the oldest live row.
+};
+
+// Returns whether a background flush is due and can start.
+bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail);
+
+// Returns the inputs of the next background merge, or none. They are unlocked,
+// have one fingerprint and are either several small segments or one with many
+// deleted rows.
+Segments SelectMergeInputs(const proto::Manifest& manifest,
+                           uint64_t merge_factor = kMergeFactor);
+
+// Returns groups of segments with one fingerprint each. Rewriting each group to
+// equal segments of at most `segment_rows` rows leaves no deleted row and few
+// segments, for which the function returns no group. Requires bitmaps that mark
+// every row that is not live.
+std::vector<Segments> PlanFullCompaction(const Segments& segments,
+                                         uint64_t segment_rows);
+
+// Returns the unlocked segments whose changes should be folded into bitmaps.
+// All their holders are live, since each must sync the new bitmap.
+// `count_changes` returns the number of changes after an index.
+Segments SelectFoldInputs(const proto::Manifest& manifest,
+                          absl::FunctionRef<uint64_t(LogIndex)> count_changes,
+                          absl::FunctionRef<bool(const NodeId&)> is_live);
+
+}  // namespace sivf

@@ -1,0 +1,194 @@
+#include "controller/compaction_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "base/test_support.h"
+#include "controller/test_manifest.h"
+
+namespace sivf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::UnorderedElementsAre;
+
+// Replaces `inputs` as a worker would: by equal segments without deleted rows.
+void RewriteSegments(const Segments& inputs, proto::Manifest& manifest) {
+  const std::vector<SegmentId> input_ids = GetSegmentIds(inputs);
+  auto& segments = *manifest.mutable_segments();
+  segments.erase(std::remove_if(segments.begin(), segments.end(),
+                                [&](const proto::SegmentInfo& segment) {
+                                  return std::ranges::count(
+                                      input_ids, segment.segment_id());
+                                }),
+                 segments.end());
+  const uint64_t row_count = CountUnmarkedRows(inputs);
+  const uint64_t limit = manifest.settings().segment_rows();
+  const uint64_t output_count = (row_count + limit - 1) / limit;
+  for (uint64_t i = 0; i < output_count; ++i) {
+    AddTestSegment(manifest, (row_count + i) / output_count);
+  }
+}
+
+std::vector<Segments> PlanFullCompaction(const proto::Manifest& manifest) {
+  return sivf::PlanFullCompaction(GetSegments(manifest),
+                                  manifest.settings().segment_rows());
+}
+
+TEST(FlushPolicyTest, FlushesByStoredRowsBytesOrAge) {
+  proto::Manifest manifest = MakeTestManifest();
+  EXPECT_FALSE(ShouldFlush(manifest, {29'999, 29'999, 29s}));
+  EXPECT_TRUE(ShouldFlush(manifest, {0, 30'000, 0s}));
+  EXPECT_TRUE(ShouldFlush(manifest, {1, 1, 30s}));
+  EXPECT_FALSE(ShouldFlush(manifest, {0, 1, 1h}));
+  manifest.mutable_settings()->set_dimension(4096);
+  EXPECT_TRUE(ShouldFlush(manifest, {4096, 4096, 0s}));
+}
+
+TEST(FlushPolicyTest, RequiresAModelAutomaticCompactionAndAnUnlockedTail) {
+  std::vector<proto::Manifest> manifests(3, MakeTestManifest());
+  manifests[0].clear_current_fingerprint();
+  manifests[1].mutable_settings()->set_auto_compaction(false);
+  manifests[2].add_transactions()->set_locks_tail(true);
+  for (const proto::Manifest& manifest : manifests) {
+    EXPECT_FALSE(ShouldFlush(manifest, {50'000, 50'000, 1h}));
+  }
+}
+
+TEST(MergePolicyTest, MergesFourUnlockedSimilarSegmentsOfOneFingerprint) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (int i = 0; i < 4; ++i) AddTestSegment(manifest, 30'000);
+  manifest.add_transactions()->add_segment_ids(1);
+  AddTestSegment(manifest, 200'000);
+  AddTestSegment(manifest, 30'000).set_fingerprint("b");
+  EXPECT_THAT(SelectMergeInputs(manifest), IsEmpty());
+  AddTestSegment(manifest, 30'000);
+  EXPECT_THAT(GetSegmentIds(SelectMergeInputs(manifest)),
+              UnorderedElementsAre(2, 3, 4, 7));
+  manifest.mutable_settings()->set_auto_compaction(false);
+  EXPECT_THAT(SelectMergeInputs(manifest), IsEmpty());
+}
+
+TEST(MergePolicyTest, RewritesASegmentOnceAQuarterIsDeleted) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 400'000).set_deleted_row_count(99'999);
+  AddTestSegment(manifest, 400'000).set_deleted_row_count(100'000);
+  EXPECT_THAT(GetSegmentIds(SelectMergeInputs(manifest)), ElementsAre(2));
+}
+
+struct MergeCost {
+  double write_amplification = 0;  // Rows written per flushed row.
+  size_t max_small_segment_count = 0;
+};
+
+// Flushes 2,000 segments of `flush_row_count` rows, give or take 20%.
+MergeCost SimulateFlushes(uint64_t flush_row_count, uint64_t merge_factor) {
+  proto::Manifest manifest = MakeTestManifest();
+  std::mt19937 random(1);
+  uint64_t merged_row_count = 0;
+  MergeCost cost;
+  for (int flush = 0; flush < 2000; ++flush) {
+    AddTestSegment(manifest, flush_row_count * (80 + random() % 41) / 100);
+    cost.max_small_segment_count = std::max<size_t>(
+        cost.max_small_segment_count,
+        std::ranges::count_if(manifest.segments(), [](const auto& segment) {
+          return segment.row_count() <= 250'000;
+        }));
+    for (Segments inputs;
+         !(inputs = SelectMergeInputs(manifest, merge_factor)).empty();) {
+      EXPECT_LE(CountUnmarkedRows(inputs), 500'000);
+      merged_row_count += CountUnmarkedRows(inputs);
+      RewriteSegments(inputs, manifest);
+    }
+  }
+  cost.write_amplification =
+      1 + static_cast<double>(merged_row_count) / CountUnmarkedRows(manifest);
+  return cost;
+}
+
+TEST(MergePolicyTest, BoundsSegmentCountAndWriteAmplification) {
+  for (const uint64_t flush_row_count : {1000, 4000, 30'000}) {
+    const MergeCost cost = SimulateFlushes(flush_row_count, kMergeFactor);
+    const double tier_count =
+        std::log(500'000.0 / flush_row_count) / std::log(kMergeFactor);
+    EXPECT_LE(cost.write_amplification, 2 + tier_count) << flush_row_count;
+    EXPECT_LE(cost.max_small_segment_count, (kMergeFactor + 1) * tier_count + 1)
+        << flush_row_count;
+  }
+}
+
+TEST(FullCompactionTest, MergesPartialSegmentsAndKeepsFullOnes) {
+  proto::Manifest manifest = MakeTestManifest(1000);
+  AddTestSegment(manifest, 1000);
+  for (int i = 0; i < 10; ++i) AddTestSegment(manifest, 600);
+  for (const Segments& group : PlanFullCompaction(manifest)) {
+    RewriteSegments(group, manifest);
+  }
+  // Each three inputs fill two outputs to 90%, and one input remains.
+  EXPECT_EQ(manifest.segments_size(), 1 + 6 + 1);
+  EXPECT_EQ(manifest.segments(0).segment_id(), 1);
+}
+
+TEST(FullCompactionTest, AddsARemainderToASegmentWithSpareCapacity) {
+  proto::Manifest manifest = MakeTestManifest(1000);
+  for (const uint64_t row_count : {1000, 950, 30}) {
+    AddTestSegment(manifest, row_count);
+  }
+  const std::vector<Segments> plan = PlanFullCompaction(manifest);
+  ASSERT_EQ(plan.size(), 1);
+  EXPECT_THAT(GetSegmentIds(plan[0]), ElementsAre(2, 3));
+}
+
+TEST(FullCompactionTest, NeverMergesAcrossFingerprints) {
+  proto::Manifest manifest = MakeTestManifest(1000);
+  AddTestSegment(manifest, 10);
+  AddTestSegment(manifest, 10).set_fingerprint("b");
+  EXPECT_THAT(PlanFullCompaction(manifest), IsEmpty());
+}
+
+TEST(FullCompactionTest, DropsAllDeletedRowsAndThenHasNothingToDo) {
+  for (uint32_t seed = 0; seed < 3000; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    proto::Manifest manifest = MakeTestManifest(1000);
+    for (uint32_t i = random() % 20; i > 0; --i) {
+      auto& segment = AddTestSegment(manifest, 1 + random() % 1000);
+      if (random() % 3 != 0) continue;
+      segment.set_deleted_row_count(
+          std::min<uint64_t>(segment.row_count(), random() % 500));
+    }
+    const uint64_t row_count = CountUnmarkedRows(manifest);
+    for (const Segments& group : PlanFullCompaction(manifest)) {
+      RewriteSegments(group, manifest);
+    }
+    EXPECT_EQ(CountUnmarkedRows(manifest), row_count);
+    EXPECT_LE(manifest.segments_size(), row_count / 900 + 1);
+    for (const proto::SegmentInfo& segment : manifest.segments()) {
+      EXPECT_EQ(segment.deleted_row_count(), 0);
+    }
+    ASSERT_THAT(PlanFullCompaction(manifest), IsEmpty());
+  }
+}
+
+TEST(FoldPolicyTest, FoldsOldUnlockedSegmentsWhoseHoldersAreLive) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (const LogIndex base_index : {0, 100'000, 100'001}) {
+    AddTestSegment(manifest, 500'000).set_base_index(base_index);
+  }
+  AddTestSegment(manifest, 500'000, {"n0", "absent"});
+  manifest.add_transactions()->add_segment_ids(
+      AddTestSegment(manifest, 500'000).segment_id());
+  // Each index holds one change.
+  const auto select_at = [&](LogIndex last_index) {
+    return GetSegmentIds(SelectFoldInputs(
+        manifest, [&](LogIndex index) { return last_index - index; },
+        [](const NodeId& node_id) { return node_id != "absent"; }));
+  };
+  EXPECT_THAT(select_at(199'999), IsEmpty());
+  EXPECT_THAT(select_at(200'000), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace sivf

@@ -1,0 +1,140 @@
+#include "controller/controller.h"
+
+#include <string_view>
+#include <utility>
+
+#include "base/logging.h"
+#include "controller/background_work.h"
+#include "controller/jobs.h"
+#include "controller/term.h"
+#include "controller/transaction.h"
+#include "controller/worker_calls.h"
+
+namespace sivf {
+namespace {
+
+// Activities wake at each manifest change. The tail, the change history and the
+// clock change without one, so they are polled.
+constexpr Duration kPollInterval = 250ms;
+
+using Activity = std::function<Task<absl::Status>(Term&)>;
+
+// Runs `activity` one call at a time until the term ends. Yields its last
+// status.
+Task<absl::Status> RunActivity(Term& term, std::string_view name,
+                               Activity activity) {
+  Collection& collection = *term.GetCollection();
+  Backoff backoff;
+  absl::Status status;
+  while (term.IsActive()) {
+    const auto manifest = term.GetManifest();
+    const absl::Status previous_status =
+        std::exchange(status, co_await activity(term));
+    if (status.ok()) {
+      backoff.Reset();
+      if (term.GetManifest() != manifest) continue;
+      co_await collection.WaitForManifestChange(term.GetLoop().GetTime() +
+                                                kPollInterval);
+    } else if (term.IsActive()) {
+      // Aborted is the ordinary outcome of a conflict between activities.
+      if (!absl::IsAborted(status) && status != previous_status) {
+        LogWarning("collection %s: %s will be retried: %s",
+                   collection.GetName(), name, status.ToString());
+      }
+      co_await backoff.Wait(term.GetLoop());
+    }
+  }
+  co_return status;
+}
+
+// The activities exclude each other only through the locks of transactions, so
+// a long merge or job delays no flush.
+Task<> RunTerm(Term& term) {
+  std::vector<Task<absl::Status>> activities;
+  const auto add_activity = [&](std::string_view name, Activity activity) {
+    activities.push_back(RunActivity(term, name, std::move(activity)));
+  };
+  add_activity("job or calibration", JobExecutor());
+  add_activity("progress report", PublishJobProgress);
+  add_activity("import expiry", UploadExpirer());
+  add_activity("transaction abort", AbortOrphanedTransactions);
+  add_activity("log repair", RepairLog);
+  add_activity("segment repair", RepairSegments);
+  add_activity("training", TrainingScheduler());
+  add_activity("flush", TailFlusher());
+  add_activity("merge", MergeNextSegments);
+  add_activity("fold", FoldNextSegments);
+  co_await WaitForAll(term.GetLoop(), std::move(activities));
+}
+
+class ControllerImpl final : public Controller {
+ public:
+  ControllerImpl(const NodeContext& node, ClusterDirectory& directory,
+                 CollectionRegistry& registry, SearchFunction search,
+                 ControllerOptions options)
+      : nodes_(node.loop, directory, options.repair_delay),
+        context_{node.node_id, node.loop, node.GetRpc(),    node.query_executor,
+                 directory,    nodes_,    std::move(search)},
+        view_changed_(node.loop) {
+    directory.Subscribe([this] { view_changed_.NotifyAll(); });
+    registry.AddListener(
+        {.on_open =
+             [this](const std::shared_ptr<Collection>& collection) {
+               Spawn(context_.loop, ControlCollection(collection));
+             },
+         .on_drop = [this](CollectionId) { view_changed_.NotifyAll(); }});
+  }
+
+ private:
+  Task<> ControlCollection(std::shared_ptr<Collection> collection) {
+    constexpr Duration kIdleInterval = 60s;
+    Backoff backoff;
+    while (!collection->IsClosed()) {
+      if (!context_.IsElected()) {
+        backoff.Reset();
+        co_await view_changed_.WaitUntil(context_.loop.GetTime() +
+                                         kIdleInterval);
+        continue;
+      }
+      const absl::StatusOr<LogIndex> token =
+          co_await ClaimCollection(*collection);
+      if (token.ok()) {
+        Term term(context_, collection, *token);
+        co_await RunTerm(term);
+      }
+      co_await backoff.Wait(context_.loop);
+    }
+  }
+
+  // The claim names the token that it replaces, read before the election is
+  // confirmed. So a claim that was delayed cannot fence a later controller.
+  Task<absl::StatusOr<LogIndex>> ClaimCollection(Collection& collection) {
+    const MonotonicTime deadline = context_.loop.GetTime() + kProposalTimeout;
+    proto::Command command;
+    command.mutable_claim_collection();
+    command.set_controller_token(
+        collection.GetLatestSnapshot().manifest->controller_token());
+    SIVF_CO_RETURN_IF_ERROR(co_await context_.directory.RefreshView(deadline));
+    if (!context_.IsElected()) {
+      co_return absl::AbortedError("another node is the controller");
+    }
+    co_return co_await collection.Propose(command, deadline);
+  }
+
+  NodeTracker nodes_;
+  ControllerContext context_;
+  Notifier view_changed_;
+};
+
+}  // namespace
+
+std::unique_ptr<Controller> Controller::Start(const NodeContext& context,
+                                              ClusterDirectory& directory,
+                                              CollectionRegistry& registry,
+                                              SearchFunction search,
+                                              ControllerOptions options) {
+  return std::make_unique<ControllerImpl>(context, directory, registry,
+                                          std::move(search), options);
+}
+
+}  // namespace sivf

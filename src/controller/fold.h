@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "controller/term.h"
+
+namespace sivf {
+
+// Marks the segments' changed rows in new delete bitmaps and advances their
+// base index, so that every node can trim its change history. Fails unless all
+// holders respond, and copies no segment.
+Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids);
+
+}  // namespace sivf

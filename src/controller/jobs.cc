@@ -1,0 +1,153 @@
+#include "controller/jobs.h"
+
+#include <utility>
+
+#include "base/logging.h"
+#include "controller/calibrate.h"
+#include "controller/calibration_policy.h"
+#include "controller/flush.h"
+#include "controller/import.h"
+#include "controller/merge.h"
+#include "controller/train.h"
+#include "controller/training_policy.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// A job that keeps failing blocks later jobs, so it fails after both limits.
+constexpr Duration kJobRetryTimeout = 2min;
+constexpr int kMinJobAttempts = 3;
+
+constexpr Duration kUploadTimeout = 2min;
+
+// Shorter jobs write no progress to the log.
+constexpr Duration kProgressInterval = 500ms;
+
+// The growth of the segment rows after which the collection is calibrated
+// again.
+constexpr double kJobGrowthFactor = 1.25;
+constexpr double kBackgroundGrowthFactor = 2;
+
+// Returns whether another attempt would fail in the same way.
+bool IsPermanent(const absl::Status& status) {
+  return absl::IsInvalidArgument(status) || absl::IsDataLoss(status);
+}
+
+Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
+  if (!status.ok()) {
+    LogWarning("collection %s: job %d failed: %s",
+               term.GetCollection()->GetName(), job_id, status.ToString());
+  }
+  proto::Command command;
+  proto::FinishJob& finish = *command.mutable_finish_job();
+  finish.set_job_id(job_id);
+  finish.set_error_code(status.raw_code());
+  finish.set_error_message(std::string(status.message()));
+  co_return (co_await term.Propose(std::move(command))).status();
+}
+
+Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
+  if (scope.term.GetManifest()->flushed_index() < scope.job_id) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                             co_await LockForJob(scope, {.tail = true}));
+    SIVF_CO_RETURN_IF_ERROR(co_await FlushTail(*transaction));
+  }
+  if (!is_full) co_return absl::OkStatus();
+  co_return co_await MergeAllSegments(scope);
+}
+
+Task<absl::Status> EditCollection(const Scope& scope, const proto::Job& job) {
+  if (job.kind() == proto::Job::IMPORT) return ImportRows(scope, job);
+  if (job.kind() == proto::Job::TRAIN) {
+    return TrainCollection(scope, job.list_count());
+  }
+  return CompactCollection(scope, job.is_full());
+}
+
+Task<absl::Status> RunJob(Term& term, const proto::Job& job) {
+  const Scope scope{term, job.job_id(), job.job_id()};
+  if (!job.is_published()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await EditCollection(scope, job));
+  }
+  if (!NeedsCalibration(*term.GetManifest(), kJobGrowthFactor)) {
+    co_return absl::OkStatus();
+  }
+  scope.ReportProgress("calibrating nprobe");
+  co_return co_await CalibrateCollection(term);
+}
+
+}  // namespace
+
+Task<absl::Status> JobExecutor::operator()(Term& term) {
+  const auto manifest = term.GetManifest();
+  const proto::Job* job = FindNextJob(*manifest);
+  if (job == nullptr) {
+    if (!NeedsCalibration(*manifest, kBackgroundGrowthFactor)) {
+      co_return absl::OkStatus();
+    }
+    co_return co_await CalibrateCollection(term);
+  }
+  absl::Status status = co_await RunJob(term, *job);
+  term.GetJobProgress().clear();
+  if (!status.ok() && !IsPermanent(status)) {
+    if (!term.IsActive() ||
+        !RecordFailure(job->job_id(), term.GetLoop().GetTime())) {
+      term.GetJobProgress() =
+          absl::StrFormat("retrying after: %s", GetMessage(status));
+      co_return status;
+    }
+    if (!absl::IsResourceExhausted(status)) {
+      status = absl::UnavailableError(status.message());
+    }
+  }
+  co_return co_await FinishJob(term, job->job_id(), std::move(status));
+}
+
+bool JobExecutor::RecordFailure(LogIndex job_id, MonotonicTime now) {
+  if (job_id != failing_job_id_) {
+    failing_job_id_ = job_id;
+    first_failure_time_ = now;
+    failure_count_ = 0;
+  }
+  return ++failure_count_ >= kMinJobAttempts &&
+         now - first_failure_time_ >= kJobRetryTimeout;
+}
+
+Task<absl::Status> PublishJobProgress(Term& term) {
+  if (FindNextJob(*term.GetManifest()) == nullptr) co_return absl::OkStatus();
+  co_await SleepFor(term.GetLoop(), kProgressInterval);
+  const auto manifest = term.GetManifest();
+  const proto::Job* job = FindNextJob(*manifest);
+  const std::string& progress = term.GetJobProgress();
+  if (job == nullptr || progress.empty() || progress == job->progress()) {
+    co_return absl::OkStatus();
+  }
+  proto::Command command;
+  command.mutable_report_job_progress()->set_job_id(job->job_id());
+  command.mutable_report_job_progress()->set_progress(progress);
+  co_return (co_await term.Propose(std::move(command))).status();
+}
+
+Task<absl::Status> UploadExpirer::operator()(Term& term) {
+  const MonotonicTime now = term.GetLoop().GetTime();
+  const auto manifest = term.GetManifest();
+  const auto previous_times = std::exchange(update_times_, {});
+  LogIndex expired_job_id = 0;
+  for (const proto::Job& job : manifest->jobs()) {
+    if (job.state() != proto::Job::UPLOADING) continue;
+    const auto previous = previous_times.find(job.update_index());
+    const MonotonicTime update_time =
+        previous == previous_times.end() ? now : previous->second;
+    update_times_[job.update_index()] = update_time;
+    if (now - update_time >= kUploadTimeout) expired_job_id = job.job_id();
+  }
+  if (expired_job_id == 0) co_return absl::OkStatus();
+  co_return co_await FinishJob(
+      term, expired_job_id,
+      absl::DeadlineExceededError(
+          absl::StrFormat("the import received no part and no commit for %d s",
+                          kUploadTimeout / 1s)));
+}
+
+}  // namespace sivf

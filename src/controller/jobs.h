@@ -1,0 +1,40 @@
+// The activities that execute, report and expire a collection's jobs.
+
+#pragma once
+
+#include <map>
+
+#include "controller/term.h"
+
+namespace sivf {
+
+// Makes one attempt at the next job, or calibrates if there is none and the
+// calibration is stale. Every attempt starts from the manifest alone, so any
+// controller can resume a job.
+class JobExecutor {
+ public:
+  Task<absl::Status> operator()(Term& term);
+
+ private:
+  // Returns whether the job has been failing for too long to try it again.
+  bool RecordFailure(LogIndex job_id, MonotonicTime now);
+
+  LogIndex failing_job_id_ = 0;
+  MonotonicTime first_failure_time_;
+  int failure_count_ = 0;
+};
+
+// Writes the running job's current step to the manifest, at a limited rate.
+Task<absl::Status> PublishJobProgress(Term& term);
+
+// Fails the imports that have received no part for two minutes.
+class UploadExpirer {
+ public:
+  Task<absl::Status> operator()(Term& term);
+
+ private:
+  // When this controller first saw each uploading job's `update_index`.
+  std::map<LogIndex, MonotonicTime> update_times_;
+};
+
+}  // namespace sivf

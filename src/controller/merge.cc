@@ -1,0 +1,92 @@
+#include "controller/merge.h"
+
+#include <map>
+#include <string>
+#include <utility>
+
+#include "controller/bitmap_step.h"
+#include "controller/build_step.h"
+#include "controller/transaction.h"
+#include "controller/worker_calls.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Replaces each group of locked segments, which has one fingerprint.
+Task<absl::Status> RewriteGroups(const Transaction& transaction,
+                                 std::vector<Segments> groups) {
+  const Scope& scope = transaction.GetScope();
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  const auto manifest = scope.term.GetManifest();
+  Segments replaced;
+  std::map<std::string, std::vector<TaskInput>> inputs_by_fingerprint;
+  for (const Segments& group : groups) {
+    replaced.insert(replaced.end(), group.begin(), group.end());
+    if (CountUnmarkedRows(group) == 0) continue;
+    inputs_by_fingerprint[group.front().fingerprint()].push_back(
+        MakeSegmentInput(group));
+  }
+  proto::CommitTransactions edit;
+  RemoveSegments(replaced, edit);
+  Placement placement = MakePlacementWithout(scope.term, replaced);
+  for (auto& [fingerprint, inputs] : inputs_by_fingerprint) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        Segments segments,
+        co_await BuildSegments(
+            scope,
+            {std::move(inputs), *FindModel(*manifest, fingerprint),
+             manifest->settings().segment_rows()},
+            placement));
+    transaction.AddSegments(std::move(segments), edit);
+  }
+  co_return co_await transaction.Commit(std::move(edit));
+}
+
+// Yields the locked segments with an exact `deleted_row_count`. The bitmaps
+// that are written to count the rows are never published.
+Task<absl::StatusOr<Segments>> CountDeletedRows(
+    const Transaction& transaction) {
+  const Scope& scope = transaction.GetScope();
+  const ChangeSnapshot changes =
+      scope.term.GetCollection()->GetLatestSnapshot().changes;
+  Segments segments = transaction.GetSegments();
+  BitmapPlan plan;
+  std::vector<size_t> target_indexes;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    if (changes.CountChanges(segments[i].base_index()) == 0) continue;
+    plan.targets.push_back(segments[i]);
+    target_indexes.push_back(i);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<SegmentCopy> copies,
+      co_await RetryStep(scope, [&] { return BuildBitmaps(scope, plan); }));
+  for (size_t i = 0; i < copies.size(); ++i) {
+    segments[target_indexes[i]].set_deleted_row_count(
+        copies[i].segment.deleted_row_count());
+  }
+  co_return segments;
+}
+
+}  // namespace
+
+Task<absl::Status> MergeSegments(Term& term,
+                                 std::vector<SegmentId> segment_ids) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, std::move(segment_ids)));
+  co_return co_await RewriteGroups(*transaction, {transaction->GetSegments()});
+}
+
+Task<absl::Status> MergeAllSegments(const Scope& job) {
+  job.ReportProgress("counting deleted rows");
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockForJob(job, {.segments = true}));
+  SIVF_CO_ASSIGN_OR_RETURN(const Segments segments,
+                           co_await CountDeletedRows(*transaction));
+  co_return co_await RewriteGroups(
+      *transaction,
+      PlanFullCompaction(segments,
+                         job.term.GetManifest()->settings().segment_rows()));
+}
+
+}  // namespace sivf

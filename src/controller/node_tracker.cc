@@ -1,0 +1,97 @@
+#include "controller/node_tracker.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace sivf {
+namespace {
+
+// About the time that a dead node's lease takes to expire.
+constexpr Duration kFailureExpiry = 5s;
+
+}  // namespace
+
+NodeTracker::NodeTracker(EventLoop& loop, ClusterDirectory& directory,
+                         Duration repair_delay)
+    : loop_(loop), directory_(directory), repair_delay_(repair_delay) {
+  directory_.Subscribe([this] { UpdateAbsences(); });
+}
+
+bool NodeTracker::IsLive(const NodeId& node_id) const {
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  const auto member = view->members.find(node_id);
+  return member != view->members.end() && member->second.is_live;
+}
+
+NodeIds NodeTracker::GetLostNodes() const {
+  NodeIds node_ids;
+  for (const auto& [node_id, start_time] : absence_start_times_) {
+    if (loop_.GetTime() - start_time >= repair_delay_) {
+      node_ids.push_back(node_id);
+    }
+  }
+  return node_ids;
+}
+
+NodeIds NodeTracker::GetLiveNodes() const {
+  NodeIds node_ids;
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  for (const auto& [node_id, member] : view->members) {
+    if (!member.is_live) continue;
+    node_ids.push_back(node_id);
+    std::swap(node_ids.back(),
+              node_ids[loop_.GenerateRandomBits() % node_ids.size()]);
+  }
+  return node_ids;
+}
+
+NodeIds NodeTracker::GetLiveWorkers() const {
+  NodeIds node_ids = GetLiveNodes();
+  std::erase_if(node_ids, [&](const NodeId& node_id) {
+    return !directory_.GetView()->members.at(node_id).registration.is_worker();
+  });
+  return node_ids;
+}
+
+NodeIds NodeTracker::GetLiveLogHosts() const {
+  NodeIds node_ids = GetLiveNodes();
+  std::erase_if(node_ids, [view = directory_.GetView()](const NodeId& node_id) {
+    return !view->members.at(node_id).registration.is_log_replica();
+  });
+  return node_ids;
+}
+
+void NodeTracker::RecordFailure(const NodeId& node_id) {
+  failure_times_[node_id] = loop_.GetTime();
+}
+
+NodeIds NodeTracker::SelectResponsive(NodeIds node_ids,
+                                      size_t min_count) const {
+  const MonotonicTime now = loop_.GetTime();
+  const auto get_recovery_time = [&](const NodeId& node_id) {
+    const auto failure = failure_times_.find(node_id);
+    if (failure == failure_times_.end()) return now;
+    return std::max(now, failure->second + kFailureExpiry);
+  };
+  std::erase_if(node_ids, [&](const NodeId& id) { return !IsLive(id); });
+  std::ranges::sort(node_ids, {}, get_recovery_time);
+  while (node_ids.size() > min_count &&
+         get_recovery_time(node_ids.back()) > now) {
+    node_ids.pop_back();
+  }
+  return node_ids;
+}
+
+void NodeTracker::UpdateAbsences() {
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  for (const auto& [node_id, member] : view->members) {
+    if (member.is_live) {
+      absence_start_times_.erase(node_id);
+    } else {
+      absence_start_times_.try_emplace(node_id, loop_.GetTime());
+    }
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+
+#include "base/event_loop.h"
+#include "cluster/cluster_directory.h"
+#include "controller/placement.h"
+
+namespace sivf {
+
+// What this node has observed of the others: who is live, who has been absent
+// for long, and whose tasks failed recently. Use it on the event loop.
+class NodeTracker {
+ public:
+  NodeTracker(EventLoop& loop, ClusterDirectory& directory,
+              Duration repair_delay);
+
+  bool IsLive(const NodeId& node_id) const;
+
+  // Returns the nodes that have been absent for the repair delay.
+  NodeIds GetLostNodes() const;
+
+  // These return live nodes in a random order, so that ties in placement favor
+  // no node across collections.
+  NodeIds GetLiveNodes() const;
+  NodeIds GetLiveWorkers() const;
+  NodeIds GetLiveLogHosts() const;
+
+  // A dead node keeps its lease for seconds. Meanwhile, this steers tasks away.
+  void RecordFailure(const NodeId& node_id);
+
+  // Returns the live nodes among `node_ids` without a recent failure.
+  // Appends other live ones, oldest failure first, to reach `min_count`.
+  NodeIds SelectResponsive(NodeIds node_ids, size_t min_count) const;
+
+ private:
+  void UpdateAbsences();
+
+  EventLoop& loop_;
+  ClusterDirectory& directory_;
+  const Duration repair_delay_;
+  std::map<NodeId, MonotonicTime> absence_start_times_;
+  std::map<NodeId, MonotonicTime> failure_times_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,52 @@
+#include "controller/term.h"
+
+#include <utility>
+
+#include "metadata/manifest.h"
+
+namespace sivf {
+
+bool ControllerContext::IsElected() const {
+  const std::shared_ptr<const ClusterView> view = directory.GetView();
+  return view != nullptr && view->controller_node_id == node_id;
+}
+
+Term::Term(ControllerContext& context, std::shared_ptr<Collection> collection,
+           LogIndex token)
+    : context_(context), collection_(std::move(collection)), token_(token) {}
+
+bool Term::IsActive() {
+  is_active_ = is_active_ && context_.IsElected() && !collection_->IsClosed() &&
+               !GetManifest()->is_dropped() &&
+               GetManifest()->controller_token() == token_;
+  return is_active_;
+}
+
+std::shared_ptr<const proto::Manifest> Term::GetManifest() const {
+  return collection_->GetLatestSnapshot().manifest;
+}
+
+Task<absl::StatusOr<LogIndex>> Term::Propose(proto::Command command) {
+  command.set_controller_token(token_);
+  co_return co_await collection_->Propose(
+      command, GetLoop().GetTime() + kProposalTimeout);
+}
+
+absl::Status Scope::CheckActive() const {
+  if (!term.IsActive()) {
+    return absl::AbortedError("this node no longer controls the collection");
+  }
+  for (const LogIndex id : {owner_id, job_id}) {
+    if (id != 0 && !IsOwnerActive(*term.GetManifest(), id)) {
+      return absl::AbortedError(
+          absl::StrFormat("transaction or job %d has ended", id));
+    }
+  }
+  return absl::OkStatus();
+}
+
+void Scope::ReportProgress(std::string progress) const {
+  if (job_id != 0) term.GetJobProgress() = std::move(progress);
+}
+
+}  // namespace sivf

@@ -1,0 +1,88 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+
+#include "cluster/cluster_directory.h"
+#include "controller/controller.h"
+#include "controller/node_tracker.h"
+#include "metadata/collection.h"
+
+namespace sivf {
+
+inline constexpr Duration kProposalTimeout = 10s;
+
+// What the controller shares among all collections.
+struct ControllerContext {
+  bool IsElected() const;
+
+  NodeId node_id;
+  EventLoop& loop;
+  Rpc rpc;
+  Executor& executor;  // For brief computation.
+  ClusterDirectory& directory;
+  NodeTracker& nodes;
+  SearchFunction search;
+};
+
+// One controller's authority over one collection: from its ClaimCollection
+// until it loses the election, another claim fences it or the collection is
+// dropped. Use it on the event loop.
+class Term {
+ public:
+  Term(ControllerContext& context, std::shared_ptr<Collection> collection,
+       LogIndex token);
+
+  // Once false, stays false.
+  bool IsActive();
+
+  ControllerContext& GetContext() const { return context_; }
+  EventLoop& GetLoop() const { return context_.loop; }
+  NodeTracker& GetNodes() const { return context_.nodes; }
+  const std::shared_ptr<Collection>& GetCollection() const {
+    return collection_;
+  }
+
+  // Returns the latest applied manifest, which includes every command that
+  // Propose has completed. Keep the pointer to use it across a suspension.
+  std::shared_ptr<const proto::Manifest> GetManifest() const;
+
+  // Appends `command` with this term's token, at most once.
+  Task<absl::StatusOr<LogIndex>> Propose(proto::Command command);
+
+  // The bookkeeping of transaction.h.
+  struct TransactionTable {
+    // The job of each transaction that a procedure owns; 0 for background work.
+    std::map<LogIndex, LogIndex> job_ids;
+    int pending_begin_count = 0;
+    bool is_preempting = false;
+  };
+  TransactionTable& GetTransactions() { return transactions_; }
+
+  // The running job's current step, which is published periodically.
+  std::string& GetJobProgress() { return job_progress_; }
+
+ private:
+  ControllerContext& context_;
+  const std::shared_ptr<Collection> collection_;
+  const LogIndex token_;
+  bool is_active_ = true;
+  TransactionTable transactions_;
+  std::string job_progress_;
+};
+
+// Names the transaction or job that owns the files of a step.
+struct Scope {
+  // Returns Aborted if the term, the owner or the job has ended.
+  absl::Status CheckActive() const;
+
+  // Has no effect on background work.
+  void ReportProgress(std::string progress) const;
+
+  Term& term;
+  LogIndex owner_id = 0;
+  LogIndex job_id = 0;  // 0 for background work.
+};
+
+}  // namespace sivf

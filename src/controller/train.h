@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstdint>
+
+#include "controller/term.h"
+
+namespace sivf {
+
+// Trains a new model and rebuilds all segments with it, including those that
+// are flushed meanwhile. One commit swaps them in and publishes the job. A
+// `list_count` of 0 selects the collection's.
+Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count);
+
+}  // namespace sivf

@@ -1,0 +1,25 @@
+// Decides when to train and how many lists a model gets. Performs no I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+// Returns `requested_list_count` unless it is 0, or else the collection's
+// setting unless that is 0, or else a default for `row_count` rows.
+uint32_t ChooseListCount(const proto::CollectionSettings& settings,
+                         uint32_t requested_list_count, uint64_t row_count);
+
+// Returns the job that trains the collection's first model or replaces a model
+// that it has outgrown, if one is due and no job is running.
+std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
+                                          uint64_t tail_row_count);
+
+// Returns the running job with the lowest ID, or nullptr.
+const proto::Job* FindNextJob(const proto::Manifest& manifest);
+
+}  // namespace sivf
