@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "cluster/node_context.h"
+#include "log/log_options.h"
 
 namespace sivf {
 
@@ -98,7 +99,8 @@ class LogService {
   using GetLiveNodeIds = std::function<std::vector<NodeId>()>;
 
   static std::unique_ptr<LogService> Start(const NodeContext& context,
-                                           GetLiveNodeIds get_live_node_ids);
+                                           GetLiveNodeIds get_live_node_ids,
+                                           LogOptions options = {});
 
   virtual ~LogService() = default;
 

@@ -1,0 +1,212 @@
+#include "log/candidate.h"
+
+#include <algorithm>
+#include <ranges>
+#include <vector>
+
+#include "absl/strings/str_join.h"
+#include "log/epoch_store.h"
+
+namespace sivf::replication {
+namespace {
+
+// The first retries are quick because the replicas of a new log open it within
+// milliseconds of each other.
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 200ms;
+
+// Separates the first attempts of the replicas by more than one election takes.
+constexpr Duration kDelayPerRank = 100ms;
+
+// Bounds what a paused replica adds to a lost poll.
+constexpr Duration kPollTimeout = 300ms;
+
+// Returns whether the nodes of `statuses` that satisfy `is_vote`, among them
+// `candidate_node_id`, can elect a leader.
+bool CanElect(const Configuration& configuration,
+              const NodeId& candidate_node_id, const StatusMap& statuses,
+              absl::FunctionRef<bool(const StatusMap::value_type&)> is_vote) {
+  const auto find_vote = [&](const NodeId& node_id) {
+    const auto status = statuses.find(node_id);
+    return status != statuses.end() && is_vote(*status) ? &status->second
+                                                        : nullptr;
+  };
+  return find_vote(candidate_node_id) != nullptr &&
+         HasElectionQuorum(configuration, find_vote);
+}
+
+bool IsUnused(const StatusMap& statuses) {
+  return std::ranges::all_of(statuses, [](const auto& status) {
+    return status.second.promised_epoch() == 0;
+  });
+}
+
+std::string_view DescribeReplica(const StatusMap& statuses,
+                                 const NodeId& node_id) {
+  const auto status = statuses.find(node_id);
+  if (status == statuses.end()) return "unreachable";
+  if (status->second.is_recovered()) return "recovered";
+  return status->second.is_complete() ? "restarted"
+                                      : "restarted with missing data";
+}
+
+absl::Status MakeQuorumError(const Configuration& configuration,
+                             const StatusMap& statuses) {
+  std::vector<std::string> descriptions;
+  for (const NodeId& node_id : GetMembers(configuration)) {
+    descriptions.push_back(absl::StrFormat("%s is %s", node_id,
+                                           DescribeReplica(statuses, node_id)));
+  }
+  return absl::UnavailableError(absl::StrFormat(
+      "%s; an election needs two recovered replicas, or all three with at most "
+      "one missing data. If that cannot happen, run `sivf node recover "
+      "--accept-data-loss`",
+      absl::StrJoin(descriptions, ", ")));
+}
+
+}  // namespace
+
+Task<> Candidate::Run() {
+  EventLoop& loop = context_.node.loop;
+  Duration retry_delay = kMinRetryDelay;
+  while (!context_.is_dropped) {
+    if (!NeedsLeader()) {
+      election_status_ = absl::OkStatus();
+      co_await SleepFor(loop, kHeartbeatInterval);
+      if (NeedsLeader()) co_await SleepFor(loop, GetRankDelay());
+      continue;
+    }
+    election_status_ = co_await Campaign();
+    const auto jitter = static_cast<Duration::rep>(loop.GenerateRandomBits() %
+                                                   retry_delay.count());
+    co_await SleepFor(loop,
+                      retry_delay / 2 + Duration(jitter) + GetRankDelay());
+    retry_delay = std::min(retry_delay * 3 / 2, kMaxRetryDelay);
+  }
+}
+
+Leader* Candidate::GetLeader() const {
+  return leader_ && leader_->IsActive() ? leader_.get() : nullptr;
+}
+
+absl::Status Candidate::GetElectionStatus() const {
+  return NeedsLeader() ? election_status_ : absl::OkStatus();
+}
+
+bool Candidate::NeedsLeader() const {
+  return !context_.is_dropped && !context_.replica.IsLeader() &&
+         context_.GetTime() >= context_.leader_expiry_time &&
+         IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
+}
+
+Duration Candidate::GetRankDelay() const {
+  const Configuration& configuration = context_.replica.GetConfiguration();
+  std::vector<NodeId> node_ids = GetMembers(configuration);
+  // The previous leader has probably failed, or is being replaced.
+  std::erase(node_ids, configuration.leader_node_id());
+  return kDelayPerRank * (std::ranges::find(node_ids, context_.node.node_id) -
+                          node_ids.begin());
+}
+
+Task<absl::Status> Candidate::Campaign() {
+  Replica& replica = context_.replica;
+  const Configuration configuration = replica.GetConfiguration();
+  const Position last = replica.GetLog().GetLast();
+  const NodeId& node_id = context_.node.node_id;
+
+  // This poll changes no replica, so a node that cannot win disturbs no leader.
+  const auto would_win = [&](const StatusMap& statuses) {
+    return CanElect(configuration, node_id, statuses, [&](const auto& status) {
+      // A joint configuration permits a handover from a live leader.
+      return (!status.second.has_live_leader() || IsJoint(configuration)) &&
+             IsRecentEnough(last, status.second);
+    });
+  };
+  const auto can_bootstrap = [&](const StatusMap& statuses) {
+    return replica.NeedsRecoveryTarget() && replica.GetPromisedEpoch() == 0 &&
+           IsUnused(statuses) &&
+           HasQuorum(configuration, [&](const NodeId& member) {
+             return statuses.contains(member);
+           });
+  };
+  const auto is_decided = [&](const StatusMap& statuses) {
+    return would_win(statuses) || can_bootstrap(statuses);
+  };
+  const StatusMap statuses = co_await context_.CollectStatuses(
+      GetMembers(configuration), kGetStatus, proto::LogStatusRequest(),
+      is_decided, kPollTimeout);
+  if (can_bootstrap(statuses)) co_await TryBootstrap();
+  if (!would_win(statuses)) co_return MakeQuorumError(configuration, statuses);
+
+  SIVF_CO_ASSIGN_OR_RETURN(const Epoch epoch, co_await ClaimEpoch(statuses));
+  SIVF_CO_RETURN_IF_ERROR(co_await CollectVotes(configuration, epoch, last));
+  if (context_.is_dropped || replica.GetPromisedEpoch() != epoch ||
+      replica.GetLog().GetLast() != last ||
+      !IsRecentEnough(last, replica.GetStatus())) {
+    co_return absl::AbortedError(
+        absl::StrFormat("epoch %d was superseded", epoch));
+  }
+  replica.BecomeLeader(configuration);
+  leader_ = Leader::Start(context_);
+  context_.changed.NotifyAll();
+  co_return absl::OkStatus();
+}
+
+Task<> Candidate::TryBootstrap() {
+  const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
+  if (stored.ok() && stored->revision == 0) {
+    context_.replica.SetRecoveryTarget({});
+    context_.changed.NotifyAll();
+  }
+}
+
+Result<Epoch> Candidate::ClaimEpoch(const StatusMap& statuses) {
+  const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
+  SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+  const Replica& replica = context_.replica;
+  if (!NeedsLeader() ||
+      !IsRecentEnough(replica.GetLog().GetLast(), replica.GetStatus())) {
+    co_return absl::AbortedError("another replica has led a later epoch");
+  }
+  Epoch epoch = std::max(stored->record.epoch(), replica.GetPromisedEpoch());
+  for (const auto& [node_id, status] : statuses) {
+    epoch = std::max(epoch, status.promised_epoch());
+  }
+  ++epoch;
+  SIVF_CO_RETURN_IF_ERROR(
+      AddContext(co_await WriteStoredEpoch(context_, stored->revision, epoch),
+                 "cannot claim an epoch in etcd"));
+  co_return epoch;
+}
+
+Task<absl::Status> Candidate::CollectVotes(const Configuration& configuration,
+                                           Epoch epoch, Position last) {
+  const NodeId& node_id = context_.node.node_id;
+  proto::LogVoteRequest request;
+  request.set_epoch(epoch);
+  *request.mutable_last() = last.ToProto();
+  const auto has_won = [&](const StatusMap& votes) {
+    return CanElect(configuration, node_id, votes,
+                    [](const auto& /*vote*/) { return true; });
+  };
+  const StatusMap votes = co_await context_.CollectStatuses(
+      GetMembers(configuration), kVote, request, has_won, kVoteTimeout);
+  if (!has_won(votes)) co_return MakeQuorumError(configuration, votes);
+
+  // A voter that restarts recovers its promise from the other voters, so all
+  // promises must have existed at one instant: check that no voter restarted.
+  const auto is_confirmed = [&](const StatusMap& statuses) {
+    return CanElect(configuration, node_id, votes, [&](const auto& vote) {
+      const auto status = statuses.find(vote.first);
+      return status != statuses.end() &&
+             status->second.incarnation_id() == vote.second.incarnation_id();
+    });
+  };
+  const StatusMap statuses = co_await context_.CollectStatuses(
+      GetMembers(configuration), kGetStatus, proto::LogStatusRequest(),
+      is_confirmed);
+  co_return is_confirmed(statuses) ? absl::OkStatus()
+                                   : MakeQuorumError(configuration, statuses);
+}
+
+}  // namespace sivf::replication

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "log/leader.h"
+#include "log/log_context.h"
+
+namespace sivf::replication {
+
+// Runs elections while this node is a replica without a live leader.
+class Candidate {
+ public:
+  explicit Candidate(LogContext& context) : context_(context) {}
+
+  Task<> Run();
+
+  // Returns this node's leadership, or nullptr if it is not the leader.
+  Leader* GetLeader() const;
+
+  // Returns why the last election failed, or OK if there is a leader.
+  absl::Status GetElectionStatus() const;
+
+ private:
+  bool NeedsLeader() const;
+  Duration GetRankDelay() const;
+  Task<absl::Status> Campaign();
+
+  // Marks this replica as recovered if the log has never had an epoch.
+  Task<> TryBootstrap();
+
+  // Claims an epoch above all in `statuses` and in the store.
+  Result<Epoch> ClaimEpoch(const StatusMap& statuses);
+
+  Task<absl::Status> CollectVotes(const Configuration& configuration,
+                                  Epoch epoch, Position last);
+
+  LogContext& context_;
+  std::shared_ptr<Leader> leader_;
+  absl::Status election_status_;
+};
+
+}  // namespace sivf::replication

@@ -1,0 +1,42 @@
+#include "log/epoch_store.h"
+
+#include <optional>
+#include <string>
+
+namespace sivf::replication {
+namespace {
+
+std::string GetRecordKey(const LogContext& context) {
+  return absl::StrFormat("/sivf/logs/%d", context.collection_id);
+}
+
+}  // namespace
+
+Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::optional<KeyValue> entry,
+      co_await context.node.store.ReadKey(GetRecordKey(context),
+                                          context.GetTime() + kCallTimeout));
+  if (!entry) co_return StoredEpoch{};
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::LogEpochRecord record,
+                           ParseMessage<proto::LogEpochRecord>(entry->value));
+  context.replica.LearnCommittedConfiguration(record.committed_configuration());
+  context.changed.NotifyAll();
+  co_return StoredEpoch{record, entry->revision};
+}
+
+Task<absl::Status> WriteStoredEpoch(LogContext& context, int64_t revision,
+                                    Epoch epoch) {
+  proto::LogEpochRecord record;
+  record.set_epoch(epoch);
+  record.set_candidate_node_id(context.node.node_id);
+  *record.mutable_committed_configuration() =
+      context.replica.GetCommittedConfiguration();
+  const absl::StatusOr<int64_t> new_revision =
+      co_await context.node.store.CompareAndSwap(
+          GetRecordKey(context), revision, record.SerializeAsString(),
+          /*lease_id=*/0, context.GetTime() + kCallTimeout);
+  co_return new_revision.status();
+}
+
+}  // namespace sivf::replication

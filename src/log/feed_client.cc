@@ -1,0 +1,213 @@
+#include "log/feed_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "log/epoch_store.h"
+#include "log/feed_tree.h"
+
+namespace sivf::replication {
+namespace {
+
+// Building the tree takes time linear in the node count, so it is cached.
+constexpr Duration kTreeLifetime = 500ms;
+
+// How long a source that failed is avoided.
+constexpr Duration kSourcePenalty = 3s;
+
+// A new log's parent opens it within milliseconds, so retries start quickly.
+constexpr Duration kMinRetryDelay = 2ms;
+constexpr Duration kMaxRetryDelay = 500ms;
+
+// Covers a leader change.
+constexpr Duration kRequestLifetime = 3s;
+
+}  // namespace
+
+FeedClient::FeedClient(LogContext& context, Applier& applier,
+                       PeerHealth& health, const ReadIndexClient& read_index,
+                       LogService::GetLiveNodeIds get_live_node_ids)
+    : context_(context),
+      applier_(applier),
+      health_(health),
+      read_index_(read_index),
+      get_live_node_ids_(std::move(get_live_node_ids)) {}
+
+Task<> FeedClient::Run() {
+  EventLoop& loop = context_.node.loop;
+  Duration retry_delay = kMinRetryDelay;
+  while (!context_.is_dropped) {
+    if (context_.replica.IsLeader() ||
+        context_.GetTime() < context_.replication_expiry_time) {
+      co_await SleepFor(loop, kHeartbeatInterval);
+      continue;
+    }
+    const NodeId parent = SelectParent();
+    if ((co_await Fetch(parent)).ok()) {
+      retry_delay = kMinRetryDelay;
+      continue;
+    }
+    failure_times_[parent] = context_.GetTime();
+    if (retry_delay == kMaxRetryDelay) {
+      // All replicas that this node knows may have been replaced.
+      (co_await ReadStoredEpoch(context_)).IgnoreError();
+    }
+    co_await SleepFor(loop, retry_delay);
+    retry_delay = std::min(2 * retry_delay, kMaxRetryDelay);
+  }
+}
+
+void FeedClient::RequestIndex(LogIndex index) {
+  if (index <= context_.replica.GetStableIndex()) return;
+  if (context_.GetTime() >= request_expiry_time_) requested_index_ = 0;
+  if (index >= requested_index_) {
+    requested_index_ = index;
+    request_expiry_time_ = context_.GetTime() + kRequestLifetime;
+  }
+  if (!std::exchange(is_fetching_missing_entries_, true)) {
+    context_.SpawnTask(FetchMissingEntries());
+  }
+}
+
+NodeId FeedClient::SelectParent() {
+  const MonotonicTime now = context_.GetTime();
+  if (now >= sources_expiry_time_) {
+    sources_ = GetFeedSources(context_.node.node_id,
+                              GetMembers(context_.replica.GetConfiguration()),
+                              get_live_node_ids_(), context_.collection_id);
+    sources_expiry_time_ = now + kTreeLifetime;
+  }
+  std::erase_if(failure_times_, [&](const auto& failure) {
+    return now >= failure.second + kSourcePenalty;
+  });
+  // The first source without a failure, or else the one that failed first.
+  return std::ranges::min(sources_, {}, [this](const NodeId& node_id) {
+    const auto failure = failure_times_.find(node_id);
+    return failure == failure_times_.end() ? MonotonicTime::min()
+                                           : failure->second;
+  });
+}
+
+LogIndex FeedClient::GetMissingIndex() const {
+  const LogIndex index = std::max(
+      applier_.GetAwaitedIndex(),
+      context_.GetTime() < request_expiry_time_ ? requested_index_ : 0);
+  return index > context_.replica.GetStableIndex() ? index : 0;
+}
+
+Task<> FeedClient::FetchMissingEntries() {
+  const Replica& replica = context_.replica;
+  for (LogIndex index = GetMissingIndex(); index != 0 && !context_.is_dropped;
+       index = GetMissingIndex()) {
+    const bool has_arrived = co_await context_.WaitUntil(
+        context_.GetTime() + kHedgeDelay,
+        [&] { return replica.GetStableIndex() >= index; });
+    if (!has_arrived && context_.is_loaded) StartDirectFetch();
+  }
+  is_fetching_missing_entries_ = false;
+}
+
+void FeedClient::StartDirectFetch() {
+  const LogIndex witness_index = read_index_.GetWitness().position().index();
+  for (const NodeId& node_id :
+       health_.Rank(GetMembers(context_.replica.GetConfiguration()),
+                    context_.node.loop.GenerateRandomBits())) {
+    // A pending fetch suffices, unless it lacks the witness of a missing entry.
+    const auto pending = direct_fetches_.find(node_id);
+    if (node_id == context_.node.node_id ||
+        (pending != direct_fetches_.end() &&
+         witness_index <=
+             std::max(pending->second, context_.replica.GetStableIndex()))) {
+      continue;
+    }
+    direct_fetches_[node_id] = witness_index;
+    context_.SpawnTask(Fetch(node_id),
+                       [this, node_id](const absl::Status& status) {
+                         direct_fetches_.erase(node_id);
+                         if (!status.ok())
+                           health_.MarkSuspect(node_id, context_.GetTime());
+                       });
+    return;
+  }
+}
+
+Task<absl::Status> FeedClient::Fetch(NodeId node_id) {
+  proto::LogFetchRequest request =
+      MakeFetchRequest(context_.options.batch_bytes);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      proto::LogFetchResponse response,
+      co_await context_.Call(node_id, kFetch.interactive, request));
+  Replica& replica = context_.replica;
+  replica.LearnCommittedConfiguration(response.committed_configuration());
+  replica.LearnStableEntries(std::move(*response.mutable_batch()));
+  context_.changed.NotifyAll();
+  if ((!response.needs_checkpoint() && response.oversized_byte_count() == 0) ||
+      replica.GetStableIndex() > request.after_index()) {
+    co_return absl::OkStatus();
+  }
+  if (std::exchange(is_fetching_bulk_, true)) {
+    co_await context_.WaitUntil(context_.GetTime() + kPollDuration,
+                                [this] { return !is_fetching_bulk_; });
+    co_return absl::OkStatus();
+  }
+  const absl::Status status = co_await (
+      response.needs_checkpoint()
+          ? FetchCheckpoint(node_id)
+          : FetchOversizedEntry(node_id, response.oversized_byte_count()));
+  is_fetching_bulk_ = false;
+  context_.changed.NotifyAll();
+  co_return status;
+}
+
+Task<absl::Status> FeedClient::FetchOversizedEntry(const NodeId& node_id,
+                                                   size_t byte_count) {
+  proto::LogFetchRequest request = MakeFetchRequest(byte_count);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      proto::LogFetchResponse response,
+      co_await context_.Call(node_id, kFetch.bulk, request,
+                             GetTransferTimeout(byte_count)));
+  context_.replica.LearnStableEntries(std::move(*response.mutable_batch()));
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
+  proto::LogCheckpointRequest request;
+  request.set_after_index(context_.replica.GetStableIndex());
+  Checkpoint checkpoint;
+  do {
+    request.set_offset(checkpoint.data.size());
+    SIVF_CO_ASSIGN_OR_RETURN(const proto::LogCheckpointResponse response,
+                             co_await context_.Call(node_id, kReadCheckpoint,
+                                                    request, kChunkTimeout));
+    if (request.offset() == 0) {
+      checkpoint.header = response.header();
+      checkpoint.data.reserve(checkpoint.header.byte_count());
+    } else if (response.header().checksum() != checkpoint.header.checksum()) {
+      co_return absl::AbortedError(
+          absl::StrFormat("%s has replaced checkpoint %d", node_id,
+                          checkpoint.header.position().index()));
+    }
+    checkpoint.data += response.chunk();
+  } while (checkpoint.data.size() < checkpoint.header.byte_count());
+  absl::Status status =
+      co_await RunOn(context_.node.loop, context_.node.disk_executor,
+                     [&] { return checkpoint.Verify(); });
+  if (status.ok()) status = applier_.InstallCheckpoint(checkpoint);
+  if (!status.ok()) {
+    LogWarning("log %d: cannot restore the checkpoint of %s: %s",
+               context_.collection_id, node_id, GetMessage(status));
+  }
+  co_return status;
+}
+
+proto::LogFetchRequest FeedClient::MakeFetchRequest(
+    size_t max_byte_count) const {
+  proto::LogFetchRequest request;
+  request.set_after_index(context_.replica.GetStableIndex());
+  request.set_max_byte_count(max_byte_count);
+  *request.mutable_witness() = read_index_.GetWitness();
+  return request;
+}
+
+}  // namespace sivf::replication

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "log/applier.h"
+#include "log/log_context.h"
+#include "log/peer_health.h"
+#include "log/read_index.h"
+#include "log/replicated_log.h"
+
+namespace sivf::replication {
+
+// Fetches the stable entries that no leader sends to this node.
+class FeedClient {
+ public:
+  FeedClient(LogContext& context, Applier& applier, PeerHealth& health,
+             const ReadIndexClient& read_index,
+             LogService::GetLiveNodeIds get_live_node_ids);
+
+  // Polls this node's parent in the tree, or an ancestor while that fails.
+  Task<> Run();
+
+  // Unless `index` arrives within the hedge delay, fetches it from the
+  // replicas. Gives up after some seconds, once no call waits for it.
+  void RequestIndex(LogIndex index);
+
+ private:
+  NodeId SelectParent();
+  LogIndex GetMissingIndex() const;
+  Task<> FetchMissingEntries();
+  void StartDirectFetch();
+
+  // Fetches one batch of entries, or a checkpoint.
+  Task<absl::Status> Fetch(NodeId node_id);
+  Task<absl::Status> FetchOversizedEntry(const NodeId& node_id,
+                                         size_t byte_count);
+  Task<absl::Status> FetchCheckpoint(const NodeId& node_id);
+  proto::LogFetchRequest MakeFetchRequest(size_t max_byte_count) const;
+
+  LogContext& context_;
+  Applier& applier_;
+  PeerHealth& health_;
+  const ReadIndexClient& read_index_;
+  const LogService::GetLiveNodeIds get_live_node_ids_;
+
+  std::vector<NodeId> sources_;
+  MonotonicTime sources_expiry_time_;
+  std::map<NodeId, MonotonicTime> failure_times_;  // Of polls of sources.
+
+  LogIndex requested_index_ = 0;
+  MonotonicTime request_expiry_time_;
+  bool is_fetching_missing_entries_ = false;
+  // The highest index that a pending direct fetch from each replica knows as
+  // committed.
+  std::map<NodeId, LogIndex> direct_fetches_;
+  bool is_fetching_bulk_ = false;  // One large transfer runs at a time.
+};
+
+}  // namespace sivf::replication

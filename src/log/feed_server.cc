@@ -1,0 +1,103 @@
+#include "log/feed_server.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sivf::replication {
+namespace {
+
+// How long a checkpoint, and the entries after it, outlive its last transfer.
+constexpr Duration kCheckpointLifetime = 5s;
+
+}  // namespace
+
+FeedServer::FeedServer(LogContext& context, Applier& applier)
+    : context_(context), applier_(applier) {}
+
+Result<proto::LogFetchResponse> FeedServer::HandleFetch(
+    proto::LogFetchRequest request) {
+  Replica& replica = context_.replica;
+  // The leader may have paused after it revealed a commit to the caller alone.
+  if (request.witness().position().index() > replica.GetStableIndex()) {
+    replica.LearnCommit(request.witness());
+    context_.changed.NotifyAll();
+  }
+  const LogIndex after_index = request.after_index();
+  const bool has_entries = co_await context_.WaitUntil(
+      context_.GetTime() + kPollDuration,
+      [&] { return replica.GetStableIndex() > after_index; });
+  proto::LogFetchResponse response;
+  *response.mutable_committed_configuration() =
+      replica.GetCommittedConfiguration();
+  if (!has_entries) co_return response;
+  if (after_index < replica.GetLog().GetBase().index) {
+    response.set_needs_checkpoint(true);
+    co_return response;
+  }
+  const EntryRange range = replica.GetLog().GetRange(
+      after_index, replica.GetStableIndex(), request.max_byte_count());
+  if (range.byte_count > request.max_byte_count()) {
+    response.set_oversized_byte_count(range.byte_count);
+  } else {
+    *response.mutable_batch() = range.ToProto();
+  }
+  co_return response;
+}
+
+Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
+    proto::LogCheckpointRequest request) {
+  // A transfer in progress continues even if the following entries are gone.
+  const auto is_ready = [&] {
+    return request.offset() > 0 ? checkpoint_.has_value()
+                                : HasCheckpointAfter(request.after_index());
+  };
+  if (!is_ready() && applier_.GetAppliedIndex() > request.after_index() &&
+      !is_capturing_) {
+    context_.SpawnTask(CaptureCheckpoint());
+  }
+  co_await context_.WaitUntil(context_.GetTime() + kChunkTimeout,
+                              [&] { return is_ready() || !is_capturing_; });
+  if (!is_ready() || request.offset() > checkpoint_->data.size()) {
+    co_return absl::UnavailableError(absl::StrFormat(
+        "%s has no checkpoint after index %d with offset %d",
+        context_.node.node_id, request.after_index(), request.offset()));
+  }
+  checkpoint_expiry_time_ = context_.GetTime() + kCheckpointLifetime;
+  applier_.PinEntriesAfter(checkpoint_->header.position().index(),
+                           checkpoint_expiry_time_);
+  proto::LogCheckpointResponse response;
+  *response.mutable_header() = checkpoint_->header;
+  response.set_chunk(checkpoint_->data.substr(
+      request.offset(), context_.options.checkpoint_chunk_bytes));
+  co_return response;
+}
+
+bool FeedServer::HasCheckpointAfter(LogIndex index) const {
+  return checkpoint_ &&
+         checkpoint_->header.position().index() >=
+             std::max(index + 1, context_.replica.GetLog().GetBase().index);
+}
+
+Task<> FeedServer::CaptureCheckpoint() {
+  is_capturing_ = true;
+  applier_.PinEntriesAfter(applier_.GetAppliedIndex(), MonotonicTime::max());
+  Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
+  checkpoint_expiry_time_ = context_.GetTime() + kCheckpointLifetime;
+  applier_.PinEntriesAfter(checkpoint.header.position().index(),
+                           checkpoint_expiry_time_);
+  if (!std::exchange(checkpoint_, std::move(checkpoint))) {
+    context_.SpawnTask(ExpireCheckpoint());
+  }
+  is_capturing_ = false;
+  context_.changed.NotifyAll();
+}
+
+Task<> FeedServer::ExpireCheckpoint() {
+  while (context_.GetTime() < checkpoint_expiry_time_) {
+    co_await SleepFor(context_.node.loop,
+                      checkpoint_expiry_time_ - context_.GetTime());
+  }
+  checkpoint_.reset();
+}
+
+}  // namespace sivf::replication

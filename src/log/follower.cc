@@ -1,0 +1,101 @@
+#include "log/follower.h"
+
+#include <utility>
+
+#include "log/epoch_store.h"
+
+namespace sivf::replication {
+namespace {
+
+// Shorter than the caller's timeout, so that a slow disk does not cause the
+// entries to be sent again. A later heartbeat reports their sync.
+constexpr Duration kMaxSyncWait = kCallTimeout / 2;
+
+}  // namespace
+
+Result<proto::LogAppendResponse> Follower::HandleAppend(
+    proto::LogAppendRequest request) {
+  Replica& replica = context_.replica;
+  const Epoch epoch = request.epoch();
+  if (epoch < replica.GetPromisedEpoch()) {
+    co_return replica.MakeAppendResponse(/*is_accepted=*/false);
+  }
+  const NodeId leader_node_id = request.leader_node_id();
+  const LogIndex base_index = request.base_index();
+  const LogIndex awaited_index = request.batch().entries().empty()
+                                     ? 0
+                                     : GetEndPosition(request.batch()).index;
+  const MonotonicTime now = context_.GetTime();
+  context_.replica_contact_time = now;
+  if (request.should_campaign()) {
+    context_.leader_expiry_time = now;
+  } else if (request.has_quorum()) {
+    context_.leader_expiry_time = now + kFailureTimeout;
+  }
+  const bool is_accepted = replica.HandleAppend(std::move(request));
+  context_.replication_expiry_time =
+      replica.GetMatchedIndex() >= base_index ? now + kFailureTimeout : now;
+  context_.changed.NotifyAll();
+  if (replica.NeedsRecoveryTarget() && !std::exchange(is_confirming_, true)) {
+    context_.SpawnTask(ConfirmLeader(leader_node_id, epoch),
+                       [this] { is_confirming_ = false; });
+  }
+  co_await context_.WaitUntil(now + kMaxSyncWait, [&] {
+    return !is_accepted || replica.GetSyncedIndex() >= awaited_index ||
+           !context_.storage_status.ok();
+  });
+  proto::LogAppendResponse response = replica.MakeAppendResponse(is_accepted);
+  response.set_storage_error(std::string(GetMessage(context_.storage_status)));
+  co_return response;
+}
+
+Result<proto::LogReplicaStatus> Follower::HandleVote(
+    proto::LogVoteRequest request) {
+  const Replica& replica = context_.replica;
+  SIVF_CO_RETURN_IF_ERROR(context_.replica.HandleVote(request));
+  context_.replica_contact_time = context_.GetTime();
+  context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;
+  context_.changed.NotifyAll();
+  if (!co_await context_.WaitUntil(context_.GetTime() + kVoteTimeout, [&] {
+        return replica.GetSyncedState().promised_epoch() >= request.epoch();
+      })) {
+    co_return context_.MakeWaitError("the sync of a vote");
+  }
+  co_return context_.GetReplicaStatus();
+}
+
+Task<> Follower::ConfirmLeader(NodeId leader_node_id, Epoch epoch) {
+  proto::LogStatusRequest request;
+  const absl::StatusOr<proto::LogReplicaStatus> leader =
+      co_await context_.Call(leader_node_id, kGetStatus, request);
+  if (!leader.ok() || !leader->is_leader() ||
+      leader->promised_epoch() != epoch) {
+    co_return;
+  }
+  // Every quorum of voters includes one of the confirming replicas.
+  const auto is_confirmed_by_peers = [&](const StatusMap& statuses) {
+    return HasQuorum(leader->configuration(), [&](const NodeId& node_id) {
+      const auto peer = statuses.find(node_id);
+      return node_id != context_.node.node_id && peer != statuses.end() &&
+             peer->second.is_complete() &&
+             peer->second.promised_epoch() <= epoch;
+    });
+  };
+  if (!is_confirmed_by_peers(co_await context_.CollectStatuses(
+          GetMembers(leader->configuration()), kGetStatus, request,
+          is_confirmed_by_peers))) {
+    // A candidate claims its epoch in the store before it requests votes.
+    const absl::StatusOr<StoredEpoch> stored =
+        co_await ReadStoredEpoch(context_);
+    if (!stored.ok() || stored->record.epoch() != epoch ||
+        stored->record.candidate_node_id() != leader_node_id) {
+      co_return;
+    }
+  }
+  if (context_.replica.NeedsRecoveryTarget()) {
+    context_.replica.SetRecoveryTarget(Position::FromProto(leader->last()));
+    context_.changed.NotifyAll();
+  }
+}
+
+}  // namespace sivf::replication

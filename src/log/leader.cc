@@ -1,0 +1,334 @@
+#include "log/leader.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "absl/algorithm/container.h"
+#include "base/logging.h"
+#include "log/epoch_store.h"
+
+namespace sivf::replication {
+namespace {
+
+// Per peer, for batches and for heartbeats. Entries accumulate behind a full
+// pipeline, so batches grow with the load.
+constexpr size_t kMaxPendingCallCount = 4;
+
+// How often the leader checks that the store has neither regressed nor recorded
+// a later candidate.
+constexpr Duration kPublishInterval = 2s;
+
+constexpr Duration kReplacementTimeout = 3s;
+
+}  // namespace
+
+std::shared_ptr<Leader> Leader::Start(LogContext& context) {
+  auto leader = std::make_shared<Leader>(context);
+  context.SpawnTask(leader->Run(), [leader] {});
+  context.SpawnTask(leader->PublishEpoch(), [leader] {});
+  return leader;
+}
+
+Leader::Leader(LogContext& context)
+    : context_(context),
+      replica_(context.replica),
+      epoch_(replica_.GetPromisedEpoch()) {}
+
+bool Leader::IsActive() const {
+  return !context_.is_dropped && replica_.IsLeader() &&
+         replica_.GetPromisedEpoch() == epoch_;
+}
+
+absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
+    proto::LogProposeRequest request) {
+  ProposerState& proposer = proposers_[request.proposer_id()];
+  if (request.epoch() != epoch_ || IsLeaving() ||
+      request.request_number() < proposer.request_number) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s no longer accepts request %d of epoch %d", context_.node.node_id,
+        request.request_number(), request.epoch()));
+  }
+  if (request.request_number() == proposer.request_number) {
+    return proposer.response;
+  }
+  proposer.request_number = request.request_number();
+  proposer.response.set_refusal(FindRefusal(request));
+  if (proposer.response.refusal().empty()) {
+    for (proto::LogEntry& entry : *request.mutable_entries()) {
+      replica_.AppendProposal(std::move(entry));
+    }
+    context_.changed.NotifyAll();
+  }
+  proposer.response.set_last_index(replica_.GetLog().GetLastIndex());
+  return proposer.response;
+}
+
+absl::Status Leader::HandleReplace(const proto::LogReplaceRequest& request) {
+  if (replacement_ &&
+      replacement_->request.new_node_id() != request.new_node_id()) {
+    return absl::UnavailableError(
+        absl::StrFormat("the replacement of %s by %s is in progress",
+                        replacement_->request.old_node_id(),
+                        replacement_->request.new_node_id()));
+  }
+  replacement_ = {request, context_.GetTime() + kReplacementTimeout};
+  context_.changed.NotifyAll();
+  return absl::OkStatus();
+}
+
+Task<> Leader::Run() {
+  LogInfo("log %d: %s leads epoch %d", context_.collection_id,
+          context_.node.node_id, epoch_);
+  while (IsActive()) {
+    UpdatePeers();
+    AdvanceIndexes();
+    AdvanceReplacement();
+    UpdatePeers();
+    if (HasResponsiveQuorum()) {
+      context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
+    }
+    MonotonicTime wake_time = context_.GetTime() + kHeartbeatInterval;
+    for (const auto& [node_id, peer] : peers_) {
+      SendEntries(node_id, *peer);
+      SendHeartbeat(node_id, *peer);
+      wake_time = std::min(wake_time, peer->heartbeat_time);
+    }
+    co_await context_.changed.WaitUntil(wake_time);
+  }
+}
+
+Task<> Leader::PublishEpoch() {
+  while (IsActive()) {
+    const absl::StatusOr<StoredEpoch> stored =
+        co_await ReadStoredEpoch(context_);
+    if (!IsActive()) break;
+    const Position position = GetPosition(replica_.GetCommittedConfiguration());
+    if (stored.ok() && stored->record.epoch() > epoch_) {
+      // The store would not confirm this epoch to a restarted replica.
+      replica_.Resign();
+      context_.changed.NotifyAll();
+    } else if (stored.ok() &&
+               (stored->record.epoch() < epoch_ ||
+                GetPosition(stored->record.committed_configuration()) <
+                    position)) {
+      // The next iteration repeats a failed write.
+      (co_await WriteStoredEpoch(context_, stored->revision, epoch_))
+          .IgnoreError();
+    }
+    co_await context_.WaitUntil(context_.GetTime() + kPublishInterval, [&] {
+      return GetPosition(replica_.GetCommittedConfiguration()) != position;
+    });
+  }
+}
+
+void Leader::AdvanceIndexes() {
+  const auto get_quorum_index = [&](LogIndex own_index,
+                                    LogIndex Peer::* field) {
+    return GetQuorumIndex(
+        replica_.GetConfiguration(), [&](const NodeId& node_id) {
+          return node_id == context_.node.node_id ? own_index
+                                                  : *peers_.at(node_id).*field;
+        });
+  };
+  const LogIndex old_commit_index = replica_.GetCommitIndex();
+  const LogIndex old_stable_index = replica_.GetStableIndex();
+  replica_.AdvanceCommitIndex(
+      get_quorum_index(replica_.IsRecovered() ? replica_.GetSyncedIndex() : 0,
+                       &Peer::synced_index));
+  replica_.AdvanceStableIndex(
+      get_quorum_index(replica_.GetCommitIndex(), &Peer::commit_index));
+  if (replica_.GetCommitIndex() != old_commit_index ||
+      replica_.GetStableIndex() != old_stable_index) {
+    context_.changed.NotifyAll();
+  }
+}
+
+void Leader::AdvanceReplacement() {
+  Configuration configuration = replica_.GetConfiguration();
+  if (replacement_ &&
+      (context_.GetTime() >= replacement_->expiry_time ||
+       !IsMember(configuration, replacement_->request.old_node_id()) ||
+       IsMember(configuration, replacement_->request.new_node_id()))) {
+    replacement_.reset();
+  }
+  if (configuration.position().index() > replica_.GetCommitIndex()) return;
+  if (IsJoint(configuration)) {
+    if (IsLeaving()) return;
+    configuration.mutable_replica_node_ids()->Swap(
+        configuration.mutable_next_replica_node_ids());
+    configuration.clear_next_replica_node_ids();
+  } else {
+    if (!replacement_) return;
+    const proto::LogReplaceRequest& request = replacement_->request;
+    if (!IsResponsive(request.new_node_id()) ||
+        peers_.at(request.new_node_id())->synced_index <
+            configuration.position().index()) {
+      return;
+    }
+    for (const NodeId& node_id : configuration.replica_node_ids()) {
+      configuration.add_next_replica_node_ids(
+          node_id == request.old_node_id() ? request.new_node_id() : node_id);
+    }
+  }
+  replica_.AppendConfiguration(std::move(configuration));
+  context_.changed.NotifyAll();
+}
+
+void Leader::UpdatePeers() {
+  std::vector<NodeId> node_ids = GetMembers(replica_.GetConfiguration());
+  if (replacement_) node_ids.push_back(replacement_->request.new_node_id());
+  std::erase(node_ids, context_.node.node_id);
+  std::erase_if(peers_, [&](const auto& peer) {
+    return !absl::c_linear_search(node_ids, peer.first);
+  });
+  for (const NodeId& node_id : node_ids) {
+    if (peers_.contains(node_id)) continue;
+    peers_[node_id] =
+        std::make_shared<Peer>(Peer{.response_time = context_.GetTime()});
+  }
+}
+
+bool Leader::IsResponsive(const NodeId& node_id) const {
+  const auto peer = peers_.find(node_id);
+  if (peer == peers_.end()) return node_id == context_.node.node_id;
+  return context_.GetTime() < peer->second->response_time + kFailureTimeout;
+}
+
+bool Leader::HasResponsiveQuorum() const {
+  return HasQuorum(replica_.GetConfiguration(), [this](const NodeId& node_id) {
+    return IsResponsive(node_id);
+  });
+}
+
+bool Leader::IsLeaving() const {
+  const Configuration& configuration = replica_.GetConfiguration();
+  return IsJoint(configuration) &&
+         !absl::c_linear_search(configuration.next_replica_node_ids(),
+                                context_.node.node_id);
+}
+
+std::string Leader::FindRefusal(const proto::LogProposeRequest& request) const {
+  std::string storage_error(GetMessage(context_.storage_status));
+  const bool can_sync =
+      HasQuorum(replica_.GetConfiguration(), [&](const NodeId& node_id) {
+        if (node_id == context_.node.node_id) {
+          return context_.storage_status.ok();
+        }
+        const auto& error = peers_.at(node_id)->last_response.storage_error();
+        if (!error.empty()) storage_error = error;
+        return error.empty() && IsResponsive(node_id);
+      });
+  if (!can_sync && !storage_error.empty()) {
+    return "too few log replicas can write to their disks: " + storage_error;
+  }
+  size_t byte_count =
+      replica_.GetLog().GetByteCountAfter(replica_.GetCommitIndex());
+  for (const proto::LogEntry& entry : request.entries()) {
+    byte_count += GetEntryByteCount(entry.payload());
+  }
+  if (byte_count <= context_.options.max_pending_bytes) return "";
+  return absl::StrFormat(
+      "the log would have %d uncommitted bytes, above the limit of %d",
+      byte_count, context_.options.max_pending_bytes);
+}
+
+void Leader::SendEntries(const NodeId& node_id, Peer& peer) {
+  const EntryLog& log = replica_.GetLog();
+  if (peer.sent_index < log.GetBase().index) peer.is_probing = true;
+  while (!peer.is_probing && !peer.has_pending_bulk_batch &&
+         peer.pending_batch_count < kMaxPendingCallCount &&
+         peer.sent_index < log.GetLastIndex()) {
+    const EntryRange range = log.GetRange(peer.sent_index, log.GetLastIndex(),
+                                          context_.options.batch_bytes);
+    // Batches on different connections would overtake each other.
+    if (range.byte_count > context_.options.batch_bytes) {
+      if (peer.pending_batch_count > 0) return;
+      peer.has_pending_bulk_batch = true;
+    }
+    peer.sent_index += range.entries.size();
+    SendAppend(node_id, peer, range);
+  }
+}
+
+void Leader::SendHeartbeat(const NodeId& node_id, Peer& peer) {
+  // Outside a joint configuration, a replica infers the stable index itself.
+  const bool has_news =
+      peer.sent_commit_index < replica_.GetCommitIndex() ||
+      (peer.sent_stable_index < replica_.GetStableIndex() &&
+       peer.last_response.stable_index() < peer.last_response.commit_index());
+  if (context_.GetTime() < peer.heartbeat_time &&
+      (!has_news || peer.is_probing ||
+       peer.pending_heartbeat_count >= kMaxPendingCallCount)) {
+    return;
+  }
+  // Every log contains position zero, so the heartbeat may overtake a batch.
+  EntryRange range;
+  if (peer.is_probing) {
+    range.previous = replica_.GetLog().GetLast();
+  } else if (peer.pending_batch_count == 0) {
+    range.previous = replica_.GetLog().GetPositionAt(peer.sent_index);
+  }
+  peer.heartbeat_time = context_.GetTime() + kHeartbeatInterval;
+  SendAppend(node_id, peer, range);
+}
+
+void Leader::SendAppend(const NodeId& node_id, Peer& peer,
+                        const EntryRange& range) {
+  const EntryLog& log = replica_.GetLog();
+  proto::LogAppendRequest request;
+  request.set_epoch(epoch_);
+  request.set_leader_node_id(context_.node.node_id);
+  *request.mutable_batch() = range.ToProto();
+  request.set_commit_index(replica_.GetCommitIndex());
+  request.set_stable_index(replica_.GetStableIndex());
+  request.set_base_index(log.GetBase().index);
+  request.set_has_quorum(HasResponsiveQuorum());
+  request.set_should_campaign(IsLeaving() &&
+                              peer.commit_index == log.GetLastIndex());
+  const bool is_bulk = range.byte_count > context_.options.batch_bytes;
+  if (!is_bulk) {
+    peer.sent_commit_index = request.commit_index();
+    peer.sent_stable_index = request.stable_index();
+  }
+  size_t* pending_count = range.entries.empty() ? &peer.pending_heartbeat_count
+                                                : &peer.pending_batch_count;
+  ++*pending_count;
+  context_.SpawnTask(
+      context_.Call(node_id, kAppend.Select(is_bulk), request,
+                    GetTransferTimeout(range.byte_count)),
+      [leader = shared_from_this(), peer = peers_.at(node_id), pending_count,
+       is_bulk, generation = peer.generation](
+          const absl::StatusOr<proto::LogAppendResponse>& response) {
+        --*pending_count;
+        if (is_bulk) peer->has_pending_bulk_batch = false;
+        leader->HandleAppendResponse(*peer, generation, response);
+      });
+}
+
+void Leader::HandleAppendResponse(
+    Peer& peer, uint64_t generation,
+    const absl::StatusOr<proto::LogAppendResponse>& response) {
+  if (response.ok()) replica_.ObserveEpoch(response->promised_epoch());
+  context_.changed.NotifyAll();
+  if (!IsActive()) return;
+  const bool is_current = generation == peer.generation;
+  if (!response.ok()) {
+    if (is_current) peer.is_probing = true;
+    return;
+  }
+  peer.response_time = context_.GetTime();
+  peer.last_response = *response;
+  // These stay valid if the peer restarts: it then recovers at least as much.
+  peer.commit_index = std::max(peer.commit_index, response->commit_index());
+  if (response->is_recovered()) {
+    peer.synced_index = std::max(peer.synced_index, response->synced_index());
+  }
+  if (is_current && (peer.is_probing || !response->is_accepted())) {
+    ++peer.generation;
+    peer.is_probing = false;
+    peer.sent_index = response->matched_index();
+  }
+}
+
+}  // namespace sivf::replication

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "log/log_context.h"
+
+namespace sivf::replication {
+
+// This node's leadership of one epoch: admits proposals, replicates and commits
+// entries, and replaces replicas. It ends when the replica is deposed.
+class Leader : public std::enable_shared_from_this<Leader> {
+ public:
+  // Requires that the replica has just become the leader.
+  static std::shared_ptr<Leader> Start(LogContext& context);
+
+  explicit Leader(LogContext& context);
+
+  bool IsActive() const;
+
+  // Appends the entries without waiting for their commit. A repeated request
+  // gets the same response and appends nothing.
+  absl::StatusOr<proto::LogProposeResponse> HandlePropose(
+      proto::LogProposeRequest request);
+
+  // Starts or continues a replacement. It is abandoned unless the request is
+  // repeated until the new replica has caught up.
+  absl::Status HandleReplace(const proto::LogReplaceRequest& request);
+
+ private:
+  // What the leader knows about another replica.
+  struct Peer {
+    // While probing, `sent_index` is unknown and only heartbeats are sent.
+    bool is_probing = true;
+    // Increases when `sent_index` is reset, which obsoletes pending calls.
+    uint64_t generation = 0;
+    LogIndex sent_index = 0;
+    LogIndex sent_commit_index = 0;
+    LogIndex sent_stable_index = 0;
+    size_t pending_batch_count = 0;
+    size_t pending_heartbeat_count = 0;
+    bool has_pending_bulk_batch = false;
+    MonotonicTime heartbeat_time;  // When the next heartbeat is due.
+    MonotonicTime response_time;
+    LogIndex synced_index = 0;  // Reported while recovered.
+    LogIndex commit_index = 0;
+    proto::LogAppendResponse last_response;
+  };
+
+  struct ProposerState {
+    uint64_t request_number = 0;
+    proto::LogProposeResponse response;
+  };
+
+  struct Replacement {
+    proto::LogReplaceRequest request;
+    MonotonicTime expiry_time;
+  };
+
+  Task<> Run();
+  Task<> PublishEpoch();
+
+  void AdvanceIndexes();
+  void AdvanceReplacement();
+  void UpdatePeers();
+  bool IsResponsive(const NodeId& node_id) const;
+  bool HasResponsiveQuorum() const;
+  bool IsLeaving() const;
+  std::string FindRefusal(const proto::LogProposeRequest& request) const;
+
+  void SendEntries(const NodeId& node_id, Peer& peer);
+  void SendHeartbeat(const NodeId& node_id, Peer& peer);
+  void SendAppend(const NodeId& node_id, Peer& peer, const EntryRange& range);
+  void HandleAppendResponse(
+      Peer& peer, uint64_t generation,
+      const absl::StatusOr<proto::LogAppendResponse>& response);
+
+  LogContext& context_;
+  Replica& replica_;
+  const Epoch epoch_;
+  // Shared with pending calls, which may outlive a peer's membership.
+  std::map<NodeId, std::shared_ptr<Peer>> peers_;
+  std::map<uint64_t, ProposerState> proposers_;
+  std::optional<Replacement> replacement_;
+};
+
+}  // namespace sivf::replication

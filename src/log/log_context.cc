@@ -1,0 +1,55 @@
+#include "log/log_context.h"
+
+namespace sivf::replication {
+
+LogContext::LogContext(NodeContext node_context, CollectionId id,
+                       LogOptions log_options,
+                       Configuration initial_configuration)
+    : node(std::move(node_context)),
+      collection_id(id),
+      options(log_options),
+      incarnation_id(node.loop.GenerateRandomBits()),
+      replica(node.node_id, std::move(initial_configuration)),
+      changed(node.loop),
+      replica_contact_time(GetTime()) {}
+
+proto::LogReplicaStatus LogContext::GetReplicaStatus() const {
+  proto::LogReplicaStatus status = replica.GetStatus();
+  status.set_incarnation_id(incarnation_id);
+  status.set_has_live_leader(GetTime() < leader_expiry_time);
+  return status;
+}
+
+absl::Status LogContext::MakeWaitError(std::string_view what) const {
+  if (is_dropped) {
+    return absl::UnavailableError(
+        absl::StrFormat("log %d is dropped", collection_id));
+  }
+  return absl::DeadlineExceededError(
+      absl::StrFormat("log %d: %s timed out waiting for %s", collection_id,
+                      node.node_id, what));
+}
+
+std::shared_ptr<LogContext::ResponseCollection> LogContext::CollectResponses(
+    const std::vector<NodeId>& node_ids,
+    std::vector<Result<proto::LogReplicaStatus>> calls) {
+  auto collection =
+      std::make_shared<ResponseCollection>(Notifier(node.loop), calls.size());
+  for (size_t i = 0; i < calls.size(); ++i) {
+    SpawnTask(std::move(calls[i]),
+              [this, collection, node_id = node_ids[i]](
+                  absl::StatusOr<proto::LogReplicaStatus> status) {
+                if (status.ok()) {
+                  replica.LearnCommittedConfiguration(
+                      status->committed_configuration());
+                  changed.NotifyAll();
+                  collection->statuses[node_id] = *std::move(status);
+                }
+                --collection->pending_count;
+                collection->responded.NotifyAll();
+              });
+  }
+  return collection;
+}
+
+}  // namespace sivf::replication

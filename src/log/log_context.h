@@ -1,0 +1,120 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+#include "cluster/node_context.h"
+#include "log/log_methods.h"
+#include "log/log_options.h"
+#include "log/replica.h"
+
+namespace sivf::replication {
+
+template <typename T>
+using Result = Task<absl::StatusOr<T>>;
+
+using StatusMap = std::map<NodeId, proto::LogReplicaStatus>;
+
+// The period of a leader's messages to an idle replica.
+inline constexpr Duration kHeartbeatInterval = 100ms;
+
+// How long a leader or a replica may be silent before it counts as failed. A
+// loaded machine rarely delays seven heartbeats in a row.
+inline constexpr Duration kFailureTimeout = 700ms;
+
+// What the components of one log on one node share. A component changes
+// `replica`, then calls `changed.NotifyAll()`; the others react from their
+// tasks.
+struct LogContext {
+  LogContext(NodeContext node_context, CollectionId id, LogOptions log_options,
+             Configuration initial_configuration);
+
+  MonotonicTime GetTime() const { return node.loop.GetTime(); }
+
+  // Spawns a task that keeps the log's components alive.
+  template <typename... Callback, typename T>
+  void SpawnTask(Task<T> task, Callback... callback) {
+    Spawn(node.loop, std::move(task),
+          [retained = owner.lock(), callback...](auto... result) mutable {
+            if constexpr (sizeof...(callback) > 0) {
+              (callback(std::move(result)...), ...);
+            }
+          });
+  }
+
+  // Sends `request` for this log.
+  template <typename Request, typename Response>
+  Result<Response> Call(const NodeId& node_id, Method<Request, Response> method,
+                        Request& request, Duration timeout = kCallTimeout) {
+    request.set_collection_id(collection_id);
+    return node.GetRpc().Call(node_id, method, request, GetTime() + timeout);
+  }
+
+  // Yields true once `condition` holds, or false at `deadline` or the drop.
+  template <typename Condition>
+  Task<bool> WaitUntil(MonotonicTime deadline, Condition condition) {
+    while (!is_dropped && !condition()) {
+      if (GetTime() >= deadline) co_return false;
+      co_await changed.WaitUntil(deadline);
+    }
+    co_return !is_dropped;
+  }
+
+  // Sends `request` to `node_ids`. Yields the responses once they satisfy
+  // `is_sufficient` or all calls have ended.
+  template <typename Request, typename Predicate>
+  Task<StatusMap> CollectStatuses(
+      std::vector<NodeId> node_ids,
+      Method<Request, proto::LogReplicaStatus> method, Request request,
+      Predicate is_sufficient, Duration timeout = kCallTimeout) {
+    std::vector<Result<proto::LogReplicaStatus>> calls;
+    calls.reserve(node_ids.size());
+    for (const NodeId& node_id : node_ids) {
+      calls.push_back(Call(node_id, method, request, timeout));
+    }
+    const auto collection = CollectResponses(node_ids, std::move(calls));
+    while (collection->pending_count > 0 &&
+           !is_sufficient(collection->statuses)) {
+      co_await collection->responded.WaitUntil(GetTime() + kCallTimeout);
+    }
+    co_return collection->statuses;
+  }
+
+  proto::LogReplicaStatus GetReplicaStatus() const;
+
+  // Returns the error of a call that ended while it was waiting for `what`.
+  absl::Status MakeWaitError(std::string_view what) const;
+
+  const NodeContext node;
+  const CollectionId collection_id;
+  const LogOptions options;
+  const uint64_t incarnation_id;
+  std::weak_ptr<void> owner;
+  Replica replica;
+  Notifier changed;
+  bool is_loaded = false;
+  bool is_dropped = false;
+  absl::Status storage_status;  // Of the last access to the log files.
+  // Until when a leader that reaches a quorum, perhaps this node, is presumed.
+  MonotonicTime leader_expiry_time;
+  // Until when a leader is presumed to send this node all new entries.
+  MonotonicTime replication_expiry_time;
+  // When a leader or a candidate last addressed this node as a replica.
+  MonotonicTime replica_contact_time;
+
+ private:
+  struct ResponseCollection {
+    Notifier responded;
+    size_t pending_count = 0;
+    StatusMap statuses;
+  };
+
+  std::shared_ptr<ResponseCollection> CollectResponses(
+      const std::vector<NodeId>& node_ids,
+      std::vector<Result<proto::LogReplicaStatus>> calls);
+};
+
+}  // namespace sivf::replication

@@ -1,0 +1,266 @@
+#include "log/log_files.h"
+
+#include <algorithm>
+#include <cstring>
+#include <limits>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "absl/strings/numbers.h"
+#include "base/bytes.h"
+#include "base/crc32c.h"
+#include "base/logging.h"
+
+namespace sivf::replication {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr std::string_view kCheckpointName = "checkpoint";
+constexpr std::string_view kLogFilePrefix = "log-";
+
+struct FrameHeader {
+  uint32_t byte_count;
+  uint32_t body_checksum;
+  uint32_t header_checksum;
+};
+
+// Covers the offset, so that a frame inside a payload is not taken for a
+// record.
+uint32_t ComputeHeaderChecksum(const FrameHeader& header, uint64_t offset) {
+  const uint64_t fields[] = {offset, header.byte_count, header.body_checksum};
+  return ComputeCrc32c(ViewAsBytes(fields));
+}
+
+std::string EncodeFrame(const google::protobuf::MessageLite& message,
+                        uint64_t offset) {
+  std::string frame(sizeof(FrameHeader), '\0');
+  message.AppendToString(&frame);
+  const auto body = std::string_view(frame).substr(sizeof(FrameHeader));
+  FrameHeader header{static_cast<uint32_t>(body.size()), ComputeCrc32c(body)};
+  header.header_checksum = ComputeHeaderChecksum(header, offset);
+  std::memcpy(frame.data(), &header, sizeof(header));
+  return frame;
+}
+
+// Parses the frame at `offset` into `message`, and returns the offset of its
+// end. Returns nullopt if no intact frame starts there.
+std::optional<size_t> DecodeFrame(std::string_view bytes, size_t offset,
+                                  google::protobuf::MessageLite& message) {
+  FrameHeader header{};
+  if (bytes.size() - offset < sizeof(header)) return std::nullopt;
+  std::memcpy(&header, bytes.data() + offset, sizeof(header));
+  const auto body = bytes.substr(offset + sizeof(header), header.byte_count);
+  if (body.empty() || body.size() != header.byte_count ||
+      header.header_checksum != ComputeHeaderChecksum(header, offset) ||
+      header.body_checksum != ComputeCrc32c(body) ||
+      !message.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+    return std::nullopt;
+  }
+  return offset + sizeof(header) + body.size();
+}
+
+absl::Status CheckFormatVersion(const Path& path, uint32_t version) {
+  if (version == kFormatVersion) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      absl::StrFormat("%s has format version %d, expected %d", path.string(),
+                      version, kFormatVersion));
+}
+
+}  // namespace
+
+Checkpoint Checkpoint::Create(Position position, Configuration configuration,
+                              std::string data) {
+  Checkpoint checkpoint{.data = std::move(data)};
+  checkpoint.header.set_format_version(kFormatVersion);
+  *checkpoint.header.mutable_position() = position.ToProto();
+  *checkpoint.header.mutable_configuration() = std::move(configuration);
+  checkpoint.header.set_byte_count(checkpoint.data.size());
+  checkpoint.header.set_checksum(ComputeCrc32c(checkpoint.data));
+  return checkpoint;
+}
+
+absl::Status Checkpoint::Verify() const {
+  const uint32_t checksum = ComputeCrc32c(data);
+  if (data.size() == header.byte_count() && checksum == header.checksum()) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(absl::StrFormat(
+      "checkpoint %d has %d bytes with checksum %08x, expected %d with %08x",
+      header.position().index(), data.size(), checksum, header.byte_count(),
+      header.checksum()));
+}
+
+LogFiles::LogFiles(FileSystem& file_system, Path directory, size_t file_bytes)
+    : file_system_(file_system),
+      directory_(std::move(directory)),
+      file_bytes_(file_bytes) {}
+
+absl::StatusOr<StoredLog> LogFiles::Load(
+    const Configuration& initial_configuration) {
+  StoredLog stored{.log = EntryLog({}, initial_configuration)};
+  const auto names = file_system_.ListDirectory(directory_);
+  if (absl::IsNotFound(names.status())) return stored;
+  SIVF_RETURN_IF_ERROR(names.status());
+
+  SIVF_ASSIGN_OR_RETURN(stored.checkpoint, LoadCheckpoint());
+  if (stored.checkpoint) {
+    const proto::LogCheckpointHeader& header = stored.checkpoint->header;
+    stored.log = EntryLog(Position::FromProto(header.position()),
+                          header.configuration());
+    stored.stable_index = header.position().index();
+  }
+  files_.clear();
+  Position synced_position;
+  for (const std::string& name : *names) {
+    FileInfo file;
+    if (name.starts_with(kLogFilePrefix) &&
+        absl::SimpleAtoi(name.substr(kLogFilePrefix.size()), &file.number)) {
+      SIVF_RETURN_IF_ERROR(ReplayFile(file, stored, synced_position));
+      files_.push_back(file);
+    }
+  }
+  // The checkpoint may have superseded the last record's entries.
+  const Position base = stored.log.GetBase();
+  if (synced_position.index > base.index && synced_position > base &&
+      !stored.log.Contains(synced_position)) {
+    LogWarning("%s has lost synced entries: it ends at index %d, expected %d",
+               directory_.string(), stored.log.GetLastIndex(),
+               synced_position.index);
+    stored.state.set_is_complete(false);
+  }
+  // A killed process leaves unsynced renames in the page cache.
+  SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  return stored;
+}
+
+absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
+  if (std::exchange(has_failed_write_, true) && open_file_) {
+    // After a failed sync, only rewriting the bytes makes them durable.
+    SIVF_RETURN_IF_ERROR(open_file_->Truncate(synced_byte_count_));
+  }
+  if (!open_file_ || synced_byte_count_ >= file_bytes_) {
+    SIVF_RETURN_IF_ERROR(CreateLogFile());
+  }
+  record.set_format_version(kFormatVersion);
+  const std::string frame = EncodeFrame(record, synced_byte_count_);
+  SIVF_RETURN_IF_ERROR(open_file_->WriteAt(synced_byte_count_, frame));
+  SIVF_RETURN_IF_ERROR(open_file_->Sync());
+  has_failed_write_ = false;
+  synced_byte_count_ += frame.size();
+  files_.back().max_index =
+      std::max(files_.back().max_index, GetEndPosition(record.batch()).index);
+  return absl::OkStatus();
+}
+
+absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) const {
+  SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+  return WriteFileAtomically(
+      file_system_, directory_ / kCheckpointName,
+      EncodeFrame(checkpoint.header, /*offset=*/0) + checkpoint.data);
+}
+
+absl::Status LogFiles::RemoveFilesUpTo(LogIndex index) {
+  // Until the open file has a record, an older file holds the replica's state.
+  if (synced_byte_count_ == 0) return absl::OkStatus();
+  while (files_.size() > 1 && files_.front().max_index <= index) {
+    SIVF_RETURN_IF_ERROR(
+        file_system_.RemovePath(GetLogFilePath(files_.front().number)));
+    files_.pop_front();
+  }
+  return absl::OkStatus();
+}
+
+absl::Status LogFiles::RemoveEntries(const proto::LogReplicaState& state) {
+  if (synced_byte_count_ > 0) SIVF_RETURN_IF_ERROR(CreateLogFile());
+  proto::LogFileRecord record;
+  *record.mutable_state() = state;
+  SIVF_RETURN_IF_ERROR(AppendRecord(std::move(record)));
+  SIVF_RETURN_IF_ERROR(RemoveFilesUpTo(std::numeric_limits<LogIndex>::max()));
+  SIVF_RETURN_IF_ERROR(file_system_.RemovePath(directory_ / kCheckpointName));
+  return file_system_.SyncDirectory(directory_);
+}
+
+absl::Status LogFiles::RemoveDirectory() {
+  open_file_.reset();
+  return file_system_.RemovePath(directory_);
+}
+
+Path LogFiles::GetLogFilePath(uint64_t number) const {
+  return directory_ / absl::StrFormat("%s%012d", kLogFilePrefix, number);
+}
+
+absl::StatusOr<std::optional<Checkpoint>> LogFiles::LoadCheckpoint() const {
+  const Path path = directory_ / kCheckpointName;
+  absl::StatusOr<std::string> bytes = ReadWholeFile(file_system_, path);
+  if (absl::IsNotFound(bytes.status())) return std::nullopt;
+  SIVF_RETURN_IF_ERROR(bytes.status());
+  Checkpoint checkpoint;
+  if (const auto end = DecodeFrame(*bytes, /*offset=*/0, checkpoint.header)) {
+    SIVF_RETURN_IF_ERROR(
+        CheckFormatVersion(path, checkpoint.header.format_version()));
+    checkpoint.data = std::move(bytes->erase(0, *end));
+    if (checkpoint.Verify().ok()) return checkpoint;
+  }
+  LogWarning("%s has a wrong checksum and is ignored", path.string());
+  return std::nullopt;
+}
+
+absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
+                                  Position& synced_position) const {
+  const Path path = GetLogFilePath(file.number);
+  SIVF_ASSIGN_OR_RETURN(const std::string bytes,
+                        ReadWholeFile(file_system_, path));
+  proto::LogFileRecord record;
+  size_t intact_start = 0;
+  size_t intact_end = 0;
+  // Invalid bytes at the end are a torn write. If an intact record follows
+  // them, they were synced and are corrupt.
+  for (size_t offset = 0; offset < bytes.size();) {
+    const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
+    if (!end) {
+      ++offset;
+      continue;
+    }
+    if (offset != intact_end) {
+      LogWarning("%s is corrupt in bytes [%d, %d)", path.string(), intact_end,
+                 offset);
+    }
+    intact_start = offset;
+    offset = intact_end = *end;
+    SIVF_RETURN_IF_ERROR(CheckFormatVersion(path, record.format_version()));
+    stored.state = record.state();
+    synced_position = GetEndPosition(record.batch());
+    file.max_index = std::max(file.max_index, synced_position.index);
+    if (stored.log.Merge(std::move(*record.mutable_batch()),
+                         stored.stable_index)) {
+      stored.stable_index =
+          std::max(stored.stable_index,
+                   std::min(record.stable_index(), synced_position.index));
+    }
+  }
+  // The last record may be only in the page cache, and after a failed sync even
+  // count as clean there.
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> handle,
+      file_system_.OpenFile(path, FileSystem::OpenMode::kReadWrite));
+  SIVF_RETURN_IF_ERROR(handle->WriteAt(
+      intact_start,
+      std::string_view(bytes).substr(intact_start, intact_end - intact_start)));
+  return handle->Sync();
+}
+
+absl::Status LogFiles::CreateLogFile() {
+  const uint64_t number = files_.empty() ? 1 : files_.back().number + 1;
+  SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<File> file,
+                        file_system_.OpenFile(GetLogFilePath(number),
+                                              FileSystem::OpenMode::kCreate));
+  SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  open_file_ = std::move(file);
+  synced_byte_count_ = 0;
+  files_.push_back({.number = number});
+  return absl::OkStatus();
+}
+
+}  // namespace sivf::replication

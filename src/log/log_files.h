@@ -1,0 +1,83 @@
+// The files of one replica. docs/log.md describes their format.
+
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/file_system.h"
+#include "base/status.h"
+#include "log/entry_log.h"
+
+namespace sivf::replication {
+
+// The state machine's serialized state at one position.
+struct Checkpoint {
+  // Computes the rest of the header from `data`.
+  static Checkpoint Create(Position position, Configuration configuration,
+                           std::string data);
+
+  // Returns DataLoss unless `data` has the header's size and checksum.
+  absl::Status Verify() const;
+
+  proto::LogCheckpointHeader header;
+  std::string data;
+};
+
+struct StoredLog {
+  std::optional<Checkpoint> checkpoint;
+  EntryLog log;  // Its base is the checkpoint's position, or zero.
+  proto::LogReplicaState state;
+  LogIndex stable_index = 0;
+};
+
+// All calls block. WriteCheckpoint may run concurrently with AppendRecord and
+// RemoveFilesUpTo; no other calls may overlap.
+class LogFiles {
+ public:
+  // Starts another log file when one exceeds `file_bytes`.
+  LogFiles(FileSystem& file_system, Path directory, size_t file_bytes);
+
+  // Returns the longest intact prefix of the log; a missing directory is an
+  // empty log. Clears `state.is_complete` if a synced entry is lost. Returns
+  // FailedPrecondition for an unknown format version. Call it before writing.
+  absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration);
+
+  // Writes and syncs `record`. A failed call may be followed by any record.
+  absl::Status AppendRecord(proto::LogFileRecord record);
+
+  absl::Status WriteCheckpoint(const Checkpoint& checkpoint) const;
+
+  // Removes the log files that a synced checkpoint of `index` makes redundant.
+  absl::Status RemoveFilesUpTo(LogIndex index);
+
+  // Removes the checkpoint and all entries, and retains only `state`.
+  absl::Status RemoveEntries(const proto::LogReplicaState& state);
+
+  absl::Status RemoveDirectory();
+
+ private:
+  struct FileInfo {
+    uint64_t number = 0;
+    LogIndex max_index = 0;
+  };
+
+  Path GetLogFilePath(uint64_t number) const;
+  absl::StatusOr<std::optional<Checkpoint>> LoadCheckpoint() const;
+  absl::Status ReplayFile(FileInfo& file, StoredLog& stored,
+                          Position& synced_position) const;
+  absl::Status CreateLogFile();
+
+  FileSystem& file_system_;
+  const Path directory_;
+  const size_t file_bytes_;
+  std::deque<FileInfo> files_;       // By ascending number.
+  std::unique_ptr<File> open_file_;  // The last of `files_`, or nullptr.
+  uint64_t synced_byte_count_ = 0;   // Of `open_file_`.
+  bool has_failed_write_ = false;
+};
+
+}  // namespace sivf::replication

@@ -1,0 +1,59 @@
+// The RPCs between the nodes of a log.
+
+#pragma once
+
+#include "rpc/rpc.h"
+#include "sivf/log.pb.h"
+
+namespace sivf::replication {
+
+// A method whose large calls must not delay the interactive connection.
+template <typename Request, typename Response>
+struct SizedMethod {
+  Method<Request, Response> Select(bool is_bulk) const {
+    return is_bulk ? bulk : interactive;
+  }
+
+  Method<Request, Response> interactive;
+  Method<Request, Response> bulk;
+};
+
+inline constexpr Method<proto::LogStatusRequest, proto::LogReplicaStatus>
+    kGetStatus{{1}};
+inline constexpr Method<proto::LogVoteRequest, proto::LogReplicaStatus> kVote{
+    {2}};
+inline constexpr SizedMethod<proto::LogAppendRequest, proto::LogAppendResponse>
+    kAppend{{{3}}, {{4, TrafficClass::kBulk}}};
+inline constexpr SizedMethod<proto::LogProposeRequest,
+                             proto::LogProposeResponse>
+    kPropose{{{5}}, {{6, TrafficClass::kBulk}}};
+inline constexpr SizedMethod<proto::LogFetchRequest, proto::LogFetchResponse>
+    kFetch{{{7}}, {{8, TrafficClass::kBulk}}};
+inline constexpr Method<proto::LogCheckpointRequest,
+                        proto::LogCheckpointResponse>
+    kReadCheckpoint{{9, TrafficClass::kBulk}};
+inline constexpr Method<proto::LogReplaceRequest, proto::LogReplaceResponse>
+    kReplaceReplica{{10}};
+
+// The timeout of a small call to a node or to the store.
+inline constexpr Duration kCallTimeout = 1s;
+
+// A vote includes a sync, which a busy disk may take seconds for.
+inline constexpr Duration kVoteTimeout = 3s;
+
+// The first chunk of a checkpoint waits for its serialization.
+inline constexpr Duration kChunkTimeout = 3s;
+
+// How long a call that a query waits for runs before it is sent elsewhere too.
+inline constexpr Duration kHedgeDelay = 10ms;
+
+// How long a long poll waits for an entry.
+inline constexpr Duration kPollDuration = 500ms;
+
+// Returns the timeout of a call that transfers `byte_count` bytes.
+inline Duration GetTransferTimeout(size_t byte_count) {
+  constexpr Duration kMaxTimePerByte = 200ns;  // 5 MB/s.
+  return kCallTimeout + kMaxTimePerByte * static_cast<int64_t>(byte_count);
+}
+
+}  // namespace sivf::replication

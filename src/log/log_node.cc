@@ -1,0 +1,203 @@
+#include "log/log_node.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_join.h"
+
+namespace sivf::replication {
+namespace {
+
+Configuration MakeInitialConfiguration(const std::vector<NodeId>& node_ids) {
+  SIVF_CHECK(node_ids.size() == kLogReplicaCount);
+  Configuration configuration;
+  configuration.mutable_replica_node_ids()->Assign(node_ids.begin(),
+                                                   node_ids.end());
+  return configuration;
+}
+
+}  // namespace
+
+LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
+                 const std::vector<NodeId>& initial_replica_node_ids,
+                 StateMachine& state_machine,
+                 LogService::GetLiveNodeIds get_live_node_ids,
+                 LogOptions options)
+    : context_(node, collection_id, options,
+               MakeInitialConfiguration(initial_replica_node_ids)),
+      applier_(context_, state_machine,
+               {.on_entry =
+                    std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),
+                .on_checkpoint =
+                    std::bind_front(&Proposer::HandleCheckpoint, &proposer_)}),
+      storage_(context_, applier_),
+      follower_(context_),
+      candidate_(context_),
+      read_index_(context_, health_),
+      feed_server_(context_, applier_),
+      feed_client_(context_, applier_, health_, read_index_,
+                   std::move(get_live_node_ids)),
+      proposer_(context_, applier_, feed_client_),
+      catch_up_status_(absl::UnavailableError("obtaining a read index")) {}
+
+void LogNode::Start() {
+  context_.owner = weak_from_this();
+  context_.SpawnTask(Run());
+}
+
+Result<LogIndex> LogNode::Append(std::string payload, MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  co_return co_await proposer_.Append(std::move(payload), deadline);
+}
+
+Result<LogIndex> LogNode::GetReadIndex(MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  co_return co_await read_index_.GetReadIndex(deadline);
+}
+
+Task<absl::Status> LogNode::WaitUntilApplied(LogIndex index,
+                                             MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  feed_client_.RequestIndex(index);
+  co_return co_await applier_.WaitUntilApplied(index, deadline);
+}
+
+Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
+                                           NodeId new_node_id,
+                                           MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  proto::LogReplaceRequest request;
+  request.set_old_node_id(old_node_id);
+  request.set_new_node_id(new_node_id);
+  while (!context_.is_dropped && context_.GetTime() < deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
+                             co_await GetReadIndex(deadline));
+    SIVF_CO_RETURN_IF_ERROR(co_await WaitUntilApplied(index, deadline));
+    const Configuration current = context_.replica.GetCommittedConfiguration();
+    const bool has_old = IsMember(current, old_node_id);
+    const bool has_new = IsMember(current, new_node_id);
+    if (!IsJoint(current) && !has_old && has_new) co_return absl::OkStatus();
+    if (!IsJoint(current) && has_old == has_new) {
+      co_return absl::FailedPreconditionError(absl::StrFormat(
+          "cannot replace %s by %s: the replicas of log %d are %s", old_node_id,
+          new_node_id, context_.collection_id,
+          absl::StrJoin(GetMembers(current), ", ")));
+    }
+    // The next iteration observes the outcome.
+    (co_await context_.Call(current.leader_node_id(), kReplaceReplica, request))
+        .IgnoreError();
+    co_await SleepFor(context_.node.loop, kHeartbeatInterval);
+  }
+  co_return context_.MakeWaitError(
+      absl::StrFormat("%s to replace %s", new_node_id, old_node_id));
+}
+
+LogStatus LogNode::GetStatus() const {
+  const Replica& replica = context_.replica;
+  const Configuration& configuration = replica.GetConfiguration();
+  LogStatus status;
+  status.replica_node_ids.assign(configuration.replica_node_ids().begin(),
+                                 configuration.replica_node_ids().end());
+  std::ranges::partition(status.replica_node_ids, [&](const NodeId& node_id) {
+    return node_id == configuration.leader_node_id();
+  });
+  status.is_stable = configuration.position().index() > 0 &&
+                     !IsJoint(configuration) &&
+                     GetPosition(configuration) ==
+                         GetPosition(replica.GetCommittedConfiguration());
+  status.is_caught_up = catch_up_status_.ok() &&
+                        (!IsMember(configuration, context_.node.node_id) ||
+                         (replica.IsRecovered() && replica.IsReadable()));
+  status.waiting_reason = GetWaitingReason();
+  return status;
+}
+
+void LogNode::Drop() {
+  context_.is_dropped = true;
+  proposer_.FailAll(context_.MakeWaitError("an append"));
+  context_.changed.NotifyAll();
+}
+
+Result<proto::LogReplicaStatus> LogNode::Handle(
+    proto::LogStatusRequest /*request*/) {
+  co_return context_.GetReplicaStatus();
+}
+
+Result<proto::LogReplicaStatus> LogNode::Handle(proto::LogVoteRequest request) {
+  return follower_.HandleVote(std::move(request));
+}
+
+Result<proto::LogAppendResponse> LogNode::Handle(
+    proto::LogAppendRequest request) {
+  return follower_.HandleAppend(std::move(request));
+}
+
+Result<proto::LogProposeResponse> LogNode::Handle(
+    proto::LogProposeRequest request) {
+  SIVF_CO_ASSIGN_OR_RETURN(Leader* const leader, GetLeader());
+  co_return leader->HandlePropose(std::move(request));
+}
+
+Result<proto::LogFetchResponse> LogNode::Handle(
+    proto::LogFetchRequest request) {
+  return feed_server_.HandleFetch(std::move(request));
+}
+
+Result<proto::LogCheckpointResponse> LogNode::Handle(
+    proto::LogCheckpointRequest request) {
+  return feed_server_.HandleReadCheckpoint(std::move(request));
+}
+
+Result<proto::LogReplaceResponse> LogNode::Handle(
+    proto::LogReplaceRequest request) {
+  SIVF_CO_ASSIGN_OR_RETURN(Leader* const leader, GetLeader());
+  SIVF_CO_RETURN_IF_ERROR(leader->HandleReplace(request));
+  co_return proto::LogReplaceResponse();
+}
+
+Task<> LogNode::Run() {
+  context_.SpawnTask(applier_.Run());
+  co_await storage_.Load();
+  context_.SpawnTask(candidate_.Run());
+  context_.SpawnTask(feed_client_.Run());
+  context_.SpawnTask(CatchUp());
+  co_await storage_.Run();
+}
+
+Task<> LogNode::CatchUp() {
+  while (!context_.is_dropped && !catch_up_status_.ok()) {
+    const absl::StatusOr<LogIndex> index =
+        co_await GetReadIndex(context_.GetTime() + kCallTimeout);
+    catch_up_status_ = index.ok()
+                           ? co_await WaitUntilApplied(
+                                 *index, context_.GetTime() + kCallTimeout)
+                           : index.status();
+  }
+}
+
+std::string LogNode::GetWaitingReason() const {
+  const Replica& replica = context_.replica;
+  if (!context_.storage_status.ok()) {
+    return absl::StrFormat("the log's files are inaccessible: %s",
+                           GetMessage(context_.storage_status));
+  }
+  if (const absl::Status status = candidate_.GetElectionStatus();
+      !status.ok()) {
+    return absl::StrFormat("the log has no leader: %s", GetMessage(status));
+  }
+  if (IsMember(replica.GetConfiguration(), context_.node.node_id) &&
+      !replica.IsRecovered()) {
+    return "this log replica is recovering from a leader that the third "
+           "replica or etcd confirms";
+  }
+  return std::string(GetMessage(catch_up_status_));
+}
+
+absl::StatusOr<Leader*> LogNode::GetLeader() const {
+  if (Leader* leader = candidate_.GetLeader()) return leader;
+  return absl::FailedPreconditionError(
+      absl::StrFormat("%s is not the leader of log %d", context_.node.node_id,
+                      context_.collection_id));
+}
+
+}  // namespace sivf::replication

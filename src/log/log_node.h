@@ -1,0 +1,74 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "log/applier.h"
+#include "log/candidate.h"
+#include "log/feed_client.h"
+#include "log/feed_server.h"
+#include "log/follower.h"
+#include "log/log_context.h"
+#include "log/log_storage.h"
+#include "log/peer_health.h"
+#include "log/proposer.h"
+#include "log/read_index.h"
+#include "log/replicated_log.h"
+
+namespace sivf::replication {
+
+// One log on one node: owns its components and directs each call to one.
+class LogNode final : public ReplicatedLog,
+                      public std::enable_shared_from_this<LogNode> {
+ public:
+  LogNode(const NodeContext& node, CollectionId collection_id,
+          const std::vector<NodeId>& initial_replica_node_ids,
+          StateMachine& state_machine,
+          LogService::GetLiveNodeIds get_live_node_ids, LogOptions options);
+
+  // Requires that a shared_ptr owns this object.
+  void Start();
+
+  Result<LogIndex> Append(std::string payload, MonotonicTime deadline) override;
+  Result<LogIndex> GetReadIndex(MonotonicTime deadline) override;
+  Task<absl::Status> WaitUntilApplied(LogIndex index,
+                                      MonotonicTime deadline) override;
+  Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
+                                    MonotonicTime deadline) override;
+  LogStatus GetStatus() const override;
+  void Drop() override;
+
+  // Whether the RPC handlers may be called.
+  bool IsServing() const { return context_.is_loaded && !context_.is_dropped; }
+
+  Result<proto::LogReplicaStatus> Handle(proto::LogStatusRequest request);
+  Result<proto::LogReplicaStatus> Handle(proto::LogVoteRequest request);
+  Result<proto::LogAppendResponse> Handle(proto::LogAppendRequest request);
+  Result<proto::LogProposeResponse> Handle(proto::LogProposeRequest request);
+  Result<proto::LogFetchResponse> Handle(proto::LogFetchRequest request);
+  Result<proto::LogCheckpointResponse> Handle(
+      proto::LogCheckpointRequest request);
+  Result<proto::LogReplaceResponse> Handle(proto::LogReplaceRequest request);
+
+ private:
+  Task<> Run();
+  Task<> CatchUp();
+  std::string GetWaitingReason() const;
+  absl::StatusOr<Leader*> GetLeader() const;
+
+  LogContext context_;
+  PeerHealth health_;
+  Applier applier_;
+  LogStorage storage_;
+  Follower follower_;
+  Candidate candidate_;
+  ReadIndexClient read_index_;
+  FeedServer feed_server_;
+  FeedClient feed_client_;
+  Proposer proposer_;
+  // OK once a read index obtained by this process is applied.
+  absl::Status catch_up_status_;
+};
+
+}  // namespace sivf::replication

@@ -1,0 +1,183 @@
+#include "log/log_storage.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "base/logging.h"
+
+namespace sivf::replication {
+namespace {
+
+constexpr Duration kWriteRetryDelay = 200ms;
+constexpr Duration kCheckpointRetryDelay = 2s;
+
+// A node that is no member keeps its files this long after a leader's message,
+// because the leader may be preparing it as a replacement.
+constexpr Duration kLearnerTimeout = 5s;
+
+// Bounds the memory that one write copies.
+constexpr size_t kBatchesPerRecord = 8;
+
+}  // namespace
+
+Path GetLogDirectory(const NodeContext& node, CollectionId collection_id) {
+  return node.data_directory / "logs" / std::to_string(collection_id);
+}
+
+LogStorage::LogStorage(LogContext& context, Applier& applier)
+    : context_(context),
+      applier_(applier),
+      files_(context.node.file_system,
+             GetLogDirectory(context.node, context.collection_id),
+             context.options.file_bytes) {}
+
+Task<> LogStorage::Load() {
+  const Configuration initial = context_.replica.GetLog().GetConfigurationAt(0);
+  while (!context_.is_dropped) {
+    absl::StatusOr<StoredLog> stored =
+        co_await RunOnDisk([&] { return files_.Load(initial); });
+    SetStorageStatus(stored.ok() ? Restore(*std::move(stored))
+                                 : stored.status());
+    if (context_.storage_status.ok()) {
+      context_.is_loaded = true;
+      co_return;
+    }
+    co_await SleepFor(context_.node.loop, kCheckpointRetryDelay);
+  }
+}
+
+Task<> LogStorage::Run() {
+  const Replica& replica = context_.replica;
+  while (!context_.is_dropped) {
+    if (IsCheckpointDue()) context_.SpawnTask(WriteCheckpoint());
+    if (has_obsolete_entries_ || ShouldStopStoring()) {
+      SetStorageStatus(co_await RemoveEntries());
+    } else if (!context_.storage_status.ok() || HasUnsyncedEntries() ||
+               (replica.IsStoring() && replica.HasUnsyncedState())) {
+      SetStorageStatus(co_await WriteRecord());
+    } else if (removed_index_ < checkpoint_index_) {
+      removed_index_ = checkpoint_index_;
+      SetStorageStatus(co_await RunOnDisk(
+          [this] { return files_.RemoveFilesUpTo(removed_index_); }));
+    } else {
+      co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
+    }
+    if (!context_.storage_status.ok()) {
+      co_await SleepFor(context_.node.loop, kWriteRetryDelay);
+    }
+  }
+  while (is_writing_checkpoint_) {
+    co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
+  }
+  SetStorageStatus(
+      co_await RunOnDisk([this] { return files_.RemoveDirectory(); }));
+}
+
+absl::Status LogStorage::Restore(StoredLog stored) {
+  if (stored.checkpoint) {
+    SIVF_RETURN_IF_ERROR(applier_.InstallCheckpoint(*stored.checkpoint));
+    checkpoint_index_ = stored.log.GetBase().index;
+    checkpoint_byte_count_ = stored.checkpoint->data.size();
+  }
+  bytes_since_checkpoint_ = stored.log.GetByteCountAfter(checkpoint_index_);
+  context_.replica.Restore(std::move(stored.log), stored.state,
+                           stored.stable_index);
+  return absl::OkStatus();
+}
+
+bool LogStorage::HasUnsyncedEntries() const {
+  const Replica& replica = context_.replica;
+  return replica.IsStoring() &&
+         replica.GetSyncedIndex() >= replica.GetLog().GetBase().index &&
+         replica.GetSyncedIndex() < replica.GetLog().GetLastIndex();
+}
+
+bool LogStorage::IsCheckpointDue() const {
+  const Replica& replica = context_.replica;
+  if (is_writing_checkpoint_ || has_obsolete_entries_ || !replica.IsStoring()) {
+    return false;
+  }
+  if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
+  // Checkpoints then at most double the bytes written.
+  return applier_.GetAppliedIndex() > checkpoint_index_ &&
+         bytes_since_checkpoint_ >
+             std::max(context_.options.file_bytes, checkpoint_byte_count_);
+}
+
+bool LogStorage::ShouldStopStoring() const {
+  return context_.replica.IsReplaced() && !is_writing_checkpoint_ &&
+         context_.GetTime() > context_.replica_contact_time + kLearnerTimeout;
+}
+
+Task<absl::Status> LogStorage::WriteRecord() {
+  Replica& replica = context_.replica;
+  const EntryLog& log = replica.GetLog();
+  // Without a checkpoint, the files cannot continue at the log's base.
+  EntryRange range;
+  if (replica.IsStoring() && replica.GetSyncedIndex() >= log.GetBase().index) {
+    range = log.GetRange(replica.GetSyncedIndex(), log.GetLastIndex(),
+                         kBatchesPerRecord * context_.options.batch_bytes);
+  }
+  const proto::LogReplicaState state = replica.GetState();
+  const LogIndex stable_index = replica.GetStableIndex();
+  Position end;
+  SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
+    proto::LogFileRecord record;
+    *record.mutable_state() = state;
+    *record.mutable_batch() = range.ToProto();
+    record.set_stable_index(stable_index);
+    end = GetEndPosition(record.batch());
+    return files_.AppendRecord(std::move(record));
+  }));
+  bytes_since_checkpoint_ += range.byte_count;
+  replica.MarkStateSynced(state);
+  replica.MarkEntriesSynced(end);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> LogStorage::RemoveEntries() {
+  if (!std::exchange(has_obsolete_entries_, true)) {
+    LogInfo("log %d: removing the files of this replaced replica",
+            context_.collection_id);
+    context_.replica.StopStoring();
+    checkpoint_index_ = removed_index_ = 0;
+    checkpoint_byte_count_ = bytes_since_checkpoint_ = 0;
+  }
+  const proto::LogReplicaState state = context_.replica.GetState();
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RunOnDisk([&] { return files_.RemoveEntries(state); }));
+  context_.replica.MarkStateSynced(state);
+  has_obsolete_entries_ = false;
+  co_return absl::OkStatus();
+}
+
+Task<> LogStorage::WriteCheckpoint() {
+  is_writing_checkpoint_ = true;
+  const size_t covered_byte_count = bytes_since_checkpoint_;
+  const Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
+  const absl::Status status =
+      co_await RunOnDisk([&] { return files_.WriteCheckpoint(checkpoint); });
+  if (status.ok()) {
+    checkpoint_index_ = checkpoint.header.position().index();
+    checkpoint_byte_count_ = checkpoint.data.size();
+    bytes_since_checkpoint_ -= covered_byte_count;
+    context_.replica.MarkCheckpointSynced(checkpoint_index_);
+  } else {
+    LogWarning("log %d: cannot write a checkpoint: %s", context_.collection_id,
+               GetMessage(status));
+    co_await SleepFor(context_.node.loop, kCheckpointRetryDelay);
+  }
+  is_writing_checkpoint_ = false;
+  context_.changed.NotifyAll();
+}
+
+void LogStorage::SetStorageStatus(absl::Status status) {
+  if (!status.ok() && context_.storage_status.ok()) {
+    LogError("log %d: %s", context_.collection_id, GetMessage(status));
+  }
+  context_.storage_status = std::move(status);
+  context_.changed.NotifyAll();
+}
+
+}  // namespace sivf::replication

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "log/applier.h"
+#include "log/log_context.h"
+#include "log/log_files.h"
+
+namespace sivf::replication {
+
+Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
+
+// Keeps the files up to date with the replica in memory. Each write syncs all
+// that has accumulated during the previous one; a failed write is repeated. The
+// files are read only at the start.
+class LogStorage {
+ public:
+  LogStorage(LogContext& context, Applier& applier);
+
+  // Restores the replica and the state machine, retrying until that succeeds
+  // or the log is dropped.
+  Task<> Load();
+
+  // Call it after Load. Removes the files after the drop.
+  Task<> Run();
+
+ private:
+  template <typename Function>
+  auto RunOnDisk(Function function) {
+    return RunOn(context_.node.loop, context_.node.disk_executor,
+                 std::move(function));
+  }
+
+  absl::Status Restore(StoredLog stored);
+  bool HasUnsyncedEntries() const;
+  bool IsCheckpointDue() const;
+  bool ShouldStopStoring() const;
+  Task<absl::Status> WriteRecord();
+  Task<absl::Status> RemoveEntries();
+  Task<> WriteCheckpoint();
+  void SetStorageStatus(absl::Status status);
+
+  LogContext& context_;
+  Applier& applier_;
+  LogFiles files_;
+  bool is_writing_checkpoint_ = false;
+  bool has_obsolete_entries_ = false;
+  LogIndex checkpoint_index_ = 0;
+  LogIndex removed_index_ = 0;  // The log files up to it are removed.
+  size_t checkpoint_byte_count_ = 0;
+  size_t bytes_since_checkpoint_ = 0;
+};
+
+}  // namespace sivf::replication

@@ -1,0 +1,96 @@
+#include "log/replicated_log.h"
+
+#include <map>
+#include <utility>
+
+#include "base/logging.h"
+#include "log/log_methods.h"
+#include "log/log_node.h"
+
+namespace sivf {
+namespace replication {
+namespace {
+
+class LogServiceImpl final : public LogService {
+ public:
+  LogServiceImpl(NodeContext context, GetLiveNodeIds get_live_node_ids,
+                 LogOptions options)
+      : context_(std::move(context)),
+        get_live_node_ids_(std::move(get_live_node_ids)),
+        options_(options) {
+    Serve(kGetStatus);
+    Serve(kVote);
+    Serve(kAppend);
+    Serve(kPropose);
+    Serve(kFetch);
+    Serve(kReadCheckpoint);
+    Serve(kReplaceReplica);
+  }
+
+  std::shared_ptr<ReplicatedLog> OpenLog(
+      CollectionId collection_id, std::vector<NodeId> initial_replica_node_ids,
+      StateMachine& state_machine) override {
+    std::erase_if(logs_, [](const auto& log) { return log.second.expired(); });
+    auto log = std::make_shared<LogNode>(
+        context_, collection_id, initial_replica_node_ids, state_machine,
+        get_live_node_ids_, options_);
+    SIVF_CHECK(logs_.emplace(collection_id, log).second);
+    log->Start();
+    return log;
+  }
+
+  void DeleteLogFiles(CollectionId collection_id) override {
+    context_.disk_executor.Submit(
+        [&file_system = context_.file_system,
+         directory = GetLogDirectory(context_, collection_id)] {
+          const absl::Status status = file_system.RemovePath(directory);
+          if (!status.ok()) LogWarning("%s", GetMessage(status));
+        });
+  }
+
+ private:
+  template <typename Request, typename Response>
+  void Serve(Method<Request, Response> method) {
+    context_.GetRpc().Serve(
+        method, [this](Request request, MonotonicTime /*deadline*/) {
+          return Dispatch<Response>(std::move(request));
+        });
+  }
+
+  template <typename Request, typename Response>
+  void Serve(SizedMethod<Request, Response> method) {
+    Serve(method.interactive);
+    Serve(method.bulk);
+  }
+
+  template <typename Response, typename Request>
+  Result<Response> Dispatch(Request request) {
+    const auto entry = logs_.find(request.collection_id());
+    const std::shared_ptr<LogNode> log =
+        entry == logs_.end() ? nullptr : entry->second.lock();
+    if (!log || !log->IsServing()) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("log %d is not open on %s", request.collection_id(),
+                          context_.node_id));
+    }
+    co_return co_await log->Handle(std::move(request));
+  }
+
+  const NodeContext context_;
+  const GetLiveNodeIds get_live_node_ids_;
+  const LogOptions options_;
+  // A log's tasks own it until it is dropped.
+  std::map<CollectionId, std::weak_ptr<LogNode>> logs_;
+};
+
+}  // namespace
+}  // namespace replication
+
+std::unique_ptr<LogService> LogService::Start(const NodeContext& context,
+                                              GetLiveNodeIds get_live_node_ids,
+                                              LogOptions options) {
+  return std::make_unique<replication::LogServiceImpl>(
+      context, std::move(get_live_node_ids), options);
+}
+
+}  // namespace sivf
