@@ -3,6 +3,7 @@
 #pragma once
 
 #include <coroutine>
+#include <functional>
 #include <list>
 #include <memory>
 #include <optional>
@@ -11,6 +12,7 @@
 #include <variant>
 #include <vector>
 
+#include "absl/status/status.h"
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "base/task.h"
@@ -127,5 +129,12 @@ Task<std::vector<T>> WaitForAll(EventLoop& loop, std::vector<Task<T>> tasks) {
     results.push_back(co_await promise);
   co_return results;
 }
+
+// Awaits `make_task(i)` for each i in [0, `count`), at most `max_concurrency`
+// at a time. Starts none after an error, and yields the first error once all
+// started tasks have finished.
+Task<absl::Status> RunConcurrently(
+    EventLoop& loop, size_t count, size_t max_concurrency,
+    std::function<Task<absl::Status>(size_t)> make_task);
 
 }  // namespace sivf

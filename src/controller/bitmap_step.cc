@@ -9,33 +9,16 @@
 namespace sivf {
 namespace {
 
-// Omits the overriding segments that cannot affect a target, so that the worker
-// does not read their IDs.
 proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
                                        const std::vector<size_t>& indexes) {
   proto::BuildBitmapsRequest request;
   for (const size_t index : indexes) {
-    *request.add_targets()->mutable_segment() = plan.targets[index];
+    proto::BuildBitmapsRequest::Target& target = *request.add_targets();
+    *target.mutable_segment() = plan.targets[index];
+    if (plan.is_self_overriding) target.set_first_overriding_segment(index + 1);
   }
-  for (size_t i = 0; i < plan.overriding_segments.size(); ++i) {
-    const proto::SegmentInfo& segment = plan.overriding_segments[i];
-    const auto is_overridable = [&](size_t index) {
-      return !plan.is_self_overriding || index < i;
-    };
-    if (std::ranges::none_of(indexes, [&](size_t index) {
-          return is_overridable(index) &&
-                 OverlapsIdRange(plan.targets[index], segment.min_row_id(),
-                                 segment.max_row_id());
-        })) {
-      continue;
-    }
-    *request.add_overriding_segments() = segment;
-    for (size_t target = 0; target < indexes.size(); ++target) {
-      if (is_overridable(indexes[target])) continue;
-      request.mutable_targets(target)->set_first_overriding_segment(
-          request.overriding_segments_size());
-    }
-  }
+  request.mutable_overriding_segments()->Add(plan.overriding_segments.begin(),
+                                             plan.overriding_segments.end());
   return request;
 }
 
@@ -63,11 +46,6 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
 }
 
 }  // namespace
-
-bool OverlapsIdRange(const proto::SegmentInfo& segment, RowId min_id,
-                     RowId max_id) {
-  return segment.min_row_id() <= max_id && min_id <= segment.max_row_id();
-}
 
 Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
     const Scope& scope, const BitmapPlan& plan) {

@@ -21,10 +21,6 @@ struct BitmapPlan {
   const proto::ModelInfo* model = nullptr;
 };
 
-// Returns whether the segment's ID range intersects [`min_id`, `max_id`].
-bool OverlapsIdRange(const proto::SegmentInfo& segment, RowId min_id,
-                     RowId max_id);
-
 // Makes one attempt to write each bitmap on one holder of its segment. Yields
 // the targets in order. One whose bitmap changed has its present holders as
 // destinations; the others have none.

@@ -32,7 +32,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
   request.set_list_count(list_count);
   request.set_seed(scope.term.GetLoop().GenerateRandomBits());
   SIVF_CO_ASSIGN_OR_RETURN(
-      proto::BuildModelResponse response,
+      const proto::BuildModelResponse response,
       co_await CallWorker(
           scope, local != workers.end() ? *local : workers.front(), kBuildModel,
           std::move(request),
@@ -40,13 +40,11 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
                               kTrainingPassCount * list_count)));
   if (!response.has_model()) co_return std::nullopt;
 
-  proto::ModelInfo& model = *response.mutable_model();
+  const proto::ModelInfo& model = response.model();
   const auto manifest = scope.term.GetManifest();
   if (model.fingerprint() == manifest->current_fingerprint()) {
     co_return *FindModel(*manifest, model.fingerprint());
   }
-  model.set_trained_row_count(
-      list_count == 0 ? 0 : std::max<uint64_t>(input.row_count, 1));
   SIVF_CO_RETURN_IF_ERROR(co_await InstallModel(scope, model));
   co_return model;
 }

@@ -28,7 +28,9 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
                    scope, input,
                    ChooseListCount(manifest->settings(), options.list_count,
                                    input.row_count)));
-    if (!model.has_value()) co_return co_await transaction.Commit(edit);
+    if (!model.has_value()) {
+      co_return absl::AbortedError("the sampled tail rows were deleted");
+    }
     AddModelToEdit(*manifest, *model, edit);
     edit.set_current_fingerprint(model->fingerprint());
   } else {

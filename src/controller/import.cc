@@ -59,7 +59,8 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
 bool OverlapsAnySegment(const proto::SegmentInfo& segment,
                         std::span<const proto::SegmentInfo> others) {
   return std::ranges::any_of(others, [&](const proto::SegmentInfo& other) {
-    return OverlapsIdRange(segment, other.min_row_id(), other.max_row_id());
+    return segment.min_row_id() <= other.max_row_id() &&
+           other.min_row_id() <= segment.max_row_id();
   });
 }
 
@@ -87,20 +88,6 @@ Task<absl::StatusOr<Segments>> HideRepeatedIds(const Scope& scope,
   co_return segments;
 }
 
-// Returns the `imported` segments whose ID range intersects that of `tail`.
-Segments SelectOverlapping(const TailSnapshot& tail, Segments imported) {
-  RowId min_id = UINT64_MAX;
-  RowId max_id = 0;
-  tail.VisitRows([&](RowId id, LogIndex, std::span<const float>) {
-    min_id = std::min(min_id, id);
-    max_id = std::max(max_id, id);
-  });
-  std::erase_if(imported, [&](const proto::SegmentInfo& segment) {
-    return min_id > max_id || !OverlapsIdRange(segment, min_id, max_id);
-  });
-  return imported;
-}
-
 Task<absl::StatusOr<proto::BuildBitmapsResponse>> FindHiddenTailIds(
     const Scope& scope, const Segments& overriding) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
@@ -115,14 +102,11 @@ Task<absl::StatusOr<proto::BuildBitmapsResponse>> FindHiddenTailIds(
 
 Task<absl::Status> HideTailRows(const Scope& scope, const Segments& imported,
                                 proto::CommitTransactions& edit) {
-  const TailSnapshot tail =
-      scope.term.GetCollection()->GetLatestSnapshot().tail;
-  const Segments overriding =
-      co_await RunOn(scope.term.GetLoop(), scope.term.GetContext().executor,
-                     [&] { return SelectOverlapping(tail, imported); });
-  if (overriding.empty()) co_return absl::OkStatus();
+  if (scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount() == 0) {
+    co_return absl::OkStatus();
+  }
   SIVF_CO_ASSIGN_OR_RETURN(auto response, co_await RetryStep(scope, [&] {
-                             return FindHiddenTailIds(scope, overriding);
+                             return FindHiddenTailIds(scope, imported);
                            }));
   edit.mutable_hidden_tail_ids()->Swap(response.mutable_hidden_tail_ids());
   co_return absl::OkStatus();

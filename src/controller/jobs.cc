@@ -10,6 +10,7 @@
 #include "controller/merge.h"
 #include "controller/train.h"
 #include "controller/training_policy.h"
+#include "controller/worker_calls.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -28,11 +29,6 @@ constexpr Duration kProgressInterval = 500ms;
 // again.
 constexpr double kJobGrowthFactor = 1.25;
 constexpr double kBackgroundGrowthFactor = 2;
-
-// Returns whether another attempt would fail in the same way.
-bool IsPermanent(const absl::Status& status) {
-  return absl::IsInvalidArgument(status) || absl::IsDataLoss(status);
-}
 
 Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
   if (!status.ok()) {

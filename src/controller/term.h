@@ -20,7 +20,6 @@ struct ControllerContext {
   NodeId node_id;
   EventLoop& loop;
   Rpc rpc;
-  Executor& executor;  // For brief computation.
   ClusterDirectory& directory;
   NodeTracker& nodes;
   SearchFunction search;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <memory>
-#include <optional>
+
 #include <utility>
 #include <vector>
 
@@ -24,16 +24,15 @@ constexpr size_t kMaxCatchUpRoundCount = 4;
 // predecessors.
 class Generation {
  public:
-  // `model` is absent if the collection has no live row to train on.
-  Generation(const Scope& job, std::optional<proto::ModelInfo> model)
+  Generation(const Scope& job, proto::ModelInfo model)
       : job_(job), model_(std::move(model)), placement_(proto::Manifest()) {}
 
   Task<absl::Status> RebuildSegments(std::unique_ptr<Transaction> transaction) {
     const Transaction& round = *rounds_.emplace_back(std::move(transaction));
     RemoveSegments(round.GetSegments(), edit_);
-    if (!model_.has_value()) co_return absl::OkStatus();
+
     BuildPlan plan{
-        .model = *model_,
+        .model = model_,
         .max_segment_rows = job_.term.GetManifest()->settings().segment_rows()};
     for (const proto::SegmentInfo& segment : round.GetSegments()) {
       plan.inputs.push_back(MakeSegmentInput({segment}));
@@ -64,10 +63,8 @@ class Generation {
   }
 
   Task<absl::Status> Commit() {
-    if (model_.has_value()) {
-      AddModelToEdit(*job_.term.GetManifest(), *model_, edit_);
-      edit_.set_current_fingerprint(model_->fingerprint());
-    }
+    AddModelToEdit(*job_.term.GetManifest(), model_, edit_);
+    edit_.set_current_fingerprint(model_.fingerprint());
     edit_.set_job_id(job_.job_id);
     for (size_t i = 0; i + 1 < rounds_.size(); ++i) {
       edit_.add_transaction_ids(rounds_[i]->GetId());
@@ -89,7 +86,7 @@ class Generation {
   }
 
   const Scope& job_;
-  const std::optional<proto::ModelInfo> model_;
+  const proto::ModelInfo model_;
   Placement placement_;
   std::vector<std::unique_ptr<Transaction>> rounds_;
   proto::CommitTransactions edit_;
@@ -110,15 +107,17 @@ Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count) {
                            co_await LockForJob(job, {.segments = true}));
   const TaskInput input = MakeSegmentInput(first_round->GetSegments());
   SIVF_CO_ASSIGN_OR_RETURN(
-      auto model,
+      const auto model,
       co_await BuildModel(first_round->GetScope(), input,
                           ChooseListCount(job.term.GetManifest()->settings(),
                                           list_count, input.row_count)));
-  const bool has_rows = model.has_value();
-  Generation generation(job, std::move(model));
+  // Without a live row to train on, the current model stays.
+  const auto manifest = job.term.GetManifest();
+  Generation generation(job, model.value_or(*FindModel(
+                                 *manifest, manifest->current_fingerprint())));
   SIVF_CO_RETURN_IF_ERROR(
       co_await generation.RebuildSegments(std::move(first_round)));
-  if (has_rows) SIVF_CO_RETURN_IF_ERROR(co_await generation.CatchUp());
+  SIVF_CO_RETURN_IF_ERROR(co_await generation.CatchUp());
   co_return co_await generation.Commit();
 }
 

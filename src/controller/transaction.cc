@@ -36,7 +36,7 @@ Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
   for (SegmentId segment_id : FindTransaction(*manifest, *id)->segment_ids()) {
     segments.push_back(*FindSegment(*manifest, segment_id));
   }
-  std::ranges::sort(segments, {}, &proto::SegmentInfo::segment_id);
+
   co_return std::make_unique<Transaction>(scope, std::move(segments));
 }
 

@@ -18,20 +18,6 @@ constexpr double kMultiplicationsPerSecond = 2e9;
 constexpr uint64_t kRowCopyCost = 4096;
 constexpr Duration kMaxTaskTimeout = 24h;
 
-struct TaskQueue {
-  size_t next_index = 0;
-  size_t task_count = 0;
-  std::function<Task<absl::Status>(size_t)> start_task;
-  absl::Status first_error;
-};
-
-Task<absl::Status> DrainQueue(TaskQueue& queue) {
-  while (queue.first_error.ok() && queue.next_index < queue.task_count) {
-    queue.first_error.Update(co_await queue.start_task(queue.next_index++));
-  }
-  co_return queue.first_error;
-}
-
 }  // namespace
 
 Task<> Backoff::Wait(EventLoop& loop) {
@@ -78,25 +64,12 @@ Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
 
 absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,
                                const absl::Status& status) {
-  if (absl::IsInvalidArgument(status) || absl::IsAborted(status)) return status;
+  if (IsPermanent(status) || absl::IsAborted(status)) return status;
   scope.term.GetNodes().RecordFailure(node_id);
   return AddContext(status, absl::StrFormat("task on node %s", node_id));
 }
 
 }  // namespace internal
-
-Task<absl::Status> RunConcurrently(
-    EventLoop& loop, size_t task_count, size_t concurrency,
-    std::function<Task<absl::Status>(size_t)> start_task) {
-  TaskQueue queue{.task_count = task_count,
-                  .start_task = std::move(start_task)};
-  std::vector<Task<absl::Status>> consumers;
-  while (consumers.size() < std::min(task_count, concurrency)) {
-    consumers.push_back(DrainQueue(queue));
-  }
-  co_await WaitForAll(loop, std::move(consumers));
-  co_return queue.first_error;
-}
 
 absl::StatusOr<NodeIds> SelectWorkers(const Term& term) {
   const size_t replication_factor =

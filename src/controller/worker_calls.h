@@ -34,6 +34,12 @@ class Backoff {
   Duration delay_ = kMinDelay;
 };
 
+// Returns whether another attempt would fail in the same way: the input is
+// invalid, or the only copy of an import part is lost.
+inline bool IsPermanent(const absl::Status& status) {
+  return absl::IsInvalidArgument(status) || absl::IsDataLoss(status);
+}
+
 // Returns a timeout that a loaded worker meets when it reads `row_count` rows
 // and compares each with `centroid_count` centroids. It matters only if a
 // worker keeps its lease but does not reply.
@@ -89,7 +95,7 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
 
 // Yields the first success of `start_attempt`, which returns a task that yields
 // a StatusOr and chooses its workers anew. Backs off between attempts, and
-// gives up after some seconds, on invalid input, or when the scope ends.
+// gives up after some seconds, on a permanent error, or when the scope ends.
 template <typename Function>
 std::invoke_result_t<Function> RetryStep(const Scope& scope,
                                          Function start_attempt) {
@@ -99,20 +105,13 @@ std::invoke_result_t<Function> RetryStep(const Scope& scope,
   for (int attempt = 1;; ++attempt) {
     SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
     auto result = co_await start_attempt();
-    if (result.ok() || absl::IsInvalidArgument(result.status()) ||
+    if (result.ok() || IsPermanent(result.status()) ||
         attempt == kMaxAttempts) {
       co_return result;
     }
     co_await backoff.Wait(scope.term.GetLoop());
   }
 }
-
-// Runs `start_task(i)` for i in [0, `task_count`), at most `concurrency` at a
-// time. After an error, starts no more and yields it once the others have
-// ended.
-Task<absl::Status> RunConcurrently(
-    EventLoop& loop, size_t task_count, size_t concurrency,
-    std::function<Task<absl::Status>(size_t)> start_task);
 
 // Runs `tasks` concurrently and yields their values, or the first error.
 template <typename T>

@@ -7,19 +7,6 @@
 #include "base/async.h"
 
 namespace sivf {
-namespace {
-
-Task<absl::Status> RunUnclaimedTasks(
-    size_t count, const std::function<Task<absl::Status>(size_t)>& make_task,
-    size_t& next_index, absl::Status& first_error) {
-  while (next_index < count && first_error.ok()) {
-    first_error.Update(co_await make_task(next_index++));
-  }
-  co_return first_error;
-}
-
-}  // namespace
-
 struct Semaphore::State {
   EventLoop& loop;
   uint64_t capacity = 0;
@@ -78,20 +65,6 @@ Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {
                                       admission_time - loop_.GetTime()));
   }
   co_return CheckCancellation();
-}
-
-Task<absl::Status> RunConcurrently(
-    EventLoop& loop, size_t count, size_t max_concurrency,
-    std::function<Task<absl::Status>(size_t)> make_task) {
-  size_t next_index = 0;
-  absl::Status first_error;
-  std::vector<Task<absl::Status>> runners;
-  while (runners.size() < std::min(count, max_concurrency)) {
-    runners.push_back(
-        RunUnclaimedTasks(count, make_task, next_index, first_error));
-  }
-  co_await WaitForAll(loop, std::move(runners));
-  co_return first_error;
 }
 
 }  // namespace sivf

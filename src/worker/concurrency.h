@@ -8,6 +8,7 @@
 #include <optional>
 #include <utility>
 
+#include "base/async.h"
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "base/task.h"
@@ -68,13 +69,6 @@ class Throttle {
   std::function<absl::Status()> check_cancellation_;
   MonotonicTime next_admission_time_;
 };
-
-// Awaits `make_task(i)` for each i in [0, `count`), at most `max_concurrency`
-// at a time. Starts none after an error, and yields the first error once all
-// started tasks have finished.
-Task<absl::Status> RunConcurrently(
-    EventLoop& loop, size_t count, size_t max_concurrency,
-    std::function<Task<absl::Status>(size_t)> make_task);
 
 // Awaits `task` and stores its value in `output`.
 template <typename T>
