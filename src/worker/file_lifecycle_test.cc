@@ -1,0 +1,282 @@
+// Tests of reconciliation, scrubbing and garbage collection.
+
+#include <algorithm>
+
+#include "metadata/manifest.h"
+#include "worker/test_support.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using testing::Contains;
+using testing::IsEmpty;
+
+class FileLifecycleTest : public WorkerTest {
+ protected:
+  // Two segments with bitmaps, each larger than a transfer chunk.
+  FileLifecycleTest() {
+    UpsertRows(0, 10'000);
+    FlushTail(/*max_segment_rows=*/5000);
+    DeleteRows(4990, 20);
+    FoldChangesIntoBitmaps();
+    cluster_.RunFor(kCleanupTime);
+  }
+
+  void ExpectExactlyAssignedFiles() {
+    const proto::Manifest manifest = GetManifest();
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      std::vector<std::string> names;
+      const auto add = [&](const proto::FileReference& file) {
+        if (file.byte_count() > 0) names.push_back(GetPath(file).filename());
+      };
+      for (const auto& model : manifest.models()) add(model.file());
+      for (const proto::SegmentInfo& segment : manifest.segments()) {
+        if (!IsHolder(segment, SimulatedCluster::GetNodeId(node))) continue;
+        add(segment.file());
+        add(segment.delete_bitmap());
+      }
+      EXPECT_THAT(ListFiles(node), testing::UnorderedElementsAreArray(names))
+          << "node " << node;
+    }
+  }
+
+  std::string ReadFile(size_t node, const proto::FileReference& file) {
+    return ReadWholeFile(cluster_.GetFileSystem(node), GetPath(file)).value();
+  }
+
+  // In a segment, this byte belongs to a row that loading does not verify.
+  void CorruptMiddleByte(size_t node, const proto::FileReference& file) {
+    ASSERT_OK(cluster_.GetFileSystem(node).CorruptByte(GetPath(file),
+                                                       file.byte_count() / 2));
+  }
+
+  // Returns the edit that moves all segments from kReplica to node 1.
+  proto::CommitTransactions CopySegmentsToNodeOne(LogIndex transaction_id) {
+    proto::CommitTransactions edit;
+    *edit.mutable_updated_segments() = GetManifest().segments();
+    EXPECT_OK(InstallSegments(transaction_id, 1,
+                              *edit.mutable_updated_segments(),
+                              GetManifest().models(0)));
+    for (proto::SegmentInfo& segment : *edit.mutable_updated_segments()) {
+      segment.mutable_node_ids()->DeleteSubrange(1, 1);
+    }
+    return edit;
+  }
+};
+
+TEST_F(FileLifecycleTest, KeepsInstalledFilesAcrossPowerLoss) {
+  MergeSegments(/*max_segment_rows=*/1000);
+  DeleteRows(0, 10);
+  FoldChangesIntoBitmaps();
+  for (const size_t node : {kBuilder, kReplica}) {
+    const std::vector<std::string> names = ListFiles(node);
+    cluster_.CrashNode(node, SimulatedCluster::CrashMode::kProcessKill);
+    cluster_.GetFileSystem(node).LosePower(
+        MemoryFileSystem::UnsyncedChanges::kDropAll);
+    EXPECT_THAT(ListFiles(node), testing::IsSupersetOf(names));
+  }
+  cluster_.StartNode(kBuilder);  // It has no other holder to fetch from.
+  cluster_.RunFor(kCleanupTime);
+  ExpectRowsOnNode(kBuilder);
+}
+
+TEST_F(FileLifecycleTest, RefillsWipedDiskOnceAnotherHolderReturns) {
+  cluster_.CrashNode(kReplica);
+  cluster_.GetFileSystem(kReplica).Wipe();
+  cluster_.PauseNode(kBuilder);
+  cluster_.StartNode(kReplica);
+  cluster_.RunFor(20s);
+  EXPECT_THAT(GetNode(kReplica).worker->CheckReadiness(collection_id_),
+              IsError(StatusCode::kUnavailable, "segment 1"));
+  cluster_.ResumeNode(kBuilder);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_OK(GetNode(kReplica).worker->CheckReadiness(collection_id_));
+  ExpectRowsOnNode(kReplica);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, ConvergesAfterDiskRollback) {
+  const MemoryFileSystem::Image image =
+      cluster_.GetFileSystem(kReplica).SaveImage();
+  DeleteRows(0, 100);
+  MergeSegments(/*max_segment_rows=*/3000);
+  cluster_.RunFor(kCleanupTime);
+  cluster_.CrashNode(kReplica);
+  cluster_.GetFileSystem(kReplica).RestoreImage(image);
+  RestartAndWaitUntilReady(kReplica);
+  ExpectRowsOnNode(kReplica);
+  cluster_.RunFor(kCleanupTime);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, RefusesAndRepairsSegmentThatFailsChecksumInRead) {
+  const proto::FileReference file = GetManifest().segments(0).file();
+  CorruptMiddleByte(kReplica, file);
+  RestartAndWaitUntilReady(kReplica);
+  EXPECT_THAT(LookUpRows(kReplica, MakeRead()),
+              IsError(StatusCode::kUnavailable, "corrupt"));
+  cluster_.RunFor(1s);
+  ExpectRowsOnNode(kReplica);
+  EXPECT_TRUE(ReadFile(kReplica, file) == ReadFile(kBuilder, file));
+}
+
+TEST_F(FileLifecycleTest, MergesFromOtherHolderWhenLocalCopyIsCorrupt) {
+  CorruptMiddleByte(kBuilder, GetManifest().segments(0).file());
+  RestartAndWaitUntilReady(kBuilder);
+  MergeSegments(/*max_segment_rows=*/10'000);
+  ExpectRowsOnNode(kReplica);
+}
+
+TEST_F(FileLifecycleTest, ReplacesFileOfAnotherSegmentAtLoad) {
+  const proto::Manifest manifest = GetManifest();
+  ASSERT_OK(WriteFileAtomically(
+      cluster_.GetFileSystem(kReplica), GetPath(manifest.segments(0).file()),
+      ReadFile(kReplica, manifest.segments(1).file())));
+  RestartAndWaitUntilReady(kReplica);
+  ExpectRowsOnNode(kReplica);
+}
+
+TEST_F(FileLifecycleTest, KeepsCorruptCopyUntilVerifiedCopyReplacesIt) {
+  const proto::FileReference file = GetManifest().segments(0).delete_bitmap();
+  CorruptMiddleByte(kReplica, file);
+  ASSERT_OK(cluster_.GetFileSystem(kBuilder).CorruptByte(GetPath(file), 0));
+  const std::string corrupt_contents = ReadFile(kReplica, file);
+  cluster_.RestartNode(kReplica);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_THAT(LookUpRows(kReplica, MakeRead()),
+              IsError(StatusCode::kUnavailable, "bitmap"));
+  EXPECT_TRUE(ReadFile(kReplica, file) == corrupt_contents);
+  ASSERT_OK(cluster_.GetFileSystem(kBuilder).CorruptByte(GetPath(file), 0));
+  cluster_.RunFor(2s);
+  ExpectRowsOnNode(kReplica);
+}
+
+TEST_F(FileLifecycleTest, FetchesFromSecondHolderWhenFirstCopyIsCorrupt) {
+  CorruptMiddleByte(kBuilder, GetManifest().segments(0).file());
+  CorruptMiddleByte(kReplica, GetManifest().segments(1).file());
+  for (int attempt = 0; attempt < 4; ++attempt) {  // The order is random.
+    const LogIndex transaction_id = BeginTransaction();
+    CopySegmentsToNodeOne(transaction_id);
+    ExpectRowsOnNode(1);
+    AbortTransaction(transaction_id);
+    cluster_.RunFor(kCleanupTime);
+  }
+}
+
+TEST_F(FileLifecycleTest, ScrubRepairsEveryKindOfFileWithoutReads) {
+  options_.scrub_period = 20s;
+  RestartAndWaitUntilReady(kReplica);
+  const proto::Manifest manifest = GetManifest();
+  const std::vector files = {manifest.models(0).file(),
+                             manifest.segments(0).file(),
+                             manifest.segments(1).delete_bitmap()};
+  for (const auto& file : files) CorruptMiddleByte(kReplica, file);
+  ASSERT_OK(cluster_.GetFileSystem(kReplica).RemovePath(
+      GetPath(manifest.segments(1).file())));
+  cluster_.RunFor(25s);
+  for (const auto& file : files) {
+    EXPECT_TRUE(ReadFile(kReplica, file) == ReadFile(kBuilder, file));
+  }
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, InstallsOneFileFromConcurrentRequests) {
+  auto request = MakeTask<proto::InstallFilesRequest>(BeginTransaction());
+  *request.mutable_segments() = GetManifest().segments();
+  std::vector<Task<absl::StatusOr<proto::InstallFilesResponse>>> calls;
+  for (int i = 0; i < 4; ++i)
+    calls.push_back(StartCall(1, kInstallFiles, request));
+  for (auto& call : calls) EXPECT_OK(cluster_.RunTask(0, std::move(call)));
+  ExpectRowsOnNode(1);
+}
+
+TEST_F(FileLifecycleTest, KeepsSegmentInTransitAndRemovesSourceAfterMove) {
+  const LogIndex transaction_id = BeginTransaction();
+  const auto edit = CopySegmentsToNodeOne(transaction_id);
+  const std::vector<std::string> names = ListFiles(1);
+  cluster_.RestartNode(1);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_EQ(ListFiles(1), names);
+  Commit(transaction_id, edit);
+  cluster_.RunFor(kCleanupTime);
+  ExpectRowsOnNode(1);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, KeepsMovedSegmentWhileReplayingOlderManifests) {
+  const LogIndex transaction_id = BeginTransaction();
+  Commit(transaction_id, CopySegmentsToNodeOne(transaction_id));
+  const std::vector<std::string> names = ListFiles(1);
+  // Node 1 cannot catch up, nor fetch what it would remove.
+  cluster_.RestartNode(1);
+  cluster_.GetNetwork().GetConditions().delay = {400ms, 400ms};
+  EXPECT_FALSE(cluster_.RunUntil([&] { return ListFiles(1) != names; }, 30s));
+}
+
+TEST_F(FileLifecycleTest, RemovesOutputsOnlyAfterTheirOwnerEnds) {
+  const LogIndex transaction_id = BeginTransaction();
+  const auto edit = BuildAndInstall(
+      MakeTaskOnAllRows<proto::BuildSegmentsRequest>(transaction_id),
+      TrainModel(transaction_id), /*max_segment_rows=*/10'000);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_THAT(ListFiles(kReplica),
+              Contains(GetPath(edit.added_segments(0).file()).filename()));
+  AbortTransaction(transaction_id);
+  cluster_.RunFor(kCleanupTime);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, LeavesNoFileAfterCrashesDuringBuilds) {
+  const LogIndex transaction_id = BeginTransaction();
+  auto request = MakeTaskOnAllRows<proto::BuildSegmentsRequest>(transaction_id);
+  *request.mutable_model() = GetManifest().models(0);
+  request.set_max_segment_rows(100);
+  for (const auto mode : {SimulatedCluster::CrashMode::kPowerLoss,
+                          SimulatedCluster::CrashMode::kProcessKill}) {
+    const size_t file_count = ListFiles(kReplica).size();
+    (void)StartCall(kReplica, kBuildSegments, request);
+    ASSERT_TRUE(cluster_.RunUntil(
+        [&] { return ListFiles(kReplica).size() > file_count + 20; },
+        kTimeout));
+    ASSERT_THAT(ListFiles(kReplica), Contains(testing::EndsWith(".tmp")));
+    cluster_.RestartNode(kReplica, mode);
+    cluster_.RunFor(kCleanupTime);
+  }
+  AbortTransaction(transaction_id);
+  cluster_.RunFor(kCleanupTime);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, KeepsFileWhoseOwnerIsNotAppliedYet) {
+  const FileKey key{.nonce = 1, .owner_id = GetLatestIndex() + 1};
+  ASSERT_OK(WriteFileAtomically(cluster_.GetFileSystem(1),
+                                GetDirectory() / key.GetFileName(), "rows"));
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_THAT(ListFiles(1), Contains(key.GetFileName()));
+  DeleteRows(0, 1);
+  cluster_.RunFor(kCleanupTime);
+  ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, RemovesDirectoryOnTombstoneAlsoAfterDowntime) {
+  const LogIndex transaction_id = BeginTransaction();
+  auto request = MakeTaskOnAllRows<proto::BuildSegmentsRequest>(transaction_id);
+  *request.mutable_model() = GetManifest().models(0);
+  request.set_max_segment_rows(10);
+  cluster_.CrashNode(kReplica);
+  (void)StartCall(kBuilder, kBuildSegments, request);
+  cluster_.RunFor(300ms);
+  ASSERT_OK(cluster_.RunTask(
+      0, GetNode(0).registry.DropCollection(GetCollection(), GetDeadline(0))));
+  cluster_.StartNode(kReplica);
+  cluster_.RunFor(kCleanupTime);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    EXPECT_THAT(
+        cluster_.GetFileSystem(node).ListDirectory("/data/files").value(),
+        IsEmpty());
+  }
+}
+
+}  // namespace
+}  // namespace sivf
