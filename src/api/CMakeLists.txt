@@ -1,1 +1,1 @@
-sivf_add_module(api DEPENDS sivf_coordinator sivf_formats Boost::json)
+sivf_add_module(api DEPENDS sivf_coordinator sivf_formats sivf_rpc Boost::json)

@@ -2,18 +2,18 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
-#include <optional>
 #include <thread>
 #include <utility>
 #include <vector>
 
 #include "api/http_connection.h"
-#include "api/json_decoder.h"
 #include "base/logging.h"
 #include "base/thread_pool.h"
+#include "rpc/network_address.h"
 
 namespace sivf {
 namespace {
@@ -48,10 +48,11 @@ class BeastHttpServer final : public HttpServer {
   uint16_t GetPort() const override { return port_; }
 
   // Throws boost::system::system_error.
-  void Listen(const std::string& host, uint16_t port) {
-    const Tcp::endpoint endpoint = *Tcp::resolver(io_contexts_.front())
-                                        .resolve(host, std::to_string(port))
-                                        .begin();
+  void Listen(const NetworkAddress& address) {
+    const Tcp::endpoint endpoint =
+        *Tcp::resolver(io_contexts_.front())
+             .resolve(address.host, std::to_string(address.port))
+             .begin();
     acceptor_ = Tcp::acceptor(io_contexts_.front(), endpoint);
     port_ = acceptor_.local_endpoint().port();
     AcceptConnection();
@@ -112,15 +113,12 @@ absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
     const std::string& address, size_t thread_count, EventLoop& loop,
     Service& service, const HttpLimits& limits) {
   SIVF_CHECK(thread_count >= 1);
-  const size_t colon = address.rfind(':');
-  const auto port = ParseInteger(address.substr(colon + 1), 0, 65535);
-  if (colon == std::string::npos || !port.ok()) {
-    return absl::InvalidArgumentError("expected host:port: " + address);
-  }
+  SIVF_ASSIGN_OR_RETURN(const NetworkAddress parsed,
+                        ParseNetworkAddress(address));
   auto server =
       std::make_unique<BeastHttpServer>(thread_count, loop, service, limits);
   try {
-    server->Listen(address.substr(0, colon), *port);
+    server->Listen(parsed);
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(absl::StrFormat(
         "cannot serve HTTP on %s: %s", address, error.code().message()));

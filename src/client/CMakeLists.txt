@@ -1,1 +1,1 @@
-sivf_add_module(client DEPENDS sivf_formats sivf_rpc Boost::json)
+sivf_add_module(client DEPENDS sivf_api sivf_formats sivf_rpc Boost::json)

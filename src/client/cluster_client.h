@@ -2,7 +2,9 @@
 
 #include <boost/json/value.hpp>
 #include <memory>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/status.h"
@@ -11,6 +13,14 @@
 
 namespace sivf {
 
+struct CallOptions {
+  // The endpoint to try first, modulo their count. The default is the one that
+  // answered last.
+  std::optional<size_t> endpoint_index;
+  // Moves on from an endpoint that has not answered in this time.
+  std::optional<Duration> attempt_timeout;
+};
+
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.
 class ClusterClient {
  public:
@@ -18,13 +28,33 @@ class ClusterClient {
   static absl::StatusOr<std::unique_ptr<ClusterClient>> Create(
       AsioEventLoop& loop, const std::vector<std::string>& endpoints);
 
-  virtual ~ClusterClient() = default;
-
   // Yields the body of a 2xx response. Converts an error response to the status
   // with its code and message. Until `deadline`, repeats `request`, which must
   // be idempotent, on the next endpoint after a retryable error.
-  virtual Task<absl::StatusOr<boost::json::value>> Call(
-      HttpRequest request, MonotonicTime deadline) = 0;
+  Task<absl::StatusOr<std::string>> CallForText(HttpRequest request,
+                                                MonotonicTime deadline,
+                                                CallOptions options = {});
+
+  // The same, for a JSON object. Boost.JSON may misround the last bits of a
+  // fractional number; use CallForText where they matter.
+  Task<absl::StatusOr<boost::json::value>> Call(HttpRequest request,
+                                                MonotonicTime deadline,
+                                                CallOptions options = {});
+
+  size_t GetEndpointCount() const { return clients_.size(); }
+
+ private:
+  explicit ClusterClient(AsioEventLoop& loop) : loop_(loop) {}
+
+  AsioEventLoop& loop_;
+  std::vector<std::unique_ptr<HttpClient>> clients_;
+  size_t preferred_index_ = 0;
 };
+
+// Returns the body of a 2xx `response`, or else its error.
+absl::StatusOr<std::string> ExtractBody(absl::StatusOr<HttpResponse> response);
+
+// Returns "/v1/collections/`name`", or InvalidArgument for an invalid name.
+absl::StatusOr<std::string> MakeCollectionPath(std::string_view name);
 
 }  // namespace sivf

@@ -1,0 +1,91 @@
+#include "client/cluster_client.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "api/response_encoding.h"
+#include "api/routes.h"
+#include "base/async.h"
+#include "client/json_fields.h"
+#include "formats/quoted_text.h"
+#include "rpc/asio_event_loop.h"
+
+namespace sivf {
+namespace {
+
+// The pause after every endpoint has failed once. It doubles up to the maximum,
+// which is the server's Retry-After.
+constexpr Duration kInitialBackoff = 50ms;
+constexpr Duration kMaxBackoff = 1s;
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
+    AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
+  if (endpoints.empty()) {
+    return absl::InvalidArgumentError("expected at least one endpoint");
+  }
+  std::unique_ptr<ClusterClient> client(new ClusterClient(loop));
+  for (const std::string& endpoint : endpoints) {
+    SIVF_ASSIGN_OR_RETURN(client->clients_.emplace_back(),
+                          HttpClient::Create(loop, endpoint));
+  }
+  return client;
+}
+
+Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
+    HttpRequest request, MonotonicTime deadline, CallOptions options) {
+  size_t index = options.endpoint_index.value_or(preferred_index_);
+  Duration backoff = kInitialBackoff;
+  for (size_t attempt_count = 1;; ++attempt_count, ++index) {
+    index %= clients_.size();
+    const MonotonicTime attempt_deadline =
+        options.attempt_timeout.has_value()
+            ? std::min(deadline, loop_.GetTime() + *options.attempt_timeout)
+            : deadline;
+    absl::StatusOr<std::string> body =
+        ExtractBody(co_await clients_[index]->Send(request, attempt_deadline));
+    if (!IsRetryable(body.status().code())) {
+      preferred_index_ = index;
+      co_return body;
+    }
+    // An attempt with almost no time left would replace the error by a timeout.
+    const bool has_tried_all = attempt_count % clients_.size() == 0;
+    const Duration pause = has_tried_all ? backoff : Duration::zero();
+    if (loop_.GetTime() + pause + kInitialBackoff >= deadline) co_return body;
+    if (has_tried_all) {
+      co_await SleepFor(loop_, pause);
+      backoff = std::min(2 * backoff, kMaxBackoff);
+    }
+  }
+}
+
+Task<absl::StatusOr<boost::json::value>> ClusterClient::Call(
+    HttpRequest request, MonotonicTime deadline, CallOptions options) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string body,
+      co_await CallForText(std::move(request), deadline, options));
+  co_return ParseResponseBody(body);
+}
+
+absl::StatusOr<std::string> ExtractBody(absl::StatusOr<HttpResponse> response) {
+  SIVF_RETURN_IF_ERROR(response.status());
+  const int status_class = response->status_code / 100;
+  if (status_class == 2) return std::move(response->body);
+  if (const auto body = ParseResponseBody(response->body); body.ok()) {
+    SIVF_RETURN_IF_ERROR(GetErrorField(*body));
+  }
+  // The response is not from a node. A proxy's 5xx is usually temporary.
+  return absl::Status(
+      status_class == 5 ? absl::StatusCode::kUnavailable
+                        : absl::StatusCode::kUnknown,
+      absl::StrFormat("the endpoint answered with HTTP status %d and %s",
+                      response->status_code, QuoteText(response->body)));
+}
+
+absl::StatusOr<std::string> MakeCollectionPath(std::string_view name) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(name));
+  return absl::StrFormat("/v1/collections/%s", name);
+}
+
+}  // namespace sivf

@@ -1,0 +1,86 @@
+#include "client/cluster_status.h"
+
+#include <utility>
+
+#include "base/async.h"
+#include "client/cluster_client.h"
+#include "client/json_fields.h"
+#include "rpc/asio_event_loop.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+constexpr Duration kRequestTimeout = 2s;
+
+Task<absl::Status> FetchReadiness(AsioEventLoop& loop, std::string endpoint) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
+                           HttpClient::Create(loop, endpoint));
+  absl::StatusOr<HttpResponse> response = co_await client->Send(
+      {"GET", "/readyz"}, loop.GetTime() + kRequestTimeout);
+  SIVF_CO_RETURN_IF_ERROR(AddContext(response.status(), "unreachable"));
+  co_return ExtractBody(std::move(response)).status();
+}
+
+Task<absl::Status> AddReadiness(AsioEventLoop& loop, json::value& node) {
+  const absl::Status status =
+      co_await FetchReadiness(loop, GetStringField(node, "endpoint"));
+  node.get_object()["ready"] = status.ok();
+  node.get_object()["waiting_reason"] = GetMessage(status);
+  co_return status;
+}
+
+Task<absl::Status> AddDescription(AsioEventLoop& loop, ClusterClient& client,
+                                  json::value& collection) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string path,
+      MakeCollectionPath(GetStringField(collection, "name")));
+  absl::StatusOr<json::value> description =
+      co_await client.Call({"GET", path}, loop.GetTime() + kRequestTimeout);
+  if (description.ok()) {
+    collection.get_object()["description"] = std::move(*description);
+  } else {
+    collection.get_object()["unavailable_reason"] =
+        GetMessage(description.status());
+  }
+  co_return description.status();
+}
+
+// Returns the objects in the array field `name` of `cluster`.
+std::vector<json::value*> SelectObjects(json::value& cluster,
+                                        std::string_view name) {
+  std::vector<json::value*> objects;
+  if (json::array* array = cluster.get_object()[name].if_array()) {
+    for (json::value& element : *array) {
+      if (element.is_object()) objects.push_back(&element);
+    }
+  }
+  return objects;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<json::value>> FetchClusterStatus(
+    AsioEventLoop& loop, std::vector<std::string> endpoints) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
+                           ClusterClient::Create(loop, endpoints));
+  const MonotonicTime deadline =
+      loop.GetTime() + (kRequestTimeout * static_cast<int>(endpoints.size()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      json::value cluster,
+      co_await client->Call({"GET", "/v1/cluster"}, deadline,
+                            {.attempt_timeout = kRequestTimeout}));
+  std::vector<Task<absl::Status>> tasks;
+  for (json::value* node : SelectObjects(cluster, "nodes")) {
+    tasks.push_back(AddReadiness(loop, *node));
+  }
+  for (json::value* collection : SelectObjects(cluster, "collections")) {
+    tasks.push_back(AddDescription(loop, *client, *collection));
+  }
+  // The tasks record their errors in `cluster`.
+  co_await WaitForAll(loop, std::move(tasks));
+  co_return cluster;
+}
+
+}  // namespace sivf

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+
+namespace sivf {
+
+class AsioEventLoop;
+
+// Yields the response to GET /v1/cluster with these fields added:
+//   nodes[].ready, nodes[].waiting_reason   From that node's own /readyz.
+//   collections[].description               The response to GET, or else
+//   collections[].unavailable_reason        its error message.
+//
+// Fails only if none of `endpoints` describes the cluster. An unreachable node
+// or unavailable collection delays the result by a few seconds at most.
+Task<absl::StatusOr<boost::json::value>> FetchClusterStatus(
+    AsioEventLoop& loop, std::vector<std::string> endpoints);
+
+}  // namespace sivf
