@@ -65,7 +65,7 @@ uint64_t GetMaxStratumCount(Selection::Columns columns, size_t dimension) {
          GetRowBytes(columns == Selection::IDS ? 0 : dimension);
 }
 
-RowChunk SelectTailRows(std::span<const TailRow> rows, size_t dimension,
+RowChunk SelectTailRows(std::span<const TailRowView> rows, size_t dimension,
                         const Selection& selection) {
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
   chunk.row_count = selection.stratum_count();

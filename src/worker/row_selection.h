@@ -24,7 +24,7 @@ struct RowChunk {
   std::vector<ListId> list_ids;  // Empty, or one per row.
 };
 
-struct TailRow {
+struct TailRowView {
   RowId id = 0;
   std::span<const float> vector;
 };
@@ -34,7 +34,7 @@ uint64_t GetMaxStratumCount(proto::RowSelection::Columns columns,
                             size_t dimension);
 
 // Requires a selection within `rows` and the limit.
-RowChunk SelectTailRows(std::span<const TailRow> rows, size_t dimension,
+RowChunk SelectTailRows(std::span<const TailRowView> rows, size_t dimension,
                         const proto::RowSelection& selection);
 
 // Both return InvalidArgument for a selection that exceeds the source or the

@@ -13,9 +13,9 @@ namespace {
 // With kMaxRowChunkBytes, a stream buffers at most 32 MiB of rows.
 constexpr size_t kMaxConcurrentReads = 16;
 
-std::vector<TailRow> CollectTailRows(const TailSnapshot& tail,
-                                     LogIndex max_index) {
-  std::vector<TailRow> rows;
+std::vector<TailRowView> CollectTailRows(const TailSnapshot& tail,
+                                         LogIndex max_index) {
+  std::vector<TailRowView> rows;
   tail.VisitRows([&](RowId id, LogIndex index, std::span<const float> vector) {
     if (index <= max_index) rows.push_back({id, vector});
   });

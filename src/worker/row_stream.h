@@ -58,7 +58,7 @@ class RowStream {
     IndexRange positions;
     std::vector<NodeId> holder_ids;
     Fingerprint fingerprint;  // Of a segment.
-    std::vector<TailRow> tail_rows;
+    std::vector<TailRowView> tail_rows;
   };
 
   struct PlannedRead {

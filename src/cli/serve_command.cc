@@ -1,0 +1,123 @@
+// sivf serve: one node in the foreground.
+
+#include <CLI/CLI.hpp>
+#include <algorithm>
+#include <chrono>
+#include <map>
+#include <memory>
+#include <set>
+#include <string>
+
+#include "base/thread_pool.h"
+#include "cli/command.h"
+#include "kernels/instruction_set.h"
+#include "node/server.h"
+
+namespace sivf {
+namespace {
+
+struct ServeOptions {
+  ServerOptions server{.http_address = "127.0.0.1:7400",
+                       .rpc_address = "127.0.0.1:7401",
+                       .thread_count = GetAvailableCoreCount()};
+  NodeId node_id;
+  std::set<std::string> roles = {"worker", "log", "controller"};
+  InstructionSet instruction_set = GetInstructionSet();
+};
+
+// Adds an option that sets `target` to a number of `Unit`s.
+template <typename Unit>
+void AddDurationOption(CLI::App& command, const std::string& name,
+                       Duration& target, const std::string& description) {
+  using Count = std::chrono::duration<double, typename Unit::period>;
+  command
+      .add_option_function<double>(
+          name,
+          [&target](double count) {
+            target = std::chrono::duration_cast<Duration>(Count(count));
+          },
+          description)
+      ->check(CLI::Range(0.0, Count(std::chrono::years(1)).count()))
+      ->default_str(absl::StrFormat("%g", Count(target).count()));
+}
+
+void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
+  ServerOptions& server = options.server;
+  command.add_option("--node-id", options.node_id, "Unique name of this node")
+      ->required()
+      ->check([](const std::string& id) {
+        return id.empty() ? "expected a non-empty name" : "";
+      });
+  command.add_option("--data-dir", server.data_directory, "This node's files")
+      ->required();
+  command
+      .add_option("--etcd-endpoints", server.etcd_endpoints,
+                  "Client URLs of the etcd members")
+      ->required()
+      ->delimiter(',');
+  command.add_option("--http-address", server.http_address,
+                     "host:port of the public API");
+  command.add_option("--rpc-address", server.rpc_address,
+                     "host:port for other nodes");
+  command.add_option("--advertised-host", server.advertised_host,
+                     "Host at which others reach this node, if it differs");
+  command
+      .add_option("--roles", options.roles,
+                  "What the cluster may assign to this node; every node is a "
+                  "coordinator")
+      ->delimiter(',')
+      ->check(CLI::IsMember({"coordinator", "worker", "log", "controller"}));
+}
+
+void AddTuningOptions(CLI::App& command, ServeOptions& options) {
+  command
+      .add_option("--threads", options.server.thread_count,
+                  "Threads that scan, and threads that build")
+      ->check(CLI::Range(1, 1024));
+  std::map<std::string, InstructionSet> instruction_sets;
+  for (const InstructionSet set : GetSupportedInstructionSets()) {
+    instruction_sets.emplace(GetInstructionSetName(set), set);
+  }
+  command
+      .add_option("--instruction-set", options.instruction_set,
+                  "Kernels to use; results are equal on all")
+      ->transform(CLI::CheckedTransformer(instruction_sets))
+      ->default_str(std::string(GetInstructionSetName(GetInstructionSet())));
+  NodeOptions& node = options.server.node;
+  AddDurationOption<std::chrono::milliseconds>(
+      command, "--max-batch-delay-ms", node.coordinator.max_batch_delay,
+      "How long a search may wait, under load, to share messages with others");
+  AddDurationOption<std::chrono::seconds>(
+      command, "--repair-delay-s", node.controller.repair_delay,
+      "How long a node must be absent before its data is rebuilt elsewhere");
+  AddDurationOption<std::chrono::seconds>(
+      command, "--scrub-period-s", node.worker.scrub_period,
+      "Interval between verifications of all stored files");
+}
+
+absl::Status RunServeCommand(ServeOptions& options) {
+  SetInstructionSet(options.instruction_set);
+  proto::NodeRegistration& registration = options.server.node.registration;
+  registration.set_node_id(options.node_id);
+  registration.set_is_worker(options.roles.contains("worker"));
+  registration.set_is_log_replica(options.roles.contains("log"));
+  registration.set_is_controller(options.roles.contains("controller"));
+  return RunServer(options.server);
+}
+
+}  // namespace
+
+void AddServeCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("serve", "Run one node in the foreground");
+  command.option_defaults()->always_capture_default();
+  // CLI11 reads configuration files only in the top-level command.
+  app.set_config("--config", "", "TOML file with a [serve] table of options");
+  command.fallthrough();
+  const auto options = std::make_shared<ServeOptions>();
+  AddPlacementOptions(command, *options);
+  AddTuningOptions(command, *options);
+  SetCommandAction(command, [options] { return RunServeCommand(*options); });
+}
+
+}  // namespace sivf

@@ -1,0 +1,130 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <type_traits>
+#include <vector>
+
+#include "cluster/cluster_directory.h"
+#include "coordinator/fanout_driver.h"
+#include "coordinator/search_batcher.h"
+#include "coordinator/service.h"
+#include "metadata/collection_registry.h"
+#include "metadata/model_source.h"
+
+namespace sivf {
+
+struct CoordinatorOptions {
+  // How long a search may wait for others to share its messages.
+  Duration max_batch_delay = 4ms;
+};
+
+// Implements the public API on any node. Holds no state that another node
+// lacks. The methods are defined by topic, in
+// coordinator_{collections,rows,jobs}.cc.
+class Coordinator final : public Service {
+ public:
+  // Returns OK if the node has loaded its files of the collection.
+  using CheckFiles = std::function<absl::Status(CollectionId)>;
+
+  Coordinator(const NodeContext& context, ClusterDirectory& directory,
+              CollectionRegistry& registry, ModelSource& models,
+              CheckFiles check_files, CoordinatorOptions options);
+
+  Result<CollectionDescription> CreateCollection(
+      std::string name, proto::CollectionSettings settings) override;
+  Result<CollectionDescription> DescribeCollection(std::string name) override;
+  Result<CollectionDescription> UpdateCollection(
+      std::string name, SettingsUpdate update) override;
+  Task<absl::Status> DropCollection(std::string name) override;
+  Result<std::vector<std::string>> ListCollections() override;
+  absl::StatusOr<ClusterDescription> DescribeCluster() override;
+  absl::Status CheckReadiness() override;
+
+  Result<std::string> CreateSession(std::string name) override;
+  Result<LogIndex> UpsertRows(std::string name, std::vector<RowId> ids,
+                              RequestVectors vectors,
+                              std::optional<WriteIdentity> identity) override;
+  Result<LogIndex> DeleteRows(std::string name, std::vector<RowId> ids,
+                              std::optional<WriteIdentity> identity) override;
+  Result<RowBatch> GetRows(std::string name, std::vector<RowId> ids) override;
+  Result<std::vector<SearchResult>> Search(std::string name,
+                                           SearchRequest request) override;
+
+  Result<std::string> StartCompaction(std::string name, bool is_full) override;
+  Result<std::string> StartTraining(std::string name,
+                                    uint32_t list_count) override;
+  Result<std::string> StartImport(std::string name) override;
+  Task<absl::Status> AddImportPart(ImportPart part) override;
+  Task<absl::Status> CommitImport(std::string job_id,
+                                  ImportOptions options) override;
+  Task<absl::Status> CancelJob(std::string job_id) override;
+  Result<JobDescription> DescribeJob(std::string job_id,
+                                     Duration max_wait) override;
+
+  // Searches on behalf of the node itself. Requires valid queries.
+  Result<std::vector<SearchResult>> SearchCollection(
+      std::shared_ptr<Collection> collection, MatrixView queries,
+      const SearchOptions& options) {
+    return batcher_.Search(std::move(collection), queries, options,
+                           context_.loop.GetTime() + options.timeout);
+  }
+
+ private:
+  using CollectionPointer = std::shared_ptr<Collection>;
+
+  // Of every request but a search. It spans a change of the log's leader.
+  static constexpr Duration kRequestTimeout = 10s;
+
+  struct JobReference {
+    CollectionPointer collection;
+    LogIndex job_id = 0;
+  };
+
+  MonotonicTime GetRequestDeadline() const {
+    return context_.loop.GetTime() + kRequestTimeout;
+  }
+
+  // Yields `call(collection)`, a Task<absl::StatusOr<T>>. Resolves `name` again
+  // if the call fails on a collection that turns out to be deleted, since this
+  // node's catalog may lag.
+  template <typename Call>
+  std::invoke_result_t<Call, const CollectionPointer&> CallWithCollection(
+      const std::string& name, MonotonicTime deadline, Call call) {
+    while (true) {
+      SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                               co_await registry_.ResolveName(name, deadline));
+      auto result = co_await call(collection);
+      if (result.ok() ||
+          !co_await IsDeleted(*collection, result.status(), deadline)) {
+        co_return result;
+      }
+    }
+  }
+
+  // Yields whether `collection`, on which a call failed with `error`, is
+  // deleted.
+  Task<bool> IsDeleted(Collection& collection, const absl::Status& error,
+                       MonotonicTime deadline);
+
+  // Appends `command` and yields the public ID of its entry.
+  Result<std::string> CreateEntryHandle(std::string name,
+                                        proto::Command command);
+
+  Result<JobReference> ResolveJob(const std::string& job_id,
+                                  MonotonicTime deadline);
+
+  // Returns what this node waits for before it can serve `collection`, if any.
+  absl::Status CheckCollectionReadiness(const Collection& collection) const;
+
+  const NodeContext& context_;
+  ClusterDirectory& directory_;
+  CollectionRegistry& registry_;
+  const CheckFiles check_files_;
+  FanoutDriver fanout_;
+  const SearchContext search_context_;
+  SearchBatcher batcher_;
+};
+
+}  // namespace sivf

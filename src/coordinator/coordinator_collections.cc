@@ -1,0 +1,209 @@
+// The Coordinator's methods for collections and the cluster.
+
+#include <google/protobuf/util/message_differencer.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "coordinator/coordinator.h"
+#include "coordinator/fresh_read.h"
+#include "coordinator/request_checks.h"
+#include "coordinator/snapshot_reads.h"
+
+namespace sivf {
+namespace {
+
+// Bounds the delay that the check for a deleted collection adds to a refusal.
+constexpr Duration kDeletionCheckTimeout = 200ms;
+
+absl::Status MakeNoViewError() {
+  return absl::UnavailableError("waiting for the first response from etcd");
+}
+
+size_t CountUnderReplicatedSegments(const proto::Manifest& manifest,
+                                    const ClusterView& view) {
+  const auto is_live = [&](const NodeId& node_id) {
+    const auto member = view.members.find(node_id);
+    return member != view.members.end() && member->second.is_live;
+  };
+  return std::ranges::count_if(
+      manifest.segments(), [&](const proto::SegmentInfo& segment) {
+        return std::ranges::count_if(segment.node_ids(), is_live) <
+               manifest.settings().replication_factor();
+      });
+}
+
+}  // namespace
+
+Coordinator::Coordinator(const NodeContext& context,
+                         ClusterDirectory& directory,
+                         CollectionRegistry& registry, ModelSource& models,
+                         CheckFiles check_files, CoordinatorOptions options)
+    : context_(context),
+      directory_(directory),
+      registry_(registry),
+      check_files_(std::move(check_files)),
+      fanout_(context),
+      search_context_{context.loop, context.query_executor, fanout_, models},
+      batcher_(search_context_, options.max_batch_delay) {}
+
+Service::Result<CollectionDescription> Coordinator::CreateCollection(
+    std::string name, proto::CollectionSettings settings) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+  // Completes an interrupted deletion, which would otherwise occupy the name.
+  (co_await registry_.ResolveName(name, deadline)).IgnoreError();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const proto::CatalogEntry requested,
+      PlanCollection(name, std::move(settings), *directory_.GetView()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const proto::CatalogEntry entry,
+      co_await directory_.CreateCollection(requested, deadline));
+  SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
+                           co_await DescribeCollection(name));
+
+  using google::protobuf::util::MessageDifferencer;
+  const proto::CollectionSettings& expected = requested.initial_settings();
+  if (!MessageDifferencer::Equals(expected, entry.initial_settings()) &&
+      !MessageDifferencer::Equals(expected, description.settings)) {
+    co_return absl::AlreadyExistsError(
+        absl::StrFormat("collection '%s' exists with other settings: %s", name,
+                        description.settings.ShortDebugString()));
+  }
+  co_return description;
+}
+
+Service::Result<CollectionDescription> Coordinator::DescribeCollection(
+    std::string name) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  std::vector<NodeId> log_node_ids;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      CollectionDescription description,
+      co_await CallWithCollection(
+          name, deadline, [&](const CollectionPointer& collection) {
+            return ReadFreshSnapshot(
+                *collection, deadline, [&](const ReadScope& scope) {
+                  log_node_ids =
+                      collection->GetLog().GetStatus().replica_node_ids;
+                  return DescribeSnapshot(search_context_, scope);
+                });
+          }));
+  description.name = std::move(name);
+  description.log_node_ids = std::move(log_node_ids);
+  co_return description;
+}
+
+Service::Result<CollectionDescription> Coordinator::UpdateCollection(
+    std::string name, SettingsUpdate update) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  proto::Command command;
+  proto::UpdateSettings& settings = *command.mutable_update_settings();
+  if (update.auto_compaction) {
+    settings.set_auto_compaction(*update.auto_compaction);
+  }
+  if (update.replication_factor) {
+    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+    SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,
+                                                   *directory_.GetView()));
+    settings.set_replication_factor(*update.replication_factor);
+  }
+  SIVF_CO_RETURN_IF_ERROR((co_await CreateEntryHandle(name, command)).status());
+  co_return co_await DescribeCollection(name);
+}
+
+Task<absl::Status> Coordinator::DropCollection(std::string name) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  // Refuses before the log drops the collection if etcd cannot record it.
+  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+  SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                           co_await registry_.ResolveName(name, deadline));
+  co_return co_await registry_.DropCollection(collection, deadline);
+}
+
+Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await registry_.RefreshCatalog(GetRequestDeadline()));
+  std::vector<std::string> names;
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    names.push_back(collection->GetName());
+  }
+  std::ranges::sort(names);
+  co_return names;
+}
+
+absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  if (view == nullptr) return MakeNoViewError();
+  ClusterDescription cluster{context_.node_id, view->controller_node_id};
+  for (const auto& [node_id, member] : view->members) {
+    cluster.nodes.push_back({member.registration, member.is_live});
+  }
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    const Snapshot& snapshot = collection->GetLatestSnapshot();
+    const LogStatus log = collection->GetLog().GetStatus();
+    const absl::Status readiness = CheckCollectionReadiness(*collection);
+    cluster.collections.push_back(
+        {.name = collection->GetName(),
+         .log_node_ids = log.replica_node_ids,
+         .segment_count =
+             static_cast<uint64_t>(snapshot.manifest->segments_size()),
+         .under_replicated_segment_count =
+             CountUnderReplicatedSegments(*snapshot.manifest, *view),
+         .tail_row_count = snapshot.tail.GetRowCount(),
+         .waiting_reason = readiness.ok() ? log.waiting_reason
+                                          : std::string(readiness.message())});
+  }
+  std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
+  return cluster;
+}
+
+absl::Status Coordinator::CheckReadiness() {
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  if (view == nullptr || !view->members.contains(context_.node_id)) {
+    return MakeNoViewError();
+  }
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    SIVF_RETURN_IF_ERROR(
+        AddContext(CheckCollectionReadiness(*collection),
+                   absl::StrFormat("collection '%s'", collection->GetName())));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Coordinator::CheckCollectionReadiness(
+    const Collection& collection) const {
+  const LogStatus log = collection.GetLog().GetStatus();
+  if (log.is_caught_up) return check_files_(collection.GetId());
+  return absl::UnavailableError(log.waiting_reason.empty()
+                                    ? "catching up with the log"
+                                    : log.waiting_reason);
+}
+
+Task<bool> Coordinator::IsDeleted(Collection& collection,
+                                  const absl::Status& error,
+                                  MonotonicTime deadline) {
+  // Only validation fails without having consulted the log.
+  if (absl::IsInvalidArgument(error)) {
+    (co_await collection.GetFreshSnapshot(
+         std::min(deadline, context_.loop.GetTime() + kDeletionCheckTimeout)))
+        .IgnoreError();
+  }
+  co_return collection.IsClosed() ||
+      collection.GetLatestSnapshot().manifest->is_dropped();
+}
+
+Service::Result<std::string> Coordinator::CreateEntryHandle(
+    std::string name, proto::Command command) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  EntryHandle handle;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      handle.index,
+      co_await CallWithCollection(
+          name, deadline, [&](const CollectionPointer& collection) {
+            handle.collection_id = collection->GetId();
+            return collection->Propose(command, deadline);
+          }));
+  co_return handle.Format();
+}
+
+}  // namespace sivf

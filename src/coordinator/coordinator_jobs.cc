@@ -1,0 +1,193 @@
+// The Coordinator's methods for jobs. They only append to the log and read the
+// manifest; the controller executes the jobs.
+
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "base/async.h"
+#include "base/bytes.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/request_checks.h"
+#include "metadata/manifest.h"
+#include "metadata/worker_methods.h"
+
+namespace sivf {
+namespace {
+
+absl::Status MakeUnknownJobError(const std::string& job_id) {
+  return absl::NotFoundError(
+      absl::StrFormat("job '%s' does not exist or has expired", job_id));
+}
+
+proto::Command MakeSubmitCommand(proto::Job::Kind kind) {
+  proto::Command command;
+  command.mutable_submit_job()->mutable_job()->set_kind(kind);
+  return command;
+}
+
+// Returns `local_node_id` if it is a worker, or else a live worker.
+absl::StatusOr<NodeId> ChooseStagingNode(const ClusterView& view,
+                                         const NodeId& local_node_id,
+                                         uint64_t random_bits) {
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, member] : view.members) {
+    if (!member.registration.is_worker()) continue;
+    if (node_id == local_node_id) return node_id;
+    if (member.is_live) node_ids.push_back(node_id);
+  }
+  if (node_ids.empty()) return absl::UnavailableError("no worker is live");
+  return node_ids[random_bits % node_ids.size()];
+}
+
+absl::StatusOr<proto::Rows> EncodePart(
+    const proto::CollectionSettings& settings, ImportPart part) {
+  const size_t row_count = part.rows.GetVectors().GetRowCount();
+  const RequestVectors vectors{
+      std::move(part.rows.values),
+      std::vector<uint32_t>(row_count, part.rows.dimension),
+      absl::StrFormat("row # of %spart %d",
+                      part.has_centroids ? "centroid " : "", part.part_index)};
+  SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
+  part.rows.ids.resize(row_count);
+  proto::Rows rows;
+  rows.mutable_ids()->Add(part.rows.ids.begin(), part.rows.ids.end());
+  *rows.mutable_vectors() = ViewAsBytes(vectors.values);
+  return rows;
+}
+
+}  // namespace
+
+Service::Result<std::string> Coordinator::StartCompaction(std::string name,
+                                                          bool is_full) {
+  proto::Command command = MakeSubmitCommand(proto::Job::COMPACT);
+  command.mutable_submit_job()->mutable_job()->set_is_full(is_full);
+  return CreateEntryHandle(std::move(name), std::move(command));
+}
+
+Service::Result<std::string> Coordinator::StartTraining(std::string name,
+                                                        uint32_t list_count) {
+  proto::Command command = MakeSubmitCommand(proto::Job::TRAIN);
+  command.mutable_submit_job()->mutable_job()->set_list_count(list_count);
+  return CreateEntryHandle(std::move(name), std::move(command));
+}
+
+Service::Result<std::string> Coordinator::StartImport(std::string name) {
+  return CreateEntryHandle(std::move(name),
+                           MakeSubmitCommand(proto::Job::IMPORT));
+}
+
+Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
+  const MonotonicTime deadline = context_.loop.GetTime() + kMaxSearchTimeout;
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
+                           co_await ResolveJob(part.job_id, deadline));
+  proto::Command command;
+  proto::AddImportPart& addition = *command.mutable_add_import_part();
+  addition.set_job_id(job.job_id);
+  addition.set_has_centroids(part.has_centroids);
+  proto::ImportPartInfo& info = *addition.mutable_part();
+  info.set_part_index(part.part_index);
+  info.set_row_count(part.rows.GetVectors().GetRowCount());
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *info.mutable_node_id(),
+      ChooseStagingNode(*directory_.GetView(), context_.node_id,
+                        context_.loop.GenerateRandomBits()));
+
+  proto::StageImportPartRequest request;
+  request.set_collection_id(job.collection->GetId());
+  request.set_job_id(job.job_id);
+  const auto manifest = job.collection->GetLatestSnapshot().manifest;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *request.mutable_rows(),
+      co_await RunOn(context_.loop, context_.disk_executor, [&] {
+        return EncodePart(manifest->settings(), std::move(part));
+      }));
+  const absl::StatusOr<proto::StageImportPartResponse> response =
+      co_await context_.GetRpc().Call(info.node_id(), kStageImportPart, request,
+                                      deadline);
+  // If the job has ended, the log rejects the command and states why.
+  if (response.ok()) {
+    *info.mutable_file() = response->file();
+  } else if (!absl::IsAborted(response.status())) {
+    co_return response.status();
+  }
+  co_return (co_await job.collection->Propose(command, deadline)).status();
+}
+
+Task<absl::Status> Coordinator::CommitImport(std::string job_id,
+                                             ImportOptions options) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
+                           co_await ResolveJob(job_id, deadline));
+  proto::Command command;
+  command.mutable_commit_import()->set_job_id(job.job_id);
+  proto::ImportOptions& encoded =
+      *command.mutable_commit_import()->mutable_options();
+  encoded.set_part_count(options.part_count);
+  encoded.set_centroid_part_count(options.centroid_part_count);
+  encoded.set_list_count(options.list_count);
+  encoded.set_segment_rows(options.segment_rows);
+  co_return (co_await job.collection->Propose(command, deadline)).status();
+}
+
+Task<absl::Status> Coordinator::CancelJob(std::string job_id) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
+                           co_await ResolveJob(job_id, deadline));
+  proto::Command command;
+  proto::FinishJob& finish = *command.mutable_finish_job();
+  finish.set_job_id(job.job_id);
+  finish.set_error_code(static_cast<int>(absl::StatusCode::kCancelled));
+  finish.set_error_message("the job was cancelled");
+  co_return (co_await job.collection->Propose(command, deadline)).status();
+}
+
+Service::Result<JobDescription> Coordinator::DescribeJob(std::string job_id,
+                                                         Duration max_wait) {
+  const MonotonicTime wait_end = context_.loop.GetTime() + max_wait;
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference reference,
+                           co_await ResolveJob(job_id, deadline));
+  Collection& collection = *reference.collection;
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await collection.GetFreshSnapshot(deadline)).status());
+  while (true) {
+    const proto::Job* job =
+        FindJob(*collection.GetLatestSnapshot().manifest, reference.job_id);
+    if (job == nullptr || collection.IsClosed()) {
+      co_return MakeUnknownJobError(job_id);
+    }
+    if (IsFinished(*job) || context_.loop.GetTime() >= wait_end) {
+      co_return JobDescription{
+          .job_id = job_id,
+          .collection_name = collection.GetName(),
+          .kind = absl::AsciiStrToLower(proto::Job::Kind_Name(job->kind())),
+          .state = absl::AsciiStrToLower(proto::Job::State_Name(job->state())),
+          .progress = job->progress(),
+          .error = {static_cast<absl::StatusCode>(job->error_code()),
+                    job->error_message()}};
+    }
+    co_await collection.WaitForManifestChange(wait_end);
+  }
+}
+
+Service::Result<Coordinator::JobReference> Coordinator::ResolveJob(
+    const std::string& job_id, MonotonicTime deadline) {
+  const std::optional<EntryHandle> handle = EntryHandle::Parse(job_id);
+  if (!handle.has_value()) co_return MakeUnknownJobError(job_id);
+  const absl::StatusOr<CollectionPointer> collection =
+      co_await registry_.ResolveId(handle->collection_id, deadline);
+  if (absl::IsNotFound(collection.status())) {
+    co_return MakeUnknownJobError(job_id);
+  }
+  SIVF_CO_RETURN_IF_ERROR(collection.status());
+  // A worker would wait until the deadline for an index that does not exist.
+  if ((*collection)->GetLatestSnapshot().index < handle->index) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const Snapshot snapshot,
+        co_await (*collection)->GetFreshSnapshot(deadline));
+    if (snapshot.index < handle->index) co_return MakeUnknownJobError(job_id);
+  }
+  co_return JobReference{*collection, handle->index};
+}
+
+}  // namespace sivf

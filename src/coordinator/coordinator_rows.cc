@@ -1,0 +1,106 @@
+// The Coordinator's methods that write, read and search rows.
+
+#include <utility>
+
+#include "base/bytes.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/fresh_read.h"
+#include "coordinator/request_checks.h"
+#include "coordinator/snapshot_reads.h"
+
+namespace sivf {
+namespace {
+
+const proto::CollectionSettings& GetSettings(const Collection& collection) {
+  return collection.GetLatestSnapshot().manifest->settings();
+}
+
+// Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
+Task<absl::StatusOr<LogIndex>> ProposeWrite(
+    Collection& collection, proto::Command& command,
+    const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
+    MonotonicTime deadline) {
+  SIVF_CO_RETURN_IF_ERROR(CheckVectors(GetSettings(collection), vectors));
+  if (identity.has_value()) {
+    const auto session = EntryHandle::Parse(identity->session_id);
+    if (!session || session->collection_id != collection.GetId()) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "session_id is not a session of collection '%s'; open a new session",
+          collection.GetName()));
+    }
+    command.mutable_write_rows()->set_session_id(session->index);
+    command.mutable_write_rows()->set_sequence_number(
+        identity->sequence_number);
+  }
+  co_return co_await collection.Propose(command, deadline);
+}
+
+Task<SearchBatcher::Results> CheckAndSearch(
+    SearchBatcher& batcher, std::shared_ptr<Collection> collection,
+    const SearchRequest& request, MonotonicTime deadline) {
+  const proto::CollectionSettings& settings = GetSettings(*collection);
+  SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
+  const MatrixView queries{request.queries.values, settings.dimension()};
+  co_return co_await batcher.Search(std::move(collection), queries,
+                                    request.options, deadline);
+}
+
+}  // namespace
+
+Service::Result<std::string> Coordinator::CreateSession(std::string name) {
+  proto::Command command;
+  command.mutable_open_session();
+  return CreateEntryHandle(std::move(name), std::move(command));
+}
+
+Service::Result<LogIndex> Coordinator::UpsertRows(
+    std::string name, std::vector<RowId> ids, RequestVectors vectors,
+    std::optional<WriteIdentity> identity) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  proto::Command command;
+  proto::WriteRows& write = *command.mutable_write_rows();
+  write.mutable_upsert_ids()->Add(ids.begin(), ids.end());
+  *write.mutable_upsert_vectors() = ViewAsBytes(vectors.values);
+  co_return co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ProposeWrite(*collection, command, vectors, identity, deadline);
+      });
+}
+
+Service::Result<LogIndex> Coordinator::DeleteRows(
+    std::string name, std::vector<RowId> ids,
+    std::optional<WriteIdentity> identity) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  proto::Command command;
+  command.mutable_write_rows()->mutable_delete_ids()->Add(ids.begin(),
+                                                          ids.end());
+  const RequestVectors no_vectors;
+  co_return co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ProposeWrite(*collection, command, no_vectors, identity,
+                            deadline);
+      });
+}
+
+Service::Result<RowBatch> Coordinator::GetRows(std::string name,
+                                               std::vector<RowId> ids) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  co_return co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ReadFreshSnapshot(
+            *collection, deadline, [&](const ReadScope& scope) {
+              return LookUpRows(search_context_, scope, ids);
+            });
+      });
+}
+
+Service::Result<std::vector<SearchResult>> Coordinator::Search(
+    std::string name, SearchRequest request) {
+  const MonotonicTime deadline = request.arrival_time + request.options.timeout;
+  co_return co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return CheckAndSearch(batcher_, collection, request, deadline);
+      });
+}
+
+}  // namespace sivf

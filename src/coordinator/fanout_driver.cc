@@ -1,0 +1,136 @@
+#include "coordinator/fanout_driver.h"
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/async.h"
+#include "coordinator/service.h"
+#include "metadata/collection.h"
+#include "metadata/worker_methods.h"
+
+namespace sivf {
+
+// Outlives the read, since superseded attempts still reply.
+struct FanoutDriver::Inbox {
+  struct Reply {
+    size_t attempt_index;
+    absl::StatusOr<std::string> bytes;
+  };
+
+  explicit Inbox(EventLoop& loop) : reply_arrived(loop) {}
+
+  std::vector<Reply> replies;
+  Notifier reply_arrived;
+};
+
+absl::Status MakeMissingSegmentsError(
+    const std::vector<SegmentId>& missing_segment_ids,
+    const absl::Status& last_error) {
+  const std::string message =
+      absl::StrFormat("%d segments did not answer before the deadline",
+                      missing_segment_ids.size());
+  return AttachMissingSegmentIds(
+      last_error.ok() || absl::IsDeadlineExceeded(last_error)
+          ? absl::DeadlineExceededError(message)
+          : absl::UnavailableError(
+                absl::StrFormat("%s; %s", message, last_error.message())),
+      missing_segment_ids);
+}
+
+std::vector<SegmentId> GetSegmentIds(const SegmentList& segments) {
+  std::vector<SegmentId> ids(segments.size());
+  std::ranges::transform(segments, ids.begin(),
+                         &proto::SegmentInfo::segment_id);
+  return ids;
+}
+
+Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
+    const ReadScope& scope, const SegmentList& segments,
+    Duration segment_scan_time, SetOperation set_operation) {
+  const MonotonicTime start_time = loop_.GetTime();
+  SegmentFanout fanout(segments, segment_scan_time, tracker_, start_time,
+                       scope.deadline);
+  const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
+  const auto inbox = std::make_shared<Inbox>(loop_);
+  SegmentReadOutcome outcome;
+
+  while (!fanout.IsComplete() && loop_.GetTime() < scope.deadline) {
+    const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
+    for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
+      proto::ReadSegmentsRequest request;
+      request.set_collection_id(scope.collection_id);
+      request.set_snapshot_index(scope.snapshot.index);
+      for (const proto::SegmentInfo* segment : attempts[i].segments) {
+        request.add_segment_ids(segment->segment_id());
+      }
+      set_operation(attempts[i].segments, request);
+      SendRequest(attempts[i], i, request, segment_scan_time, scope.deadline,
+                  inbox);
+      outcome.requests.push_back(
+          {attempts[i].segments, attempts[i].parent_index.has_value()});
+    }
+
+    co_await inbox->reply_arrived.WaitUntil(
+        std::min(next_time, scope.deadline));
+    const MonotonicTime now = loop_.GetTime();
+    for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
+      absl::StatusOr<proto::ReadSegmentsResponse> response =
+          bytes.ok() ? ParseMessage<proto::ReadSegmentsResponse>(*bytes)
+                     : bytes.status();
+      fanout.HandleOutcome(index, response.ok(), now);
+      if (response.ok()) {
+        outcome.requests[index].response = *std::move(response);
+        continue;
+      }
+      outcome.last_error =
+          AddContext(response.status(), "node " + attempts[index].node_id);
+      // The snapshot of a long read has expired for its hedges only, so such a
+      // read continues while its first attempts do.
+      if (absl::IsOutOfRange(response.status()) && !fanout.IsComplete() &&
+          (now - start_time < Collection::kSnapshotRetention ||
+           !fanout.HasOutstandingAttempt())) {
+        co_return outcome.last_error;
+      }
+    }
+  }
+
+  for (size_t i = 0; i < outcome.requests.size(); ++i) {
+    if (attempts[i].state != SegmentFanout::State::kAccepted) {
+      outcome.requests[i].response.reset();
+    }
+  }
+  outcome.missing_segments = fanout.GetMissingSegments();
+  co_return outcome;
+}
+
+void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
+                               size_t attempt_index,
+                               const proto::ReadSegmentsRequest& request,
+                               Duration segment_scan_time,
+                               MonotonicTime deadline,
+                               std::shared_ptr<Inbox> inbox) {
+  const size_t segment_count = attempt.segments.size();
+  const MonotonicTime expected_time =
+      attempt.start_time +
+      (segment_scan_time * static_cast<int64_t>(segment_count));
+  tracker_.RecordRequest(attempt.node_id, segment_count, attempt.start_time);
+  transport_.Call(
+      attempt.node_id, kReadSegments, request.SerializeAsString(), deadline,
+      [this, node_id = attempt.node_id, attempt_index, segment_count,
+       expected_time,
+       inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
+        const MonotonicTime now = loop_.GetTime();
+        if (bytes.ok()) {
+          tracker_.RecordResponse(node_id, segment_count, now - expected_time,
+                                  now);
+        } else {
+          tracker_.RecordFailure(node_id, segment_count, now);
+        }
+        inbox->replies.push_back({attempt_index, std::move(bytes)});
+        inbox->reply_arrived.NotifyAll();
+      });
+}
+
+}  // namespace sivf

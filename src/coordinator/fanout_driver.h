@@ -1,0 +1,75 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/node_context.h"
+#include "coordinator/segment_fanout.h"
+#include "coordinator/worker_tracker.h"
+#include "metadata/snapshot.h"
+#include "sivf/worker.pb.h"
+
+namespace sivf {
+
+// A snapshot of one collection, pinned for one request.
+struct ReadScope {
+  CollectionId collection_id = 0;
+  Snapshot snapshot;
+  MonotonicTime deadline;
+};
+
+// Each requested segment is in exactly one response or is missing.
+struct SegmentReadOutcome {
+  struct Request {
+    SegmentList segments;
+    bool is_retry = false;
+    // Absent if the worker failed, was too slow or was superseded.
+    std::optional<proto::ReadSegmentsResponse> response;
+  };
+
+  std::vector<Request> requests;
+  SegmentList missing_segments;
+  absl::Status last_error;
+};
+
+// Returns the refusal of a read that lacks `missing_segment_ids`.
+absl::Status MakeMissingSegmentsError(
+    const std::vector<SegmentId>& missing_segment_ids,
+    const absl::Status& last_error);
+
+std::vector<SegmentId> GetSegmentIds(const SegmentList& segments);
+
+// Reads segments from their holders, with hedging and failover. Use it on the
+// event loop.
+class FanoutDriver {
+ public:
+  // Sets the operation of the request for the given segments.
+  using SetOperation =
+      absl::FunctionRef<void(const SegmentList&, proto::ReadSegmentsRequest&)>;
+
+  explicit FanoutDriver(const NodeContext& context)
+      : loop_(context.loop), transport_(context.transport) {}
+
+  // Yields once all `segments` have answered, or at the scope's deadline.
+  // Yields OutOfRange if the read should be repeated on a newer snapshot.
+  Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
+      const ReadScope& scope, const SegmentList& segments,
+      Duration segment_scan_time, SetOperation set_operation);
+
+ private:
+  struct Inbox;
+
+  void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
+                   const proto::ReadSegmentsRequest& request,
+                   Duration segment_scan_time, MonotonicTime deadline,
+                   std::shared_ptr<Inbox> inbox);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  WorkerTracker tracker_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <type_traits>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "coordinator/fanout_driver.h"
+#include "metadata/collection.h"
+
+namespace sivf {
+
+// Yields `read(scope)`, a Task<absl::StatusOr<T>>, for a snapshot that includes
+// every write acknowledged before this call. Repeats it on a newer snapshot if
+// a worker no longer retains that one.
+template <typename Read>
+std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
+    Collection& collection, MonotonicTime deadline, Read read) {
+  while (true) {
+    absl::StatusOr<Snapshot> snapshot =
+        co_await collection.GetFreshSnapshot(deadline);
+    if (!snapshot.ok()) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("cannot confirm that this node has all writes: %s",
+                          snapshot.status().message()));
+    }
+    if (snapshot->manifest->is_dropped()) {
+      co_return absl::NotFoundError("the collection was deleted");
+    }
+    const ReadScope scope{collection.GetId(), *std::move(snapshot), deadline};
+    auto result = co_await read(scope);
+    if (!absl::IsOutOfRange(result.status())) co_return result;
+  }
+}
+
+}  // namespace sivf

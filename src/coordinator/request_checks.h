@@ -1,0 +1,41 @@
+// The checks of a request that depend on the collection or the cluster.
+
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "cluster/cluster_directory.h"
+#include "coordinator/service.h"
+#include "sivf/cluster.pb.h"
+
+namespace sivf {
+
+// The public ID of a session or job: its collection, and the log index that
+// created it. An ID of a deleted collection is therefore never valid again.
+struct EntryHandle {
+  // Returns nothing unless `text` is a result of Format.
+  static std::optional<EntryHandle> Parse(const std::string& text);
+  std::string Format() const;
+
+  CollectionId collection_id = 0;
+  LogIndex index = 0;
+};
+
+// Returns InvalidArgument, naming the vector, if one does not suit `settings`.
+absl::Status CheckVectors(const proto::CollectionSettings& settings,
+                          const RequestVectors& vectors);
+
+// Returns InvalidArgument unless the cluster has enough workers.
+absl::Status CheckReplicationFactor(uint32_t replication_factor,
+                                    const ClusterView& view);
+
+// Returns the catalog entry of a new collection: `settings` with the defaults
+// filled in, and the log on the live nodes that hold the fewest logs.
+absl::StatusOr<proto::CatalogEntry> PlanCollection(
+    const std::string& name, proto::CollectionSettings settings,
+    const ClusterView& view);
+
+}  // namespace sivf

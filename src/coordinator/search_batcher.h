@@ -1,0 +1,67 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+#include "base/status.h"
+#include "coordinator/segment_search.h"
+#include "coordinator/service.h"
+#include "metadata/collection.h"
+
+namespace sivf {
+
+// Admits searches and combines those with equal options, so that they share one
+// read index and one message per worker. A search starts at once unless an
+// earlier batch is running, so batching adds no delay at low load. Use it on
+// the event loop.
+class SearchBatcher {
+ public:
+  using Results = absl::StatusOr<std::vector<SearchResult>>;
+
+  // A search waits at most `max_delay` for others to join it.
+  SearchBatcher(SearchContext context, Duration max_delay)
+      : context_(context), max_delay_(max_delay) {}
+
+  // Yields by `deadline`, on a snapshot that includes every write acknowledged
+  // before this call. Requires valid queries.
+  Task<Results> Search(std::shared_ptr<Collection> collection,
+                       MatrixView queries, const SearchOptions& options,
+                       MonotonicTime deadline);
+
+ private:
+  struct Batch {
+    struct Request {
+      size_t query_count;
+      Promise<Results> results;
+    };
+
+    std::shared_ptr<Collection> collection;
+    std::vector<float> query_values;
+    size_t query_count = 0;
+    MonotonicTime deadline = MonotonicTime::max();
+    std::vector<Request> requests;
+  };
+
+  // Exists while it has a pending or running batch.
+  struct Queue {
+    Batch pending;
+    EventLoop::TimerId timer_id = 0;
+    size_t running_batch_count = 0;
+  };
+
+  using Key = std::pair<CollectionId, SearchOptions>;
+
+  void StartPendingBatch(const Key& key);
+  Task<> RunBatch(Key key, Batch batch);
+
+  const SearchContext context_;
+  const Duration max_delay_;
+  std::map<Key, Queue> queues_;
+  size_t admitted_weight_ = 0;
+};
+
+}  // namespace sivf

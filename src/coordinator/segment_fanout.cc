@@ -1,0 +1,154 @@
+#include "coordinator/segment_fanout.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/status.h"
+
+namespace sivf {
+
+SegmentFanout::SegmentFanout(const SegmentList& segments,
+                             Duration segment_scan_time, WorkerTracker& tracker,
+                             MonotonicTime now, MonotonicTime deadline)
+    : segment_scan_time_(segment_scan_time),
+      unconditional_hedge_age_((deadline - now) / 4),
+      tracker_(tracker),
+      unanswered_count_(segments.size()) {
+  const SegmentList unassigned = AddAttempts(segments, std::nullopt, now);
+  SIVF_CHECK(unassigned.empty());
+}
+
+void SegmentFanout::HandleOutcome(size_t attempt_index, bool is_success,
+                                  MonotonicTime now) {
+  Attempt& attempt = attempts_[attempt_index];
+  if (attempt.state != State::kOutstanding) return;
+  if (!is_success) {
+    attempt.state = State::kFailed;
+    attempt.retry_time = now;
+    failure_times_[attempt.node_id] = now;
+    return;
+  }
+  for (size_t index = attempt_index; index < attempts_.size(); ++index) {
+    if (!IsAncestor(attempt_index, index)) continue;
+    Attempt& descendant = attempts_[index];
+    descendant.state = State::kSuperseded;
+    unanswered_count_ -=
+        std::exchange(descendant.unretried_segments, {}).size();
+  }
+  attempt.state = State::kAccepted;
+}
+
+MonotonicTime SegmentFanout::HandleTimeout(MonotonicTime now) {
+  MonotonicTime next_time = MonotonicTime::max();
+  // AddAttempts invalidates references, and the new attempts are visited too.
+  for (size_t index = 0; index < attempts_.size(); ++index) {
+    if (attempts_[index].unretried_segments.empty()) continue;
+    if (attempts_[index].retry_time <= now) {
+      if (attempts_[index].state == State::kFailed ||
+          TryChargeHedge(attempts_[index], now)) {
+        SegmentList unassigned = AddAttempts(
+            std::exchange(attempts_[index].unretried_segments, {}), index, now);
+        attempts_[index].unretried_segments = std::move(unassigned);
+      }
+      attempts_[index].retry_time = now + kRetryInterval;
+    }
+    next_time = std::min(next_time, attempts_[index].retry_time);
+  }
+  return next_time;
+}
+
+bool SegmentFanout::HasOutstandingAttempt() const {
+  return std::ranges::count(attempts_, State::kOutstanding, &Attempt::state) >
+         0;
+}
+
+SegmentList SegmentFanout::GetMissingSegments() const {
+  SegmentList missing;
+  for (const Attempt& attempt : attempts_) {
+    missing.insert(missing.end(), attempt.unretried_segments.begin(),
+                   attempt.unretried_segments.end());
+  }
+  std::ranges::sort(missing, {}, &proto::SegmentInfo::segment_id);
+  return missing;
+}
+
+SegmentList SegmentFanout::AddAttempts(const SegmentList& segments,
+                                       std::optional<size_t> parent_index,
+                                       MonotonicTime now) {
+  struct Assignment {
+    bool is_eligible = false;
+    WorkerTracker::Cost cost;
+    SegmentList segments;
+  };
+  std::map<NodeId, Assignment> assignments;
+  SegmentList unassigned;
+  for (const proto::SegmentInfo* segment : segments) {
+    Assignment* best = nullptr;
+    for (const NodeId& node_id : segment->node_ids()) {
+      const auto [entry, is_new] = assignments.try_emplace(node_id);
+      Assignment& assignment = entry->second;
+      if (is_new) {
+        assignment.is_eligible = IsEligible(node_id, parent_index, now);
+        assignment.cost = tracker_.GetCost(node_id, now);
+      }
+      if (assignment.is_eligible &&
+          (best == nullptr || assignment.cost < best->cost)) {
+        best = &assignment;
+      }
+    }
+    if (best == nullptr) {
+      unassigned.push_back(segment);
+    } else {
+      best->segments.push_back(segment);
+      ++best->cost.second;
+    }
+  }
+
+  for (const auto& [node_id, assignment] : assignments) {
+    if (assignment.segments.empty()) continue;
+    const Duration scan_time =
+        segment_scan_time_ * static_cast<int64_t>(assignment.segments.size());
+    attempts_.push_back(
+        {.node_id = node_id,
+         .segments = assignment.segments,
+         .parent_index = parent_index,
+         .start_time = now,
+         .unretried_segments = assignment.segments,
+         .retry_time = now + std::min(scan_time + tracker_.GetHedgeDelay(),
+                                      unconditional_hedge_age_)});
+  }
+  return unassigned;
+}
+
+bool SegmentFanout::IsEligible(const NodeId& node_id,
+                               std::optional<size_t> parent_index,
+                               MonotonicTime now) const {
+  for (auto index = parent_index; index;
+       index = attempts_[*index].parent_index) {
+    const Attempt& ancestor = attempts_[*index];
+    if (ancestor.node_id == node_id && ancestor.state == State::kOutstanding) {
+      return false;
+    }
+  }
+  const auto failure = failure_times_.find(node_id);
+  return failure == failure_times_.end() ||
+         now >= failure->second + kRetryInterval;
+}
+
+bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
+  // Only first attempts are charged: later ones have few eligible holders left,
+  // and their polling would drain the budget without sending anything.
+  return attempt.parent_index.has_value() ||
+         now - attempt.start_time >= unconditional_hedge_age_ ||
+         tracker_.TryChargeHedge();
+}
+
+bool SegmentFanout::IsAncestor(size_t ancestor_index,
+                               size_t attempt_index) const {
+  std::optional<size_t> index = attempt_index;
+  while (index && *index > ancestor_index)
+    index = attempts_[*index].parent_index;
+  return index == ancestor_index;
+}
+
+}  // namespace sivf

@@ -1,0 +1,155 @@
+#include "coordinator/snapshot_reads.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/async.h"
+#include "base/bytes.h"
+
+namespace sivf {
+namespace {
+
+// The expected time of a lookup or count in one segment.
+constexpr Duration kSegmentReadTime = 1ms;
+
+// Yields only the requests that have a response.
+Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
+    FanoutDriver& fanout, const ReadScope& scope, const SegmentList& segments,
+    FanoutDriver::SetOperation set_operation) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      SegmentReadOutcome outcome,
+      co_await fanout.ReadSegments(scope, segments, kSegmentReadTime,
+                                   set_operation));
+  if (!outcome.missing_segments.empty()) {
+    co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_segments),
+                                       outcome.last_error);
+  }
+  std::erase_if(outcome.requests,
+                [](const auto& request) { return !request.response; });
+  co_return std::move(outcome.requests);
+}
+
+// Returns the segments whose ID range includes one of `sorted_ids`.
+SegmentList FindSegmentsInRange(const proto::Manifest& manifest,
+                                const std::vector<RowId>& sorted_ids) {
+  SegmentList segments;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    const auto id = std::ranges::lower_bound(sorted_ids, segment.min_row_id());
+    if (id != sorted_ids.end() && *id <= segment.max_row_id()) {
+      segments.push_back(&segment);
+    }
+  }
+  return segments;
+}
+
+absl::Status MakeMalformedResponseError() {
+  return absl::UnavailableError("a worker's response is malformed");
+}
+
+}  // namespace
+
+Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
+                                          const ReadScope& scope,
+                                          const std::vector<RowId>& ids) {
+  // The bytes of each requested row; empty while it is not found.
+  absl::flat_hash_map<RowId, std::string_view> vectors;
+  std::vector<RowId> segment_row_ids;
+  co_await RunOn(context.loop, context.executor, [&] {
+    for (const RowId id : ids) vectors[id];
+    scope.snapshot.tail.VisitRows(
+        [&](RowId id, LogIndex /*index*/, std::span<const float> vector) {
+          const auto found = vectors.find(id);
+          if (found != vectors.end()) found->second = ViewAsBytes(vector);
+        });
+    for (const auto& [id, vector] : vectors) {
+      if (vector.empty()) segment_row_ids.push_back(id);
+    }
+    std::ranges::sort(segment_row_ids);
+  });
+
+  const proto::Manifest& manifest = *scope.snapshot.manifest;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto requests,
+      co_await ReadAllSegments(
+          context.fanout, scope, FindSegmentsInRange(manifest, segment_row_ids),
+          [&](const SegmentList&, proto::ReadSegmentsRequest& request) {
+            request.mutable_look_up()->mutable_ids()->Add(
+                segment_row_ids.begin(), segment_row_ids.end());
+          }));
+  RowBatch found_rows{manifest.settings().dimension()};
+  const size_t row_bytes = found_rows.dimension * sizeof(float);
+  for (const SegmentReadOutcome::Request& request : requests) {
+    const proto::Rows& rows = request.response->rows();
+    const std::string_view bytes = rows.vectors();
+    if (bytes.size() != rows.ids_size() * row_bytes) {
+      co_return MakeMalformedResponseError();
+    }
+    for (int i = 0; i < rows.ids_size(); ++i) {
+      vectors[rows.ids(i)] = bytes.substr(i * row_bytes, row_bytes);
+    }
+  }
+  co_await RunOn(context.loop, context.executor, [&] {
+    for (const RowId id : ids) {
+      const std::string_view bytes = vectors[id];
+      if (!bytes.empty()) found_rows.AppendRow(id, CopyFromBytes<float>(bytes));
+    }
+  });
+  co_return found_rows;
+}
+
+Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
+    const SearchContext& context, const ReadScope& scope) {
+  const proto::Manifest& manifest = *scope.snapshot.manifest;
+  SegmentList segments;
+  for (const auto& segment : manifest.segments()) segments.push_back(&segment);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto requests,
+      co_await ReadAllSegments(
+          context.fanout, scope, segments,
+          [](const SegmentList&, proto::ReadSegmentsRequest& request) {
+            request.mutable_count();
+          }));
+
+  std::map<SegmentId, uint64_t> live_row_counts;
+  std::vector<uint64_t> list_row_counts(1);
+  for (const SegmentReadOutcome::Request& request : requests) {
+    const proto::RowCounts& counts = request.response->counts();
+    if (std::cmp_not_equal(counts.live_row_counts_size(),
+                           request.segments.size())) {
+      co_return MakeMalformedResponseError();
+    }
+    for (int i = 0; i < counts.live_row_counts_size(); ++i) {
+      live_row_counts[request.segments[i]->segment_id()] =
+          counts.live_row_counts(i);
+    }
+    list_row_counts.resize(std::max<size_t>(list_row_counts.size(),
+                                            counts.list_row_counts_size()));
+    for (int i = 0; i < counts.list_row_counts_size(); ++i) {
+      list_row_counts[i] += counts.list_row_counts(i);
+    }
+  }
+
+  CollectionDescription description{
+      .settings = manifest.settings(),
+      .row_count = scope.snapshot.tail.GetRowCount(),
+      .tail_row_count = scope.snapshot.tail.GetRowCount(),
+      .snapshot_version = scope.snapshot.index,
+      .max_list_row_count = std::ranges::max(list_row_counts),
+      .default_probe_count = manifest.calibration().probe_count()};
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    const uint64_t row_count = live_row_counts[segment.segment_id()];
+    description.row_count += row_count;
+    description.segments.push_back(
+        {segment.segment_id(),
+         row_count,
+         segment.fingerprint(),
+         {segment.node_ids().begin(), segment.node_ids().end()}});
+  }
+  co_return description;
+}
+
+}  // namespace sivf

@@ -1,0 +1,91 @@
+#include "coordinator/snapshot_search.h"
+
+#include <algorithm>
+#include <cstring>
+#include <span>
+#include <tuple>
+#include <utility>
+
+#include "coordinator/query_chunks.h"
+#include "kernels/top_k.h"
+
+namespace sivf {
+namespace {
+
+void OfferCandidates(std::string_view array, TopK& top_k) {
+  for (; !array.empty(); array.remove_prefix(sizeof(Candidate))) {
+    Candidate candidate;
+    std::memcpy(&candidate, array.data(), sizeof(candidate));
+    if (candidate.key > top_k.GetThreshold()) return;
+    top_k.Offer(candidate);
+  }
+}
+
+std::vector<Hit> OrderByDistance(TopK top_k) {
+  std::vector<Hit> hits;
+  for (const Candidate& candidate : std::move(top_k).TakeSorted()) {
+    hits.push_back({candidate.id, candidate.distance});
+  }
+  std::ranges::sort(
+      hits, {}, [](const Hit& hit) { return std::tie(hit.distance, hit.id); });
+  return hits;
+}
+
+// The tail is scanned last, because the segments' threshold then spares nearly
+// all of its rescoring.
+void MergeWithTail(const TailSnapshot& tail, MatrixView queries, size_t k,
+                   std::span<SegmentMatches> matches) {
+  std::vector<TopK> top_ks(matches.size(), TopK(k));
+  for (size_t i = 0; i < matches.size(); ++i) {
+    for (const std::string_view array : matches[i].candidate_arrays) {
+      OfferCandidates(array, top_ks[i]);
+    }
+  }
+  tail.Scan(queries, top_ks);
+  for (size_t i = 0; i < matches.size(); ++i) {
+    SearchResult& result = matches[i].result;
+    result.hits = OrderByDistance(std::move(top_ks[i]));
+    result.stats.tail_row_count = tail.GetRowCount();
+    result.stats.scanned_row_count += tail.GetRowCount();
+  }
+}
+
+}  // namespace
+
+Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
+    const SearchContext& context, const ReadScope& scope, MatrixView queries,
+    const SearchOptions& options, MonotonicTime tail_deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<SegmentMatches> matches,
+      co_await SearchSegments(context, scope, queries, options));
+  const auto is_refused = [&](const SegmentMatches& query_matches) {
+    return !options.allow_partial &&
+           !query_matches.result.missing_segment_ids.empty();
+  };
+
+  if (!std::ranges::all_of(matches, is_refused) &&
+      !co_await RunQueryChunks(
+          context.loop, context.executor, matches.size(), tail_deadline,
+          [&](size_t begin, size_t count) {
+            MergeWithTail(scope.snapshot.tail, queries.GetRows(begin, count),
+                          options.k, std::span(matches).subspan(begin, count));
+          })) {
+    co_return absl::DeadlineExceededError(
+        "the deadline passed during the tail scan");
+  }
+
+  std::vector<absl::StatusOr<SearchResult>> results;
+  results.reserve(matches.size());
+  for (SegmentMatches& query_matches : matches) {
+    if (is_refused(query_matches)) {
+      results.emplace_back(
+          MakeMissingSegmentsError(query_matches.result.missing_segment_ids,
+                                   query_matches.outcome->last_error));
+    } else {
+      results.emplace_back(std::move(query_matches.result));
+    }
+  }
+  co_return results;
+}
+
+}  // namespace sivf

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <string>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "base/types.h"
+
+namespace sivf {
+
+// What one coordinator has observed of the workers: the basis of replica choice
+// and hedging. Performs no I/O and reads no clock. Not thread-safe.
+class WorkerTracker {
+ public:
+  // Lower is better: whether the worker appears unresponsive, then the number
+  // of segment reads that it has not answered. A paused worker sends no latency
+  // samples, but both components notice it.
+  using Cost = std::pair<bool, size_t>;
+
+  static constexpr Duration kMinHedgeDelay = 4ms;
+  static constexpr Duration kMaxHedgeDelay = 25ms;
+  // How long a worker is avoided after a failure.
+  static constexpr Duration kFailurePenalty = 1s;
+  // Hedges are limited to one per this many requests, after an initial burst.
+  static constexpr size_t kRequestsPerHedge = 10;
+  static constexpr size_t kMaxHedgeBurst = 200;
+
+  Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
+
+  // Each RecordRequest is followed by one RecordResponse or RecordFailure with
+  // the same `segment_count`.
+  void RecordRequest(const NodeId& node_id, size_t segment_count,
+                     MonotonicTime now);
+  // `overhead` is the latency beyond the expected scan time.
+  void RecordResponse(const NodeId& node_id, size_t segment_count,
+                      Duration overhead, MonotonicTime now);
+  void RecordFailure(const NodeId& node_id, size_t segment_count,
+                     MonotonicTime now);
+
+  // Returns an overhead that few recent responses exceeded.
+  Duration GetHedgeDelay() const;
+
+  // Returns whether the budget allows a hedge, and charges it if so.
+  bool TryChargeHedge();
+
+ private:
+  struct WorkerState {
+    size_t outstanding_segment_count = 0;
+    // The last response, or the request that ended an idle period.
+    MonotonicTime last_activity_time;
+    MonotonicTime penalty_end_time = MonotonicTime::min();
+  };
+
+  absl::flat_hash_map<NodeId, WorkerState> workers_;
+  Duration mean_overhead_{};
+  Duration mean_deviation_{};
+  size_t hedge_credit_ = kMaxHedgeBurst * kRequestsPerHedge;
+};
+
+}  // namespace sivf

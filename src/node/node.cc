@@ -1,0 +1,42 @@
+#include "node/node.h"
+
+#include <functional>
+#include <utility>
+#include <vector>
+
+namespace sivf {
+namespace {
+
+Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>> FindNeighbors(
+    Coordinator* coordinator, std::shared_ptr<Collection> collection,
+    RowBatch queries, uint32_t k, uint32_t probe_count) {
+  const SearchOptions options{
+      .k = k, .probe_count = probe_count, .timeout = kMaxSearchTimeout};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<SearchResult> results,
+      co_await coordinator->SearchCollection(std::move(collection),
+                                             queries.GetVectors(), options));
+  std::vector<std::vector<Neighbor>> neighbors;
+  for (const SearchResult& result : results) {
+    neighbors.emplace_back();
+    for (const Hit& hit : result.hits) {
+      neighbors.back().push_back({hit.id, hit.distance});
+    }
+  }
+  co_return neighbors;
+}
+
+}  // namespace
+
+Node::Node(const NodeContext& context, const NodeOptions& options)
+    : directory_(ClusterDirectory::Start(context, options.registration)),
+      registry_(context, *directory_),
+      worker_(Worker::Start(context, *directory_, registry_, options.worker)),
+      coordinator_(context, *directory_, registry_, *worker_,
+                   std::bind_front(&Worker::CheckReadiness, worker_.get()),
+                   options.coordinator),
+      controller_(Controller::Start(
+          context, *directory_, registry_,
+          std::bind_front(FindNeighbors, &coordinator_), options.controller)) {}
+
+}  // namespace sivf

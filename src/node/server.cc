@@ -1,0 +1,132 @@
+#include "node/server.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <csignal>
+#include <cstdlib>
+#include <cstring>
+#include <memory>
+#include <string_view>
+
+#include "api/http_server.h"
+#include "base/logging.h"
+#include "base/thread_pool.h"
+#include "cluster/etcd_store.h"
+#include "kernels/instruction_set.h"
+#include "rpc/asio_event_loop.h"
+#include "rpc/network_address.h"
+#include "rpc/tcp_transport.h"
+
+namespace sivf {
+namespace {
+
+// Background work gets about a tenth of a contended core.
+constexpr int kBackgroundNiceness = 10;
+
+// Disk threads mostly wait, and a log sync must not queue behind file copies.
+constexpr size_t kDiskThreadCount = 16;
+
+// A request costs its HTTP thread a fraction of what its scan costs.
+constexpr size_t kQueryThreadsPerHttpThread = 4;
+
+// Reserves `directory` for `node_id`: against other processes until this one
+// exits, and against other node IDs for good.
+absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
+                                const NodeId& node_id) {
+  SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0 || flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("cannot lock %s: %s", directory.string(),
+                        errno == EWOULDBLOCK ? "another node is using it"
+                                             : std::strerror(errno)));
+  }
+  const Path path = directory / "node_id";
+  const absl::StatusOr<std::string> owner = ReadWholeFile(file_system, path);
+  if (absl::IsNotFound(owner.status())) {
+    return WriteFileAtomically(file_system, path, node_id);
+  }
+  if (!owner.ok() || *owner == node_id) return owner.status();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s names node '%s', expected '%s'", path.string(), *owner, node_id));
+}
+
+// Each client connection needs a file descriptor.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+absl::StatusOr<std::string> GetAdvertisedAddress(
+    const std::string& listen_address, const std::string& advertised_host) {
+  SIVF_ASSIGN_OR_RETURN(NetworkAddress address,
+                        ParseNetworkAddress(listen_address));
+  if (!advertised_host.empty()) address.host = advertised_host;
+  if (address.host == "0.0.0.0" || address.host == "::" || address.port == 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "others cannot connect to %s; give a port and --advertised-host",
+        listen_address));
+  }
+  return address.ToString();
+}
+
+}  // namespace
+
+absl::Status RunServer(ServerOptions options) {
+  proto::NodeRegistration& registration = options.node.registration;
+  const NodeId node_id = registration.node_id();
+  SIVF_ASSIGN_OR_RETURN(
+      *registration.mutable_rpc_address(),
+      GetAdvertisedAddress(options.rpc_address, options.advertised_host));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string http_address,
+      GetAdvertisedAddress(options.http_address, options.advertised_host));
+  registration.set_http_endpoint("http://" + http_address);
+
+  FileSystem& file_system = GetPosixFileSystem();
+  SIVF_RETURN_IF_ERROR(
+      ClaimDataDirectory(file_system, options.data_directory, node_id));
+  RaiseOpenFileLimit();
+  // A closed log pipe or a file size limit must fail a write, not end the node.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<Transport> transport,
+      TcpTransport::Listen(loop, node_id, options.rpc_address));
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
+                        CreateEtcdStore(loop, options.etcd_endpoints));
+  ThreadPool query_pool("sivf-query", options.thread_count);
+  ThreadPool background_pool("sivf-background", options.thread_count,
+                             kBackgroundNiceness);
+  ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
+  const NodeContext context{node_id,    options.data_directory,
+                            loop,       *transport,
+                            *store,     file_system,
+                            query_pool, background_pool,
+                            disk_pool};
+  Node node(context, options.node);
+  const absl::StatusOr<std::unique_ptr<HttpServer>> http_server =
+      HttpServer::Start(options.http_address,
+                        std::max<size_t>(1, options.thread_count /
+                                                kQueryThreadsPerHttpThread),
+                        loop, node.GetService());
+  if (!http_server.ok()) {
+    // The node's tasks have started, so its components cannot be destroyed.
+    LogError("%s", http_server.status().message());
+    std::_Exit(EXIT_FAILURE);
+  }
+  LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
+          registration.http_endpoint(), options.thread_count,
+          GetInstructionSetName(GetInstructionSet()));
+  while (true) loop.Run();
+}
+
+}  // namespace sivf
