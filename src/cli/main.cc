@@ -2,6 +2,7 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/serve_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("A distributed vector search engine.", "sivf");
@@ -13,6 +14,7 @@ int main(int argc, char** argv) {
   });
 
   // Subcommands, in the order of the help text.
+  sivf::AddServeCommand(app);
 
   try {
     app.parse(argc, argv);

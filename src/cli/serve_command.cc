@@ -1,4 +1,4 @@
-// sivf serve: one node in the foreground.
+#include "cli/serve_command.h"
 
 #include <CLI/CLI.hpp>
 #include <algorithm>

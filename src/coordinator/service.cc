@@ -17,8 +17,9 @@ std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status) {
 
 absl::Status AttachMissingSegmentIds(
     absl::Status status, const std::vector<SegmentId>& segment_ids) {
+  const std::string_view bytes = ViewAsBytes(segment_ids);
   status.SetPayload(kMissingSegmentsUrl,
-                    absl::Cord(std::string(ViewAsBytes(segment_ids))));
+                    absl::Cord(absl::string_view(bytes.data(), bytes.size())));
   return status;
 }
 

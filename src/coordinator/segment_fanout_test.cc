@@ -1,0 +1,122 @@
+#include "coordinator/segment_fanout.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "coordinator/fanout_driver.h"
+#include "simulation/random.h"
+
+namespace sivf {
+namespace {
+
+using State = SegmentFanout::State;
+using testing::ElementsAre;
+
+constexpr MonotonicTime kStart{1h};
+constexpr MonotonicTime kDeadline = kStart + 1s;
+constexpr MonotonicTime kHedgeTime = kStart + WorkerTracker::kMinHedgeDelay;
+
+class SegmentFanoutTest : public testing::Test {
+ protected:
+  // Segment i + 1 is held by the nodes named by the letters of `holders[i]`.
+  SegmentFanout StartFanout(const std::vector<std::string>& holders) {
+    SegmentList segments;
+    for (const std::string& letters : holders) {
+      proto::SegmentInfo& segment = storage_.emplace_back();
+      segment.set_segment_id(segments.size() + 1);
+      for (const char letter : letters) segment.add_node_ids(NodeId(1, letter));
+      segments.push_back(&segment);
+    }
+    return {segments, Duration::zero(), tracker_, kStart, kDeadline};
+  }
+
+  static std::string GetAskedNodes(const SegmentFanout& fanout) {
+    std::string letters;
+    for (const auto& attempt : fanout.GetAttempts()) letters += attempt.node_id;
+    return letters;
+  }
+
+  std::deque<proto::SegmentInfo> storage_;
+  WorkerTracker tracker_;
+};
+
+TEST_F(SegmentFanoutTest, PrefersHolderWithLessOutstandingWork) {
+  tracker_.RecordRequest("a", 5, kStart);
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ab", "ac"})), "bc");
+}
+
+TEST_F(SegmentFanoutTest, AvoidsSilentHolderDespiteLessOutstandingWork) {
+  tracker_.RecordRequest("a", 1, kStart - 1s);
+  tracker_.RecordRequest("b", 100, kStart);
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ab"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleOutcome(0, /*is_success=*/false, kStart);
+  fanout.HandleTimeout(kStart);
+  ASSERT_EQ(GetAskedNodes(fanout), "ab");
+  fanout.HandleOutcome(1, /*is_success=*/true, kStart);
+  EXPECT_TRUE(fanout.IsComplete());
+}
+
+TEST_F(SegmentFanoutTest, LateResponseSupersedesItsHedges) {
+  tracker_.RecordRequest("b", 5, kStart);
+  tracker_.RecordRequest("c", 5, kStart);
+  SegmentFanout fanout = StartFanout({"ab", "ac"});
+  ASSERT_EQ(fanout.HandleTimeout(kStart), kHedgeTime);
+  fanout.HandleTimeout(kHedgeTime);
+  ASSERT_EQ(GetAskedNodes(fanout), "abc");
+
+  fanout.HandleOutcome(1, /*is_success=*/true, kHedgeTime);
+  EXPECT_THAT(GetSegmentIds(fanout.GetMissingSegments()), ElementsAre(2));
+  fanout.HandleOutcome(0, /*is_success=*/true, kHedgeTime);
+  EXPECT_TRUE(fanout.IsComplete());
+  EXPECT_EQ(fanout.GetAttempts()[1].state, State::kSuperseded);
+}
+
+TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
+  while (tracker_.TryChargeHedge()) {
+  }
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kHedgeTime);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  fanout.HandleTimeout(kStart + 250ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
+// Nodes a and b never reply; the others fail or reply at random times.
+TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
+  const std::vector<std::string> holders = {"ab", "ac", "bd",  "cd",
+                                            "ba", "ae", "abe", "cde"};
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    SegmentFanout fanout = StartFanout(holders);
+    const auto& attempts = fanout.GetAttempts();
+    for (MonotonicTime now = kStart; now < kDeadline; now += 2ms) {
+      const size_t index = random.GenerateIndex(attempts.size());
+      if (attempts[index].node_id > "b") {
+        fanout.HandleOutcome(
+            index, now > kStart + 100ms || random.GenerateBool(), now);
+      }
+      fanout.HandleTimeout(now);
+    }
+
+    std::vector<SegmentId> accepted_ids;
+    for (const auto& attempt : attempts) {
+      if (attempt.state != State::kAccepted) continue;
+      std::ranges::copy(GetSegmentIds(attempt.segments),
+                        std::back_inserter(accepted_ids));
+    }
+    ASSERT_THAT(accepted_ids, testing::UnorderedElementsAre(2, 3, 4, 6, 7, 8));
+    ASSERT_THAT(GetSegmentIds(fanout.GetMissingSegments()), ElementsAre(1, 5));
+  }
+}
+
+}  // namespace
+}  // namespace sivf

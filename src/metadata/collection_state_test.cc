@@ -1,0 +1,200 @@
+#include "metadata/collection_state.h"
+
+#include <google/protobuf/text_format.h>
+
+#include <limits>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/test_support.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using TailRows = std::map<RowId, float>;
+
+class CollectionStateTest : public testing::Test {
+ protected:
+  CollectionStateTest() {
+    proto::CollectionSettings settings;
+    settings.set_dimension(1);
+    settings.set_replication_factor(2);
+    state_ = std::make_unique<CollectionState>(settings);
+  }
+
+  absl::Status Apply(const std::string& text) {
+    proto::Command command;
+    SIVF_CHECK(google::protobuf::TextFormat::ParseFromString(text, &command));
+    return state_->ApplyCommand(++index_, command);
+  }
+
+  absl::Status UpsertRow(RowId id, float value, uint64_t session_id = 0) {
+    proto::Command command;
+    proto::WriteRows& write = *command.mutable_write_rows();
+    write.add_upsert_ids(id);
+    *write.mutable_upsert_vectors() = ViewAsBytes(std::vector{value});
+    write.set_session_id(session_id);
+    return state_->ApplyCommand(++index_, command);
+  }
+
+  LogIndex BeginTransaction(const std::string& locks) {
+    EXPECT_OK(Apply("begin_transaction {" + locks + "}"));
+    return index_;
+  }
+
+  // Commits one new segment, with `fields` added to the edit.
+  absl::Status CommitSegment(LogIndex transaction_id, const std::string& fields,
+                             const std::string& holders = "['a', 'b']") {
+    return Apply(absl::StrFormat(
+        "commit_transactions { transaction_ids: %1$d "
+        "added_models { fingerprint: 'f' } current_fingerprint: 'f' "
+        "added_segments { fingerprint: 'f' base_index: %1$d node_ids: %2$s } "
+        "%3$s }",
+        transaction_id, holders, fields));
+  }
+
+  TailRows GetTailRows() const {
+    TailRows rows;
+    state_->GetSnapshot().tail.VisitRows(
+        [&](RowId id, LogIndex, std::span<const float> row) {
+          rows[id] = row[0];
+        });
+    return rows;
+  }
+
+  const proto::Manifest& GetManifest() const {
+    return *state_->GetSnapshot().manifest;
+  }
+
+  std::unique_ptr<CollectionState> state_;
+  LogIndex index_ = 0;
+};
+
+TEST_F(CollectionStateTest, RetriedWriteDoesNotUndoLaterDelete) {
+  ASSERT_OK(Apply("open_session {}"));
+  ASSERT_OK(UpsertRow(7, 1, /*session_id=*/1));
+  ASSERT_OK(Apply("write_rows { delete_ids: 7 }"));
+  ASSERT_OK(UpsertRow(7, 1, /*session_id=*/1));
+  EXPECT_EQ(GetTailRows(), TailRows());
+}
+
+TEST_F(CollectionStateTest, RejectsInvalidVectorAndUnknownSession) {
+  EXPECT_THAT(UpsertRow(7, std::numeric_limits<float>::infinity()),
+              IsError(StatusCode::kInvalidArgument, "non-finite"));
+  EXPECT_THAT(UpsertRow(7, 1, /*session_id=*/9),
+              IsError(StatusCode::kInvalidArgument, "session"));
+  EXPECT_EQ(GetTailRows(), TailRows());
+}
+
+TEST_F(CollectionStateTest, FlushKeepsWritesThatFollowItsTransaction) {
+  ASSERT_OK(UpsertRow(1, 1));
+  ASSERT_OK(UpsertRow(2, 2));
+  const LogIndex transaction_id = BeginTransaction("lock_tail: true");
+  ASSERT_OK(UpsertRow(2, 20));
+  const Snapshot before = state_->GetSnapshot();
+  ASSERT_OK(CommitSegment(transaction_id, "flush_tail: true"));
+
+  EXPECT_EQ(GetTailRows(), (TailRows{{2, 20}}));
+  EXPECT_FALSE(state_->GetSnapshot().changes.HasChanged(1, transaction_id));
+  EXPECT_TRUE(state_->GetSnapshot().changes.HasChanged(2, transaction_id));
+  EXPECT_EQ(before.tail.GetRowCount(), 2);
+  EXPECT_EQ(before.manifest->segments_size(), 0);
+}
+
+TEST_F(CollectionStateTest, ImportHidesOnlyTailRowsThatPrecedeIt) {
+  ASSERT_OK(UpsertRow(1, 1));
+  const LogIndex transaction_id = BeginTransaction("lock_tail: true");
+  ASSERT_OK(UpsertRow(2, 2));
+  ASSERT_OK(CommitSegment(transaction_id, "hidden_tail_ids: [1, 2]"));
+
+  EXPECT_EQ(GetTailRows(), (TailRows{{2, 2}}));
+  EXPECT_FALSE(state_->GetSnapshot().changes.HasChanged(1, transaction_id));
+}
+
+TEST_F(CollectionStateTest, RejectedCommitChangesNothing) {
+  ASSERT_OK(UpsertRow(1, 1));
+  const LogIndex transaction_id = BeginTransaction("lock_tail: true");
+  const proto::Manifest* before = &GetManifest();
+  EXPECT_THAT(CommitSegment(transaction_id, "flush_tail: true", "['a', 'a']"),
+              IsError(StatusCode::kAborted, "1 distinct holders"));
+  EXPECT_THAT(CommitSegment(transaction_id, "removed_segment_ids: 4"),
+              IsError(StatusCode::kInvalidArgument, "locks segment 4"));
+  EXPECT_EQ(&GetManifest(), before);
+  EXPECT_EQ(GetTailRows(), (TailRows{{1, 1}}));
+}
+
+TEST_F(CollectionStateTest, RejectsConflictingTransactions) {
+  ASSERT_OK(CommitSegment(BeginTransaction(""), ""));
+  BeginTransaction("lock_tail: true segment_ids: 1");
+  for (const std::string locks :
+       {"lock_tail: true", "lock_all_segments: true", "segment_ids: 2"}) {
+    EXPECT_THAT(Apply("begin_transaction {" + locks + "}"),
+                IsError(StatusCode::kAborted, "locked"));
+  }
+}
+
+TEST_F(CollectionStateTest, ClaimFencesEarlierController) {
+  ASSERT_OK(Apply("claim_collection {}"));
+  const LogIndex transaction_id = BeginTransaction("");
+  ASSERT_OK(Apply("claim_collection {}"));
+  EXPECT_THAT(CommitSegment(transaction_id, ""),
+              IsError(StatusCode::kAborted, "not open"));
+  EXPECT_THAT(Apply("controller_token: 1 begin_transaction {}"),
+              IsError(StatusCode::kPermissionDenied, "is 1, expected 3"));
+}
+
+TEST_F(CollectionStateTest, JobEitherFailsOrPublishes) {
+  ASSERT_OK(Apply("submit_job {}"));
+  ASSERT_OK(Apply("submit_job {}"));
+  ASSERT_OK(Apply("finish_job { job_id: 1 error_code: 1 }"));
+  const LogIndex transaction_id = BeginTransaction("");
+  EXPECT_THAT(CommitSegment(transaction_id, "job_id: 1"),
+              IsError(StatusCode::kAborted, "not running"));
+  ASSERT_OK(CommitSegment(transaction_id, "job_id: 2"));
+  ASSERT_OK(Apply("finish_job { job_id: 2 error_code: 1 }"));
+  EXPECT_EQ(FindJob(GetManifest(), 1)->state(), proto::Job::FAILED);
+  EXPECT_EQ(FindJob(GetManifest(), 2)->state(), proto::Job::SUCCEEDED);
+}
+
+TEST_F(CollectionStateTest, CommitImportRequiresEveryPart) {
+  ASSERT_OK(Apply("submit_job { job { kind: IMPORT } }"));
+  const std::string commit =
+      "commit_import { job_id: 1 options { part_count: 2 } }";
+  ASSERT_OK(Apply("add_import_part { job_id: 1 part { part_index: 1 } }"));
+  ASSERT_OK(Apply("add_import_part { job_id: 1 part { part_index: 1 } }"));
+  EXPECT_THAT(Apply(commit),
+              IsError(StatusCode::kInvalidArgument, "has 1 parts, expected 2"));
+  ASSERT_OK(Apply("add_import_part { job_id: 1 part { part_index: 0 } }"));
+  ASSERT_OK(Apply(commit));
+  EXPECT_EQ(FindJob(GetManifest(), 1)->parts(0).part_index(), 0);
+}
+
+TEST_F(CollectionStateTest, BoundsStoredRowsOfUnflushedTail) {
+  for (int i = 0; i < 100'000; ++i) ASSERT_OK(UpsertRow(i % 2, i));
+  EXPECT_LT(state_->GetSnapshot().tail.GetStoredRowCount(), 20'000);
+  EXPECT_EQ(GetTailRows(), (TailRows{{0, 99'998}, {1, 99'999}}));
+}
+
+TEST_F(CollectionStateTest, CheckpointHoldsStateAtCapture) {
+  ASSERT_OK(Apply("open_session {}"));
+  ASSERT_OK(CommitSegment(BeginTransaction(""), ""));
+  ASSERT_OK(UpsertRow(1, 1, /*session_id=*/1));
+  ASSERT_OK(Apply("write_rows { delete_ids: 5 }"));
+  const LogIndex checkpoint_index = index_;
+  auto serialize = state_->CaptureCheckpoint();
+  ASSERT_OK(UpsertRow(2, 2));
+
+  ASSERT_OK_AND_ASSIGN(state_, CollectionState::RestoreCheckpoint(
+                                   checkpoint_index, serialize()));
+  ASSERT_OK(UpsertRow(1, 10, /*session_id=*/1));
+  EXPECT_EQ(GetTailRows(), (TailRows{{1, 1}}));
+  EXPECT_TRUE(state_->GetSnapshot().changes.HasChanged(
+      5, GetManifest().segments(0).base_index()));
+}
+
+}  // namespace
+}  // namespace sivf
