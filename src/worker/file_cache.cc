@@ -38,6 +38,11 @@ absl::StatusOr<std::shared_ptr<const DeleteBitmap>> ParseBitmap(
                         ReadVerifiedContents(file, info.delete_bitmap()));
   SIVF_ASSIGN_OR_RETURN(DeleteBitmap bitmap,
                         DeleteBitmap::Parse(contents, info.row_count()));
+  if (bitmap.GetDeletedCount() != info.deleted_row_count()) {
+    return absl::DataLossError(
+        absl::StrFormat("the bitmap marks %d rows, expected %d",
+                        bitmap.GetDeletedCount(), info.deleted_row_count()));
+  }
   return std::make_shared<const DeleteBitmap>(std::move(bitmap));
 }
 

@@ -10,8 +10,11 @@
 namespace sivf {
 namespace {
 
-// A holder may queue many reads for its disk, and a part has no other holder.
-constexpr Duration kRemoteReadTimeout = 20s;
+// How long a paused holder delays the failover to the next one.
+constexpr Duration kFailoverTimeout = 5s;
+
+// The last holder may only be slow, with many reads queued for its disk.
+constexpr Duration kLastHolderTimeout = 20s;
 
 Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
     const TaskContext& task, const proto::ReadRowsRequest& request) {
@@ -82,11 +85,11 @@ absl::StatusOr<RowChunk> ParseRowChunk(
 
 Task<absl::StatusOr<RowChunk>> ReadRemoteRows(
     const TaskContext& task, const proto::ReadRowsRequest& request,
-    const NodeId& holder_id) {
+    const NodeId& holder_id, Duration timeout) {
   const NodeContext& node = task.context.node;
   const auto response = co_await node.GetRpc().Call(
       holder_id, kReadRows, request,
-      std::min(task.deadline, node.loop.GetTime() + kRemoteReadTimeout));
+      std::min(task.deadline, node.loop.GetTime() + timeout));
   SIVF_CO_RETURN_IF_ERROR(
       AddContext(response.status(), "reading rows from node " + holder_id));
   co_return co_await task.RunInBackground([&] {
@@ -112,7 +115,9 @@ Task<absl::StatusOr<RowChunk>> ReadRows(const TaskContext& task,
   });
   for (const NodeId& holder_id : holder_ids) {
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
-    chunk = co_await ReadRemoteRows(task, request, holder_id);
+    chunk = co_await ReadRemoteRows(
+        task, request, holder_id,
+        holder_id == holder_ids.back() ? kLastHolderTimeout : kFailoverTimeout);
     if (chunk.ok()) break;
     failed_node_ids.insert(holder_id);
   }

@@ -87,11 +87,15 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
   ListId list_id = 0;
   SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](RowPosition position) {
     const RowId id = segment.GetRowId(position);
+    // Verifies the ID too, before it can make a live row appear dead.
+    std::span<const float> vector;
+    if (selection.columns() == Selection::ALL) {
+      SIVF_ASSIGN_OR_RETURN(vector, segment.GetVector(position));
+    }
     if (!live.IsLive(changes, position, id)) return absl::OkStatus();
     ++chunk.row_count;
     if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
     if (selection.columns() != Selection::ALL) return absl::OkStatus();
-    SIVF_ASSIGN_OR_RETURN(const auto vector, segment.GetVector(position));
     chunk.rows.AppendRow(id, vector);
     while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
     chunk.list_ids.push_back(list_id);

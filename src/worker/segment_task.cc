@@ -176,9 +176,10 @@ Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildSegments(
 
   RowStream stream(task);
   stream.AssignLists(model);
-  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+  SIVF_CO_ASSIGN_OR_RETURN(uint64_t row_count,
                            co_await stream.AddSources(request.sources()));
-  if (row_count == 0) co_return proto::BuildSegmentsResponse();
+  // The count only sizes the output. Verified reads decide which rows exist.
+  row_count = std::max<uint64_t>(row_count, 1);
   const uint64_t segment_count = DivideRoundingUp(
       row_count,
       std::min(request.max_segment_rows(),
