@@ -14,6 +14,7 @@
 #include "api/json_decoder.h"
 #include "formats/quoted_text.h"
 #include "kernels/distance.h"
+#include "metadata/transaction_edits.h"
 
 namespace sivf {
 namespace {
@@ -21,7 +22,6 @@ namespace {
 constexpr bool kRequired = true;
 constexpr uint64_t kMaxUint32 = std::numeric_limits<uint32_t>::max();
 constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
-constexpr uint64_t kMinReplicationFactor = 2;
 constexpr size_t kMaxSessionIdBytes = 128;
 
 absl::Status DecodeObject(std::string_view body,

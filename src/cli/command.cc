@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <utility>
 
+#include "api/json_decoder.h"
+
 namespace sivf {
 
 void SetCommandAction(CLI::App& command, std::function<absl::Status()> action) {
@@ -25,6 +27,21 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
       ->allow_extra_args(false)
       ->required();
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
+}
+
+CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
+                              std::optional<uint64_t>& value, uint64_t min,
+                              uint64_t max, const std::string& description) {
+  const auto parse = [&value, name, min, max](const std::string& text) {
+    const absl::StatusOr<uint64_t> parsed = ParseInteger(text, min, max);
+    if (!parsed.ok()) {
+      throw CLI::ValidationError(
+          absl::StrFormat("%s %s", name, GetMessage(parsed.status())));
+    }
+    value = *parsed;
+  };
+  return command.add_option_function<std::string>(name, parse, description)
+      ->type_name("N");
 }
 
 }  // namespace sivf

@@ -4,7 +4,9 @@
 #pragma once
 
 #include <CLI/App.hpp>
+#include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -25,5 +27,11 @@ struct ClientOptions {
 // Adds --endpoint (required, repeatable) and --json. `options` must outlive the
 // parsing of the command line.
 void AddClientOptions(CLI::App& command, ClientOptions& options);
+
+// Adds an option whose value is a decimal integer in [`min`, `max`]. CLI11's
+// own conversion would read "010" as 8, and accept -1 and overflow as unsigned.
+CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
+                              std::optional<uint64_t>& value, uint64_t min,
+                              uint64_t max, const std::string& description);
 
 }  // namespace sivf

@@ -2,7 +2,10 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/import_command.h"
+#include "cli/search_command.h"
 #include "cli/serve_command.h"
+#include "cli/status_command.h"
 
 int main(int argc, char** argv) {
   CLI::App app("A distributed vector search engine.", "sivf");
@@ -15,6 +18,9 @@ int main(int argc, char** argv) {
 
   // Subcommands, in the order of the help text.
   sivf::AddServeCommand(app);
+  sivf::AddImportCommand(app);
+  sivf::AddSearchCommand(app);
+  sivf::AddStatusCommand(app);
 
   try {
     app.parse(argc, argv);

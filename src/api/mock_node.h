@@ -1,0 +1,95 @@
+// A real HTTP server in front of a mock Service, for tests.
+
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <utility>
+
+#include "api/http_server.h"
+#include "rpc/asio_event_loop.h"
+
+namespace sivf {
+
+class MockService : public Service {
+ public:
+  using Identity = std::optional<WriteIdentity>;
+
+  MOCK_METHOD(Result<CollectionDescription>, CreateCollection,
+              (std::string, proto::CollectionSettings), (override));
+  MOCK_METHOD(Result<CollectionDescription>, DescribeCollection, (std::string),
+              (override));
+  MOCK_METHOD(Result<CollectionDescription>, UpdateCollection,
+              (std::string, SettingsUpdate), (override));
+  MOCK_METHOD(Task<absl::Status>, DropCollection, (std::string), (override));
+  MOCK_METHOD(Result<std::vector<std::string>>, ListCollections, (),
+              (override));
+  MOCK_METHOD(Result<std::string>, CreateSession, (std::string), (override));
+  MOCK_METHOD(Result<LogIndex>, UpsertRows,
+              (std::string, std::vector<RowId>, RequestVectors, Identity),
+              (override));
+  MOCK_METHOD(Result<LogIndex>, DeleteRows,
+              (std::string, std::vector<RowId>, Identity), (override));
+  MOCK_METHOD(Result<RowBatch>, GetRows, (std::string, std::vector<RowId>),
+              (override));
+  MOCK_METHOD(Result<std::vector<SearchResult>>, Search,
+              (std::string, SearchRequest), (override));
+  MOCK_METHOD(Result<std::string>, StartCompaction, (std::string, bool),
+              (override));
+  MOCK_METHOD(Result<std::string>, StartTraining, (std::string, uint32_t),
+              (override));
+  MOCK_METHOD(Result<std::string>, StartImport, (std::string), (override));
+  MOCK_METHOD(Task<absl::Status>, AddImportPart, (ImportPart), (override));
+  MOCK_METHOD(Task<absl::Status>, CommitImport, (std::string, ImportOptions),
+              (override));
+  MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));
+  MOCK_METHOD(Result<JobDescription>, DescribeJob, (std::string, Duration),
+              (override));
+  MOCK_METHOD(absl::StatusOr<ClusterDescription>, DescribeCluster, (),
+              (override));
+  MOCK_METHOD(absl::Status, CheckReadiness, (), (override));
+};
+
+// Converts to a Task of any type that can be constructed from `value`.
+template <typename Value>
+struct ReadyResult {
+  template <typename T>
+  operator Task<T>() const {  // NOLINT(google-explicit-constructor)
+    return [](T result) -> Task<T> { co_return result; }(value);
+  }
+  Value value;
+};
+
+// The action of a mock method that yields `value`.
+template <typename Value>
+auto Yield(Value value) {
+  return [value](const auto&...) { return ReadyResult<Value>{value}; };
+}
+
+// Serves on a free loopback port. An unexpected call fails the test.
+class MockNode {
+ public:
+  explicit MockNode(const HttpLimits& limits = {})
+      : server_(*HttpServer::Start("127.0.0.1:0", /*thread_count=*/1, loop_,
+                                   service_, limits)),
+        loop_thread_([this] { loop_.Run(); }) {}
+  ~MockNode() { loop_.Stop(); }
+
+  MockService& GetService() { return service_; }
+  EventLoop& GetLoop() { return loop_; }
+  uint16_t GetPort() const { return server_->GetPort(); }
+  std::string GetEndpoint() const {
+    return absl::StrFormat("http://127.0.0.1:%d", GetPort());
+  }
+
+ private:
+  testing::StrictMock<MockService> service_;
+  AsioEventLoop loop_;
+  std::unique_ptr<HttpServer> server_;
+  std::jthread loop_thread_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,79 @@
+#include "client/cluster_client.h"
+
+#include "api/mock_node.h"
+#include "base/async.h"
+#include "base/test_support.h"
+#include "client/cluster_status.h"
+#include "client/json_fields.h"
+
+namespace sivf {
+namespace {
+
+using testing::Return;
+
+class ClusterClientTest : public testing::Test {
+ protected:
+  absl::StatusOr<std::string> ListCollections(Duration timeout,
+                                              CallOptions options = {}) {
+    return loop_.RunTask(client_->CallForText(
+        {"GET", "/v1/collections"}, loop_.GetTime() + timeout, options));
+  }
+
+  MockNode first_;
+  MockNode second_;
+  AsioEventLoop loop_;
+  const std::unique_ptr<ClusterClient> client_ = *ClusterClient::Create(
+      loop_, {first_.GetEndpoint(), second_.GetEndpoint()});
+};
+
+TEST_F(ClusterClientTest, MovesToTheNextEndpointAndStaysThere) {
+  EXPECT_CALL(first_.GetService(), ListCollections)
+      .WillOnce(Yield(absl::UnavailableError("catching up")));
+  EXPECT_CALL(second_.GetService(), ListCollections)
+      .WillOnce(Yield(std::vector<std::string>{"c"}))
+      .WillOnce(Yield(absl::NotFoundError("final")));
+  EXPECT_EQ(ListCollections(1min).value_or(""), R"({"collections":["c"]})");
+  EXPECT_EQ(ListCollections(1min).status(), absl::NotFoundError("final"));
+}
+
+Service::Result<std::vector<std::string>> ListAfterOneHour(EventLoop& loop) {
+  co_await SleepFor(loop, 1h);
+  co_return std::vector<std::string>();
+}
+
+TEST_F(ClusterClientTest, AbandonsAnEndpointThatDoesNotAnswer) {
+  EXPECT_CALL(first_.GetService(), ListCollections).WillRepeatedly([&] {
+    return ListAfterOneHour(first_.GetLoop());
+  });
+  EXPECT_CALL(second_.GetService(), ListCollections)
+      .WillRepeatedly(Yield(std::vector<std::string>()));
+  EXPECT_OK(ListCollections(1min, {.attempt_timeout = 200ms}));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(
+      ListCollections(200ms, {.endpoint_index = 0}).status()));
+}
+
+TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
+  ClusterDescription cluster{.nodes = {{}, {}}, .collections = {{.name = "c"}}};
+  cluster.nodes[0].registration.set_http_endpoint(first_.GetEndpoint());
+  cluster.nodes[1].registration.set_http_endpoint(second_.GetEndpoint());
+  EXPECT_CALL(first_.GetService(), DescribeCluster).WillOnce(Return(cluster));
+  EXPECT_CALL(first_.GetService(), CheckReadiness)
+      .WillOnce(Return(absl::OkStatus()));
+  EXPECT_CALL(second_.GetService(), CheckReadiness)
+      .WillOnce(Return(absl::UnavailableError("waiting for the log")));
+  EXPECT_CALL(first_.GetService(), DescribeCollection("c"))
+      .WillRepeatedly(Yield(absl::UnavailableError("no leader")));
+
+  ASSERT_OK_AND_ASSIGN(const auto status, loop_.RunTask(FetchClusterStatus(
+                                              loop_, {first_.GetEndpoint()})));
+  const boost::json::array& nodes = GetArrayField(status, "nodes");
+  EXPECT_TRUE(GetBoolField(nodes.at(0), "ready"));
+  EXPECT_EQ(GetStringField(nodes.at(1), "waiting_reason"),
+            "waiting for the log");
+  EXPECT_NE(GetStringField(GetArrayField(status, "collections").at(0),
+                           "unavailable_reason"),
+            "");
+}
+
+}  // namespace
+}  // namespace sivf
