@@ -4,8 +4,6 @@
 #include <bit>
 #include <limits>
 
-#include "absl/container/inlined_vector.h"
-
 namespace sivf {
 namespace {
 
@@ -13,126 +11,63 @@ namespace {
 // tile fit in the L1 cache.
 constexpr size_t kPassQueries = 128;
 
-// A query defers at most this many rows per unit of k, plus the constant.
-constexpr size_t kDeferredRowsPerResult = 4;
-constexpr size_t kMinDeferredRows = 16;
+// Passes the survivors of one tile to the selection of one query.
+struct SurvivorConsumer {
+  void ConsumeSurvivors(const ScreenSurvivors& survivors) const {
+    uint64_t row_mask = survivors.row_mask;
+    if (selection.GetK() == 1 && !std::has_single_bit(row_mask)) {
+      // The upper bound of the best row discards most of the others.
+      const uint64_t best_mask = FindLowestScores(tile, survivors);
+      DeferRows(survivors, best_mask);
+      row_mask &= ~best_mask & FilterScores(tile, query, survivors);
+    }
+    DeferRows(survivors, row_mask);
+  }
 
-// Rescoring prefetches this many rows ahead.
-constexpr size_t kPrefetchRows = 4;
+  void DeferRows(const ScreenSurvivors& survivors, uint64_t row_mask) const {
+    selection.ReserveRows(std::popcount(row_mask));
+    for (; row_mask != 0; row_mask &= row_mask - 1) {
+      const size_t row = std::countr_zero(row_mask);
+      const std::optional<RowId> id = resolve_row(first_row + row);
+      if (!id) continue;
+      selection.DeferRow(
+          *id, rows.GetRow(first_row + row).data(),
+          bounds.BoundSeparation(survivors.scores[row], tile.GetRadius(row)));
+    }
+    if (!selection.IsUpdateDue()) return;
+    selection.UpdateThreshold();
+    bounds.ApplyThreshold(selection.GetThreshold(), query);
+  }
+
+  const ScreenTile& tile;
+  size_t first_row;
+  MatrixView rows;
+  ExactSearch::RowResolver resolve_row;
+  const ScreenQueryBounds& bounds;
+  ScreenQuery& query;
+  ExactSelection& selection;
+};
 
 }  // namespace
 
-// The state of one query. The k-th lowest upper bound is a threshold that costs
-// no distance computation, so rescoring is deferred until it has converged.
-class ExactSearch::Selection {
- public:
-  Selection(Metric metric, std::span<const float> query, TopK& result)
-      : metric_(metric),
-        query_(query),
-        result_(&result),
-        threshold_(ConvertToSeparation(metric, result.GetThreshold())) {}
-
-  // No row with a greater separation is in the result.
-  double GetThreshold() const { return threshold_; }
-
-  size_t GetRescoredRowCount() const { return rescored_row_count_; }
-
-  void DeferRow(RowId id, const float* vector, SeparationBounds bounds) {
-    if (bounds.upper < threshold_) AddUpperBound(bounds.upper);
-    deferred_rows_.push_back({bounds.lower, vector, id});
-    const size_t capacity =
-        kDeferredRowsPerResult * result_->GetK() + kMinDeferredRows;
-    if (deferred_rows_.size() < capacity) return;
-    PruneDeferredRows();
-    if (deferred_rows_.size() > capacity / 2) RescoreDeferredRows();
-  }
-
-  void RescoreDeferredRows() {
-    PruneDeferredRows();
-    size_t prefetched_count = 0;
-    for (size_t i = 0; i < deferred_rows_.size(); ++i) {
-      while (prefetched_count <
-             std::min(i + kPrefetchRows, deferred_rows_.size())) {
-        PrefetchVector(
-            {deferred_rows_[prefetched_count++].vector, query_.size()});
-      }
-      const DeferredRow& row = deferred_rows_[i];
-      const double distance =
-          ComputeDistance(metric_, query_, {row.vector, query_.size()});
-      result_->Offer({distance, distance, row.id});
-    }
-    rescored_row_count_ += deferred_rows_.size();
-    deferred_rows_.clear();
-    threshold_ = std::min(
-        threshold_, ConvertToSeparation(metric_, result_->GetThreshold()));
-  }
-
- private:
-  struct DeferredRow {
-    double lower_bound;
-    const float* vector;
-    RowId id;
-  };
-
-  void AddUpperBound(double bound) {
-    const size_t k = result_->GetK();
-    if (upper_bounds_.size() < k) {
-      upper_bounds_.push_back(bound);
-      if (upper_bounds_.size() < k) return;
-      std::ranges::make_heap(upper_bounds_);
-    } else {
-      // Replaces the maximum in one descent, half the work of a pop and a push.
-      double* const heap = upper_bounds_.data();
-      size_t parent = 0;
-      for (size_t child = 1; child < k; child = 2 * parent + 1) {
-        child += heap[std::min(child + 1, k - 1)] > heap[child] ? 1 : 0;
-        if (heap[child] <= bound) break;
-        heap[parent] = heap[child];
-        parent = child;
-      }
-      heap[parent] = bound;
-    }
-    threshold_ = std::min(threshold_, upper_bounds_.front());
-  }
-
-  void PruneDeferredRows() {
-    // Unlike remove_if, this loop has no unpredictable branch.
-    DeferredRow* end = deferred_rows_.data();
-    for (const DeferredRow row : deferred_rows_) {
-      *end = row;
-      end += row.lower_bound <= threshold_ ? 1 : 0;
-    }
-    deferred_rows_.resize(end - deferred_rows_.data());
-  }
-
-  Metric metric_;
-  std::span<const float> query_;
-  TopK* result_;
-  double threshold_;
-  size_t rescored_row_count_ = 0;
-  // The inline capacities make k = 1 free of allocations.
-  absl::InlinedVector<double, 1> upper_bounds_;  // Max-heap once it holds k.
-  absl::InlinedVector<DeferredRow, kDeferredRowsPerResult + kMinDeferredRows>
-      deferred_rows_;
-};
-
-ExactSearch::ExactSearch(Metric metric, MatrixView queries,
-                         std::span<TopK> results)
-    : queries_(queries),
+ExactSearch::ExactSearch(Metric metric, size_t dimension)
+    : metric_(metric),
       kernel_(GetScreenKernel(GetInstructionSet())),
-      encoder_(metric, queries.dimension),
-      screen_queries_(std::min(results.size(), kPassQueries)),
-      query_bounds_(screen_queries_.size()),
-      survivors_(new ScreenSurvivors[screen_queries_.size()]) {
+      encoder_(metric, dimension) {}
+
+void ExactSearch::StartSearch(MatrixView queries, std::span<TopK> results) {
   SIVF_CHECK(results.size() == queries.GetRowCount());
-  query_codes_.resize(screen_queries_.size() * encoder_.GetCodeCount());
-  selections_.reserve(results.size());
+  queries_ = queries;
+  const size_t pass_size = std::min(results.size(), kPassQueries);
+  query_codes_.resize(pass_size * encoder_.GetCodeCount());
+  screen_queries_.resize(pass_size);
+  query_bounds_.resize(pass_size);
+  survivors_.resize(pass_size);
+  selections_.resize(results.size());
   for (size_t i = 0; i < results.size(); ++i) {
-    selections_.emplace_back(metric, queries.GetRow(i), results[i]);
+    selections_[i].StartQuery(metric_, queries.GetRow(i), results[i]);
   }
 }
-
-ExactSearch::~ExactSearch() = default;
 
 void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
                            RowResolver resolve_row) {
@@ -149,8 +84,10 @@ void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
   for (size_t row = encoded_count; row < row_count; ++row) {
     const std::optional<RowId> id = resolve_row(row);
     if (!id) continue;
-    for (Selection& selection : selections_) {
+    for (ExactSelection& selection : selections_) {
+      selection.ReserveRows(1);
       selection.DeferRow(*id, rows.GetRow(row).data(), {-kInfinity, kInfinity});
+      if (selection.IsUpdateDue()) selection.UpdateThreshold();
     }
   }
 }
@@ -168,35 +105,27 @@ void ExactSearch::ScreenBlocks(size_t first_query, size_t query_count,
   }
   const size_t block_count = rows.GetRowCount() / kScreenBlockRows;
   for (size_t block = 0; block < block_count; block += kScreenTileBlocks) {
-    const ScreenTile tile =
-        codes.GetTile(block, std::min(kScreenTileBlocks, block_count - block));
+    const ScreenTile tile = codes.GetTile(block, block_count);
     const size_t survivor_count = kernel_.screen_tile(
-        tile, {screen_queries_.data(), query_count}, survivors_.get());
-    for (const auto& survivors : std::span(survivors_.get(), survivor_count)) {
-      ScreenQuery& query = screen_queries_[survivors.query_index];
-      const ScreenQueryBounds& bounds = query_bounds_[survivors.query_index];
-      Selection& selection = selections_[first_query + survivors.query_index];
-      for (uint64_t mask = survivors.row_mask; mask != 0; mask &= mask - 1) {
-        const size_t tile_row = std::countr_zero(mask);
-        const float score = survivors.scores[tile_row];
-        const float radius = tile.GetRadius(tile_row);
-        // An earlier row of this tile may have lowered the limit.
-        if (query.Discards(score, radius)) continue;
-        const size_t row = block * kScreenBlockRows + tile_row;
-        const std::optional<RowId> id = resolve_row(row);
-        if (!id) continue;
-        selection.DeferRow(*id, rows.GetRow(row).data(),
-                           bounds.BoundSeparation(score, radius));
-        bounds.ApplyThreshold(selection.GetThreshold(), query);
-      }
+        tile, {screen_queries_.data(), query_count}, survivors_.data());
+    for (const auto& survivors : std::span(survivors_).first(survivor_count)) {
+      const size_t i = survivors.query_index;
+      SurvivorConsumer{.tile = tile,
+                       .first_row = block * kScreenBlockRows,
+                       .rows = rows,
+                       .resolve_row = resolve_row,
+                       .bounds = query_bounds_[i],
+                       .query = screen_queries_[i],
+                       .selection = selections_[first_query + i]}
+          .ConsumeSurvivors(survivors);
     }
   }
 }
 
 size_t ExactSearch::FinishSearch() {
   size_t rescored_row_count = 0;
-  for (Selection& selection : selections_) {
-    selection.RescoreDeferredRows();
+  for (ExactSelection& selection : selections_) {
+    selection.RescoreRows();
     rescored_row_count += selection.GetRescoredRowCount();
   }
   return rescored_row_count;
@@ -215,11 +144,11 @@ std::vector<uint32_t> ExactIndex::FindNearestRows(MatrixView queries,
   const size_t query_count = queries.GetRowCount();
   std::vector<uint32_t> row_indexes;
   row_indexes.reserve(query_count * k);
+  ExactSearch search(metric_, rows_.dimension);
   for (size_t first = 0; first < query_count; first += kPassQueries) {
     std::vector<TopK> results(std::min(kPassQueries, query_count - first),
                               TopK(k));
-    ExactSearch search(metric_, queries.GetRows(first, results.size()),
-                       results);
+    search.StartSearch(queries.GetRows(first, results.size()), results);
     search.ScanRows(rows_, codes_,
                     [](size_t row) { return std::optional<RowId>(row); });
     search.FinishSearch();

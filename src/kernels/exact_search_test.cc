@@ -24,7 +24,8 @@ size_t Search(Metric metric, const RowBatch& rows, MatrixView queries,
               std::span<TopK> results) {
   ScreenRowCodes codes(metric, kDimension, kRowCount);
   codes.EncodeNewBlocks(rows.GetVectors());
-  ExactSearch search(metric, queries, results);
+  ExactSearch search(metric, kDimension);
+  search.StartSearch(queries, results);
   search.ScanRows(rows.GetVectors(), codes,
                   [](size_t row) { return std::optional<RowId>(row); });
   return search.FinishSearch();

@@ -30,8 +30,10 @@ constexpr double kLimitMargin = 0x1p-20;
 // Keeps a limit from rounding to -infinity.
 constexpr double kMinLimit = -0x1p126;
 
-// The median of this many rows adds 1% to the norm of a typical residual.
-constexpr size_t kCenterSampleRows = 64;
+// The median of 16 rows adds about 5% to the norm of a typical residual, and
+// that of 64 rows 1%. Only a large set of rows repays the larger sample.
+constexpr size_t kMaxCenterSampleRows = 64;
+constexpr size_t kRowsPerCenterSample = 32;
 
 constexpr size_t kLaneCount = 16;
 using FloatLanes = float __attribute__((ext_vector_type(kLaneCount)));
@@ -131,7 +133,9 @@ void ScreenRowCodes::EncodeNewBlocks(MatrixView rows) {
 // Takes the componentwise median, because one huge row would move a mean far
 // from all the others.
 void ScreenRowCodes::ChooseCenter(MatrixView rows) {
-  const size_t sample_count = std::min(kCenterSampleRows, rows.GetRowCount());
+  const size_t sample_count =
+      std::clamp(rows.GetRowCount() / kRowsPerCenterSample, kScreenBlockRows,
+                 kMaxCenterSampleRows);
   std::vector<float> columns(rows.dimension * sample_count);
   for (size_t sample = 0; sample < sample_count; ++sample) {
     const auto row = rows.GetRow(sample * rows.GetRowCount() / sample_count);
@@ -150,17 +154,6 @@ void ScreenRowCodes::ChooseCenter(MatrixView rows) {
 double ConvertToSeparation(Metric metric, double distance) {
   if (metric == Metric::kDot) return distance;
   return std::sqrt(metric == Metric::kCosine ? 2 * distance : distance);
-}
-
-SeparationBounds ScreenQueryBounds::BoundSeparation(float score,
-                                                    float row_radius) const {
-  const double radius = row_radius;
-  const double error = is_dot_ ? radius_ * radius : radius_ + radius;
-  if (error == kInfinity) return {-kInfinity, kInfinity};
-  const double estimate =
-      is_dot_ ? offset_ + score
-              : std::sqrt(std::max(0.0, offset_ + score + radius * radius));
-  return {estimate - error, estimate + error};
 }
 
 void ScreenQueryBounds::ApplyThreshold(double threshold,

@@ -3,7 +3,10 @@
 
 #pragma once
 
+#include <algorithm>
+#include <cmath>
 #include <cstdint>
+#include <limits>
 #include <memory>
 #include <span>
 #include <vector>
@@ -28,12 +31,18 @@ class ScreenRowCodes {
   // are all rows so far, and valid. The first blocks determine the center.
   void EncodeNewBlocks(MatrixView rows);
 
-  // The following require that the blocks in question, and at least one, are
-  // encoded.
-  ScreenTile GetTile(size_t first_block, size_t block_count) const {
-    return {&groups_[first_block * group_count_], &factors_[first_block],
-            group_count_, block_count};
+  // Returns the first tile of the encoded blocks [first_block, end_block).
+  ScreenTile GetTile(size_t first_block, size_t end_block) const {
+    const size_t count = std::min(kScreenTileBlocks, end_block - first_block);
+    const size_t next_block = std::min(first_block + count, end_block - count);
+    return {.groups = &groups_[first_block * group_count_],
+            .factors = &factors_[first_block],
+            .group_count = group_count_,
+            .block_count = count,
+            .next_groups = &groups_[next_block * group_count_]};
   }
+
+  // Requires an encoded block.
   std::span<const float> GetCenter() const { return center_; }
 
  private:
@@ -62,7 +71,16 @@ struct SeparationBounds {
 class ScreenQueryBounds {
  public:
   // Returns proven bounds, possibly infinite, for a row with this score.
-  SeparationBounds BoundSeparation(float score, float row_radius) const;
+  SeparationBounds BoundSeparation(float score, float row_radius) const {
+    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    const double radius = row_radius;
+    const double error = is_dot_ ? radius_ * radius : radius_ + radius;
+    if (error == kInfinity) return {-kInfinity, kInfinity};
+    const double estimate =
+        is_dot_ ? offset_ + score
+                : std::sqrt(std::max(0.0, offset_ + score + radius * radius));
+    return {estimate - error, estimate + error};
+  }
 
   // Makes `query` discard only rows whose separation exceeds `threshold`.
   void ApplyThreshold(double threshold, ScreenQuery& query) const;

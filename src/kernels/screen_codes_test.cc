@@ -26,7 +26,7 @@ size_t CountViolations(Metric metric, MatrixView rows,
   size_t violation_count = 0;
   for (size_t block = 0; block < rows.GetRowCount() / kScreenBlockRows;
        ++block) {
-    const ScreenTile tile = codes.GetTile(block, 1);
+    const ScreenTile tile = codes.GetTile(block, block + 1);
     ScreenSurvivors survivors{};
     bounds.ApplyThreshold(std::numeric_limits<double>::infinity(), query);
     kernel.screen_tile(tile, {&query, 1}, &survivors);

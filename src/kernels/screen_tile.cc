@@ -2,8 +2,8 @@
 
 #include <immintrin.h>
 
-#include <bit>
 #include <cstring>
+#include <limits>
 
 namespace sivf {
 namespace {
@@ -56,6 +56,36 @@ size_t ScreenTileScalar(const ScreenTile& tile,
   return codes;
 }
 
+// Returns the bits of the row mask for the nonzero lanes of one block.
+[[gnu::always_inline]] inline uint64_t ConvertToRowMask(const IntLanes& lanes,
+                                                        size_t block) {
+  const auto bits = __builtin_convertvector(lanes, BoolLanes);
+  return uint64_t{__builtin_bit_cast(uint16_t, bits)}
+         << (block * kScreenBlockRows);
+}
+
+[[gnu::always_inline]] inline uint64_t FilterBlock(const FloatLanes& scores,
+                                                   const ScreenTile& tile,
+                                                   size_t block,
+                                                   const ScreenQuery& query) {
+  const auto radii = __builtin_bit_cast(FloatLanes, tile.factors[block].radii);
+  return ConvertToRowMask(~(scores > query.slope * radii + query.limit), block);
+}
+
+// Calls `visit(scores, block)` for each block and combines the returned masks.
+template <typename Visit>
+[[gnu::always_inline]] inline uint64_t VisitScores(
+    const ScreenTile& tile, const ScreenSurvivors& survivors, Visit visit) {
+  uint64_t row_mask = 0;
+  for (size_t block = 0; block < tile.block_count; ++block) {
+    FloatLanes scores;
+    std::memcpy(&scores, &survivors.scores[block * kScreenBlockRows],
+                sizeof(scores));
+    row_mask |= visit(scores, block);
+  }
+  return row_mask;
+}
+
 // Stores the scores of one block and returns its bits of the row mask.
 [[gnu::always_inline]] inline uint64_t ScoreBlock(const IntLanes& products,
                                                   const ScreenTile& tile,
@@ -67,14 +97,9 @@ size_t ScreenTileScalar(const ScreenTile& tile,
                                 __builtin_bit_cast(FloatLanes, factors.scales) *
                                 query.multiplier +
                             __builtin_bit_cast(FloatLanes, factors.biases);
-  const FloatLanes limits =
-      query.slope * __builtin_bit_cast(FloatLanes, factors.radii) + query.limit;
   std::memcpy(&output.scores[block * kScreenBlockRows], &scores,
               sizeof(scores));
-  const BoolLanes survives =
-      __builtin_convertvector(~(scores > limits), BoolLanes);
-  return uint64_t{__builtin_bit_cast(uint16_t, survives)}
-         << (block * kScreenBlockRows);
+  return FilterBlock(scores, tile, block, query);
 }
 
 // Each variant computes the products of kQueries queries with kBlocks blocks.
@@ -85,6 +110,7 @@ struct Avx2Variant {
   template <size_t kQueries, size_t kBlocks>
   SIVF_TARGET_AVX2 static void Multiply(
       const ScreenTile& tile, const ScreenQuery* queries,
+      const ScreenCodeGroup* prefetch_groups,
       std::array<std::array<IntLanes, kBlocks>, kQueries>& products) {
     using HalfLanes = int32_t __attribute__((ext_vector_type(8)));
     const __m256i ones = _mm256_set1_epi16(1);
@@ -95,6 +121,7 @@ struct Avx2Variant {
         sums[i][0] = sums[i][1] = queries[i].initial_sum;
       }
       for (size_t group = 0; group < tile.group_count; ++group) {
+        __builtin_prefetch(&prefetch_groups[group], 0, 2);
         const auto* halves = reinterpret_cast<const __m256i*>(
             &tile.groups[block * tile.group_count + group]);
 #pragma unroll
@@ -124,12 +151,14 @@ struct Avx512Variant {
   template <size_t kQueries, size_t kBlocks>
   SIVF_TARGET_AVX512 static void Multiply(
       const ScreenTile& tile, const ScreenQuery* queries,
+      const ScreenCodeGroup* prefetch_groups,
       std::array<std::array<IntLanes, kBlocks>, kQueries>& products) {
 #pragma unroll
     for (size_t i = 0; i < kQueries * kBlocks; ++i) {
       products[i / kBlocks][i % kBlocks] = queries[i / kBlocks].initial_sum;
     }
     for (size_t group = 0; group < tile.group_count; ++group) {
+      __builtin_prefetch(&prefetch_groups[group], 0, 2);
 #pragma unroll
       for (size_t i = 0; i < kQueries; ++i) {
         const __m512i codes =
@@ -155,7 +184,11 @@ template <typename Variant, size_t kBlocks, size_t kQueries>
     ScreenSurvivors* output) {
   for (; first + kQueries <= queries.size(); first += kQueries) {
     std::array<std::array<IntLanes, kBlocks>, kQueries> products;
-    Variant::Multiply(tile, &queries[first], products);
+    // Each step prefetches another block, which spreads the loads over time.
+    const size_t next_block = first / kQueries % kBlocks;
+    Variant::Multiply(tile, &queries[first],
+                      &tile.next_groups[next_block * tile.group_count],
+                      products);
 #pragma unroll
     for (size_t i = 0; i < kQueries; ++i) {
       const ScreenQuery query = queries[first + i];
@@ -164,10 +197,12 @@ template <typename Variant, size_t kBlocks, size_t kQueries>
       for (size_t block = 0; block < kBlocks; ++block) {
         row_mask |= ScoreBlock(products[i][block], tile, block, query, *output);
       }
-      // Writing unconditionally avoids an unpredictable branch.
+      // This branch is a third faster than advancing `output` by the mask,
+      // which makes the addresses of later stores wait for the products.
+      if (row_mask == 0) continue;
       output->row_mask = row_mask;
       output->query_index = first + i;
-      output += row_mask != 0 ? 1 : 0;
+      ++output;
     }
   }
   if constexpr (kQueries > 1) {
@@ -213,6 +248,33 @@ ScreenKernel GetScreenKernel(InstructionSet instruction_set) {
     return {ScreenTileAvx2, Avx2Variant::kMaxQueryCode};
   }
   return {ScreenTileScalar, INT8_MAX};
+}
+
+uint64_t FindLowestScores(const ScreenTile& tile,
+                          const ScreenSurvivors& survivors) {
+  return RunVectorized([&] {
+    FloatLanes minima = std::numeric_limits<float>::infinity();
+    VisitScores(tile, survivors, [&](const FloatLanes& scores, size_t) {
+      minima = scores < minima ? scores : minima;
+      return 0;
+    });
+    const float minimum = __builtin_reduce_min(minima);
+    return survivors.row_mask &
+           VisitScores(tile, survivors,
+                       [&](const FloatLanes& scores, size_t block) {
+                         return ConvertToRowMask(scores == minimum, block);
+                       });
+  });
+}
+
+uint64_t FilterScores(const ScreenTile& tile, const ScreenQuery& query,
+                      const ScreenSurvivors& survivors) {
+  return RunVectorized([&] {
+    return VisitScores(tile, survivors,
+                       [&](const FloatLanes& scores, size_t block) {
+                         return FilterBlock(scores, tile, block, query);
+                       });
+  });
 }
 
 }  // namespace sivf

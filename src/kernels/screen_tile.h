@@ -40,6 +40,8 @@ struct ScreenTile {
   const ScreenBlockFactors* factors = nullptr;
   size_t group_count = 0;
   size_t block_count = 0;  // In [1, kScreenTileBlocks].
+  // Equally many groups, which the kernel prefetches.
+  const ScreenCodeGroup* next_groups = nullptr;
 };
 
 // With `product` the inner product of the query's and the row's codes, a row
@@ -77,5 +79,13 @@ struct ScreenKernel {
 
 // Given equal inputs, all kernels have equal outputs.
 ScreenKernel GetScreenKernel(InstructionSet instruction_set);
+
+// Returns the mask of the survivors that have the lowest score of the tile.
+uint64_t FindLowestScores(const ScreenTile& tile,
+                          const ScreenSurvivors& survivors);
+
+// Returns the mask of the tile's rows that `query` does not discard now.
+uint64_t FilterScores(const ScreenTile& tile, const ScreenQuery& query,
+                      const ScreenSurvivors& survivors);
 
 }  // namespace sivf

@@ -45,10 +45,10 @@ class RandomTile {
   // Returns the query index, row mask and scores of each output element.
   auto Screen(const ScreenKernel& kernel) const {
     std::vector<ScreenSurvivors> survivors(queries_.size());
-    survivors.resize(
-        kernel.screen_tile({groups_.data(), factors_.data(),
-                            groups_.size() / factors_.size(), factors_.size()},
-                           queries_, survivors.data()));
+    survivors.resize(kernel.screen_tile(
+        {groups_.data(), factors_.data(), groups_.size() / factors_.size(),
+         factors_.size(), groups_.data()},
+        queries_, survivors.data()));
     std::vector<std::tuple<size_t, uint64_t, std::vector<float>>> output;
     for (const auto& [scores, row_mask, query_index] : survivors) {
       output.emplace_back(

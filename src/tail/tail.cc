@@ -35,7 +35,8 @@ void TailSnapshot::VisitChunks(
 
 void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
   if (live_row_count_ == 0) return;
-  ExactSearch search(metric_, queries, results);
+  ExactSearch search(metric_, queries.dimension);
+  search.StartSearch(queries, results);
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
     search.ScanRows(chunk.GetVectors(end), chunk.GetCodes(),
                     [&](size_t row_index) -> std::optional<RowId> {

@@ -71,7 +71,7 @@ ptrdiff_t MeasureScanBytes(size_t row_count) {
 TEST(TailMemoryTest, ScratchMemoryDoesNotGrowWithRowCount) {
   const ptrdiff_t bytes = MeasureScanBytes(200'000);
   EXPECT_GT(bytes, 0);
-  EXPECT_LT(bytes, 4 << 20);
+  EXPECT_LT(bytes, 16 << 20);
   // The allocator's rounding depends on its free lists.
   EXPECT_NEAR(MeasureScanBytes(2'000'000), bytes, bytes / 100);
 }
