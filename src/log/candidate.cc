@@ -85,6 +85,11 @@ Task<> Candidate::Run() {
   }
 }
 
+void Candidate::StartLeader() {
+  leader_ = Leader::Start(context_);
+  context_.changed.NotifyAll();
+}
+
 Leader* Candidate::GetLeader() const {
   return leader_ && leader_->IsActive() ? leader_.get() : nullptr;
 }
@@ -94,7 +99,9 @@ absl::Status Candidate::GetElectionStatus() const {
 }
 
 bool Candidate::NeedsLeader() const {
+  // A candidate that cannot sync its own vote would only delay the others.
   return !context_.is_dropped && !context_.replica.IsLeader() &&
+         context_.storage_status.ok() &&
          context_.GetTime() >= context_.leader_expiry_time &&
          IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
 }
@@ -123,8 +130,8 @@ Task<absl::Status> Candidate::Campaign() {
     });
   };
   const auto can_bootstrap = [&](const StatusMap& statuses) {
-    return replica.NeedsRecoveryTarget() && replica.GetPromisedEpoch() == 0 &&
-           IsUnused(statuses) &&
+    return !has_seen_stored_epoch_ && replica.NeedsRecoveryTarget() &&
+           replica.GetPromisedEpoch() == 0 && IsUnused(statuses) &&
            HasQuorum(configuration, [&](const NodeId& member) {
              return statuses.contains(member);
            });
@@ -147,14 +154,15 @@ Task<absl::Status> Candidate::Campaign() {
         absl::StrFormat("epoch %d was superseded", epoch));
   }
   replica.BecomeLeader(configuration);
-  leader_ = Leader::Start(context_);
-  context_.changed.NotifyAll();
+  StartLeader();
   co_return absl::OkStatus();
 }
 
 Task<> Candidate::TryBootstrap() {
   const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
-  if (stored.ok() && stored->revision == 0) {
+  if (!stored.ok()) co_return;
+  has_seen_stored_epoch_ = stored->revision != 0;
+  if (!has_seen_stored_epoch_) {
     context_.replica.SetRecoveryTarget({});
     context_.changed.NotifyAll();
   }

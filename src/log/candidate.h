@@ -15,6 +15,9 @@ class Candidate {
 
   Task<> Run();
 
+  // Requires that the replica has just become the leader.
+  void StartLeader();
+
   // Returns this node's leadership, or nullptr if it is not the leader.
   Leader* GetLeader() const;
 
@@ -38,6 +41,7 @@ class Candidate {
   LogContext& context_;
   std::shared_ptr<Leader> leader_;
   absl::Status election_status_;
+  bool has_seen_stored_epoch_ = false;
 };
 
 }  // namespace sivf::replication

@@ -44,7 +44,13 @@ Task<> FeedClient::Run() {
       continue;
     }
     const NodeId parent = SelectParent();
+    const LogIndex old_index = context_.replica.GetStableIndex();
     if ((co_await Fetch(parent)).ok()) {
+      // Two replicas that both lag must not keep polling each other.
+      if (context_.replica.IsStoring() &&
+          context_.replica.GetStableIndex() == old_index) {
+        failure_times_[parent] = context_.GetTime();
+      }
       retry_delay = kMinRetryDelay;
       continue;
     }

@@ -54,13 +54,17 @@ Result<proto::LogReplicaStatus> Follower::HandleVote(
   const Replica& replica = context_.replica;
   SIVF_CO_RETURN_IF_ERROR(context_.replica.HandleVote(request));
   context_.replica_contact_time = context_.GetTime();
-  context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;
+  // This replica starts and supports no other election during a slow sync.
+  context_.leader_expiry_time = context_.GetTime() + kVoteTimeout;
   context_.changed.NotifyAll();
-  if (!co_await context_.WaitUntil(context_.GetTime() + kVoteTimeout, [&] {
-        return replica.GetSyncedState().promised_epoch() >= request.epoch();
-      })) {
-    co_return context_.MakeWaitError("the sync of a vote");
-  }
+  const auto is_synced = [&] {
+    return replica.GetSyncedState().promised_epoch() >= request.epoch();
+  };
+  co_await context_.WaitUntil(context_.GetTime() + kVoteTimeout, [&] {
+    return is_synced() || !context_.storage_status.ok();
+  });
+  context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;
+  if (!is_synced()) co_return context_.MakeWaitError("the sync of a vote");
   co_return context_.GetReplicaStatus();
 }
 

@@ -283,6 +283,10 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   request.set_commit_index(replica_.GetCommitIndex());
   request.set_stable_index(replica_.GetStableIndex());
   request.set_base_index(log.GetBase().index);
+  if (peer.is_probing) {
+    *request.mutable_committed_configuration() =
+        replica_.GetCommittedConfiguration();
+  }
   request.set_has_quorum(HasResponsiveQuorum());
   request.set_should_campaign(IsLeaving() &&
                               peer.commit_index == log.GetLastIndex());

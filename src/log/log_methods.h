@@ -34,6 +34,8 @@ inline constexpr Method<proto::LogCheckpointRequest,
     kReadCheckpoint{{9, TrafficClass::kBulk}};
 inline constexpr Method<proto::LogReplaceRequest, proto::LogReplaceResponse>
     kReplaceReplica{{10}};
+inline constexpr Method<proto::LogForceRequest, proto::LogForceResponse>
+    kForceLeadership{{11}};
 
 // The timeout of a small call to a node or to the store.
 inline constexpr Duration kCallTimeout = 1s;

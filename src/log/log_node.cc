@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "log/forced_recovery.h"
 
 namespace sivf::replication {
 namespace {
@@ -23,7 +24,8 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                  StateMachine& state_machine,
                  LogService::GetLiveNodeIds get_live_node_ids,
                  LogOptions options)
-    : context_(node, collection_id, options,
+    : get_live_node_ids_(std::move(get_live_node_ids)),
+      context_(node, collection_id, options,
                MakeInitialConfiguration(initial_replica_node_ids)),
       applier_(context_, state_machine,
                {.on_entry =
@@ -36,7 +38,7 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
       read_index_(context_, health_),
       feed_server_(context_, applier_),
       feed_client_(context_, applier_, health_, read_index_,
-                   std::move(get_live_node_ids)),
+                   get_live_node_ids_),
       proposer_(context_, applier_, feed_client_),
       catch_up_status_(absl::UnavailableError("obtaining a read index")) {}
 
@@ -70,9 +72,7 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
   request.set_old_node_id(old_node_id);
   request.set_new_node_id(new_node_id);
   while (!context_.is_dropped && context_.GetTime() < deadline) {
-    SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
-                             co_await GetReadIndex(deadline));
-    SIVF_CO_RETURN_IF_ERROR(co_await WaitUntilApplied(index, deadline));
+    SIVF_CO_RETURN_IF_ERROR(co_await ApplyReadIndex(deadline));
     const Configuration current = context_.replica.GetCommittedConfiguration();
     const bool has_old = IsMember(current, old_node_id);
     const bool has_new = IsMember(current, new_node_id);
@@ -90,6 +90,15 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
   }
   co_return context_.MakeWaitError(
       absl::StrFormat("%s to replace %s", new_node_id, old_node_id));
+}
+
+Task<absl::Status> LogNode::ForceRecovery(std::vector<NodeId> spare_node_ids,
+                                          MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  if (context_.is_dropped) co_return context_.MakeWaitError("a recovery");
+  SIVF_CO_RETURN_IF_ERROR(co_await RequestForcedRecovery(
+      context_, get_live_node_ids_(), std::move(spare_node_ids)));
+  co_return co_await ApplyReadIndex(deadline);
 }
 
 LogStatus LogNode::GetStatus() const {
@@ -155,6 +164,14 @@ Result<proto::LogReplaceResponse> LogNode::Handle(
   co_return proto::LogReplaceResponse();
 }
 
+Result<proto::LogForceResponse> LogNode::Handle(
+    proto::LogForceRequest request) {
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await ForceLeadership(context_, applier_, std::move(request)));
+  candidate_.StartLeader();
+  co_return proto::LogForceResponse();
+}
+
 Task<> LogNode::Run() {
   context_.SpawnTask(applier_.Run());
   co_await storage_.Load();
@@ -166,13 +183,15 @@ Task<> LogNode::Run() {
 
 Task<> LogNode::CatchUp() {
   while (!context_.is_dropped && !catch_up_status_.ok()) {
-    const absl::StatusOr<LogIndex> index =
-        co_await GetReadIndex(context_.GetTime() + kCallTimeout);
-    catch_up_status_ = index.ok()
-                           ? co_await WaitUntilApplied(
-                                 *index, context_.GetTime() + kCallTimeout)
-                           : index.status();
+    catch_up_status_ =
+        co_await ApplyReadIndex(context_.GetTime() + kCallTimeout);
   }
+}
+
+Task<absl::Status> LogNode::ApplyReadIndex(MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
+                           co_await GetReadIndex(deadline));
+  co_return co_await WaitUntilApplied(index, deadline);
 }
 
 std::string LogNode::GetWaitingReason() const {

@@ -36,6 +36,8 @@ class LogNode final : public ReplicatedLog,
                                       MonotonicTime deadline) override;
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
                                     MonotonicTime deadline) override;
+  Task<absl::Status> ForceRecovery(std::vector<NodeId> spare_node_ids,
+                                   MonotonicTime deadline) override;
   LogStatus GetStatus() const override;
   void Drop() override;
 
@@ -50,13 +52,16 @@ class LogNode final : public ReplicatedLog,
   Result<proto::LogCheckpointResponse> Handle(
       proto::LogCheckpointRequest request);
   Result<proto::LogReplaceResponse> Handle(proto::LogReplaceRequest request);
+  Result<proto::LogForceResponse> Handle(proto::LogForceRequest request);
 
  private:
   Task<> Run();
   Task<> CatchUp();
+  Task<absl::Status> ApplyReadIndex(MonotonicTime deadline);
   std::string GetWaitingReason() const;
   absl::StatusOr<Leader*> GetLeader() const;
 
+  const LogService::GetLiveNodeIds get_live_node_ids_;
   LogContext context_;
   PeerHealth health_;
   Applier applier_;

@@ -40,7 +40,7 @@ proto::LogReplicaStatus Replica::GetStatus() const {
   *status.mutable_commit() = log_.GetPositionAt(commit_index_).ToProto();
   *status.mutable_configuration() = GetConfiguration();
   *status.mutable_committed_configuration() = committed_configuration_;
-  status.set_is_complete(is_complete_);
+  status.set_is_complete(IsComplete());
   status.set_is_recovered(IsRecovered());
   status.set_is_readable(IsReadable());
   status.set_is_leader(is_leader_);
@@ -106,6 +106,7 @@ bool Replica::HandleAppend(proto::LogAppendRequest request) {
   if (request.epoch() < promised_epoch_) return false;
   ObserveEpoch(request.epoch());
   is_storing_ = true;
+  LearnCommittedConfiguration(request.committed_configuration());
   const LogIndex end_index = GetEndPosition(request.batch()).index;
   const bool is_accepted = MergeBatch(std::move(*request.mutable_batch()));
   if (is_accepted) matched_index_ = std::max(matched_index_, end_index);
@@ -164,9 +165,7 @@ void Replica::ResetToCheckpoint(const proto::LogCheckpointHeader& header) {
 }
 
 bool Replica::IsRecovered() const {
-  // Unless `is_complete` is durable, a restart of all replicas could leave no
-  // election quorum although no disk has lost anything.
-  return has_reached_target_ && synced_state_.is_complete();
+  return has_reached_target_ && IsComplete();
 }
 
 bool Replica::IsReadable() const {
@@ -224,6 +223,12 @@ void Replica::StopStoring() {
   has_reached_target_ = false;
   recovery_target_.reset();
   synced_index_ = 0;
+}
+
+bool Replica::IsComplete() const {
+  // If the flag counted before it is durable, a restart of all replicas could
+  // leave no election quorum although no disk has lost anything.
+  return is_complete_ && synced_state_.is_complete();
 }
 
 bool Replica::MergeBatch(proto::LogBatch batch) {

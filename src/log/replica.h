@@ -123,6 +123,7 @@ class Replica {
   void StopStoring();
 
  private:
+  bool IsComplete() const;
   bool MergeBatch(proto::LogBatch batch);
   void RaiseCommitIndex(LogIndex index);
   void RaiseStableIndex(LogIndex index);

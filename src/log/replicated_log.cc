@@ -25,6 +25,7 @@ class LogServiceImpl final : public LogService {
     Serve(kFetch);
     Serve(kReadCheckpoint);
     Serve(kReplaceReplica);
+    Serve(kForceLeadership);
   }
 
   std::shared_ptr<ReplicatedLog> OpenLog(

@@ -42,8 +42,8 @@ class StateMachine {
 struct LogStatus {
   // The replicas of the latest known configuration, the leader first.
   std::vector<NodeId> replica_node_ids;
-  // Whether that configuration has accepted writes and all its replicas hold
-  // the log, as far as this node knows.
+  // Whether that configuration is committed and no replacement is under way,
+  // as far as this node knows. A replica that has failed since does not matter.
   bool is_stable = false;
   // Whether this process has applied a read index obtained after it started
   // and, if it is a replica, has finished recovering.
@@ -83,6 +83,15 @@ class ReplicatedLog {
   virtual Task<absl::Status> ReplaceReplica(NodeId old_node_id,
                                             NodeId new_node_id,
                                             MonotonicTime deadline) = 0;
+
+  // Restarts a log that has lost its quorum from the live node with the most
+  // recent entries, which may lose acknowledged ones; indexes then jump by at
+  // least 2^32. Reachable nodes of `spare_node_ids` replace the unreachable
+  // replicas. Changes nothing if the log can recover safely. Yields OK once
+  // this node has applied a read index. Call it on one node, for an operator
+  // only.
+  virtual Task<absl::Status> ForceRecovery(std::vector<NodeId> spare_node_ids,
+                                           MonotonicTime deadline) = 0;
 
   virtual LogStatus GetStatus() const = 0;
 

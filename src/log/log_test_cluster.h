@@ -1,0 +1,189 @@
+// A simulated cluster that runs one log and checks what its nodes apply.
+
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "absl/strings/numbers.h"
+#include "base/crc32c.h"
+#include "base/logging.h"
+#include "log/replicated_log.h"
+#include "simulation/simulated_cluster.h"
+
+namespace sivf {
+
+// What any process has ever applied.
+struct AppliedHistory {
+  LogIndex GetLastIndex() const {
+    return checksums.empty() ? 0 : checksums.rbegin()->first;
+  }
+
+  std::map<LogIndex, uint32_t> checksums;   // Of all entries up to the index.
+  std::map<std::string, LogIndex> indexes;  // By payload, which is unique.
+  size_t restore_count = 0;
+};
+
+// Its state is a checksum of the entries. Fails the test if nodes disagree, or
+// if a payload is applied at two indexes.
+class CheckingStateMachine final : public StateMachine {
+ public:
+  // ApplyEntry returns an error for this payload.
+  static constexpr std::string_view kRejectedPayload = "rejected";
+
+  explicit CheckingStateMachine(AppliedHistory& history) : history_(history) {}
+
+  absl::Status ApplyEntry(LogIndex index, const std::string& payload) override {
+    EXPECT_EQ(index, index_ + 1);
+    SetState(index, ComputeCrc32c(payload + ";", checksum_));
+    if (!payload.empty()) {
+      EXPECT_EQ(history_.indexes.emplace(payload, index).first->second, index)
+          << "applied twice: " << payload;
+    }
+    return payload == kRejectedPayload ? absl::AbortedError("rejected entry")
+                                       : absl::OkStatus();
+  }
+
+  absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
+    return
+        [checksum = checksum_] { return absl::StrFormat("%100d", checksum); };
+  }
+
+  absl::Status RestoreCheckpoint(LogIndex index,
+                                 const std::string& checkpoint) override {
+    EXPECT_GT(index, index_);
+    uint32_t checksum = 0;
+    EXPECT_TRUE(absl::SimpleAtoi(checkpoint, &checksum));
+    SetState(index, checksum);
+    ++history_.restore_count;
+    return absl::OkStatus();
+  }
+
+  LogIndex GetAppliedIndex() const { return index_; }
+
+ private:
+  void SetState(LogIndex index, uint32_t checksum) {
+    index_ = index;
+    checksum_ = checksum;
+    EXPECT_EQ(history_.checksums.emplace(index, checksum).first->second,
+              checksum)
+        << "nodes disagree at index " << index;
+  }
+
+  AppliedHistory& history_;
+  LogIndex index_ = 0;
+  uint32_t checksum_ = 0;
+};
+
+// Limits under which a few dozen short entries cause checkpoints and trimming.
+inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
+                                             .max_retained_bytes = 6000,
+                                             .max_pending_bytes = 4000,
+                                             .batch_bytes = 500,
+                                             .checkpoint_chunk_bytes = 40,
+                                             .file_bytes = 2000};
+
+// The initial replicas are the nodes 0, 1 and 2.
+class LogTestCluster : private AppliedHistory, public SimulatedCluster {
+ public:
+  static constexpr CollectionId kCollectionId = 7;
+  static constexpr std::string_view kLogDirectory = "/data/logs/7";
+  static constexpr Duration kTimeout = 10s;
+
+  LogTestCluster(uint64_t seed, size_t node_count, LogOptions options = {})
+      : SimulatedCluster(
+            seed, node_count,
+            [&history = static_cast<AppliedHistory&>(*this), node_count,
+             options](size_t /*node_index*/, const NodeContext& context) {
+              return std::make_shared<Node>(context, history, node_count,
+                                            options);
+            }) {
+    SetMinimumSeverity(Severity::kError);
+  }
+
+  AppliedHistory& GetHistory() { return *this; }
+
+  ReplicatedLog& GetLog(size_t node_index) const {
+    return *GetComponents<Node>(node_index).log;
+  }
+  LogService& GetService(size_t node_index) const {
+    return *GetComponents<Node>(node_index).service;
+  }
+  LogIndex GetAppliedIndex(size_t node_index) const {
+    return GetComponents<Node>(node_index).state_machine.GetAppliedIndex();
+  }
+
+  MonotonicTime GetDeadline(size_t node_index,
+                            Duration timeout = kTimeout) const {
+    return GetContext(node_index).loop.GetTime() + timeout;
+  }
+
+  // Returns the indexes of the replicas that the node knows, the leader first.
+  std::vector<size_t> GetReplicaIndexes(size_t node_index) const {
+    std::vector<size_t> node_indexes;
+    for (const NodeId& id : GetLog(node_index).GetStatus().replica_node_ids) {
+      node_indexes.push_back(std::stoul(id.substr(1)));
+    }
+    return node_indexes;
+  }
+
+  absl::StatusOr<LogIndex> Append(size_t node_index, std::string payload) {
+    return RunTask(
+        node_index,
+        GetLog(node_index).Append(std::move(payload), GetDeadline(node_index)));
+  }
+
+  // Obtains a read index and waits until the node has applied it.
+  absl::StatusOr<LogIndex> Read(size_t node_index) {
+    return RunTask(node_index,
+                   ReadLog(GetLog(node_index), GetDeadline(node_index)));
+  }
+
+  static Task<absl::StatusOr<LogIndex>> ReadLog(ReplicatedLog& log,
+                                                MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
+                             co_await log.GetReadIndex(deadline));
+    SIVF_CO_RETURN_IF_ERROR(co_await log.WaitUntilApplied(index, deadline));
+    co_return index;
+  }
+
+  // Whether every running node has caught up.
+  bool IsCaughtUp() const {
+    for (size_t i = 0; i < GetNodeCount(); ++i) {
+      if (IsRunning(i) && !GetLog(i).GetStatus().is_caught_up) return false;
+    }
+    return true;
+  }
+
+  [[nodiscard]] bool WaitUntilCaughtUp(Duration timeout = kTimeout) {
+    const MonotonicTime deadline = GetTime() + timeout;
+    while (!IsCaughtUp() && GetTime() < deadline) RunFor(20ms);
+    return IsCaughtUp();
+  }
+
+ private:
+  struct Node {
+    Node(const NodeContext& context, AppliedHistory& history, size_t node_count,
+         LogOptions options)
+        : state_machine(history) {
+      const auto get_live_node_ids = [node_count] {
+        std::vector<NodeId> node_ids(node_count);
+        for (size_t i = 0; i < node_count; ++i) node_ids[i] = GetNodeId(i);
+        std::ranges::sort(node_ids);
+        return node_ids;
+      };
+      service = LogService::Start(context, get_live_node_ids, options);
+      log = service->OpenLog(kCollectionId, {"n0", "n1", "n2"}, state_machine);
+    }
+
+    CheckingStateMachine state_machine;
+    std::unique_ptr<LogService> service;
+    std::shared_ptr<ReplicatedLog> log;
+  };
+};
+
+}  // namespace sivf
