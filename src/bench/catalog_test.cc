@@ -5,7 +5,7 @@
 #include <array>
 #include <numeric>
 
-#include "kernels/instruction_set.h"
+#include "kernels/test_support.h"
 
 namespace sivf {
 namespace {
@@ -45,12 +45,10 @@ TEST(CatalogTest, MatchesReferenceRows) {
 TEST(CatalogTest, GeneratesEqualBitsOnEveryInstructionSet) {
   const Catalog catalog(/*dimension=*/131, /*seed=*/3);
   const RowBatch expected = catalog.GenerateRows(/*first_id=*/5, 200);
-  // The last set is the default one, so the loop also restores it.
-  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
-    SetInstructionSet(instruction_set);
+  RunOnEachInstructionSet([&] {
     EXPECT_EQ(catalog.GenerateRows(/*first_id=*/5, 200).values, expected.values)
-        << GetInstructionSetName(instruction_set);
-  }
+        << GetInstructionSetName(GetInstructionSet());
+  });
 }
 
 TEST(CatalogTest, BatchHoldsConsecutiveRows) {

@@ -30,18 +30,28 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
 }
 
 CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
-                              std::optional<uint64_t>& value, uint64_t min,
-                              uint64_t max, const std::string& description) {
-  const auto parse = [&value, name, min, max](const std::string& text) {
+                              std::function<void(uint64_t)> set_value,
+                              uint64_t min, uint64_t max,
+                              const std::string& description) {
+  const auto parse = [set_value = std::move(set_value), name, min,
+                      max](const std::string& text) {
     const absl::StatusOr<uint64_t> parsed = ParseInteger(text, min, max);
     if (!parsed.ok()) {
       throw CLI::ValidationError(
           absl::StrFormat("%s %s", name, GetMessage(parsed.status())));
     }
-    value = *parsed;
+    set_value(*parsed);
   };
   return command.add_option_function<std::string>(name, parse, description)
       ->type_name("N");
+}
+
+CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
+                              std::optional<uint64_t>& value, uint64_t min,
+                              uint64_t max, const std::string& description) {
+  return AddIntegerOption(
+      command, name, [&value](uint64_t parsed) { value = parsed; }, min, max,
+      description);
 }
 
 }  // namespace sivf

@@ -31,6 +31,10 @@ void AddClientOptions(CLI::App& command, ClientOptions& options);
 // Adds an option whose value is a decimal integer in [`min`, `max`]. CLI11's
 // own conversion would read "010" as 8, and accept -1 and overflow as unsigned.
 CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
+                              std::function<void(uint64_t)> set_value,
+                              uint64_t min, uint64_t max,
+                              const std::string& description);
+CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
                               std::optional<uint64_t>& value, uint64_t min,
                               uint64_t max, const std::string& description);
 

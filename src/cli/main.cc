@@ -1,13 +1,29 @@
+#include <sys/resource.h>
+
 #include <CLI/CLI.hpp>
 #include <string>
 
+#include "cli/bench_command.h"
 #include "cli/command.h"
 #include "cli/import_command.h"
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
 
+namespace {
+
+// Nodes and the load generator need a file descriptor per connection.
+void RaiseOpenFileLimit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+}  // namespace
+
 int main(int argc, char** argv) {
+  RaiseOpenFileLimit();
   CLI::App app("A distributed vector search engine.", "sivf");
   app.set_version_flag("--version", SIVF_VERSION);
   app.require_subcommand(1);
@@ -21,6 +37,7 @@ int main(int argc, char** argv) {
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);
+  sivf::AddBenchCommand(app);
 
   try {
     app.parse(argc, argv);

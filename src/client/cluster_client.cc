@@ -22,14 +22,8 @@ constexpr Duration kMaxBackoff = 1s;
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
     AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
-  if (endpoints.empty()) {
-    return absl::InvalidArgumentError("expected at least one endpoint");
-  }
   std::unique_ptr<ClusterClient> client(new ClusterClient(loop));
-  for (const std::string& endpoint : endpoints) {
-    SIVF_ASSIGN_OR_RETURN(client->clients_.emplace_back(),
-                          HttpClient::Create(loop, endpoint));
-  }
+  SIVF_ASSIGN_OR_RETURN(client->clients_, CreateHttpClients(loop, endpoints));
   return client;
 }
 
@@ -66,6 +60,19 @@ Task<absl::StatusOr<boost::json::value>> ClusterClient::Call(
       const std::string body,
       co_await CallForText(std::move(request), deadline, options));
   co_return ParseResponseBody(body);
+}
+
+absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(
+    AsioEventLoop& loop, const std::vector<std::string>& urls) {
+  if (urls.empty()) {
+    return absl::InvalidArgumentError("expected at least one endpoint");
+  }
+  std::vector<std::unique_ptr<HttpClient>> clients;
+  for (const std::string& url : urls) {
+    SIVF_ASSIGN_OR_RETURN(clients.emplace_back(),
+                          HttpClient::Create(loop, url));
+  }
+  return clients;
 }
 
 absl::StatusOr<std::string> ExtractBody(absl::StatusOr<HttpResponse> response) {

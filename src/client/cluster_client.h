@@ -51,6 +51,11 @@ class ClusterClient {
   size_t preferred_index_ = 0;
 };
 
+// Returns one client per URL. Returns InvalidArgument if there is no URL, or if
+// one does not have the form "http://host:port".
+absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(
+    AsioEventLoop& loop, const std::vector<std::string>& urls);
+
 // Returns the body of a 2xx `response`, or else its error.
 absl::StatusOr<std::string> ExtractBody(absl::StatusOr<HttpResponse> response);
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -55,14 +54,6 @@ absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
       "%s names node '%s', expected '%s'", path.string(), *owner, node_id));
 }
 
-// Each client connection needs a file descriptor.
-void RaiseOpenFileLimit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 absl::StatusOr<std::string> GetAdvertisedAddress(
     const std::string& listen_address, const std::string& advertised_host) {
   SIVF_ASSIGN_OR_RETURN(NetworkAddress address,
@@ -92,7 +83,6 @@ absl::Status RunServer(ServerOptions options) {
   FileSystem& file_system = GetPosixFileSystem();
   SIVF_RETURN_IF_ERROR(
       ClaimDataDirectory(file_system, options.data_directory, node_id));
-  RaiseOpenFileLimit();
   // A closed log pipe or a file size limit must fail a write, not end the node.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);

@@ -1,0 +1,95 @@
+#include "bench/collection_setup.h"
+
+#include <algorithm>
+
+#include "client/row_reader.h"
+
+namespace sivf {
+namespace {
+
+constexpr uint64_t kBlockSize = WritePlan::kBlockSize;
+
+// Each block adds seven rows and deletes two.
+constexpr uint64_t kRowGrowthPerBlock = 5;
+
+// An insert is the only trace that a write leaves for certain. The writes end
+// where this many blocks have none, which is more than a run skips.
+constexpr uint64_t kScanBlockCount = 4 * kMaxProcessCount;
+
+class CatalogReader final : public RowReader {
+ public:
+  CatalogReader(const Catalog& catalog, uint64_t row_count)
+      : catalog_(catalog), row_count_(row_count) {}
+
+  size_t GetDimension() const override { return catalog_.GetDimension(); }
+  uint64_t GetRowCount() const override { return row_count_; }
+  absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
+                                    size_t count) const override {
+    return catalog_.GenerateRows(begin, count);
+  }
+
+ private:
+  const Catalog& catalog_;
+  const uint64_t row_count_;
+};
+
+// Yields the existing rows that the scanned blocks from `first_block` insert.
+Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
+    ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,
+    uint64_t first_block) {
+  std::vector<RowId> ids;
+  for (uint64_t i = 0; i < kScanBlockCount * kBlockSize; ++i) {
+    const PlannedWrite write = plan.GetWrite((first_block * kBlockSize) + i);
+    if (write.kind == WriteKind::kInsert) ids.push_back(write.id);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string response,
+      co_await cluster.CallUntimed(requests.CreateGetRequest(ids)));
+  co_return ParseRowIds(response);
+}
+
+}  // namespace
+
+absl::Status LoadCatalog(const std::vector<std::string>& endpoints,
+                         const Catalog& catalog, uint64_t row_count,
+                         const ImportSettings& settings) {
+  return ImportRows(endpoints, CatalogReader(catalog, row_count), settings);
+}
+
+Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
+    ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,
+    size_t dimension) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string collection,
+      co_await cluster.CallUntimed(requests.CreateDescribeRequest()));
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t actual_dimension,
+                           ParseIntegerField(collection, "dimension"));
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+                           ParseIntegerField(collection, "row_count"));
+  // Each process may have sent the deletes of a block, and not its inserts.
+  const uint64_t loaded_row_count = plan.GetLoadedRowCount();
+  if (actual_dimension != dimension ||
+      row_count + (2 * kMaxProcessCount) < loaded_row_count) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "the collection has %d rows of dimension %d, expected at least %d of "
+        "dimension %d",
+        row_count, actual_dimension, loaded_row_count, dimension));
+  }
+
+  // Skipped and failed inserts only lower this estimate.
+  uint64_t block = (std::max(row_count, loaded_row_count) - loaded_row_count) /
+                   kRowGrowthPerBlock;
+  bool is_first_scan = true;
+  for (;; is_first_scan = false) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<RowId> ids,
+        co_await FindInsertedIds(cluster, requests, plan, block));
+    if (ids.empty()) break;
+    block = ((std::ranges::max(ids) - loaded_row_count) / kBlockSize) + 1;
+  }
+  if (is_first_scan && row_count == loaded_row_count) co_return 0;
+  // Each process may have started one more block.
+  co_return block + kMaxProcessCount;
+}
+
+}  // namespace sivf

@@ -1,0 +1,155 @@
+#include "bench/load_driver.h"
+
+#include <utility>
+
+#include "bench/answer_checks.h"
+
+namespace sivf {
+namespace {
+
+// A write is retried this long, which outlasts a change of the log leader.
+constexpr Duration kWriteTimeout = 10s;
+
+// Searches are bounded by their timeout. Writes need a count, which also keeps
+// the gaps between a session's sequence numbers within the server's limit.
+constexpr uint64_t kMaxOutstandingWriteCount = 1000;
+
+}  // namespace
+
+LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload)
+    : loop_(cluster.loop),
+      client_(cluster.client),
+      workload_(workload),
+      queries_(workload.catalog, workload.history, loop_.GenerateRandomBits()),
+      random_(loop_.GenerateRandomBits()),
+      drained_(loop_) {}
+
+Task<Measurements> LoadDriver::DriveSearches(QueryMix mix, double rate,
+                                             TrialSchedule& schedule) {
+  schedule_ = &schedule;
+  co_return co_await DriveArrivals(rate, [&](MonotonicTime scheduled_time) {
+    return SendSearch(queries_.DrawLoadQuery(mix), scheduled_time);
+  });
+}
+
+Task<Measurements> LoadDriver::DriveWrites(double rate,
+                                           TrialSchedule& schedule) {
+  if (rate == 0) co_return Measurements();
+  schedule_ = &schedule;
+  const MonotonicTime start = loop_.GetTime();
+  const auto session =
+      co_await client_.Call(workload_.requests.CreateSessionRequest(),
+                            start + kWriteTimeout, Hedging::kEnabled);
+  session_id_ = session.ok() ? ParseIntegerField(*session, "session_id")
+                             : session.status();
+  last_sequence_number_ = 0;
+  co_return co_await DriveArrivals(rate, [this](MonotonicTime scheduled_time) {
+    return SendWrite(scheduled_time);
+  });
+}
+
+Task<Measurements> LoadDriver::DriveArrivals(
+    double rate, absl::FunctionRef<Task<>(MonotonicTime)> send) {
+  std::exponential_distribution<double> gap_seconds(rate);
+  const auto draw_gap = [&] {
+    return std::chrono::duration_cast<Duration>(gap_seconds(random_) * 1.0s);
+  };
+  MonotonicTime next = schedule_->start + draw_gap();
+  while (next < schedule_->end && !schedule_->IsAborted()) {
+    // Suspends also when behind schedule, so that replies are handled.
+    co_await SleepFor(loop_, next - loop_.GetTime());
+    const MonotonicTime now = loop_.GetTime();
+    for (; next <= now && next < schedule_->end; next += draw_gap()) {
+      ++outstanding_count_;
+      Spawn(loop_, send(next), [this] {
+        if (--outstanding_count_ == 0) drained_.NotifyAll();
+      });
+    }
+  }
+  while (outstanding_count_ > 0) {
+    co_await drained_.WaitUntil(loop_.GetTime() + kWriteTimeout);
+  }
+  co_return std::exchange(measurements_, {});
+}
+
+Task<> LoadDriver::SendSearch(Query query, MonotonicTime scheduled_time) {
+  HttpRequest request = workload_.requests.CreateSearchRequest(query.vector);
+  RequestInterval interval = {.start = loop_.GetTime()};
+  const MonotonicTime deadline = scheduled_time + kSearchTimeout;
+  const auto response =
+      co_await client_.Call(std::move(request), deadline, Hedging::kEnabled);
+  interval.end = loop_.GetTime();
+
+  absl::StatusOr<Answer> answer =
+      response.ok() ? ParseAnswer(*response) : response.status();
+  if (answer.ok()) {
+    CheckSearch(query, *answer, interval);
+  } else if (response.ok()) {
+    measurements_.wrong_answers.Record(answer.status());
+  }
+  if (answer.ok() && answer->is_partial) {
+    answer = absl::UnavailableError("the answer is partial");
+  } else if (answer.ok() && interval.end > deadline) {
+    answer = absl::DeadlineExceededError("the answer is late");
+  }
+
+  if (scheduled_time < schedule_->measurement_start) co_return;
+  Duration latency = LatencyHistogram::kInfinite;
+  if (answer.ok()) {
+    latency = interval.end - scheduled_time;
+    measurements_.RecordAnswer(*answer);
+  } else {
+    measurements_.RecordFailure("search", answer.status());
+  }
+  measurements_.RecordSearchLatency(
+      scheduled_time - schedule_->measurement_start, latency);
+  measurements_.send_delays.Record(interval.start - scheduled_time);
+  if (latency >= kLatencyLimit) ++schedule_->slow_search_count;
+}
+
+void LoadDriver::CheckSearch(const Query& query, const Answer& answer,
+                             RequestInterval interval) {
+  if (answer.is_partial) return;
+  measurements_.wrong_answers.Record(CheckAnswer(
+      workload_.catalog, workload_.history, query, answer, interval));
+  if (query.verifies_hits) ++measurements_.verified_answer_count;
+  if (query.probed_row.has_value()) ++measurements_.probed_row_count;
+  if (query.truth_index.has_value()) {
+    measurements_.truth_samples.push_back(
+        {*query.truth_index, interval, answer});
+  }
+}
+
+Task<> LoadDriver::SendWrite(MonotonicTime scheduled_time) {
+  const absl::Status status = co_await ApplyNextWrite();
+  if (scheduled_time < schedule_->measurement_start) co_return;
+  if (!status.ok()) measurements_.RecordFailure("write", status);
+  measurements_.write_latencies.Record(status.ok()
+                                           ? loop_.GetTime() - scheduled_time
+                                           : LatencyHistogram::kInfinite);
+}
+
+Task<absl::Status> LoadDriver::ApplyNextWrite() {
+  SIVF_CO_RETURN_IF_ERROR(session_id_.status());
+  if (outstanding_count_ > kMaxOutstandingWriteCount) {
+    co_return absl::CancelledError(
+        absl::StrFormat("not sent, because %d writes are outstanding",
+                        kMaxOutstandingWriteCount));
+  }
+  WriteHistory& history = workload_.history;
+  const MonotonicTime now = loop_.GetTime();
+  const uint64_t number = history.StartWrite(now);
+  HttpRequest request = workload_.requests.CreateWriteRequest(
+      workload_.catalog, history.GetPlan().GetWrite(number), *session_id_,
+      ++last_sequence_number_);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string response,
+      co_await client_.Call(std::move(request), now + kWriteTimeout,
+                            Hedging::kEnabled));
+  SIVF_CO_ASSIGN_OR_RETURN(const LogIndex snapshot_version,
+                           ParseIntegerField(response, "snapshot_version"));
+  history.AcknowledgeWrite(number, snapshot_version, loop_.GetTime());
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "bench/load_driver.h"
+#include "bench/measurements.h"
+#include "bench/process_usage.h"
+#include "bench/workload.h"
+
+namespace sivf {
+
+struct TrialSettings {
+  QueryMix mix = QueryMix::kUniform;
+  double search_rate = 0;
+  double write_rate = 0;
+  Duration duration{};  // After the warm-up.
+  // Ends the trial once its p99 can no longer be below kLatencyLimit.
+  bool aborts_on_overload = false;
+};
+
+struct TrialResult {
+  // Returns whether the trial met kLatencyLimit and kept up with the writes.
+  bool IsSustained() const;
+
+  double GetAnswerRate() const;
+
+  TrialSettings settings;
+  Duration elapsed{};  // Less than the duration if the trial was aborted.
+  Measurements measurements;
+  // CPU time during the measurement, and memory at its end.
+  ProcessUsage server_usage;
+  ProcessUsage generator_usage;
+};
+
+// Runs trials on several threads, whose connections persist between trials.
+class LoadGenerator {
+ public:
+  // `server_pids` are the local processes whose usage is measured.
+  static absl::StatusOr<LoadGenerator> Create(
+      const std::vector<std::string>& endpoints, Workload workload,
+      size_t search_thread_count, std::vector<pid_t> server_pids);
+
+  LoadGenerator(LoadGenerator&&) noexcept;
+  ~LoadGenerator();
+
+  // Blocks until all requests of the trial have finished.
+  TrialResult RunTrial(const TrialSettings& settings);
+
+ private:
+  struct ThreadState;
+
+  explicit LoadGenerator(std::vector<pid_t> server_pids);
+
+  std::vector<pid_t> server_pids_;
+  // The first thread writes, and the others search.
+  std::vector<std::unique_ptr<ThreadState>> threads_;
+};
+
+}  // namespace sivf

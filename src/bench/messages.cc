@@ -1,0 +1,152 @@
+#include "bench/messages.h"
+
+#include <array>
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
+#include <stdexcept>
+#include <utility>
+
+#include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
+#include "absl/strings/str_cat.h"
+#include "absl/strings/str_join.h"
+#include "base/bytes.h"
+#include "formats/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// The server clamps `nprobe` to the list count.
+constexpr uint32_t kAllLists = 1 << 20;
+
+// A search response is parsed without a heap allocation.
+constexpr size_t kParseBufferBytes = size_t{16} << 10;
+
+std::string EncodeVector(std::span<const float> vector) {
+  const std::string_view bytes = ViewAsBytes(vector);
+  return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+// Throws, as Boost.JSON's accessors do, unless `value` is an integer.
+uint64_t ConvertToInteger(const json::value& value) {
+  const json::string* text = value.if_string();
+  if (text == nullptr) return value.to_number<uint64_t>();
+  uint64_t integer = 0;
+  if (!absl::SimpleAtoi({text->data(), text->size()}, &integer)) {
+    throw std::invalid_argument("a string is not a decimal integer");
+  }
+  return integer;
+}
+
+// Returns the result of `convert` for the parsed `body`, unless either throws.
+template <typename Function>
+absl::StatusOr<std::invoke_result_t<Function, json::value>> ConvertResponse(
+    std::string_view body, Function convert) {
+  std::array<unsigned char, kParseBufferBytes> buffer;
+  json::monotonic_resource memory(buffer.data(), buffer.size());
+  try {
+    return convert(json::parse(body, &memory));
+  } catch (const std::exception& error) {
+    return absl::DataLossError(absl::StrFormat("malformed response %s: %s",
+                                               QuoteText(body), error.what()));
+  }
+}
+
+}  // namespace
+
+RequestFactory::RequestFactory(std::string collection_path)
+    : path_(std::move(collection_path)) {}
+
+HttpRequest RequestFactory::CreateDescribeRequest() const {
+  return {.method = "GET", .target = path_};
+}
+
+HttpRequest RequestFactory::CreateSessionRequest() const {
+  return CreatePostRequest("sessions", "{}");
+}
+
+HttpRequest RequestFactory::CreateGetRequest(std::span<const RowId> ids) const {
+  return CreatePostRequest(
+      "get", absl::StrFormat(R"({"ids":[%s]})", absl::StrJoin(ids, ",")));
+}
+
+HttpRequest RequestFactory::CreateSearchRequest(
+    std::span<const float> query) const {
+  return CreatePostRequest("search",
+                           absl::StrCat(R"({"k":)", kHitCount, R"(,"vector":")",
+                                        EncodeVector(query), R"("})"));
+}
+
+HttpRequest RequestFactory::CreateExactSearchRequest(
+    std::span<const float> query) const {
+  return CreatePostRequest(
+      "search", absl::StrFormat(R"({"k":%d,"precision":"exact","nprobe":%d,)"
+                                R"("timeout_ms":%d,"vector":"%s"})",
+                                kHitCount, kAllLists, kExactSearchTimeout / 1ms,
+                                EncodeVector(query)));
+}
+
+HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
+                                               PlannedWrite write,
+                                               uint64_t session_id,
+                                               uint64_t sequence_number) const {
+  const std::string identity = absl::StrFormat(
+      R"("session_id":"%d","sequence_number":%d)", session_id, sequence_number);
+  if (write.kind == WriteKind::kDelete) {
+    return CreatePostRequest(
+        "delete", absl::StrFormat(R"({%s,"ids":[%d]})", identity, write.id));
+  }
+  const RowVersion version = {.id = write.id, .is_written = true};
+  return CreatePostRequest(
+      "upsert",
+      absl::StrFormat(
+          R"({%s,"rows":[{"id":%d,"vector":"%s"}]})", identity, write.id,
+          EncodeVector(catalog.GenerateRow(version.GetCatalogId()))));
+}
+
+HttpRequest RequestFactory::CreatePostRequest(std::string_view call,
+                                              std::string body) const {
+  return {.method = "POST",
+          .target = absl::StrFormat("%s/%s", path_, call),
+          .body = std::move(body)};
+}
+
+absl::StatusOr<Answer> ParseAnswer(std::string_view body) {
+  return ConvertResponse(body, [](const json::value& response) {
+    const json::value& stats = response.at("stats");
+    Answer answer = {
+        .is_partial = response.at("partial").as_bool() ||
+                      !response.at("missing_segment_ids").as_array().empty(),
+        .snapshot_version = ConvertToInteger(response.at("snapshot_version")),
+        .probe_count = ConvertToInteger(stats.at("nprobe")),
+        .scanned_row_count = ConvertToInteger(stats.at("scanned_row_count")),
+        .tail_row_count = ConvertToInteger(stats.at("tail_row_count"))};
+    answer.hits.reserve(kHitCount);
+    for (const json::value& hit : response.at("hits").as_array()) {
+      answer.hits.push_back({ConvertToInteger(hit.at("id")),
+                             hit.at("distance").to_number<double>()});
+    }
+    return answer;
+  });
+}
+
+absl::StatusOr<std::vector<RowId>> ParseRowIds(std::string_view body) {
+  return ConvertResponse(body, [](const json::value& response) {
+    std::vector<RowId> ids;
+    for (const json::value& row : response.at("rows").as_array()) {
+      ids.push_back(ConvertToInteger(row.at("id")));
+    }
+    return ids;
+  });
+}
+
+absl::StatusOr<uint64_t> ParseIntegerField(std::string_view body,
+                                           std::string_view name) {
+  return ConvertResponse(body, [&](const json::value& response) {
+    return ConvertToInteger(response.at(name));
+  });
+}
+
+}  // namespace sivf

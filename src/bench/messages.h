@@ -1,0 +1,73 @@
+// The benchmark's requests to the public API, and their responses.
+
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "bench/catalog.h"
+#include "bench/write_plan.h"
+#include "rpc/http_client.h"
+
+namespace sivf {
+
+// The `k` of every search.
+inline constexpr size_t kHitCount = 50;
+
+// The server's default `timeout_ms`. A later answer is a failure.
+inline constexpr Duration kSearchTimeout = 1s;
+inline constexpr Duration kExactSearchTimeout = 60s;
+
+struct AnswerHit {
+  RowId id = 0;
+  double distance = 0;
+};
+
+struct Answer {
+  std::vector<AnswerHit> hits;
+  bool is_partial = false;
+  LogIndex snapshot_version = 0;
+  uint64_t probe_count = 0;
+  uint64_t scanned_row_count = 0;
+  uint64_t tail_row_count = 0;
+};
+
+// Builds the requests for the collection at "/v1/collections/NAME".
+class RequestFactory {
+ public:
+  explicit RequestFactory(std::string collection_path);
+
+  HttpRequest CreateDescribeRequest() const;
+  HttpRequest CreateSessionRequest() const;
+  HttpRequest CreateGetRequest(std::span<const RowId> ids) const;
+
+  // Leaves all parameters but `k` at their defaults.
+  HttpRequest CreateSearchRequest(std::span<const float> query) const;
+
+  // Asks for brute force over all lists.
+  HttpRequest CreateExactSearchRequest(std::span<const float> query) const;
+
+  HttpRequest CreateWriteRequest(const Catalog& catalog, PlannedWrite write,
+                                 uint64_t session_id,
+                                 uint64_t sequence_number) const;
+
+ private:
+  HttpRequest CreatePostRequest(std::string_view call, std::string body) const;
+
+  std::string path_;
+};
+
+// These return DataLoss if `body` is not JSON, lacks a field or has a wrong
+// type.
+absl::StatusOr<Answer> ParseAnswer(std::string_view body);
+absl::StatusOr<std::vector<RowId>> ParseRowIds(std::string_view body);
+// Accepts a JSON integer or a decimal string.
+absl::StatusOr<uint64_t> ParseIntegerField(std::string_view body,
+                                           std::string_view name);
+
+}  // namespace sivf

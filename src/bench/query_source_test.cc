@@ -1,0 +1,54 @@
+#include "bench/query_source.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "kernels/distance.h"
+
+namespace sivf {
+namespace {
+
+class QuerySourceTest : public testing::Test {
+ protected:
+  const Catalog catalog_{/*dimension=*/128, /*seed=*/1};
+  const WriteHistory history_{WritePlan(1000), {}};
+  QuerySource source_{catalog_, history_, /*random_seed=*/1};
+};
+
+TEST_F(QuerySourceTest, TruthQueriesAndProbesAreOnePercentEach) {
+  int truth_count = 0;
+  int probe_count = 0;
+  for (int i = 0; i < 50'000; ++i) {
+    const Query query = source_.DrawLoadQuery(QueryMix::kUniform);
+    truth_count += query.truth_index.has_value() ? 1 : 0;
+    probe_count += query.probed_row.has_value() ? 1 : 0;
+  }
+  EXPECT_NEAR(truth_count, 500, 100);
+  EXPECT_NEAR(probe_count, 500, 100);
+}
+
+TEST_F(QuerySourceTest, NoMixRepeatsAVector) {
+  std::set<std::vector<float>> vectors;
+  for (const QueryMix mix : {QueryMix::kUniform, QueryMix::kZipf}) {
+    for (int i = 0; i < 2000; ++i) {
+      EXPECT_TRUE(vectors.insert(source_.DrawMixQuery(mix).vector).second);
+    }
+  }
+}
+
+TEST_F(QuerySourceTest, FirstZipfAnchorReceivesItsHarmonicShare) {
+  const std::vector<float> anchor =
+      catalog_.GenerateRow(Catalog::kFirstQueryId + kTruthQueryCount);
+  int near_count = 0;
+  for (int i = 0; i < 20'000; ++i) {
+    // The noise adds about 128 * 0.06^2 = 0.46.
+    const Query query = source_.DrawMixQuery(QueryMix::kZipf);
+    if (ComputeDistance(Metric::kL2, anchor, query.vector) < 1) ++near_count;
+  }
+  // The 100,000th harmonic number is 12.09.
+  EXPECT_NEAR(near_count, 20'000 / 12.09, 150);
+}
+
+}  // namespace
+}  // namespace sivf

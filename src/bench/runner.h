@@ -1,0 +1,58 @@
+// The whole benchmark; docs/benchmarks.md describes its method.
+
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/status.h"
+#include "bench/query_source.h"
+#include "bench/report.h"
+
+namespace sivf {
+
+struct BenchmarkSettings {
+  std::string collection_name = "catalog";
+
+  uint64_t row_count = 1'000'000;
+  size_t dimension = 128;
+  uint64_t seed = 1;
+  bool skips_load = false;
+  uint32_t list_count = 0;    // 0 selects the server's default.
+  uint32_t segment_rows = 0;  // Likewise.
+
+  // Without a file, the truth is computed, and cached if a directory is given.
+  Path truth_file;
+  Path truth_cache_directory;
+
+  std::vector<QueryMix> mixes = {QueryMix::kUniform, QueryMix::kZipf};
+  // Rates are totals over all processes. A search rate of 0 asks for the
+  // highest sustained one.
+  uint64_t search_rate = 0;
+  uint64_t write_rate = 2000;
+  int64_t duration_seconds = 45;
+  size_t exact_query_count = 200;
+
+  size_t thread_count = 1;
+  uint64_t process_index = 0;
+  uint64_t process_count = 1;
+  int64_t start_unix_seconds = 0;  // The load starts no earlier.
+  std::vector<pid_t> server_pids;
+
+  // Receive one line for each finished step, and for the state of the import.
+  std::function<void(std::string_view)> report_step;
+  std::function<void(std::string_view)> report_import_progress;
+};
+
+// Returns one result per mix, also if answers were wrong. Blocks.
+absl::StatusOr<std::vector<MixResult>> RunBenchmark(
+    const std::vector<std::string>& endpoints,
+    const BenchmarkSettings& settings);
+
+}  // namespace sivf

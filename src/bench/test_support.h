@@ -1,0 +1,52 @@
+// A correct model of the benchmark's collection.
+
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "bench/catalog.h"
+#include "bench/messages.h"
+#include "bench/write_plan.h"
+#include "kernels/test_support.h"
+
+namespace sivf {
+
+class ModelCollection {
+ public:
+  ModelCollection(const Catalog& catalog, uint64_t row_count)
+      : catalog_(catalog) {
+    for (RowId id = 0; id < row_count; ++id) {
+      rows_[id] = catalog.GenerateRow(id);
+    }
+  }
+
+  std::map<RowId, std::vector<float>>& GetRows() { return rows_; }
+
+  void ApplyWrite(PlannedWrite write) {
+    if (write.kind == WriteKind::kDelete) {
+      rows_.erase(write.id);
+    } else {
+      const RowVersion version = {.id = write.id, .is_written = true};
+      rows_[write.id] = catalog_.GenerateRow(version.GetCatalogId());
+    }
+  }
+
+  Answer Search(std::span<const float> query, size_t k = kHitCount) const {
+    RowBatch batch = {.dimension = catalog_.GetDimension()};
+    for (const auto& [id, vector] : rows_) batch.AppendRow(id, vector);
+    Answer answer;
+    for (const Candidate& row :
+         SearchByBruteForce(Metric::kL2, query, batch, k)) {
+      answer.hits.push_back({row.id, row.distance});
+    }
+    return answer;
+  }
+
+ private:
+  const Catalog& catalog_;
+  std::map<RowId, std::vector<float>> rows_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,147 @@
+#include "cli/bench_command.h"
+
+#include <algorithm>
+#include <limits>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "base/thread_pool.h"
+#include "bench/collection_setup.h"
+#include "bench/runner.h"
+#include "cli/terminal.h"
+#include "coordinator/service.h"
+
+namespace sivf {
+namespace {
+
+// Leaves every query enough neighbors after the deletes.
+constexpr uint64_t kMinRowCount = 1000;
+constexpr uint64_t kMaxRate = 1'000'000;
+constexpr uint64_t kMaxDurationSeconds = 24h / 1s;
+constexpr uint64_t kMaxThreadCount = 256;
+constexpr uint64_t kMaxExactQueryCount = 100'000;
+
+struct BenchArguments {
+  ClientOptions client;
+  BenchmarkSettings settings;
+  std::string mix_name;  // Empty for both mixes.
+};
+
+// Adds an integer option whose default is the current `value`. The help omits a
+// default below `min`, which stands for an absent option.
+template <typename Integer>
+CLI::Option* AddSetting(CLI::App& command, const std::string& name,
+                        Integer& value, uint64_t min, uint64_t max,
+                        std::string description) {
+  if (std::cmp_greater_equal(value, min)) {
+    absl::StrAppendFormat(&description, " (default: %d)", value);
+  }
+  return AddIntegerOption(
+      command, name,
+      [&value](uint64_t parsed) { value = static_cast<Integer>(parsed); }, min,
+      max, description);
+}
+
+void AddDatasetOptions(CLI::App& command, BenchmarkSettings& settings) {
+  command.add_option("--collection", settings.collection_name,
+                     "Collection name (default: catalog)");
+  AddSetting(command, "--rows", settings.row_count, kMinRowCount,
+             WritePlan::kMaxLoadedRowCount, "Number of rows");
+  AddSetting(command, "--dimension", settings.dimension, 1, kMaxDimension,
+             "Components per row");
+  AddSetting(command, "--seed", settings.seed, 0,
+             std::numeric_limits<uint64_t>::max(), "Seed of the dataset");
+  AddSetting(command, "--list-count", settings.list_count, 1, kMaxListCount,
+             "Number of lists to train");
+  AddSetting(command, "--segment-rows", settings.segment_rows, kMinSegmentRows,
+             kMaxSegmentRows, "Maximum rows per segment");
+  command.add_flag("--skip-load", settings.skips_load,
+                   "Use the rows that a run with the same --rows, --dimension "
+                   "and --seed loaded");
+  CLI::Option* truth = command.add_option(
+      "--truth", settings.truth_file,
+      "Read the true neighbors from this .ibin file instead of computing them");
+  truth->type_name("FILE");
+  command
+      .add_option("--truth-cache", settings.truth_cache_directory,
+                  "Keep computed true neighbors in this directory")
+      ->type_name("DIRECTORY")
+      ->excludes(truth);
+}
+
+void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
+  BenchmarkSettings& settings = arguments.settings;
+  command.add_option("--mix", arguments.mix_name, "Query mix (default: both)")
+      ->check(CLI::IsMember({"uniform", "zipf"}));
+  AddSetting(command, "--rate", settings.search_rate, 1, kMaxRate,
+             "Searches per second (default: find the highest sustained rate)");
+  AddSetting(command, "--write-rate", settings.write_rate, 0, kMaxRate,
+             "Writes per second");
+  AddSetting(command, "--duration", settings.duration_seconds, 1,
+             kMaxDurationSeconds, "Seconds of each reported trial");
+  AddSetting(command, "--exact-queries", settings.exact_query_count, 0,
+             kMaxExactQueryCount,
+             "Queries per mix to compare with exact search");
+  settings.thread_count = std::min(GetAvailableCoreCount(), kMaxThreadCount);
+  AddSetting(command, "--threads", settings.thread_count, 1, kMaxThreadCount,
+             "Threads that send searches");
+  command
+      .add_option("--server-pid", settings.server_pids,
+                  "Report the CPU time and memory of this process; repeatable")
+      ->type_name("PID")
+      ->check(CLI::Range(1, std::numeric_limits<pid_t>::max()).description(""));
+}
+
+void AddProcessOptions(CLI::App& command, BenchmarkSettings& settings) {
+  AddSetting(command, "--process-count", settings.process_count, 1,
+             kMaxProcessCount, "Load processes that share the rates");
+  AddSetting(command, "--process-index", settings.process_index, 0,
+             kMaxProcessCount - 1, "Index of this load process");
+  AddSetting(command, "--start-time", settings.start_unix_seconds, 1,
+             std::numeric_limits<uint32_t>::max(),
+             "Start the load no earlier than this Unix time");
+}
+
+absl::Status RunBench(const BenchArguments& arguments) {
+  BenchmarkSettings settings = arguments.settings;
+  std::erase_if(settings.mixes, [&](QueryMix mix) {
+    return !arguments.mix_name.empty() && arguments.mix_name != GetMixName(mix);
+  });
+  std::optional<ProgressLine> progress;
+  settings.report_import_progress = [&](std::string_view step) {
+    if (!progress.has_value()) progress.emplace();
+    progress->ShowStep(step);
+  };
+  settings.report_step = [&](std::string_view step) {
+    progress.reset();
+    absl::FPrintF(stderr, "%s\n", step);
+  };
+
+  SIVF_ASSIGN_OR_RETURN(const std::vector<MixResult> results,
+                        RunBenchmark(arguments.client.endpoints, settings));
+  absl::PrintF("%s", arguments.client.prints_json
+                         ? FormatReportAsJson(results)
+                         : FormatReportAsText(results));
+  WrongAnswers wrong_answers;
+  for (const MixResult& mix : results) wrong_answers.Merge(mix.wrong_answers);
+  if (wrong_answers.count == 0) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrFormat("%d answers were wrong; the first: %s",
+                      wrong_answers.count, wrong_answers.examples.front()));
+}
+
+}  // namespace
+
+void AddBenchCommand(CLI::App& app) {
+  const auto arguments = std::make_shared<BenchArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "bench", "Load a synthetic dataset, then measure and check searches");
+  AddClientOptions(command, arguments->client);
+  AddDatasetOptions(command, arguments->settings);
+  AddLoadOptions(command, *arguments);
+  AddProcessOptions(command, arguments->settings);
+  SetCommandAction(command, [arguments] { return RunBench(*arguments); });
+}
+
+}  // namespace sivf
