@@ -1,4 +1,4 @@
-sivf_add_module(cli DEPENDS sivf_bench sivf_node)
+sivf_add_module(cli DEPENDS sivf_bench sivf_launcher sivf_node)
 
 add_executable(sivf main.cc)
 set_target_properties(sivf PROPERTIES

@@ -21,6 +21,7 @@ void RaiseOpenFileLimit() {
 }
 
 }  // namespace
+#include "cli/up_command.h"
 
 int main(int argc, char** argv) {
   RaiseOpenFileLimit();
@@ -33,6 +34,8 @@ int main(int argc, char** argv) {
   });
 
   // Subcommands, in the order of the help text.
+  sivf::AddUpCommand(app);
+  sivf::AddDownCommand(app);
   sivf::AddServeCommand(app);
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);

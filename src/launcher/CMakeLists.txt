@@ -1,0 +1,3 @@
+sivf_add_module(launcher DEPENDS sivf_cluster)
+target_compile_definitions(launcher_test PRIVATE
+  SIVF_BUILD_DIRECTORY="${PROJECT_BINARY_DIR}")

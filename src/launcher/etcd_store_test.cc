@@ -1,0 +1,88 @@
+// Tests cluster/etcd_store.h, here because it needs the launcher to run etcd.
+
+#include "cluster/etcd_store.h"
+
+#include "base/async.h"
+#include "launcher/test_support.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using EtcdStoreTest = EtcdTest;
+
+TEST_F(EtcdStoreTest, ComparesSwapsAndReadsBinaryKeys) {
+  const std::string key("p\xff\0k", 4);
+  CreateKey(key);
+  CreateKey("q");
+  ASSERT_OK_AND_ASSIGN(
+      const KeyValueStore::Range range,
+      loop_.RunTask(store_->ReadPrefix("p\xff", GetDeadline())));
+  ASSERT_EQ(range.entries.size(), 1);
+  EXPECT_EQ(range.entries[0], (KeyValue{key, "present", range.revision - 1}));
+  const auto swap = [&](int64_t expected_revision, const std::string& value) {
+    return loop_.RunTask(store_->CompareAndSwap(key, expected_revision, value,
+                                                0, GetDeadline()));
+  };
+  // A hedged request cannot tell whether it failed because of its own copy.
+  absl::Status status;
+  PollUntil([&] { return !IsUnavailable(status = swap(0, "b").status()); },
+            GetDeadline());
+  EXPECT_THAT(status, IsError(StatusCode::kAborted, "revision 0"));
+  const absl::StatusOr<int64_t> revision = swap(range.revision - 1, "");
+  if (!IsUnavailable(revision.status())) {
+    EXPECT_EQ(revision, absl::StatusOr<int64_t>(range.revision + 1));
+  }
+  EXPECT_EQ(ReadValue(key), "");
+  EXPECT_EQ(ReadValue("r"), "absent");
+}
+
+TEST_F(EtcdStoreTest, WatchReportsPastAndFutureChangesOfItsPrefixOnly) {
+  CreateKey("p/a");
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::Range range,
+                       loop_.RunTask(store_->ReadPrefix("p/", GetDeadline())));
+  EXPECT_OK(loop_.RunTask(
+      store_->WaitForChange("p/", range.revision - 1, GetDeadline())));
+  const Promise<absl::Status> change(loop_);
+  Spawn(loop_, store_->WaitForChange("p/", range.revision, GetDeadline()),
+        [change](const absl::Status& status) { change.Resolve(status); });
+  CreateKey("q");
+  EXPECT_THAT(loop_.RunTask(store_->WaitForChange("p/", range.revision,
+                                                  GetDeadline(300ms))),
+              IsError(StatusCode::kDeadlineExceeded, ""));
+  EXPECT_FALSE(change.await_ready());
+  CreateKey("p/b");
+  EXPECT_OK(
+      loop_.RunTask(change.WaitUntil(GetDeadline(), absl::UnknownError(""))));
+}
+
+TEST_F(EtcdStoreTest, DeletesAKeyWhenItsLeaseExpires) {
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::LeaseId lease_id,
+                       loop_.RunTask(store_->GrantLease(3s, GetDeadline())));
+  const auto create_key = [&] {
+    return loop_.RunTask(
+        store_->CompareAndSwap("a", 0, "leased", lease_id, GetDeadline()));
+  };
+  create_key().IgnoreError();
+  EXPECT_OK(loop_.RunTask(store_->RenewLease(lease_id, GetDeadline())));
+  EXPECT_EQ(ReadValue("a"), "leased");
+  EXPECT_TRUE(
+      PollUntil([&] { return ReadValue("a") == "absent"; }, GetDeadline()));
+  EXPECT_THAT(loop_.RunTask(store_->RenewLease(lease_id, GetDeadline())),
+              IsError(StatusCode::kNotFound, "expired"));
+  EXPECT_THAT(create_key(), IsError(StatusCode::kNotFound, "lease"));
+}
+
+TEST_F(EtcdStoreTest, FailsOverFromEachPausedMemberButNeedsAQuorum) {
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    SignalMember(index, SIGSTOP);
+    CreateKey(std::to_string(index));
+    SignalMember(index, SIGCONT);
+  }
+  SignalMember(0, SIGKILL);
+  SignalMember(1, SIGKILL);
+  EXPECT_FALSE(loop_.RunTask(store_->ReadKey("0", GetDeadline(1s))).ok());
+}
+
+}  // namespace
+}  // namespace sivf

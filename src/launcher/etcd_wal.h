@@ -1,0 +1,25 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <optional>
+
+#include "base/file_system.h"
+
+namespace sivf {
+
+// The position of a Raft log entry, ordered as in a Raft election.
+struct RaftPosition {
+  auto operator<=>(const RaftPosition&) const = default;
+
+  uint64_t term = 0;
+  uint64_t index = 0;
+};
+
+// Returns the position of the last entry before the first damaged record in the
+// write-ahead log of the stopped etcd member with `data_directory`, or nullopt
+// if there is no such entry.
+std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
+                                                 const Path& data_directory);
+
+}  // namespace sivf

@@ -1,0 +1,199 @@
+#include "launcher/local_cluster.h"
+
+#include <algorithm>
+#include <limits>
+
+#include "absl/strings/str_join.h"
+#include "base/thread_pool.h"
+#include "launcher/local_etcd.h"
+#include "launcher/process_table.h"
+#include "rpc/asio_event_loop.h"
+#include "rpc/http_client.h"
+
+namespace sivf {
+namespace {
+
+constexpr auto kEtcd = ProcessTable::Kind::kEtcd;
+constexpr auto kNode = ProcessTable::Kind::kNode;
+constexpr Duration kReadinessRequestTimeout = 1s;
+// Exceeds the time for which `sivf up` may hold the lock.
+constexpr Duration kStopTimeout = 90s;
+constexpr int kHttpOk = 200;
+
+// Validates the settings of `options` and applies them to `cluster`.
+absl::Status ApplySettings(const LocalClusterOptions& options,
+                           proto::LocalCluster& cluster) {
+  const bool exists = cluster.port() != 0;
+  const uint32_t port =
+      options.port.value_or(exists ? cluster.port() : kDefaultLocalPort);
+  if (exists && port != cluster.port()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("--port is %d, but the cluster in %s uses %d", port,
+                        options.directory.string(), cluster.port()));
+  }
+  const uint32_t min_count = std::max(kMinLocalNodeCount, cluster.node_count());
+  const uint32_t node_count = options.node_count.value_or(min_count);
+  if (node_count < min_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "--nodes is %d, expected at least %d%s", node_count, min_count,
+        exists ? ", the size of the existing cluster" : ""));
+  }
+  const uint64_t last_port = port + (uint64_t{kPortsPerNode} * node_count) - 1;
+  if (port == 0 || last_port > std::numeric_limits<uint16_t>::max()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%d nodes need the ports %d to %d, expected ports from 1 to 65535",
+        node_count, port, last_port));
+  }
+  cluster.set_port(port);
+  cluster.set_node_count(node_count);
+  cluster.set_threads_per_node(
+      options.threads_per_node.value_or(cluster.threads_per_node()));
+  if (!options.serve_arguments.empty()) {
+    cluster.mutable_serve_arguments()->Assign(options.serve_arguments.begin(),
+                                              options.serve_arguments.end());
+  }
+  return absl::OkStatus();
+}
+
+// Returns the indexes of the selected nodes that are not running.
+absl::StatusOr<std::vector<size_t>> SelectStoppedNodes(
+    const LocalClusterOptions& options, ProcessTable& table) {
+  std::vector<size_t> indexes;
+  bool has_match = !options.only_node_id.has_value();
+  for (size_t index = 0; index < table.GetCluster().node_count(); ++index) {
+    const proto::LocalProcess& node = table.GetProcess(kNode, index);
+    if (options.only_node_id.has_value() &&
+        (!node.has_node_id() || node.node_id() != *options.only_node_id)) {
+      continue;
+    }
+    has_match = true;
+    if (!IsRunning(node)) indexes.push_back(index);
+  }
+  if (has_match) return indexes;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "--only is \"%s\", which is not among the %d nodes started in %s",
+      *options.only_node_id, table.GetCluster().nodes_size(),
+      options.directory.string()));
+}
+
+absl::Status CheckAllPortsAreFree(ProcessTable& table) {
+  for (size_t index = 0; index < table.GetCluster().node_count(); ++index) {
+    SIVF_RETURN_IF_ERROR(table.CheckPortsAreFree(kNode, index));
+  }
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    SIVF_RETURN_IF_ERROR(table.CheckPortsAreFree(kEtcd, index));
+  }
+  return absl::OkStatus();
+}
+
+std::vector<std::string> BuildServeArguments(const Path& executable,
+                                             ProcessTable& table,
+                                             size_t index) {
+  const proto::LocalCluster& cluster = table.GetCluster();
+  std::vector<std::string> etcd_urls;
+  for (size_t member = 0; member < kEtcdMemberCount; ++member) {
+    etcd_urls.push_back(table.GetUrl(member, PortOffset::kEtcdClient));
+  }
+  const size_t thread_count =
+      cluster.threads_per_node() != 0
+          ? cluster.threads_per_node()
+          : std::max<size_t>(1, GetAvailableCoreCount() / cluster.node_count());
+  std::vector<std::string> arguments = {executable, "serve"};
+  const auto add_option = [&](std::string name, std::string value) {
+    arguments.insert(arguments.end(), {std::move(name), std::move(value)});
+  };
+  add_option("--node-id", ProcessTable::GetName(kNode, index));
+  add_option("--data-dir", table.GetDataDirectory(kNode, index));
+  add_option("--http-address", table.GetAddress(index, PortOffset::kHttp));
+  add_option("--rpc-address", table.GetAddress(index, PortOffset::kRpc));
+  add_option("--etcd-endpoints", absl::StrJoin(etcd_urls, ","));
+  add_option("--threads", std::to_string(thread_count));
+  arguments.insert(arguments.end(), cluster.serve_arguments().begin(),
+                   cluster.serve_arguments().end());
+  return arguments;
+}
+
+absl::Status StartProcesses(const LocalClusterOptions& options,
+                            ProcessTable& table,
+                            const std::vector<size_t>& node_indexes,
+                            MonotonicTime deadline) {
+  absl::Status status;
+  if (!options.only_node_id.has_value()) {
+    status = StartLocalEtcd(table, {options.etcd_executable,
+                                    options.accepts_etcd_data_loss, deadline});
+  }
+  // The nodes of an existing cluster wait for etcd by themselves.
+  if (!table.GetCluster().is_etcd_bootstrapped()) SIVF_RETURN_IF_ERROR(status);
+  for (const size_t index : node_indexes) {
+    SIVF_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(
+        table.GetDataDirectory(kNode, index)));
+    SIVF_RETURN_IF_ERROR(table.StartProcess(
+        kNode, index,
+        BuildServeArguments(options.sivf_executable, table, index), deadline));
+  }
+  return status;
+}
+
+absl::Status WaitUntilReady(const proto::LocalProcess& node,
+                            MonotonicTime deadline) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client,
+                        HttpClient::Create(loop, node.endpoint()));
+  absl::StatusOr<HttpResponse> response;
+  const auto is_ready = [&] {
+    response = loop.RunTask(client->Send(
+        {"GET", "/readyz"}, loop.GetTime() + kReadinessRequestTimeout));
+    return response.ok() && response->status_code == kHttpOk;
+  };
+  const bool is_decided =
+      PollUntil([&] { return !IsRunning(node) || is_ready(); }, deadline);
+  if (!IsRunning(node)) return MakeExitError(node);
+  if (is_decided) return absl::OkStatus();
+  return absl::DeadlineExceededError(absl::StrFormat(
+      "%s is running but not ready (%s); see %s", node.node_id(),
+      response.ok() ? response->body : GetMessage(response.status()),
+      node.log_file()));
+}
+
+}  // namespace
+
+absl::StatusOr<proto::LocalCluster> StartLocalCluster(
+    const LocalClusterOptions& options) {
+  const MonotonicTime deadline =
+      std::chrono::steady_clock::now() + options.timeout;
+  SIVF_RETURN_IF_ERROR(
+      GetPosixFileSystem().CreateDirectories(options.directory));
+  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<ProcessTable> table,
+                        ProcessTable::Open(options.directory, deadline));
+  SIVF_RETURN_IF_ERROR(ApplySettings(options, table->GetCluster()));
+  SIVF_ASSIGN_OR_RETURN(const std::vector<size_t> node_indexes,
+                        SelectStoppedNodes(options, *table));
+  // A first start that fails on a port must leave the choice of another.
+  if (table->GetCluster().etcd().empty()) {
+    SIVF_RETURN_IF_ERROR(CheckAllPortsAreFree(*table));
+  }
+  SIVF_RETURN_IF_ERROR(StartProcesses(options, *table, node_indexes, deadline));
+  const proto::LocalCluster cluster = table->GetCluster();
+  // A node may become ready only after another `sivf up` has started a peer.
+  table.reset();
+  for (const size_t index : node_indexes) {
+    SIVF_RETURN_IF_ERROR(
+        WaitUntilReady(cluster.nodes(static_cast<int>(index)), deadline));
+  }
+  return cluster;
+}
+
+absl::Status StopLocalCluster(const Path& directory) {
+  const MonotonicTime deadline =
+      std::chrono::steady_clock::now() + kStopTimeout;
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<ProcessTable> table,
+                        ProcessTable::Open(directory, deadline));
+  if (table->GetCluster().port() == 0) {
+    return absl::NotFoundError(
+        absl::StrFormat("%s has no cluster.json", directory.string()));
+  }
+  SIVF_RETURN_IF_ERROR(table->KillProcesses(kNode, deadline));
+  return table->KillProcesses(kEtcd, deadline);
+}
+
+}  // namespace sivf

@@ -1,0 +1,39 @@
+// Background processes that outlive the program that starts them.
+
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/status.h"
+
+namespace sivf {
+
+struct ProcessIdentity {
+  pid_t pid = 0;
+  // The boot ID and the start time, which differ once `pid` is recycled.
+  std::string start_time;
+};
+
+enum class ProcessState : uint8_t {
+  kRunning,  // Includes a paused process.
+  kExiting,  // Will not run again, but may still hold its ports and locks.
+  kExited,   // Includes a zombie.
+};
+
+// Starts the program `arguments[0]` in a new session. It appends its output to
+// `log_file`, and inherits no file descriptor, signal disposition or ETCD_
+// environment variable.
+absl::StatusOr<ProcessIdentity> StartDetachedProcess(
+    std::vector<std::string> arguments, const Path& log_file);
+
+ProcessState GetProcessState(const ProcessIdentity& process);
+
+// Sends SIGKILL, which also ends a paused process, unless it has exited.
+absl::Status KillProcess(const ProcessIdentity& process);
+
+}  // namespace sivf

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <csignal>
+#include <random>
+#include <string>
+#include <vector>
+
+#include "base/temporary_directory.h"
+#include "base/test_support.h"
+#include "cluster/etcd_store.h"
+#include "launcher/local_cluster.h"
+#include "launcher/local_etcd.h"
+#include "rpc/tcp_socket.h"
+
+namespace sivf {
+
+// Provides a directory and free ports for a local cluster, and stops it.
+class LauncherTest : public testing::Test {
+ protected:
+  static constexpr auto kEtcd = ProcessTable::Kind::kEtcd;
+  static constexpr auto kNode = ProcessTable::Kind::kNode;
+
+  ~LauncherTest() override {
+    table_.reset();
+    StopLocalCluster(GetDirectory()).IgnoreError();
+  }
+
+  static MonotonicTime GetDeadline(Duration timeout = 60s) {
+    return std::chrono::steady_clock::now() + timeout;
+  }
+
+  static Path GetEtcdExecutable() {
+    return Path(SIVF_BUILD_DIRECTORY) / "etcd";
+  }
+  const Path& GetDirectory() const { return directory_.GetPath(); }
+
+  // Opens `table_` with a port range that is free for four nodes.
+  void OpenTable() {
+    table_ = ProcessTable::Open(GetDirectory(), GetDeadline()).value();
+    std::random_device random;
+    for (bool is_free = false; !is_free;) {
+      // Below the ephemeral ports, which any connection may take.
+      const auto port = static_cast<uint16_t>(10'000 + (random() % 200 * 50));
+      table_->GetCluster().set_port(port + 1);
+      reservation_ = ListenTcp(loop_, {kLoopbackHost, port});
+      is_free = reservation_.ok();
+      for (size_t index = 0; is_free && index < 4; ++index) {
+        is_free = table_->CheckPortsAreFree(kEtcd, index).ok() &&
+                  table_->CheckPortsAreFree(kNode, index).ok();
+      }
+    }
+  }
+
+  AsioEventLoop loop_;
+  // Keeps concurrent tests out of the port range.
+  absl::StatusOr<TcpAcceptor> reservation_;
+  TemporaryDirectory directory_;
+  std::unique_ptr<ProcessTable> table_;
+};
+
+// Runs the three members of etcd, with a store that uses them.
+class EtcdTest : public LauncherTest {
+ protected:
+  void SetUp() override {
+    OpenTable();
+    ASSERT_OK(StartEtcd());
+    std::vector<std::string> endpoints;
+    for (const proto::LocalProcess& member : table_->GetCluster().etcd()) {
+      endpoints.push_back(member.endpoint());
+    }
+    ASSERT_OK_AND_ASSIGN(store_, CreateEtcdStore(loop_, endpoints));
+  }
+
+  absl::Status StartEtcd(Duration timeout = 60s,
+                         bool accepts_data_loss = false) {
+    return StartLocalEtcd(*table_, {GetEtcdExecutable(), accepts_data_loss,
+                                    GetDeadline(timeout)});
+  }
+
+  void SignalMember(size_t index, int signal) {
+    ASSERT_EQ(kill(table_->GetProcess(kEtcd, index).pid(), signal), 0);
+    if (signal == SIGKILL) {
+      ASSERT_OK(table_->WaitForExit(kEtcd, index, GetDeadline()));
+    }
+  }
+
+  // Returns the value of `key`, or "absent". Retries during an election.
+  std::string ReadValue(const std::string& key) {
+    absl::StatusOr<std::optional<KeyValue>> entry;
+    const auto read = [&] {
+      return (entry = loop_.RunTask(store_->ReadKey(key, GetDeadline()))).ok();
+    };
+    if (!PollUntil(read, GetDeadline())) return entry.status().ToString();
+    return entry->has_value() ? (*entry)->value : "absent";
+  }
+
+  // Creates `key` with the value "present". Retries during an election.
+  void CreateKey(const std::string& key) {
+    const auto create = [&] {
+      loop_.RunTask(store_->CompareAndSwap(key, 0, "present", 0, GetDeadline()))
+          .IgnoreError();
+      return ReadValue(key) == "present";
+    };
+    ASSERT_TRUE(PollUntil(create, GetDeadline()));
+  }
+
+  std::unique_ptr<KeyValueStore> store_;
+};
+
+}  // namespace sivf
