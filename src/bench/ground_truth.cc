@@ -31,7 +31,8 @@ void OfferRows(MatrixView queries, const RowBatch& rows,
   if (rows.ids.empty()) return;
   ScreenRowCodes codes(Metric::kL2, rows.dimension, rows.ids.size());
   codes.EncodeNewBlocks(rows.GetVectors());
-  ExactSearch search(Metric::kL2, queries, results);
+  ExactSearch search(Metric::kL2, rows.dimension);
+  search.StartSearch(queries, results);
   search.ScanRows(rows.GetVectors(), codes,
                   [&](size_t index) { return std::optional(rows.ids[index]); });
   search.FinishSearch();
