@@ -29,9 +29,11 @@ spdlog::level::level_enum ConvertSeverity(Severity severity) {
     case Severity::kWarning:
       return spdlog::level::warn;
     case Severity::kError:
+      return spdlog::level::err;
+    case Severity::kFatal:
       break;
   }
-  return spdlog::level::err;
+  return spdlog::level::critical;
 }
 
 }  // namespace

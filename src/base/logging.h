@@ -9,7 +9,12 @@
 
 namespace sivf {
 
-enum class Severity : uint8_t { kInfo, kWarning, kError };
+enum class Severity : uint8_t {
+  kInfo,
+  kWarning,
+  kError,
+  kFatal,  // The process aborts.
+};
 
 // Discards messages below `severity`. The default is kInfo.
 void SetMinimumSeverity(Severity severity);

@@ -18,7 +18,9 @@ absl::Status AddContext(const absl::Status& status, std::string_view context) {
 }
 
 void AbortOnViolation(const char* file, int line, const char* condition) {
-  LogError("%s:%d: invariant violated: %s", file, line, condition);
+  WriteLogLine(
+      Severity::kFatal,
+      absl::StrFormat("%s:%d: invariant violated: %s", file, line, condition));
   std::abort();
 }
 

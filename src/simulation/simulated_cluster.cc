@@ -50,8 +50,8 @@ struct SimulatedCluster::Process {
   std::shared_ptr<void> components;
 };
 
-struct SimulatedCluster::Node {
-  explicit Node(uint64_t seed) : file_system(seed) {}
+struct SimulatedCluster::Machine {
+  explicit Machine(uint64_t seed) : file_system(seed) {}
 
   MemoryFileSystem file_system;
   std::unique_ptr<Process> process;  // nullptr while the node is down.
@@ -74,14 +74,14 @@ NodeId SimulatedCluster::GetNodeId(size_t node_index) {
 
 size_t SimulatedCluster::AddNode() {
   const size_t node_index = nodes_.size();
-  nodes_.push_back(std::make_unique<Node>(GetRandom().GenerateBits()));
+  nodes_.push_back(std::make_unique<Machine>(GetRandom().GenerateBits()));
   StartNode(node_index);
   return node_index;
 }
 
 void SimulatedCluster::StartNode(size_t node_index) {
   SIVF_CHECK(!IsRunning(node_index));
-  Node& node = *nodes_[node_index];
+  Machine& node = *nodes_[node_index];
   SIVF_CHECK(node.file_system.CreateDirectories(kDataDirectory).ok());
   node.process =
       std::make_unique<Process>(*this, GetNodeId(node_index), node.file_system);
@@ -91,7 +91,7 @@ void SimulatedCluster::StartNode(size_t node_index) {
 }
 
 void SimulatedCluster::CrashNode(size_t node_index, CrashMode mode) {
-  Node& node = *nodes_.at(node_index);
+  Machine& node = *nodes_.at(node_index);
   node.process.reset();
   if (mode == CrashMode::kPowerLoss) node.file_system.LosePower();
 }

@@ -98,7 +98,7 @@ class SimulatedCluster : public Simulator {
 
  private:
   struct Process;
-  struct Node;
+  struct Machine;
 
   Process& GetProcess(size_t node_index) const;
   void* GetComponentPointer(size_t node_index) const;
@@ -107,7 +107,7 @@ class SimulatedCluster : public Simulator {
   SimulatedNetwork network_{*this};
   SimulatedStore store_{*this};
   ExecutorDelays executor_delays_;
-  std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::unique_ptr<Machine>> nodes_;
 };
 
 }  // namespace sivf

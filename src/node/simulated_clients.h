@@ -1,0 +1,327 @@
+// Test support: clients that record their history in a simulation, and the
+// check of that history.
+//
+// Each writer owns kRowsPerWriter IDs and performs one write at a time. A row's
+// vector encodes its ID and the number of the write that stored it, so a read
+// of all rows must equal, for each writer, the state after a prefix of its
+// writes.
+
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <functional>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/async.h"
+#include "node/simulated_nodes.h"
+
+namespace sivf {
+
+class SimulatedClients {
+ public:
+  static constexpr const char* kName = "rows";
+  static constexpr size_t kDimension = 2;
+  static constexpr size_t kWriterCount = 3;
+  static constexpr RowId kRowsPerWriter = 12;
+
+  // The number of the write that stored each live row.
+  using RowVersions = std::map<RowId, size_t>;
+
+  struct Counts {
+    size_t write_count = 0;
+    size_t import_count = 0;
+    size_t read_count = 0;
+    size_t partial_read_count = 0;
+    size_t job_count = 0;
+  };
+
+  SimulatedClients(SimulatedNodes& nodes, Counts& counts)
+      : nodes_(nodes), loop_(nodes.GetLoop()), counts_(counts) {}
+
+  void StartClients() {
+    for (size_t writer = 0; writer < kWriterCount; ++writer) {
+      StartClient(RunWriter(writer));
+      StartClient(RunReader());
+    }
+    StartClient(RunOperator());
+  }
+
+  // Each client ends once its current write or job has a definite outcome.
+  void StopClients() { is_stopping_ = true; }
+  bool HaveClientsEnded() const { return running_client_count_ == 0; }
+
+  // Records a search for all rows. Yields whether it was complete.
+  Task<bool> SearchAllRows(size_t node_index, SearchOptions options) {
+    options.k = 2 * kWriterCount * kRowsPerWriter;
+    Read read{.start_time = loop_.GetTime()};
+    const auto results = co_await CallNode<std::vector<SearchResult>>(
+        node_index, [options](Service& service, MonotonicTime now) {
+          const std::vector<float> origin(kDimension);
+          return service.Search(
+              kName, {MakeRequestVectors({origin, kDimension}), options, now});
+        });
+    if (!results.ok()) co_return false;
+    const SearchResult& result = results->front();
+    for (const Hit& hit : result.hits) {
+      const auto id = static_cast<double>(hit.id);
+      AddRow(read, hit.id, std::sqrt(hit.distance - (id * id)));
+    }
+    read.is_partial = !result.missing_segment_ids.empty();
+    EXPECT_TRUE(options.allow_partial || !read.is_partial);
+    if (!read.is_partial) {
+      EXPECT_EQ(
+          snapshots_.emplace(result.snapshot_version, read.rows).first->second,
+          read.rows)
+          << "results differ at snapshot " << result.snapshot_version;
+    }
+    RecordRead(read);
+    co_return !read.is_partial;
+  }
+
+  void CheckHistory() const {
+    for (const Read& read : reads_) {
+      for (size_t writer = 0; writer < kWriterCount; ++writer) {
+        ASSERT_TRUE(IsExplained(read, writer))
+            << "no state of writer " << writer << " explains the read from "
+            << read.start_time.time_since_epoch().count() << " to "
+            << read.end_time.time_since_epoch().count() << " of "
+            << testing::PrintToString(read.rows);
+      }
+    }
+  }
+
+ private:
+  static constexpr Duration kClientTimeout = 1500ms;
+
+  struct Write {
+    MonotonicTime start_time;
+    MonotonicTime end_time = MonotonicTime::max();
+    RowVersions rows;  // The writer's rows afterwards.
+  };
+
+  struct Read {
+    MonotonicTime start_time;
+    MonotonicTime end_time;
+    bool is_partial = false;
+    RowVersions rows;
+  };
+
+  template <typename T>
+  using Request = std::function<Service::Result<T>(Service&, MonotonicTime)>;
+
+  static Service::Result<bool> YieldTrueIfOk(Task<absl::Status> task) {
+    SIVF_CO_RETURN_IF_ERROR(co_await task);
+    co_return true;
+  }
+
+  static void AddRow(Read& read, RowId id, double version) {
+    EXPECT_EQ(version, std::floor(version)) << "row " << id;
+    EXPECT_TRUE(read.rows.emplace(id, version).second) << "duplicate " << id;
+  }
+
+  void RecordRead(Read read) {
+    ++(read.is_partial ? counts_.partial_read_count : counts_.read_count);
+    read.end_time = loop_.GetTime();
+    reads_.push_back(std::move(read));
+  }
+
+  bool IsExplained(const Read& read, size_t writer) const {
+    const RowVersions seen(
+        read.rows.lower_bound(writer * kRowsPerWriter),
+        read.rows.lower_bound((writer + 1) * kRowsPerWriter));
+    const std::vector<Write>& writes = writes_[writer];
+    for (size_t i = 0; i < writes.size(); ++i) {
+      const bool is_outdated =
+          i + 1 < writes.size() && writes[i + 1].end_time < read.start_time;
+      if (is_outdated || writes[i].start_time > read.end_time) continue;
+      if (read.is_partial ? std::ranges::includes(writes[i].rows, seen)
+                          : writes[i].rows == seen) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void StartClient(Task<> client) {
+    ++running_client_count_;
+    Spawn(loop_, std::move(client), [this] { --running_client_count_; });
+  }
+
+  size_t ChooseNode() {
+    return nodes_.GetRandom().GenerateIndex(nodes_.GetNodeCount());
+  }
+
+  Task<> SleepUpTo(Duration maximum) {
+    return SleepFor(loop_, nodes_.GetRandom().GenerateDuration({1ms, maximum}));
+  }
+
+  // A request that times out still waits in a paused node, as in a socket.
+  template <typename T>
+  Service::Result<T> CallNode(size_t node_index, Request<T> request) {
+    if (!nodes_.IsRunning(node_index)) co_return absl::UnavailableError("down");
+    const Promise<absl::StatusOr<T>> response(loop_);
+    EventLoop& node_loop = nodes_.GetContext(node_index).loop;
+    node_loop.Post([&node_loop, &service = nodes_.GetService(node_index),
+                    request, response] {
+      Spawn(node_loop, request(service, node_loop.GetTime()),
+            [response](absl::StatusOr<T> result) {
+              response.Resolve(std::move(result));
+            });
+    });
+    co_return co_await response.WaitUntil(
+        loop_.GetTime() + kClientTimeout,
+        absl::DeadlineExceededError("client"));
+  }
+
+  // Repeats `request` on random nodes until the outcome is not retryable.
+  template <typename T>
+  Service::Result<T> CallCluster(Request<T> request) {
+    while (true) {
+      absl::StatusOr<T> result = co_await CallNode(ChooseNode(), request);
+      if (result.ok() || absl::IsInvalidArgument(result.status()) ||
+          absl::IsNotFound(result.status())) {
+        co_return result;
+      }
+      co_await SleepUpTo(100ms);
+    }
+  }
+
+  // Yields whether the job succeeded.
+  Task<bool> WaitForJob(std::string job_id) {
+    while (true) {
+      const auto job = co_await CallCluster<JobDescription>(
+          [job_id](Service& service, MonotonicTime) {
+            return service.DescribeJob(job_id, 1s);
+          });
+      EXPECT_EQ(job.status(), absl::OkStatus());
+      if (!job.ok() || job->state == "failed") co_return false;
+      if (job->state == "succeeded") co_return true;
+    }
+  }
+
+  Task<bool> ImportRows(RowBatch rows) {
+    const std::string job_id =
+        *co_await CallCluster<std::string>([](Service& service, MonotonicTime) {
+          return service.StartImport(kName);
+        });
+    (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
+      return YieldTrueIfOk(service.AddImportPart({job_id, 0, false, rows}));
+    })).IgnoreError();
+    (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
+      return YieldTrueIfOk(
+          service.CommitImport(job_id, {.part_count = 1, .segment_rows = 3}));
+    })).IgnoreError();
+    co_return co_await WaitForJob(job_id);
+  }
+
+  Task<> RunWriter(size_t writer) {
+    Random& random = nodes_.GetRandom();
+    std::vector<Write>& writes = writes_[writer];
+    const std::string session_id =
+        *co_await CallCluster<std::string>([](Service& service, MonotonicTime) {
+          return service.CreateSession(kName);
+        });
+    for (size_t version = 1; !is_stopping_; ++version) {
+      const bool is_delete = random.GenerateBool(0.35);
+      const bool is_import = !is_delete && random.GenerateBool(0.1);
+      Write write{.start_time = loop_.GetTime(), .rows = writes.back().rows};
+      RowBatch rows{kDimension};
+      for (size_t i = random.GenerateIndex(is_import ? 8 : 3) + 1; i > 0; --i) {
+        const RowId id =
+            (writer * kRowsPerWriter) + random.GenerateIndex(kRowsPerWriter);
+        rows.AppendRow(id, std::vector{static_cast<float>(id),
+                                       static_cast<float>(version)});
+        write.rows[id] = version;
+        if (is_delete) write.rows.erase(id);
+      }
+      writes.push_back(write);
+
+      if (is_import && !co_await ImportRows(rows)) {
+        writes.pop_back();
+        continue;
+      }
+      if (!is_import) {
+        const WriteIdentity identity{session_id, version};
+        const auto index = co_await CallCluster<LogIndex>([=](Service& service,
+                                                              MonotonicTime) {
+          return is_delete
+                     ? service.DeleteRows(kName, rows.ids, identity)
+                     : service.UpsertRows(kName, rows.ids,
+                                          MakeRequestVectors(rows.GetVectors()),
+                                          identity);
+        });
+        EXPECT_EQ(index.status(), absl::OkStatus());
+      }
+      writes.back().end_time = loop_.GetTime();
+      ++(is_import ? counts_.import_count : counts_.write_count);
+      // A read that starts right after an acknowledgment is the strictest test.
+      co_await SleepFor(loop_, 1ns);
+      co_await SearchAllRows(ChooseNode(), {.timeout = 200ms});
+      co_await SleepUpTo(400ms);
+    }
+  }
+
+  Task<> GetAllRows(size_t node_index) {
+    Read read{.start_time = loop_.GetTime()};
+    const auto rows = co_await CallNode<RowBatch>(
+        node_index, [](Service& service, MonotonicTime) {
+          std::vector<RowId> ids(kWriterCount * kRowsPerWriter);
+          std::iota(ids.begin(), ids.end(), 0);
+          return service.GetRows(kName, ids);
+        });
+    if (!rows.ok()) co_return;
+    for (size_t i = 0; i < rows->ids.size(); ++i) {
+      AddRow(read, rows->ids[i], rows->GetVectors().GetRow(i)[1]);
+    }
+    RecordRead(read);
+  }
+
+  Task<> RunReader() {
+    Random& random = nodes_.GetRandom();
+    while (!is_stopping_) {
+      if (random.GenerateBool(0.2)) {
+        co_await GetAllRows(ChooseNode());
+      } else {
+        co_await SearchAllRows(
+            ChooseNode(), {.probe_count = 1,
+                           .timeout = 300ms,
+                           .allow_partial = random.GenerateBool(),
+                           .force_per_segment_routing = random.GenerateBool(),
+                           .is_exact = random.GenerateBool()});
+      }
+      co_await SleepUpTo(500ms);
+    }
+  }
+
+  // Requests flushes, merges and training.
+  Task<> RunOperator() {
+    while (!is_stopping_) {
+      const uint64_t choice = nodes_.GetRandom().GenerateIndex(5);
+      const std::string job_id = *co_await CallCluster<std::string>(
+          [choice](Service& service, MonotonicTime) {
+            return choice == 0 ? service.StartTraining(kName, 3)
+                               : service.StartCompaction(kName, choice == 1);
+          });
+      if (co_await WaitForJob(job_id)) ++counts_.job_count;
+      co_await SleepUpTo(1s);
+    }
+  }
+
+  SimulatedNodes& nodes_;
+  EventLoop& loop_;
+  Counts& counts_;
+  bool is_stopping_ = false;
+  size_t running_client_count_ = 0;
+  // Each writer's history starts with the empty state.
+  std::vector<std::vector<Write>> writes_{kWriterCount, {Write{}}};
+  std::vector<Read> reads_;
+  std::map<LogIndex, RowVersions> snapshots_;
+};
+
+}  // namespace sivf
