@@ -20,27 +20,39 @@ float ComputeLowerBound(const CodeQuery& query, int sum, uint32_t factor_word) {
   return std::fma(GetScaleFactor(factor_word), weight, bound);
 }
 
-size_t ScanCodesScalar(const CodeRun& run, const CodeQuery& query,
-                       float threshold, float* lower_bounds,
-                       uint32_t* row_indexes) {
+// A full block has one cache line per word, and overlaps one more. A short
+// block repeats its last line, which keeps the loop's branch predictable.
+[[gnu::always_inline]] inline void PrefetchBlock(const CodeBlock& block,
+                                                 size_t word_count) {
+  const size_t last_index = block.row_count * word_count - 1;
+#pragma unroll 5
+  for (size_t line = 0; line < word_count; ++line) {
+    __builtin_prefetch(block.words +
+                       std::min(line * kCodeBlockRowCount, last_index));
+  }
+  __builtin_prefetch(block.words + last_index);
+}
+
+size_t ScanCodesScalar(std::span<const CodeBlock> blocks,
+                       const CodeQuery& query, float threshold,
+                       float* lower_bounds, uint32_t* row_indexes) {
   size_t count = 0;
-  for (size_t row = 0; row < run.row_count; ++row) {
-    const size_t block_begin = row - row % kCodeBlockRowCount;
-    const size_t stride =
-        std::min(kCodeBlockRowCount, run.row_count - block_begin);
-    const uint32_t* word =
-        run.words + block_begin * (query.tables.size() + 1) + row - block_begin;
-    int sum = 0;
-    for (const SignWordTable& table : query.tables) {
-      for (size_t nibble = 0; nibble < 8; ++nibble) {
-        sum += table.sums[nibble % 2][nibble / 2][(*word >> (4 * nibble)) & 15];
+  for (const CodeBlock& block : blocks) {
+    for (size_t row = 0; row < block.row_count; ++row) {
+      const uint32_t* word = block.words + row;
+      int sum = 0;
+      for (const SignWordTable& table : query.tables) {
+        for (size_t nibble = 0; nibble < 8; ++nibble) {
+          sum +=
+              table.sums[nibble % 2][nibble / 2][(*word >> (4 * nibble)) & 15];
+        }
+        word += block.row_count;
       }
-      word += stride;
+      const float bound = ComputeLowerBound(query, sum, *word);
+      if (bound > threshold) continue;
+      lower_bounds[count] = bound;
+      row_indexes[count++] = block.first_row_index + row;
     }
-    const float bound = ComputeLowerBound(query, sum, *word);
-    if (bound > threshold) continue;
-    lower_bounds[count] = bound;
-    row_indexes[count++] = run.first_row_index + row;
   }
   return count;
 }
@@ -102,15 +114,20 @@ SIVF_TARGET_AVX2 inline uint32_t ComputeBoundsAvx2(const CodeQuery& query,
 
 // A byte shuffle has one table per 128-bit half, so the words of a block are
 // transposed until each half holds one byte position of all 16 rows.
-SIVF_TARGET_AVX2 size_t ScanCodesAvx2(const CodeRun& run, const CodeQuery query,
-                                      float threshold, float* lower_bounds,
-                                      uint32_t* row_indexes) {
+SIVF_TARGET_AVX2 size_t ScanCodesAvx2(
+    std::span<const CodeBlock> blocks,
+    std::span<const CodeBlock> upcoming_blocks, const CodeQuery& shared_query,
+    float threshold, float* lower_bounds, uint32_t* row_indexes) {
+  const CodeQuery query = shared_query;  // Stores cannot alias the copy.
   const __m256i transposition = _mm256_broadcastsi128_si256(
       _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
-  const uint32_t* words = run.words;
   size_t count = 0;
-  for (size_t row = 0; row < run.row_count; row += kCodeBlockRowCount) {
-    const size_t stride = std::min(kCodeBlockRowCount, run.row_count - row);
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    if (i < upcoming_blocks.size()) {
+      PrefetchBlock(upcoming_blocks[i], query.tables.size() + 1);
+    }
+    const uint32_t* words = blocks[i].words;
+    const size_t stride = blocks[i].row_count;
     ByteSumsAvx2 sums = {};
     for (const SignWordTable& table : query.tables) {
       const __m256i first = _mm256_shuffle_epi8(LoadAvx2(words), transposition);
@@ -129,11 +146,10 @@ SIVF_TARGET_AVX2 size_t ScanCodesAvx2(const CodeRun& run, const CodeQuery query,
                     ComputeBoundsAvx2(query, _mm256_unpackhi_epi64(low, high),
                                       words + 8, threshold, bounds + 8)
                         << 8;
-    words += stride;
     for (mask = _bzhi_u32(mask, stride); mask != 0; mask &= mask - 1) {
       const int lane = std::countr_zero(mask);
       lower_bounds[count] = bounds[lane];
-      row_indexes[count++] = run.first_row_index + row + lane;
+      row_indexes[count++] = blocks[i].first_row_index + lane;
     }
   }
   return count;
@@ -152,53 +168,72 @@ SIVF_TARGET_AVX512 inline __m512i LookUpAvx512(__m512i words,
                               _mm512_load_si512(table.sums[1])));
 }
 
+SIVF_TARGET_AVX512 [[gnu::always_inline]] inline __m512 ComputeBoundsAvx512(
+    const CodeQuery& query, const CodeBlock& block, size_t word_count) {
+  const uint32_t* words = block.words;
+  const size_t stride = block.row_count;
+  __m512i sums = _mm512_setzero_si512();
+#pragma unroll 4
+  for (size_t word = 0; word < word_count; ++word, words += stride) {
+    sums = _mm512_dpbusd_epi32(
+        sums, _mm512_set1_epi8(1),
+        LookUpAvx512(_mm512_loadu_si512(words), query.tables[word]));
+  }
+  const __m512i factors = _mm512_loadu_si512(words);
+  __m512 bounds = _mm512_fmadd_ps(
+      _mm512_castsi512_ps(factors & _mm512_set1_epi32(~0xffff)),
+      _mm512_set1_ps(query.offset_weight), _mm512_set1_ps(query.constant));
+  bounds = _mm512_fmadd_ps(
+      _mm512_castsi512_ps(factors & _mm512_set1_epi32(0x7fff0000)),
+      _mm512_set1_ps(query.offset_magnitude_weight), bounds);
+  return _mm512_fmadd_ps(_mm512_castsi512_ps(_mm512_slli_epi32(factors, 16)),
+                         _mm512_fmadd_ps(_mm512_cvtepi32_ps(sums),
+                                         _mm512_set1_ps(query.sum_weight),
+                                         _mm512_set1_ps(query.scale_weight)),
+                         bounds);
+}
+
+// The first pass has no branch or store address that depends on a bound, so its
+// iterations overlap. The second visits the few blocks with a passing row.
 // `kWordCount` is the number of sign words, or 0 if it is not a constant.
 template <size_t kWordCount>
-SIVF_TARGET_AVX512 size_t ScanCodesAvx512(const CodeRun run,
-                                          const CodeQuery query,
-                                          float threshold, float* lower_bounds,
-                                          uint32_t* row_indexes) {
+SIVF_TARGET_AVX512 size_t ScanCodesAvx512(
+    std::span<const CodeBlock> blocks,
+    std::span<const CodeBlock> upcoming_blocks, const CodeQuery& shared_query,
+    float threshold, float* lower_bounds, uint32_t* row_indexes) {
+  const CodeQuery query = shared_query;  // Stores cannot alias the copy.
   const size_t word_count = kWordCount != 0 ? kWordCount : query.tables.size();
-  const SignWordTable* __restrict tables = query.tables.data();
-  const uint32_t* words = run.words;
-  __m512i indexes = _mm512_add_epi32(
-      _mm512_set1_epi32(static_cast<int>(run.first_row_index)),
-      _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15));
-  size_t count = 0;
-  for (size_t row = 0; row < run.row_count; row += kCodeBlockRowCount) {
-    const size_t stride = std::min(kCodeBlockRowCount, run.row_count - row);
-    __m512i sums = _mm512_setzero_si512();
-#pragma unroll 4
-    for (size_t word = 0; word < word_count; ++word, words += stride) {
-      sums = _mm512_dpbusd_epi32(
-          sums, _mm512_set1_epi8(1),
-          LookUpAvx512(_mm512_loadu_si512(words), tables[word]));
+  __m512 bounds[kMaxScanBlockCount];
+  alignas(64) __mmask16 masks[kMaxScanBlockCount] = {};
+  for (size_t i = 0; i < blocks.size(); ++i) {
+    if (i < upcoming_blocks.size()) {
+      PrefetchBlock(upcoming_blocks[i], word_count + 1);
     }
-    const __m512i factors = _mm512_loadu_si512(words);
-    words += stride;
-    __m512 bounds = _mm512_fmadd_ps(
-        _mm512_castsi512_ps(factors & _mm512_set1_epi32(~0xffff)),
-        _mm512_set1_ps(query.offset_weight), _mm512_set1_ps(query.constant));
-    bounds = _mm512_fmadd_ps(
-        _mm512_castsi512_ps(factors & _mm512_set1_epi32(0x7fff0000)),
-        _mm512_set1_ps(query.offset_magnitude_weight), bounds);
-    bounds =
-        _mm512_fmadd_ps(_mm512_castsi512_ps(_mm512_slli_epi32(factors, 16)),
-                        _mm512_fmadd_ps(_mm512_cvtepi32_ps(sums),
-                                        _mm512_set1_ps(query.sum_weight),
-                                        _mm512_set1_ps(query.scale_weight)),
-                        bounds);
-    // About a fifth of the blocks hold a passing row, so a branch around the
-    // stores would be mispredicted often.
-    const __mmask16 mask =
-        _mm512_mask_cmp_ps_mask(_bzhi_u32(0xffff, stride), bounds,
-                                _mm512_set1_ps(threshold), _CMP_NGT_UQ);
-    _mm512_storeu_ps(lower_bounds + count,
-                     _mm512_mask_compress_ps(bounds, mask, bounds));
+    bounds[i] = ComputeBoundsAvx512(query, blocks[i], word_count);
+    masks[i] = _mm512_mask_cmp_ps_mask(_bzhi_u32(0xffff, blocks[i].row_count),
+                                       bounds[i], _mm512_set1_ps(threshold),
+                                       _CMP_NGT_UQ);
+  }
+
+  const __m512i first_masks = _mm512_load_si512(masks);
+  const __m512i last_masks = _mm512_load_si512(masks + kMaxScanBlockCount / 2);
+  uint64_t passing_blocks =
+      _mm512_kunpackd(_mm512_test_epi16_mask(last_masks, last_masks),
+                      _mm512_test_epi16_mask(first_masks, first_masks));
+  size_t count = 0;
+  for (; passing_blocks != 0; passing_blocks &= passing_blocks - 1) {
+    const size_t block = std::countr_zero(passing_blocks);
+    const __m512i indexes =
+        _mm512_add_epi32(_mm512_set1_epi32(blocks[block].first_row_index),
+                         _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11,
+                                           12, 13, 14, 15));
+    const __mmask16 mask = masks[block];
+    _mm512_storeu_ps(
+        lower_bounds + count,
+        _mm512_mask_compress_ps(bounds[block], mask, bounds[block]));
     _mm512_storeu_si512(row_indexes + count,
                         _mm512_mask_compress_epi32(indexes, mask, indexes));
     count += std::popcount(uint32_t{mask});
-    indexes = _mm512_add_epi32(indexes, _mm512_set1_epi32(kCodeBlockRowCount));
   }
   return count;
 }
@@ -223,18 +258,22 @@ void BuildSignWordTables(std::span<const int8_t> levels,
   }
 }
 
-size_t ScanCodes(const CodeRun& run, const CodeQuery& query, float threshold,
-                 float* lower_bounds, uint32_t* row_indexes) {
+size_t ScanCodes(std::span<const CodeBlock> blocks,
+                 std::span<const CodeBlock> upcoming_blocks,
+                 const CodeQuery& query, float threshold, float* lower_bounds,
+                 uint32_t* row_indexes) {
   const InstructionSet instruction_set = GetInstructionSet();
   if (instruction_set == InstructionSet::kAvx512) {
     const auto scan =
         query.tables.size() == 4 ? ScanCodesAvx512<4> : ScanCodesAvx512<0>;
-    return scan(run, query, threshold, lower_bounds, row_indexes);
+    return scan(blocks, upcoming_blocks, query, threshold, lower_bounds,
+                row_indexes);
   }
   if (instruction_set == InstructionSet::kAvx2) {
-    return ScanCodesAvx2(run, query, threshold, lower_bounds, row_indexes);
+    return ScanCodesAvx2(blocks, upcoming_blocks, query, threshold,
+                         lower_bounds, row_indexes);
   }
-  return ScanCodesScalar(run, query, threshold, lower_bounds, row_indexes);
+  return ScanCodesScalar(blocks, query, threshold, lower_bounds, row_indexes);
 }
 
 }  // namespace sivf

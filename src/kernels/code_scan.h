@@ -7,14 +7,17 @@
 
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <vector>
 
 namespace sivf {
 
 inline constexpr size_t kCodeBlockRowCount = 16;
+inline constexpr size_t kMaxScanBlockCount = 64;  // Per call of ScanCodes.
 inline constexpr size_t kBitsPerSignWord = 32;
 
 // Two table entries must sum within int8_t: 2 * 4 * 15 = 120.
@@ -47,12 +50,27 @@ struct CodeQuery {
   float sum_weight = 0;
 };
 
-struct CodeRun {
-  // kCodeBlockRowCount words past the end of the run must be readable.
-  const uint32_t* words = nullptr;
-  uint32_t row_count = 0;
-  uint32_t first_row_index = 0;  // Reported for the first row.
+struct CodeBlock {
+  // kCodeBlockRowCount words past the end of the block must be readable.
+  const uint32_t* words;
+  uint32_t row_count;
+  uint32_t first_row_index;  // Reported for the first row.
 };
+
+// Appends the blocks of the run at `words`, whose rows have `word_count` words.
+inline void AppendCodeBlocks(const uint32_t* words, size_t word_count,
+                             uint32_t row_count, uint32_t first_row_index,
+                             std::vector<CodeBlock>& blocks) {
+  const size_t begin = blocks.size();
+  blocks.resize(begin +
+                (row_count + kCodeBlockRowCount - 1) / kCodeBlockRowCount);
+  CodeBlock* block = blocks.data() + begin;
+  for (uint32_t row = 0; row < row_count; row += kCodeBlockRowCount) {
+    *block++ = {words + row * word_count,
+                std::min<uint32_t>(kCodeBlockRowCount, row_count - row),
+                first_row_index + row};
+  }
+}
 
 // Fills `tables` from kBitsPerSignWord `levels` each. Level 32 * w + b belongs
 // to bit b of sign word w, and lies in [-kMaxQueryLevel, kMaxQueryLevel].
@@ -61,8 +79,11 @@ void BuildSignWordTables(std::span<const int8_t> levels,
 
 // Writes the lower bound and index of each row whose bound is NaN or at most
 // `threshold`, in row order, and returns their number. Each output must have
-// capacity for run.row_count + kCodeBlockRowCount elements.
-size_t ScanCodes(const CodeRun& run, const CodeQuery& query, float threshold,
-                 float* lower_bounds, uint32_t* row_indexes);
+// capacity for kCodeBlockRowCount elements per block. Meanwhile prefetches
+// `upcoming_blocks`, which are no more than `blocks`.
+size_t ScanCodes(std::span<const CodeBlock> blocks,
+                 std::span<const CodeBlock> upcoming_blocks,
+                 const CodeQuery& query, float threshold, float* lower_bounds,
+                 uint32_t* row_indexes);
 
 }  // namespace sivf

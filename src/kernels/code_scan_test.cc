@@ -18,12 +18,15 @@ constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // The bits of the bound and the index of each passing row.
 using Survivors = std::vector<std::pair<uint32_t, uint32_t>>;
 
-Survivors ScanAllRows(const CodeRun& run, const CodeQuery& query,
-                      float threshold) {
-  std::vector<float> bounds(run.row_count + kCodeBlockRowCount);
+Survivors ScanAllRows(const std::vector<uint32_t>& words, uint32_t row_count,
+                      const CodeQuery& query, float threshold) {
+  std::vector<CodeBlock> blocks;
+  AppendCodeBlocks(words.data(), query.tables.size() + 1, row_count,
+                   /*first_row_index=*/1000, blocks);
+  std::vector<float> bounds(blocks.size() * kCodeBlockRowCount);
   std::vector<uint32_t> indexes(bounds.size());
-  Survivors survivors(
-      ScanCodes(run, query, threshold, bounds.data(), indexes.data()));
+  Survivors survivors(ScanCodes(blocks, blocks, query, threshold, bounds.data(),
+                                indexes.data()));
   for (size_t i = 0; i < survivors.size(); ++i) {
     survivors[i] = {std::bit_cast<uint32_t>(bounds[i]), indexes[i]};
   }
@@ -42,8 +45,8 @@ float SumLevels(const std::vector<int8_t>& levels,
   const std::vector<SignWordTable> tables = BuildTables(levels);
   words.push_back(std::bit_cast<uint32_t>(1.0F) >> 16);
   words.resize(words.size() + kCodeBlockRowCount);
-  const Survivors survivors = ScanAllRows(
-      {words.data(), 1}, {.tables = tables, .sum_weight = 1}, kInfinity);
+  const Survivors survivors =
+      ScanAllRows(words, 1, {.tables = tables, .sum_weight = 1}, kInfinity);
   return std::bit_cast<float>(survivors.at(0).first);
 }
 
@@ -80,17 +83,18 @@ TEST(CodeScanTest, MatchesScalarAtBlockBoundaries) {
     for (int8_t& level : levels) level = static_cast<int>(random() % 31) - 15;
     const std::vector<SignWordTable> tables = BuildTables(levels);
     const CodeQuery query = {tables, 0.3F, 0.7F, -0.01F, 1.3F, -0.11F};
-    for (const uint32_t row_count : {1, 7, 8, 9, 15, 16, 17, 32, 33, 100}) {
+    for (const uint32_t row_count :
+         {1, 7, 8, 9, 15, 16, 17, 32, 33, 600, 1024}) {
       // The mask limits both factors to magnitudes below 2.
       std::vector<uint32_t> words(row_count * (word_count + 1) +
                                   kCodeBlockRowCount);
       for (uint32_t& word : words) word = (random() & 0xbfffbfff) | 0x3e003e00;
       for (const float threshold : {-kInfinity, 0.0F, kInfinity}) {
-        const CodeRun run = {words.data(), row_count, 1000};
         SetInstructionSet(InstructionSet::kScalar);
-        const Survivors expected = ScanAllRows(run, query, threshold);
+        const Survivors expected =
+            ScanAllRows(words, row_count, query, threshold);
         RunOnEachInstructionSet([&] {
-          EXPECT_EQ(ScanAllRows(run, query, threshold), expected)
+          EXPECT_EQ(ScanAllRows(words, row_count, query, threshold), expected)
               << "word_count=" << word_count << " row_count=" << row_count;
         });
       }
@@ -105,11 +109,11 @@ TEST(CodeScanTest, KeepsEqualAndNanBounds) {
   words[7] = std::bit_cast<uint32_t>(3.0F);
   words[8] = std::bit_cast<uint32_t>(std::numeric_limits<float>::quiet_NaN());
   RunOnEachInstructionSet([&] {
-    const Survivors survivors = ScanAllRows(
-        {words.data(), 3}, {.tables = tables, .offset_weight = 1}, 2);
+    const Survivors survivors =
+        ScanAllRows(words, 3, {.tables = tables, .offset_weight = 1}, 2);
     ASSERT_EQ(survivors.size(), 2);
-    EXPECT_EQ(survivors[0].second, 0);
-    EXPECT_EQ(survivors[1].second, 2);
+    EXPECT_EQ(survivors[0].second, 1000);
+    EXPECT_EQ(survivors[1].second, 1002);
   });
 }
 

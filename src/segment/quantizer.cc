@@ -1,6 +1,6 @@
 #include "segment/quantizer.h"
 
-#include <xmmintrin.h>
+#include <emmintrin.h>
 
 #include <algorithm>
 #include <bit>
@@ -12,13 +12,19 @@
 namespace sivf {
 namespace {
 
-// For unit residuals with inner product u, the inner product of the query and
-// the row's signs is u * (the row's L1 norm) plus an error, whose standard
-// deviation is kErrorDeviation * sqrt(1 - u^2).
-constexpr double kErrorDeviation = 0.6028;  // sqrt(1 - 2 / pi)
-constexpr double kMeanMagnitude = 0.7979;   // sqrt(2 / pi)
-// The width of the bound in standard deviations. See journal/codec.md.
-constexpr double kDeviationCount = 2.2;
+// Describes a code for Gaussian components. For unit residuals with inner
+// product u, the inner product of the query and the row's code is u times that
+// of the row and its code, plus an error.
+struct Stage {
+  double mean_product;     // Of a row and its code, over sqrt(dimension).
+  double error_deviation;  // Multiplied by sqrt(1 - u^2).
+  double deviation_count;  // The width of the bound. See journal/codec.md.
+};
+constexpr Stage kSignStage = {0.7979, 0.6028, 2.2};
+constexpr Stage kRefinementStage = {1.770, 0.650, 2.6};
+// The step of the best uniform 2-bit quantizer, in standard deviations.
+constexpr float kOuterDeviationCount = 0.9957F;
+
 // The tangent of sqrt(1 - u^2) at u = 0.45, which is typical of a neighbor,
 // lies above the function and keeps the bound linear.
 constexpr double kTangentIntercept = 1.12;
@@ -39,7 +45,8 @@ constexpr float kNoBound = std::numeric_limits<float>::quiet_NaN();
 constexpr size_t kLaneCount = 16;
 using Doubles [[gnu::vector_size(128), gnu::aligned(8), gnu::may_alias]] =
     double;
-using Floats [[gnu::vector_size(64), gnu::aligned(4), gnu::may_alias]] = float;
+using Floats [[gnu::vector_size(64)]] = float;
+using UnalignedFloats [[gnu::aligned(4), gnu::may_alias]] = Floats;
 using Integers [[gnu::vector_size(64)]] = int32_t;
 using Levels [[gnu::vector_size(16), gnu::aligned(1), gnu::may_alias]] = int8_t;
 
@@ -77,58 +84,133 @@ template <typename Vector>
   return norm;
 }
 
-struct Magnitudes {
-  float sum = 0;
-  float max = 0;
+// The inner products of a vector with the two codes of a direction.
+struct CodeProducts {
+  float sign = 0;
+  float refined = 0;
 };
 
-Magnitudes MeasureMagnitudes(std::span<const float> vector) {
-  return RunVectorized([vector] {
-    Floats sums = {};
+// Accumulates CodeProducts from components that are multiplied by their signs.
+struct CodeProductLanes {
+  [[gnu::always_inline]] void Add(const Floats& values,
+                                  const Floats& magnitudes,
+                                  float outer_magnitude) {
+    all += values;
+    outer += magnitudes > outer_magnitude ? values : Floats{};
+  }
+
+  [[gnu::always_inline]] CodeProducts Sum() const {
+    const float sum = SumLanes(all);
+    return {sum, sum + 2 * SumLanes(outer)};
+  }
+
+  Floats all = {};
+  Floats outer = {};
+};
+
+[[gnu::always_inline]] inline const UnalignedFloats& GetLanes(
+    std::span<const float> vector, size_t index) {
+  return *reinterpret_cast<const UnalignedFloats*>(&vector[index]);
+}
+
+CodeProducts MultiplyByOwnCodes(std::span<const float> direction,
+                                float outer_magnitude) {
+  return RunVectorized([=] {
+    CodeProductLanes products;
+    for (size_t i = 0; i < direction.size(); i += kLaneCount) {
+      const Floats magnitudes =
+          __builtin_elementwise_abs(GetLanes(direction, i));
+      products.Add(magnitudes, magnitudes, outer_magnitude);
+    }
+    return products.Sum();
+  });
+}
+
+struct Rounding {
+  float step = 0;
+  int level_sum = 0;
+  CodeProducts loss;  // Of the rounding error, in steps.
+};
+
+// Rounds `direction` to multiples of a step, at most kMaxQueryLevel of them.
+Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
+                       std::span<int8_t> levels) {
+  return RunVectorized([=] {
     Floats maxima = {};
-    for (size_t i = 0; i < vector.size(); i += kLaneCount) {
-      const Floats magnitudes = __builtin_elementwise_abs(
-          *reinterpret_cast<const Floats*>(&vector[i]));
-      sums += magnitudes;
+    for (size_t i = 0; i < direction.size(); i += kLaneCount) {
+      const Floats magnitudes =
+          __builtin_elementwise_abs(GetLanes(direction, i));
       maxima = magnitudes > maxima ? magnitudes : maxima;
     }
-    return Magnitudes{SumLanes(sums), __builtin_reduce_max(maxima)};
+    const float max = __builtin_reduce_max(maxima);
+    const float scale = max > 0 ? kMaxQueryLevel / max : 1;
+    Integers sums = {};
+    CodeProductLanes loss;
+    for (size_t i = 0; i < direction.size(); i += kLaneCount) {
+      const Floats values = GetLanes(direction, i);
+      const Floats rounded = __builtin_elementwise_roundeven(values * scale);
+      const Integers integers = __builtin_convertvector(rounded, Integers);
+      *reinterpret_cast<Levels*>(&levels[i]) =
+          __builtin_convertvector(integers, Levels);
+      sums += integers;
+      const Floats magnitudes = __builtin_elementwise_abs(values);
+      loss.Add(magnitudes * scale - __builtin_elementwise_abs(rounded),
+               magnitudes, outer_magnitude);
+    }
+    return Rounding{1 / scale, SumLanes(sums), loss.Sum()};
   });
 }
 
-struct LevelSums {
-  int sum = 0;
-  int magnitude_sum = 0;
+void BuildLevelPlanes(std::span<const int8_t> levels,
+                      std::span<LevelPlanes> planes) {
+  for (size_t word = 0; word < planes.size(); ++word) {
+    LevelPlanes bits = {};
+#pragma unroll
+    for (size_t i = 0; i < kBitsPerRefinementWord; i += sizeof(__m128i)) {
+      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(
+          &levels[word * kBitsPerRefinementWord + i]));
+#pragma unroll
+      for (size_t bit = 0; bit < bits.size(); ++bit) {
+        const uint64_t mask = _mm_movemask_epi8(_mm_slli_epi16(bytes, 7 - bit));
+        bits[bit] |= mask << i;
+      }
+    }
+    planes[word] = bits;
+  }
+}
+
+// A code's estimate of an inner product, plus `band`, times `shrinkage`, bounds
+// the true inner product from above.
+struct Margin {
+  double band = 0;
+  double shrinkage = 0;
 };
 
-// Rounds `vector` times `scale` to the nearest integers.
-LevelSums RoundToLevels(std::span<const float> vector, float scale,
-                        std::span<int8_t> levels) {
-  return RunVectorized([=] {
-    Integers sums = {};
-    Integers magnitude_sums = {};
-    for (size_t i = 0; i < vector.size(); i += kLaneCount) {
-      const Floats scaled =
-          *reinterpret_cast<const Floats*>(&vector[i]) * scale;
-      const Integers rounded = __builtin_convertvector(
-          __builtin_elementwise_roundeven(scaled), Integers);
-      *reinterpret_cast<Levels*>(&levels[i]) =
-          __builtin_convertvector(rounded, Levels);
-      sums += rounded;
-      magnitude_sums += __builtin_elementwise_abs(rounded);
-    }
-    return LevelSums{SumLanes(sums), SumLanes(magnitude_sums)};
-  });
+// Covering `loss`, the rounding loss of a row with the query's own code,
+// guarantees that a stored vector finds itself.
+Margin ComputeMargin(const Stage& stage, size_t dimension, double loss) {
+  const double width = stage.deviation_count * stage.error_deviation;
+  const double product = stage.mean_product * std::sqrt(dimension);
+  return {width * kTangentIntercept + std::max(0.0, loss),
+          product / (product + width * kTangentSlope)};
 }
 
-// Sets bit i iff components[i] has no sign bit.
-uint32_t PackSigns(const float* components) {
+struct CodeBits {
+  uint32_t signs = 0;  // Set for a component without a sign bit.
+  uint32_t extras = 0;
+};
+
+CodeBits PackBits(const float* components, float outer_magnitude) {
   uint32_t negative_bits = 0;
+  uint32_t outer_bits = 0;
   for (size_t i = 0; i < kBitsPerSignWord; i += 4) {
-    const uint32_t bits = _mm_movemask_ps(_mm_loadu_ps(components + i));
-    negative_bits |= bits << i;
+    const __m128 values = _mm_loadu_ps(components + i);
+    const __m128 is_outer = _mm_cmpgt_ps(__builtin_elementwise_abs(values),
+                                         _mm_set1_ps(outer_magnitude));
+    negative_bits |= static_cast<uint32_t>(_mm_movemask_ps(values)) << i;
+    outer_bits |= static_cast<uint32_t>(_mm_movemask_ps(is_outer)) << i;
   }
-  return ~negative_bits;
+  return {~negative_bits, negative_bits ^ outer_bits};
 }
 
 uint32_t RoundToBfloat16(double value) {
@@ -143,7 +225,11 @@ void Quantizer::SetCentroid(Metric metric, std::span<const float> centroid) {
   axis_.resize(rotated_dimension);
   residual_.resize(rotated_dimension);
   direction_.resize(rotated_dimension);
-  levels_.resize(rotated_dimension);
+  levels_.assign(
+      (GetRefinementWordCount(centroid.size()) - 1) * kBitsPerRefinementWord,
+      0);
+  outer_magnitude_ =
+      kOuterDeviationCount / std::sqrt(static_cast<float>(rotated_dimension));
   reference_projection_ = RunVectorized([&] {
     WidenVector(centroid, axis_);
     if (metric == Metric::kL2) return 0.0;
@@ -175,10 +261,13 @@ Quantizer::Decomposition Quantizer::DecomposeVector(
 }
 
 void Quantizer::EncodeRow(std::span<const float> row, uint32_t* words,
-                          size_t stride) {
+                          size_t stride, std::span<uint64_t> refinement) {
   const auto [norm, projection] = DecomposeVector(row);
   for (size_t i = 0; i < direction_.size(); i += kBitsPerSignWord) {
-    *words = PackSigns(&direction_[i]);
+    const CodeBits bits = PackBits(&direction_[i], outer_magnitude_);
+    refinement[i / kBitsPerRefinementWord] |= uint64_t{bits.extras}
+                                              << i % kBitsPerRefinementWord;
+    *words = bits.signs;
     words += stride;
   }
   if (std::max(norm, std::abs(projection - reference_projection_)) >
@@ -188,42 +277,52 @@ void Quantizer::EncodeRow(std::span<const float> row, uint32_t* words,
   }
   const double offset =
       metric_ == Metric::kL2 ? norm * norm : projection - reference_projection_;
-  const double scale = norm > 0 ? norm / MeasureMagnitudes(direction_).sum : 0;
-  *words = RoundToBfloat16(offset) << 16 | RoundToBfloat16(scale);
+  const auto make_factor_word = [&](float product) {
+    return RoundToBfloat16(offset) << 16 |
+           RoundToBfloat16(norm > 0 ? norm / product : 0);
+  };
+  const CodeProducts products =
+      MultiplyByOwnCodes(direction_, outer_magnitude_);
+  *words = make_factor_word(products.sign);
+  RefinementFactors factors = {make_factor_word(products.refined)};
+  if (const float sign_scale = GetScaleFactor(*words); sign_scale > 0) {
+    factors.scale_ratio = 2 * GetScaleFactor(factors.factor_word) / sign_scale;
+  }
+  refinement.back() = std::bit_cast<uint64_t>(factors);
 }
 
-CodeQuery Quantizer::PrepareQuery(std::span<const float> query,
-                                  std::span<SignWordTable> tables) {
+void Quantizer::PrepareQuery(std::span<const float> query,
+                             PreparedQuery& prepared) {
   const auto [norm, projection] = DecomposeVector(query);
-  const Magnitudes magnitudes = MeasureMagnitudes(direction_);
-  const float step = norm > 0 ? magnitudes.max / kMaxQueryLevel : 1;
-  const LevelSums levels = RoundToLevels(direction_, 1 / step, levels_);
-  BuildSignWordTables(levels_, tables);
+  const auto [step, level_sum, loss] =
+      RoundToLevels(direction_, outer_magnitude_, levels_);
+  prepared.tables.resize(direction_.size() / kBitsPerSignWord);
+  prepared.planes.resize(levels_.size() / kBitsPerRefinementWord);
+  BuildSignWordTables(std::span(levels_).first(direction_.size()),
+                      prepared.tables);
+  BuildLevelPlanes(levels_, prepared.planes);
 
   const double magnitude = norm + std::abs(projection);
   if (std::max(magnitude, reference_projection_) > kMaxMagnitude) {
-    return {.tables = tables, .constant = kNoBound};
+    prepared.code_query = {.tables = prepared.tables, .constant = kNoBound};
+    prepared.refinement_query = {.planes = prepared.planes};
+    return;
   }
   // The distance is `constant` + `offset_weight` * offset - `weight` * scale
-  // times the inner product of the row's signs and `direction_`.
+  // times the inner product of the row's code and `direction_`. For bits that
+  // stand for +-1, that product is step * (2 * sum - level_sum).
   const bool is_l2 = metric_ == Metric::kL2;
   const double constant = is_l2 ? norm * norm
                                 : (metric_ == Metric::kCosine ? 1 : 0) -
                                       projection * reference_projection_;
   const double offset_weight = is_l2 ? 1 : -projection;
-  const double width = kDeviationCount * kErrorDeviation;
-  const double mean_l1_norm = kMeanMagnitude * std::sqrt(direction_.size());
-  const double weight =
-      (is_l2 ? 2 * norm : norm) / (1 + width * kTangentSlope / mean_l1_norm);
-
-  // Covering the rounding loss of a row with the query's own signs guarantees
-  // that a stored vector finds itself.
-  const double band =
-      width * kTangentIntercept +
-      std::max(0.0F, magnitudes.sum - step * levels.magnitude_sum);
+  const double weight = is_l2 ? 2 * norm : norm;
   const double projection_error = is_l2 ? 0 : kFloat64Error * magnitude;
-  return {
-      .tables = tables,
+
+  const Margin first =
+      ComputeMargin(kSignStage, direction_.size(), step * loss.sign);
+  prepared.code_query = {
+      .tables = prepared.tables,
       .constant =
           static_cast<float>(constant - kFloat32Error * std::abs(constant) -
                              projection_error * reference_projection_ -
@@ -231,10 +330,22 @@ CodeQuery Quantizer::PrepareQuery(std::span<const float> query,
       .offset_weight = static_cast<float>(offset_weight),
       .offset_magnitude_weight = static_cast<float>(
           -kOffsetError * std::abs(offset_weight) - projection_error),
-      // The signs are +-1, so the inner product is step * (2 * sum - all).
-      .scale_weight = static_cast<float>(weight * (step * levels.sum - band) -
+      .scale_weight = static_cast<float>(weight * first.shrinkage *
+                                             (step * level_sum - first.band) -
                                          projection_error),
-      .sum_weight = static_cast<float>(-2 * weight * step),
+      .sum_weight = static_cast<float>(-2 * weight * first.shrinkage * step),
+  };
+  // The signs' term contributes twice the first band, which is taken back.
+  const Margin second =
+      ComputeMargin(kRefinementStage, direction_.size(), step * loss.refined);
+  prepared.refinement_query = {
+      .planes = prepared.planes,
+      .sign_term_weight =
+          static_cast<float>(second.shrinkage / first.shrinkage),
+      .scale_weight =
+          static_cast<float>(weight * second.shrinkage *
+                             (step * level_sum + 2 * first.band - second.band)),
+      .sum_weight = static_cast<float>(-2 * weight * second.shrinkage * step),
   };
 }
 

@@ -4,17 +4,28 @@
 #include <limits>
 
 #include "kernels/distance.h"
-#include "segment/prefetch.h"
+#include "kernels/prefetch.h"
 
 namespace sivf {
 namespace {
 
 // A round is long enough to hide memory latency, and short enough that the
 // threshold falls before most rows are read.
-constexpr size_t kMinRoundRowCount = 96;
+constexpr size_t kMinRoundRowCount = 32;
+// Of more unrefined rows than this many rounds, the lowest go first, so that
+// the threshold that they yield discards most of the others.
+constexpr size_t kMaxRefinedRoundCount = 8;
+// Limits the rounds that wait for the end of the scan, when the threshold is
+// lowest.
+constexpr size_t kMaxWaitingRoundCount = 6;
+constexpr size_t kRefinementLookahead = 32;
 // A round passes over all survivors, so it takes at least this share of them.
 constexpr size_t kMaxRoundCount = 64;
 constexpr size_t kPrefetchByteCount = 4096;
+
+size_t GetRoundRowCount(const ScanQuery& query) {
+  return std::max(kMinRoundRowCount, query.result->GetK() * 5 / 4);
+}
 
 }  // namespace
 
@@ -24,6 +35,9 @@ size_t Reranker::Reset(std::span<const Segment* const> segments,
   first_segment_index_ = first_segment_index;
   filter_ = &filter;
   metric_ = segments.front()->GetModel().GetMetric();
+  refinement_byte_count_ =
+      sizeof(uint64_t) *
+      GetRefinementWordCount(segments.front()->GetModel().GetDimension());
   corrupt_row_.reset();
   first_row_indexes_.clear();
   uint64_t row_count = 0;
@@ -48,6 +62,50 @@ RowLocation Reranker::LocateRow(uint32_t row_index) const {
     count -= half;
   }
   return {first_segment_index_ + index, row_index - first_row_indexes_[index]};
+}
+
+void Reranker::RefineBounds(SurvivorBuffer& rows,
+                            const PreparedQuery& prepared) {
+  const size_t count = rows.GetSize();
+  refinements_.resize(count);
+  for (size_t i = 0; i < count + kRefinementLookahead; ++i) {
+    if (i < count) {
+      const auto [segment_index, position] = LocateRow(rows.GetRowIndex(i));
+      refinements_[i] = segments_[segment_index]->GetRefinement(position);
+      PrefetchBytes(refinements_[i], refinement_byte_count_);
+    }
+    if (i < kRefinementLookahead) continue;
+    const size_t index = i - kRefinementLookahead;
+    rows.SetLowerBound(
+        index,
+        RefineLowerBound(prepared.code_query, prepared.refinement_query,
+                         refinements_[index], rows.GetLowerBound(index)));
+  }
+}
+
+void Reranker::RefineRows(SurvivorBuffer& unrefined,
+                          const PreparedQuery& prepared,
+                          SurvivorBuffer& survivors, const ScanQuery& query) {
+  const size_t round_row_count = GetRoundRowCount(query);
+  while (unrefined.GetSize() > 0) {
+    const bool is_last =
+        unrefined.GetSize() <= kMaxRefinedRoundCount * round_row_count;
+    if (is_last) {
+      RefineBounds(unrefined, prepared);
+      survivors.AddPassingRows(unrefined, GetBoundThreshold(query));
+      unrefined.Clear();
+    } else {
+      unrefined.MoveLowestRows(kMaxRefinedRoundCount * round_row_count / 2,
+                               round_);
+      RefineBounds(round_, prepared);
+      survivors.AddPassingRows(round_, GetBoundThreshold(query));
+      RerankLowestRows(survivors, query);
+    }
+    while (survivors.GetSize() > kMaxWaitingRoundCount * round_row_count) {
+      RerankLowestRows(survivors, query);
+    }
+    unrefined.KeepPassingRows(GetBoundThreshold(query));
+  }
 }
 
 void Reranker::PrefetchRow(RowLocation location) const {
@@ -76,8 +134,7 @@ void Reranker::OfferRow(RowLocation location, const Segment::Row& row,
 void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
                                 const ScanQuery& query) {
   survivors.MoveLowestRows(
-      std::max({kMinRoundRowCount, 2 * query.result->GetK(),
-                survivors.GetSize() / kMaxRoundCount}),
+      std::max(GetRoundRowCount(query), survivors.GetSize() / kMaxRoundCount),
       round_);
   const size_t count = round_.GetSize();
   const size_t lookahead = kPrefetchByteCount / query.vector.size_bytes() + 1;
@@ -92,17 +149,20 @@ void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
       OfferRow(locations_[i], *row, round_.GetLowerBound(i), query);
     }
   }
-  survivors.AssignPassingRows(survivors, GetBoundThreshold(query));
+  survivors.KeepPassingRows(GetBoundThreshold(query));
 }
 
-void Reranker::ScanExactly(const CodeRun& run,
-                           std::span<ScanQuery* const> queries) {
-  RowLocation location = LocateRow(run.first_row_index);
-  for (size_t i = 0; i < run.row_count; ++i, ++location.position) {
-    const std::optional<Segment::Row> row = ReadRow(location);
-    if (!row.has_value()) return;
-    for (const ScanQuery* query : queries) {
-      OfferRow(location, *row, -std::numeric_limits<float>::infinity(), *query);
+void Reranker::ScanExactly(std::span<const CodeBlock> blocks,
+                           std::span<const ScanQuery* const> queries) {
+  constexpr float kNoBound = -std::numeric_limits<float>::infinity();
+  for (const CodeBlock& block : blocks) {
+    RowLocation location = LocateRow(block.first_row_index);
+    for (size_t i = 0; i < block.row_count; ++i, ++location.position) {
+      const std::optional<Segment::Row> row = ReadRow(location);
+      if (!row.has_value()) return;
+      for (const ScanQuery* query : queries) {
+        OfferRow(location, *row, kNoBound, *query);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "segment/quantizer.h"
 #include "segment/segment_scan.h"
 #include "segment/survivor_buffer.h"
 
@@ -22,7 +23,8 @@ inline float GetBoundThreshold(const ScanQuery& query) {
   return static_cast<float>(query.result->GetThreshold());
 }
 
-// Reads float32 rows and offers them to queries at their canonical distance.
+// Takes rows through the stages that follow the scan of their signs: refines
+// their bounds, reads them, and offers them at their canonical distance.
 // Rows are numbered consecutively across segments. Memory is reused.
 class Reranker {
  public:
@@ -37,12 +39,19 @@ class Reranker {
            location.position;
   }
 
+  // Empties `unrefined`, rows of the list that `prepared` is for, into
+  // `survivors`. Reranks enough rows to keep the threshold finite if possible,
+  // and `survivors` small.
+  void RefineRows(SurvivorBuffer& unrefined, const PreparedQuery& prepared,
+                  SurvivorBuffer& survivors, const ScanQuery& query);
+
   // Reranks and removes the lowest rows of `survivors`, then drops those above
   // the new threshold. Removes at least one row unless the buffer is empty.
   void RerankLowestRows(SurvivorBuffer& survivors, const ScanQuery& query);
 
-  // Offers all rows of `run` to each of `queries`.
-  void ScanExactly(const CodeRun& run, std::span<ScanQuery* const> queries);
+  // Offers all rows of `blocks` to each of `queries`.
+  void ScanExactly(std::span<const CodeBlock> blocks,
+                   std::span<const ScanQuery* const> queries);
 
   // Returns a row that failed its checksum since Reset, if any.
   const std::optional<RowLocation>& GetCorruptRow() const {
@@ -51,6 +60,7 @@ class Reranker {
 
  private:
   RowLocation LocateRow(uint32_t row_index) const;
+  void RefineBounds(SurvivorBuffer& rows, const PreparedQuery& prepared);
   void PrefetchRow(RowLocation location) const;
   std::optional<Segment::Row> ReadRow(RowLocation location);
   void OfferRow(RowLocation location, const Segment::Row& row,
@@ -62,6 +72,8 @@ class Reranker {
   Metric metric_ = Metric::kL2;
   std::optional<RowLocation> corrupt_row_;
   std::vector<uint32_t> first_row_indexes_;
+  size_t refinement_byte_count_ = 0;
+  std::vector<const uint64_t*> refinements_;
   SurvivorBuffer round_;
   std::vector<RowLocation> locations_;  // Of the rows in `round_`.
 };

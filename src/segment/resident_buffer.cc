@@ -7,11 +7,6 @@
 #include "base/status.h"
 
 namespace sivf {
-namespace {
-
-constexpr size_t kHugePageByteCount = size_t{2} << 20;
-
-}  // namespace
 
 ResidentBuffer::ResidentBuffer(size_t byte_count) {
   if (byte_count < kHugePageByteCount) {

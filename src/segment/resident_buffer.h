@@ -5,6 +5,8 @@
 
 namespace sivf {
 
+inline constexpr size_t kHugePageByteCount = size_t{2} << 20;
+
 // Zeroed memory for data that scans read. Each whole 2 MiB of it is a huge page
 // if the kernel has one; a smaller buffer is an ordinary allocation.
 class ResidentBuffer {

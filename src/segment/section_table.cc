@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <string>
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
@@ -32,10 +33,27 @@ absl::Status MakeTruncationError(size_t byte_count, size_t min_byte_count) {
                       min_byte_count));
 }
 
+// Reads through `file`, because a mapping without read-ahead would load an
+// uncached section one page at a time.
+absl::StatusOr<uint32_t> ComputeSectionChecksum(const File& file,
+                                                const SectionEntry& entry) {
+  constexpr uint64_t kReadByteCount = uint64_t{1} << 19;
+  std::string buffer;
+  uint32_t checksum = 0;
+  for (uint64_t done = 0; done < entry.byte_count; done += buffer.size()) {
+    buffer.resize(std::min(kReadByteCount, entry.byte_count - done));
+    SIVF_RETURN_IF_ERROR(file.ReadAt(entry.offset + done, buffer));
+    checksum = ComputeCrc32c(buffer, checksum);
+  }
+  return checksum;
+}
+
 }  // namespace
 
-absl::StatusOr<SectionTable> SectionTable::Parse(std::string_view file_bytes) {
+absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
+                                                 std::string_view file_bytes) {
   SectionTable table;
+  table.file_ = &file;
   table.file_bytes_ = file_bytes;
   if (file_bytes.size() < sizeof(SegmentHeader)) {
     return MakeTruncationError(file_bytes.size(), sizeof(SegmentHeader));
@@ -93,7 +111,9 @@ absl::StatusOr<std::string_view> SectionTable::GetSection(
   const std::string_view bytes =
       file_bytes_.substr(entry->offset, entry->byte_count);
   if (kind == SectionKind::kRecords) return bytes;
-  if (const uint32_t actual = ComputeCrc32c(bytes); actual != entry->checksum) {
+  SIVF_ASSIGN_OR_RETURN(const uint32_t actual,
+                        ComputeSectionChecksum(*file_, *entry));
+  if (actual != entry->checksum) {
     return make_error(absl::StrFormat("has checksum %08x, expected %08x",
                                       actual, entry->checksum));
   }

@@ -5,16 +5,20 @@
 #include <string_view>
 #include <vector>
 
+#include "base/file_system.h"
 #include "base/status.h"
 #include "segment/segment_format.h"
 
 namespace sivf {
 
-// The verified header and section table of a segment file. Errors are DataLoss.
+// The verified header and section table of a segment file. Malformed or
+// corrupt contents yield DataLoss.
 class SectionTable {
  public:
-  // Accepts arbitrary `file_bytes`, which must outlive the result.
-  static absl::StatusOr<SectionTable> Parse(std::string_view file_bytes);
+  // Accepts arbitrary `file_bytes`, the mapping of `file`. Both must outlive
+  // the result.
+  static absl::StatusOr<SectionTable> Parse(const File& file,
+                                            std::string_view file_bytes);
 
   const SegmentHeader& GetHeader() const { return header_; }
 
@@ -25,6 +29,7 @@ class SectionTable {
       std::optional<uint64_t> element_count) const;
 
  private:
+  const File* file_ = nullptr;
   std::string_view file_bytes_;
   SegmentHeader header_;
   std::vector<SectionEntry> entries_;

@@ -59,6 +59,7 @@ Segment::Segment(std::shared_ptr<const RoutingModel> model,
                  std::unique_ptr<MappedFile> mapping)
     : dimension_(model->GetDimension()),
       code_word_count_(GetCodeWordCount(dimension_)),
+      refinement_word_count_(GetRefinementWordCount(dimension_)),
       model_(std::move(model)),
       mapping_(std::move(mapping)) {}
 
@@ -66,12 +67,13 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
     const File& file, std::shared_ptr<const RoutingModel> model) {
   SIVF_ASSIGN_OR_RETURN(std::unique_ptr<MappedFile> mapping, file.Map());
   SIVF_ASSIGN_OR_RETURN(const SectionTable table,
-                        SectionTable::Parse(mapping->GetBytes()));
+                        SectionTable::Parse(file, mapping->GetBytes()));
   SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
   std::shared_ptr<Segment> segment(
       new Segment(std::move(model), std::move(mapping)));
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
   return segment;
 }
@@ -109,12 +111,28 @@ absl::Status Segment::LoadRows(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(
       id_index_,
       GetArray<RowPosition>(table, SectionKind::kIdIndex, row_count));
+  return absl::OkStatus();
+}
+
+absl::Status Segment::LoadCodes(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view codes,
       table.GetSection(SectionKind::kCodes, code_word_count_ * sizeof(uint32_t),
-                       row_count));
-  codes_.emplace(codes.size() + kCodeBlockRowCount * sizeof(uint32_t));
-  std::ranges::copy(codes, codes_->GetBytes().begin());
+                       GetRowCount()));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view refinements,
+      table.GetSection(SectionKind::kRefinements,
+                       refinement_word_count_ * sizeof(uint64_t),
+                       GetRowCount()));
+  // The gap aligns the refinements, and covers reads past the last block.
+  const size_t offset =
+      (codes.size() / kSectionAlignment + 2) * kSectionAlignment;
+  char* const bytes =
+      resident_.emplace(offset + refinements.size()).GetBytes().data();
+  std::ranges::copy(codes, bytes);
+  std::ranges::copy(refinements, bytes + offset);
+  codes_ = reinterpret_cast<const uint32_t*>(bytes);
+  refinements_ = reinterpret_cast<const uint64_t*>(bytes + offset);
   return absl::OkStatus();
 }
 

@@ -57,8 +57,11 @@ class Segment {
 
   // Returns the codes from `position` on, which begins a list or a block of it.
   const uint32_t* GetCodes(RowPosition position) const {
-    return reinterpret_cast<const uint32_t*>(codes_->GetBytes().data()) +
-           position * code_word_count_;
+    return codes_ + position * code_word_count_;
+  }
+
+  const uint64_t* GetRefinement(RowPosition position) const {
+    return refinements_ + position * refinement_word_count_;
   }
 
   // Returns the unverified bytes that ReadRow reads.
@@ -90,13 +93,18 @@ class Segment {
           std::unique_ptr<MappedFile> mapping);
 
   absl::Status LoadRows(const SectionTable& table);
+  absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
   size_t dimension_;
   size_t code_word_count_;
+  size_t refinement_word_count_;
   ListDirectory directory_;
-  std::optional<ResidentBuffer> codes_;
+  std::optional<ResidentBuffer> resident_;
+  // These point into `resident_`.
+  const uint32_t* codes_ = nullptr;
+  const uint64_t* refinements_ = nullptr;
   std::shared_ptr<const RoutingModel> model_;
   std::unique_ptr<MappedFile> mapping_;
   // These point into `mapping_`.

@@ -43,6 +43,7 @@ enum class SectionKind : uint32_t {
   kLists = 3,    // A ListEntry per non-empty list, by ascending list ID.
   kRowIds = 4,   // Per position: RowId.
   kIdIndex = 5,  // Every RowPosition, by ascending row ID.
+  kRefinements = 6,  // Per position: the words of segment/refinement.h.
 };
 
 struct SectionEntry {

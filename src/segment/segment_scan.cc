@@ -9,7 +9,7 @@
 #include <utility>
 #include <vector>
 
-#include "segment/prefetch.h"
+#include "kernels/prefetch.h"
 #include "segment/quantizer.h"
 #include "segment/reranker.h"
 #include "segment/survivor_buffer.h"
@@ -19,17 +19,15 @@ namespace {
 
 // The first phase ends with the list that brings it to this many rows times k.
 constexpr size_t kSeedRowsPerResult = 64;
-// A run stays in the L1 cache while each query of a visit scans it.
-constexpr size_t kMaxRunByteCount = 6144;
-constexpr size_t kPrefetchByteCount = 6144;
+// A tile of blocks stays in the L1 cache while each query of a visit scans it.
+constexpr size_t kMaxTileByteCount = 20480;
 
 // These limits bound the scratch memory of a thread.
 constexpr size_t kMaxBatchQueryCount = 1024;
 constexpr size_t kMaxBatchProbeCount = size_t{1} << 18;
 constexpr size_t kMaxVisitQueryCount = 64;
-constexpr size_t kMaxPlannedRunCount = 4096;
-constexpr size_t kMaxSeedSurvivorCount = 16384;
-constexpr size_t kMaxSurvivorCount = 4096;
+constexpr size_t kMaxPlannedBlockCount = 4096;
+constexpr size_t kMaxUnrefinedRowCount = 8192;
 
 // A list that a query of the batch has yet to scan.
 struct Probe {
@@ -40,34 +38,22 @@ struct Probe {
 // One pass over a list, for the queries of `probes`.
 struct Visit {
   std::span<const Probe> probes;
-  size_t run_end = 0;  // The runs begin where those of the previous visit end.
+  size_t block_begin = 0;
+  size_t block_end = 0;
 };
 
-// Prefetches the codes of runs in the order in which they are scanned.
-class CodePrefetcher {
- public:
-  CodePrefetcher(std::span<const CodeRun> runs, size_t row_byte_count)
-      : runs_(runs), row_byte_count_(row_byte_count) {}
-
-  void Advance(size_t byte_count) {
-    while (byte_count > 0 && !runs_.empty()) {
-      const size_t run_byte_count = runs_.front().row_count * row_byte_count_;
-      const size_t step = std::min(byte_count, run_byte_count - offset_);
-      PrefetchBytes(
-          reinterpret_cast<const char*>(runs_.front().words) + offset_, step);
-      byte_count -= step;
-      offset_ += step;
-      if (offset_ < run_byte_count) return;
-      runs_ = runs_.subspan(1);
-      offset_ = 0;
-    }
-  }
-
- private:
-  std::span<const CodeRun> runs_;
-  const size_t row_byte_count_;
-  size_t offset_ = 0;
+// The state of one query during a visit.
+struct ListScan {
+  PreparedQuery prepared;
+  SurvivorBuffer unrefined;  // Empty between visits.
 };
+
+// Removes and returns up to `count` elements from the front of `values`.
+template <typename T>
+std::span<T> TakePrefix(std::span<T>& values, size_t count) {
+  count = std::min(count, values.size());
+  return std::exchange(values, values.subspan(count)).first(count);
+}
 
 // Holds the scratch memory of one thread's scans.
 class Scanner {
@@ -79,14 +65,16 @@ class Scanner {
     segments_ = segments;
     precision_ = precision;
     model_ = &segments.front()->GetModel();
-    sign_word_count_ = GetSignWordCount(model_->GetDimension());
-    row_byte_count_ =
-        GetCodeWordCount(model_->GetDimension()) * sizeof(uint32_t);
+    code_word_count_ = GetCodeWordCount(model_->GetDimension());
+    tile_block_count_ = std::clamp<size_t>(
+        kMaxTileByteCount /
+            (kCodeBlockRowCount * code_word_count_ * sizeof(uint32_t)),
+        1, kMaxScanBlockCount);
     for (segment_end_ = 0; segment_end_ < segments.size();) {
       segment_begin_ = segment_end_;
       segment_end_ = reranker_.Reset(segments, segment_begin_, filter);
       for (std::span<ScanQuery> rest = queries; !rest.empty();) {
-        queries_ = TakeBatch(rest);
+        queries_ = TakePrefix(rest, CountBatchQueries(rest));
         ScanBatch();
         if (reranker_.GetCorruptRow()) return reranker_.GetCorruptRow();
       }
@@ -95,7 +83,7 @@ class Scanner {
   }
 
  private:
-  static std::span<ScanQuery> TakeBatch(std::span<ScanQuery>& queries) {
+  static size_t CountBatchQueries(std::span<const ScanQuery> queries) {
     size_t count = 0;
     for (size_t probe_count = 0;
          count < std::min(queries.size(), kMaxBatchQueryCount) &&
@@ -103,7 +91,7 @@ class Scanner {
          ++count) {
       probe_count += queries[count].list_ids.size();
     }
-    return std::exchange(queries, queries.subspan(count)).first(count);
+    return count;
   }
 
   void ScanBatch() {
@@ -135,17 +123,7 @@ class Scanner {
       row_count += PlanVisit({&seed_probes_.back(), 1});
       if (row_count >= kSeedRowsPerResult * query.result->GetK()) break;
     }
-    // Without a threshold every row survives. One shared buffer keeps them in
-    // the cache, and keeps the buffers of the queries small.
-    SurvivorBuffer& survivors = survivors_[query_index];
-    std::swap(survivors, seed_survivors_);
-    ScanPlannedVisits(kMaxSeedSurvivorCount);
-    do {
-      reranker_.RerankLowestRows(survivors, query);
-    } while (survivors.GetSize() > kMaxSurvivorCount / 2);
-    std::swap(survivors, seed_survivors_);
-    survivors.AssignPassingRows(seed_survivors_, GetBoundThreshold(query));
-    seed_survivors_.Clear();
+    ScanPlannedVisits();
     return seed_probes_.size();
   }
 
@@ -158,10 +136,9 @@ class Scanner {
              rest[count].list_id == rest.front().list_id) {
         ++count;
       }
-      PlanVisit(rest.first(count));
-      rest = rest.subspan(count);
-      if (rest.empty() || runs_.size() >= kMaxPlannedRunCount) {
-        ScanPlannedVisits(kMaxSurvivorCount);
+      PlanVisit(TakePrefix(rest, count));
+      if (rest.empty() || blocks_.size() >= kMaxPlannedBlockCount) {
+        ScanPlannedVisits();
       }
     }
   }
@@ -169,92 +146,97 @@ class Scanner {
   // Plans a visit of the list of `probes`, and returns the list's row count.
   size_t PlanVisit(std::span<const Probe> probes) {
     const ListId list_id = probes.front().list_id;
-    const uint32_t max_run_row_count =
-        std::max<size_t>(
-            1, kMaxRunByteCount / row_byte_count_ / kCodeBlockRowCount) *
-        kCodeBlockRowCount;
+    // A separate loop without branches lets the cache misses overlap.
+    ranges_.resize(segment_end_ - segment_begin_);
     size_t row_count = 0;
-    for (size_t index = segment_begin_; index < segment_end_; ++index) {
-      const Segment& segment = *segments_[index];
-      const RowPosition begin = segment.GetListBegin(list_id);
-      const RowPosition end = segment.GetListBegin(list_id + 1);
-      row_count += end - begin;
-      for (RowPosition first = begin; first < end; first += max_run_row_count) {
-        runs_.push_back({segment.GetCodes(first),
-                         std::min(max_run_row_count, end - first),
-                         reranker_.GetRowIndex({index, first})});
-      }
+    for (size_t i = 0; i < ranges_.size(); ++i) {
+      const Segment& segment = *segments_[segment_begin_ + i];
+      ranges_[i] = {segment.GetListBegin(list_id),
+                    segment.GetListBegin(list_id + 1)};
+      row_count += ranges_[i].second - ranges_[i].first;
     }
-    if (row_count > 0) visits_.push_back({probes, runs_.size()});
+    if (row_count == 0) return 0;
+
+    const size_t block_begin = blocks_.size();
+    for (size_t i = 0; i < ranges_.size(); ++i) {
+      const auto [begin, end] = ranges_[i];
+      AppendCodeBlocks(segments_[segment_begin_ + i]->GetCodes(begin),
+                       code_word_count_, end - begin,
+                       reranker_.GetRowIndex({segment_begin_ + i, begin}),
+                       blocks_);
+    }
+    visits_.push_back({probes, block_begin, blocks_.size()});
     for (const Probe& probe : probes) {
       queries_[probe.query_index].scanned_row_count += row_count;
     }
     return row_count;
   }
 
-  void ScanPlannedVisits(size_t max_survivor_count) {
-    CodePrefetcher prefetcher(runs_, row_byte_count_);
+  void ScanPlannedVisits() {
+    unprefetched_blocks_ = blocks_;
     if (precision_ == Precision::kQuantized) {
-      prefetcher.Advance(kPrefetchByteCount);
+      for (const CodeBlock& block :
+           TakePrefix(unprefetched_blocks_, tile_block_count_)) {
+        PrefetchBytes(block.words,
+                      block.row_count * code_word_count_ * sizeof(uint32_t));
+      }
     }
-    size_t run_begin = 0;
     for (const Visit& visit : visits_) {
-      const std::span<const CodeRun> runs =
-          std::span(runs_).subspan(run_begin, visit.run_end - run_begin);
-      run_begin = visit.run_end;
+      const std::span<const CodeBlock> blocks = std::span(blocks_).subspan(
+          visit.block_begin, visit.block_end - visit.block_begin);
       if (precision_ == Precision::kExact) {
-        ScanExactly(visit.probes, runs);
+        ScanExactly(visit.probes, blocks);
         continue;
       }
-      if (&visit != &visits_.back()) PrefetchCentroid(*(&visit + 1));
-      PrepareQueries(visit.probes);
-      for (const CodeRun& run : runs) {
-        ScanRun(visit.probes, run, max_survivor_count, prefetcher);
+      if (&visit != &visits_.back()) {
+        const std::span<const float> next = GetCentroid((&visit + 1)->probes);
+        PrefetchBytes(next.data(), next.size_bytes());
       }
+      ScanQuantized(visit.probes, blocks);
     }
     visits_.clear();
-    runs_.clear();
+    blocks_.clear();
+  }
+
+  std::span<const float> GetCentroid(std::span<const Probe> probes) const {
+    return model_->GetCentroids().GetRow(probes.front().list_id);
   }
 
   void ScanExactly(std::span<const Probe> probes,
-                   std::span<const CodeRun> runs) {
+                   std::span<const CodeBlock> blocks) {
     visit_queries_.clear();
     for (const Probe& probe : probes) {
       visit_queries_.push_back(&queries_[probe.query_index]);
     }
-    for (const CodeRun& run : runs) reranker_.ScanExactly(run, visit_queries_);
+    reranker_.ScanExactly(blocks, visit_queries_);
   }
 
-  void PrefetchCentroid(const Visit& visit) const {
-    const std::span<const float> centroid =
-        model_->GetCentroids().GetRow(visit.probes.front().list_id);
-    PrefetchBytes(centroid.data(), centroid.size_bytes());
-  }
-
-  void PrepareQueries(std::span<const Probe> probes) {
-    quantizer_.SetCentroid(model_->GetMetric(), model_->GetCentroids().GetRow(
-                                                    probes.front().list_id));
-    tables_.resize(std::max(tables_.size(), probes.size() * sign_word_count_));
-    code_queries_.clear();
+  void ScanQuantized(std::span<const Probe> probes,
+                     std::span<const CodeBlock> blocks) {
+    quantizer_.SetCentroid(model_->GetMetric(), GetCentroid(probes));
+    if (list_scans_.size() < probes.size()) list_scans_.resize(probes.size());
     for (size_t i = 0; i < probes.size(); ++i) {
-      code_queries_.push_back(quantizer_.PrepareQuery(
-          queries_[probes[i].query_index].vector,
-          std::span(tables_).subspan(i * sign_word_count_, sign_word_count_)));
+      quantizer_.PrepareQuery(queries_[probes[i].query_index].vector,
+                              list_scans_[i].prepared);
     }
-  }
-
-  void ScanRun(std::span<const Probe> probes, const CodeRun& run,
-               size_t max_survivor_count, CodePrefetcher& prefetcher) {
-    // Spreading the prefetches over the queries overlaps them with computation.
-    const size_t prefetch_byte_count =
-        (run.row_count * row_byte_count_ + probes.size() - 1) / probes.size();
-    for (size_t i = 0; i < probes.size(); ++i) {
-      const ScanQuery& query = queries_[probes[i].query_index];
-      SurvivorBuffer& survivors = survivors_[probes[i].query_index];
-      prefetcher.Advance(prefetch_byte_count);
-      survivors.AddPassingRows(run, code_queries_[i], GetBoundThreshold(query));
-      while (survivors.GetSize() > max_survivor_count) {
-        reranker_.RerankLowestRows(survivors, query);
+    while (!blocks.empty()) {
+      const std::span<const CodeBlock> tile =
+          TakePrefix(blocks, tile_block_count_);
+      // Dividing the prefetches among the queries overlaps them with work.
+      std::span<const CodeBlock> upcoming =
+          TakePrefix(unprefetched_blocks_, tile.size());
+      const size_t share =
+          (upcoming.size() + probes.size() - 1) / probes.size();
+      for (size_t i = 0; i < probes.size(); ++i) {
+        const uint32_t index = probes[i].query_index;
+        auto& [prepared, unrefined] = list_scans_[i];
+        unrefined.AddPassingRows(tile, TakePrefix(upcoming, share),
+                                 prepared.code_query,
+                                 GetBoundThreshold(queries_[index]));
+        if (blocks.empty() || unrefined.GetSize() > kMaxUnrefinedRowCount) {
+          reranker_.RefineRows(unrefined, prepared, survivors_[index],
+                               queries_[index]);
+        }
       }
     }
   }
@@ -265,24 +247,24 @@ class Scanner {
   size_t segment_end_ = 0;
   Precision precision_ = Precision::kQuantized;
   const RoutingModel* model_ = nullptr;
-  size_t sign_word_count_ = 0;
-  size_t row_byte_count_ = 0;
+  size_t code_word_count_ = 0;
+  size_t tile_block_count_ = 0;
   Reranker reranker_;
 
-  // The current batch. The buffers are empty between batches.
+  // The current batch.
   std::span<ScanQuery> queries_;
-  std::vector<SurvivorBuffer> survivors_;  // By query index.
-  SurvivorBuffer seed_survivors_;
+  std::vector<SurvivorBuffer> survivors_;  // By query; empty between batches.
   std::vector<Probe> seed_probes_;
   std::vector<Probe> probes_;
+  std::vector<std::pair<RowPosition, RowPosition>> ranges_;  // By segment.
   std::vector<Visit> visits_;
-  std::vector<CodeRun> runs_;
+  std::vector<CodeBlock> blocks_;
+  std::span<const CodeBlock> unprefetched_blocks_;
 
   // The current visit, by probe.
   Quantizer quantizer_;
-  std::vector<SignWordTable> tables_;
-  std::vector<CodeQuery> code_queries_;
-  std::vector<ScanQuery*> visit_queries_;
+  std::vector<ListScan> list_scans_;
+  std::vector<const ScanQuery*> visit_queries_;
 };
 
 }  // namespace

@@ -184,7 +184,7 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
   expect_error([](Envelope& e) { e.header.row_count = 0; }, "0 rows");
   expect_error([](Envelope& e) { e.header.row_count = 41; }, "41 rows");
   expect_error([](Envelope& e) { e.header.section_count = ~0U; }, "at least");
-  for (size_t i = 0; i < 5; ++i) {
+  for (size_t i = 0; i < 6; ++i) {
     expect_error([i](Envelope& e) { e.entries[i].kind = {}; }, "missing");
     expect_error([i](Envelope& e) { e.entries[i].offset += 4; }, "aligned");
     expect_error([i](Envelope& e) { e.entries[i].offset = -64; }, "within");

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "segment/quantizer.h"
+#include "segment/resident_buffer.h"
 #include "segment/segment_format.h"
 
 namespace sivf {
@@ -18,7 +19,7 @@ constexpr size_t kRowsPerAssignmentTask = 2048;
 constexpr size_t kRowsPerEncodingTask = 256;
 // Bounds the buffer of records.
 constexpr size_t kWriteByteCount = size_t{8} << 20;
-constexpr uint32_t kSectionCount = 5;
+constexpr uint32_t kSectionCount = 6;
 
 // The order of the kept rows in the file: by (list ID, row ID).
 struct RowLayout {
@@ -144,9 +145,13 @@ class RowEncoder {
       : model_(model),
         rows_(rows),
         layout_(layout),
-        codes_(layout.row_ids.size() * GetCodeWordCount(rows.dimension)) {}
+        codes_(layout.row_ids.size() * GetCodeWordCount(rows.dimension)),
+        refinements_(layout.row_ids.size() *
+                     GetRefinementWordCount(rows.dimension)) {}
 
-  // Appends the section of records, and computes the codes meanwhile.
+  // Appends the section of records, and computes the codes meanwhile. Writes
+  // end at multiples of the huge page size, so the page cache can use huge
+  // pages.
   absl::Status WriteRecords(Executor& executor, SectionWriter& writer) {
     const size_t row_count = layout_.row_ids.size();
     const size_t record_byte_count = GetRecordByteCount(rows_.dimension);
@@ -156,18 +161,25 @@ class RowEncoder {
     std::string records;
     for (size_t first = 0; first < row_count; first += rows_per_write) {
       const size_t count = std::min(rows_per_write, row_count - first);
-      records.resize(count * record_byte_count);
+      const size_t offset = records.size();
+      records.resize(offset + count * record_byte_count);
       ForEachRange(executor, count, kRowsPerEncodingTask,
                    [&](size_t begin, size_t end) {
                      CopyRecords(first + begin, first + end,
-                                 &records[begin * record_byte_count]);
+                                 &records[offset + begin * record_byte_count]);
                      EncodeRows(first + begin, first + end);
                    });
-      SIVF_RETURN_IF_ERROR(writer.AppendBytes(records));
+      const size_t excess =
+          std::min(records.size(), (writer.GetByteCount() + records.size()) %
+                                       kHugePageByteCount);
+      const size_t byte_count = records.size() - excess;
+      SIVF_RETURN_IF_ERROR(writer.AppendBytes({records.data(), byte_count}));
+      records.erase(0, byte_count);
     }
-    return absl::OkStatus();
+    return writer.AppendBytes(records);
   }
 
+  std::string_view GetRefinements() const { return ViewAsBytes(refinements_); }
   std::string_view GetCodes() const { return ViewAsBytes(codes_); }
 
  private:
@@ -190,6 +202,8 @@ class RowEncoder {
 
   void EncodeRows(RowPosition begin, RowPosition end) {
     const size_t word_count = GetCodeWordCount(rows_.dimension);
+    const size_t refinement_word_count =
+        GetRefinementWordCount(rows_.dimension);
     Quantizer quantizer;
     auto list =
         std::ranges::upper_bound(layout_.lists, begin, {}, &ListEntry::end);
@@ -203,7 +217,10 @@ class RowEncoder {
         const size_t block_begin = position - lane;
         quantizer.EncodeRow(
             GetVector(position), &codes_[block_begin * word_count + lane],
-            std::min(kCodeBlockRowCount, list->end - block_begin));
+            std::min(kCodeBlockRowCount, list->end - block_begin),
+            std::span(refinements_)
+                .subspan(position * refinement_word_count,
+                         refinement_word_count));
       }
     }
   }
@@ -212,6 +229,7 @@ class RowEncoder {
   const MatrixView rows_;
   const RowLayout& layout_;
   std::vector<uint32_t> codes_;
+  std::vector<uint64_t> refinements_;
 };
 
 SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout) {
@@ -254,7 +272,8 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
        {std::pair(SectionKind::kCodes, encoder.GetCodes()),
         std::pair(SectionKind::kLists, ViewAsBytes(layout.lists)),
         std::pair(SectionKind::kRowIds, ViewAsBytes(layout.row_ids)),
-        std::pair(SectionKind::kIdIndex, ViewAsBytes(layout.id_index))}) {
+        std::pair(SectionKind::kIdIndex, ViewAsBytes(layout.id_index)),
+        std::pair(SectionKind::kRefinements, encoder.GetRefinements())}) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));
   }
   SIVF_RETURN_IF_ERROR(writer.AppendTable(ViewAsBytes(header)));

@@ -62,17 +62,24 @@ size_t CopyRows(const float* lower_bounds, const uint32_t* row_indexes,
 
 }  // namespace
 
-void SurvivorBuffer::AssignPassingRows(const SurvivorBuffer& source,
-                                       float threshold) {
-  Reserve(source.size_);
-  size_ = CopyRows</*kIsAbove=*/false>(
+void SurvivorBuffer::AddPassingRows(const SurvivorBuffer& source,
+                                    float threshold) {
+  Reserve(size_ + source.size_);
+  size_ += CopyRows</*kIsAbove=*/false>(
       source.lower_bounds_.data(), source.row_indexes_.data(), source.size_,
-      threshold, {lower_bounds_.data(), row_indexes_.data()});
+      threshold, {&lower_bounds_[size_], &row_indexes_[size_]});
+}
+
+void SurvivorBuffer::KeepPassingRows(float threshold) {
+  size_ = CopyRows</*kIsAbove=*/false>(
+      lower_bounds_.data(), row_indexes_.data(), size_, threshold,
+      {lower_bounds_.data(), row_indexes_.data()});
 }
 
 void SurvivorBuffer::MoveLowestRows(size_t count, SurvivorBuffer& output) {
   const float cutoff = EstimateCutoff(count);
-  output.AssignPassingRows(*this, cutoff);
+  output.Clear();
+  output.AddPassingRows(*this, cutoff);
   size_ = CopyRows</*kIsAbove=*/true>(
       lower_bounds_.data(), row_indexes_.data(), size_, cutoff,
       {lower_bounds_.data(), row_indexes_.data()});

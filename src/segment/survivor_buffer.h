@@ -2,13 +2,14 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "kernels/code_scan.h"
 
 namespace sivf {
 
-// The rows that passed a quantized scan for one query and await reranking, with
+// The rows that passed a stage of a query's scan and await the next, with
 // their lower bounds. A NaN bound passes every threshold. Memory is reused.
 class SurvivorBuffer {
  public:
@@ -16,19 +17,25 @@ class SurvivorBuffer {
   float GetLowerBound(size_t index) const { return lower_bounds_[index]; }
   uint32_t GetRowIndex(size_t index) const { return row_indexes_[index]; }
 
+  void SetLowerBound(size_t index, float bound) {
+    lower_bounds_[index] = bound;
+  }
   void Clear() { size_ = 0; }
 
-  // Adds the rows of `run` whose bound is at most `threshold`.
-  void AddPassingRows(const CodeRun& run, const CodeQuery& query,
-                      float threshold) {
-    Reserve(size_ + run.row_count);
-    size_ += ScanCodes(run, query, threshold, &lower_bounds_[size_],
-                       &row_indexes_[size_]);
+  // Adds the rows that ScanCodes selects.
+  void AddPassingRows(std::span<const CodeBlock> blocks,
+                      std::span<const CodeBlock> upcoming_blocks,
+                      const CodeQuery& query, float threshold) {
+    Reserve(size_ + blocks.size() * kCodeBlockRowCount);
+    size_ += ScanCodes(blocks, upcoming_blocks, query, threshold,
+                       &lower_bounds_[size_], &row_indexes_[size_]);
   }
 
-  // Replaces the contents by the rows of `source` whose bound is at most
-  // `threshold`. `source` may be this buffer.
-  void AssignPassingRows(const SurvivorBuffer& source, float threshold);
+  // Adds the rows of `source` whose bound is at most `threshold`.
+  void AddPassingRows(const SurvivorBuffer& source, float threshold);
+
+  // Removes the rows whose bound exceeds `threshold`.
+  void KeepPassingRows(float threshold);
 
   // Replaces the contents of `output` by about `count` rows with the lowest
   // bounds, and removes them. Moves at least one row unless the buffer is
