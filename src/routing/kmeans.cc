@@ -9,11 +9,15 @@
 
 namespace sivf {
 namespace {
+
 // journal/kmeans.md has the measurements behind these constants.
 
 // The fan-out of the initial tree: one block of the screen.
 constexpr size_t kBranchCount = kScreenBlockRows;
-constexpr size_t kRefinementIterations = 10;
+constexpr size_t kRefinementIterations = 12;
+// A centroid moves this multiple of the way to its mean, which halves the
+// iterations that a given quality needs. Convergence requires less than 2.
+constexpr double kOverRelaxation = 1.8;
 // The rows of this many consecutive lists share their candidate centroids: the
 // kNeighborCount nearest of each of these lists.
 constexpr size_t kGroupLists = 16;
@@ -43,8 +47,12 @@ class Trainer {
     InitializeLists(all_rows_, 0, list_count_);
     for (size_t remaining = kRefinementIterations;; --remaining) {
       const ClusterPartition lists(all_rows_, list_ids_, list_count_);
+      const bool is_plain_step =
+          remaining == kRefinementIterations || remaining == 0;
       ParallelFor(executor_, list_count_, [&](size_t list) {
-        clustering_.UpdateCentroid(lists.GetRows(list), GetCentroid(list));
+        MoveCentroid(lists.GetRows(list),
+                     is_plain_step ? 0 : kOverRelaxation - 1,
+                     GetCentroid(list));
       });
       if (remaining == 0) break;
       if (remaining > kIterationsWithoutRepair) RepairSmallLists(lists);
@@ -95,6 +103,21 @@ class Trainer {
                       first_list + count_lists(offsets[i]),
                       count_lists(offsets[i + 1]) - count_lists(offsets[i]));
     });
+  }
+
+  // Moves `centroid` to the mean of `rows`, and by `overshoot` times that step
+  // beyond it, unless the result would overflow or be zero under kCosine.
+  void MoveCentroid(RowIndexes rows, double overshoot,
+                    std::span<float> centroid) const {
+    std::vector<float> target(centroid.begin(), centroid.end());
+    clustering_.UpdateCentroid(rows, centroid);
+    for (size_t i = 0; i < target.size(); ++i) {
+      const double mean = centroid[i];
+      target[i] = static_cast<float>(mean + overshoot * (mean - target[i]));
+    }
+    if (ValidateVector(metric_, target).ok()) {
+      std::ranges::copy(target, centroid.begin());
+    }
   }
 
   // Uses the centroids of empty and small lists to split the largest lists.
