@@ -51,11 +51,11 @@ class FileLifecycleTest : public WorkerTest {
                                                        file.byte_count() / 2));
   }
 
-  // Returns the edit that moves all segments from kReplica to node 1.
-  proto::CommitTransactions CopySegmentsToNodeOne(LogIndex transaction_id) {
+  // Returns the edit that moves the second copy of all segments to `node`.
+  proto::CommitTransactions CopySegments(LogIndex transaction_id, size_t node) {
     proto::CommitTransactions edit;
     *edit.mutable_updated_segments() = GetManifest().segments();
-    EXPECT_OK(InstallSegments(transaction_id, 1,
+    EXPECT_OK(InstallSegments(transaction_id, node,
                               *edit.mutable_updated_segments(),
                               GetManifest().models(0)));
     for (proto::SegmentInfo& segment : *edit.mutable_updated_segments()) {
@@ -65,20 +65,33 @@ class FileLifecycleTest : public WorkerTest {
   }
 };
 
-TEST_F(FileLifecycleTest, KeepsInstalledFilesAcrossPowerLoss) {
-  MergeSegments(/*max_segment_rows=*/1000);
-  DeleteRows(0, 10);
-  FoldChangesIntoBitmaps();
-  for (const size_t node : {kBuilder, kReplica}) {
-    const std::vector<std::string> names = ListFiles(node);
+TEST_F(FileLifecycleTest, KeepsOutputOfEachTaskAcrossPowerLoss) {
+  const auto expect_durable_files = [&](size_t node) {
+    MemoryFileSystem& disk = cluster_.GetFileSystem(node);
+    std::map<Path, std::string> files;
+    for (const std::string& name : ListFiles(node)) {
+      files[name] = ReadWholeFile(disk, GetDirectory() / name).value();
+    }
     cluster_.CrashNode(node, SimulatedCluster::CrashMode::kProcessKill);
-    cluster_.GetFileSystem(node).LosePower(
-        MemoryFileSystem::UnsyncedChanges::kDropAll);
-    EXPECT_THAT(ListFiles(node), testing::IsSupersetOf(names));
-  }
-  cluster_.StartNode(kBuilder);  // It has no other holder to fetch from.
-  cluster_.RunFor(kCleanupTime);
-  ExpectRowsOnNode(kBuilder);
+    disk.LosePower(MemoryFileSystem::UnsyncedChanges::kDropAll);
+    for (const auto& [name, contents] : files) {
+      EXPECT_TRUE(ReadWholeFile(disk, GetDirectory() / name).value_or("") ==
+                  contents)
+          << name;
+    }
+    RestartAndWaitUntilReady(node);
+  };
+  DeleteRows(0, 10);
+  const LogIndex transaction_id = BeginTransaction();
+  TrainModel(transaction_id);
+  expect_durable_files(kBuilder);
+  BuildAndInstall(
+      MakeTaskOnAllRows<proto::BuildSegmentsRequest>(transaction_id),
+      GetManifest().models(0), /*max_segment_rows=*/1000);
+  expect_durable_files(kBuilder);
+  expect_durable_files(kReplica);
+  BuildAndInstallBitmaps(MakeBitmapTask(transaction_id));
+  expect_durable_files(kBuilder);
 }
 
 TEST_F(FileLifecycleTest, RefillsWipedDiskOnceAnotherHolderReturns) {
@@ -157,7 +170,7 @@ TEST_F(FileLifecycleTest, FetchesFromSecondHolderWhenFirstCopyIsCorrupt) {
   CorruptMiddleByte(kReplica, GetManifest().segments(1).file());
   for (int attempt = 0; attempt < 4; ++attempt) {  // The order is random.
     const LogIndex transaction_id = BeginTransaction();
-    CopySegmentsToNodeOne(transaction_id);
+    CopySegments(transaction_id, 1);
     ExpectRowsOnNode(1);
     AbortTransaction(transaction_id);
     cluster_.RunFor(kCleanupTime);
@@ -193,7 +206,7 @@ TEST_F(FileLifecycleTest, InstallsOneFileFromConcurrentRequests) {
 
 TEST_F(FileLifecycleTest, KeepsSegmentInTransitAndRemovesSourceAfterMove) {
   const LogIndex transaction_id = BeginTransaction();
-  const auto edit = CopySegmentsToNodeOne(transaction_id);
+  const auto edit = CopySegments(transaction_id, 1);
   const std::vector<std::string> names = ListFiles(1);
   cluster_.RestartNode(1);
   cluster_.RunFor(kCleanupTime);
@@ -205,13 +218,27 @@ TEST_F(FileLifecycleTest, KeepsSegmentInTransitAndRemovesSourceAfterMove) {
 }
 
 TEST_F(FileLifecycleTest, KeepsMovedSegmentWhileReplayingOlderManifests) {
+  const size_t node = cluster_.AddNode();
+  cluster_.RunFor(1s);
+  // The replay takes several messages to get from here to the move.
+  const LogIndex old_index = GetLatestIndex();
+  for (int i = 0; i < 3; ++i) UpsertRows(10'000, 10'000);
   const LogIndex transaction_id = BeginTransaction();
-  Commit(transaction_id, CopySegmentsToNodeOne(transaction_id));
-  const std::vector<std::string> names = ListFiles(1);
-  // Node 1 cannot catch up, nor fetch what it would remove.
-  cluster_.RestartNode(1);
-  cluster_.GetNetwork().GetConditions().delay = {400ms, 400ms};
-  EXPECT_FALSE(cluster_.RunUntil([&] { return ListFiles(1) != names; }, 30s));
+  Commit(transaction_id, CopySegments(transaction_id, node));
+  const std::vector<std::string> names = ListFiles(node);
+  cluster_.RestartNode(node);
+  const auto get_applied_index = [&] {
+    const auto& collections = GetNode(node).registry.GetCollections();
+    return collections.empty()
+               ? 0
+               : collections.at(collection_id_)->GetLatestSnapshot().index;
+  };
+  ASSERT_TRUE(cluster_.RunUntil(
+      [&] { return get_applied_index() >= old_index; }, kTimeout));
+  cluster_.IsolateNode(node);
+  cluster_.RunFor(2 * kCleanupTime);
+  ASSERT_LT(get_applied_index(), transaction_id);
+  EXPECT_EQ(ListFiles(node), names);
 }
 
 TEST_F(FileLifecycleTest, RemovesOutputsOnlyAfterTheirOwnerEnds) {
