@@ -4,8 +4,9 @@
 #include <spdlog/sinks/stdout_sinks.h>
 
 #include <memory>
+#include <string>
 
-#include "absl/strings/escaping.h"
+#include "absl/strings/ascii.h"
 
 namespace sivf {
 namespace {
@@ -43,8 +44,16 @@ void SetMinimumSeverity(Severity severity) {
 }
 
 void WriteLogLine(Severity severity, std::string_view message) {
-  GetLogger().log(ConvertSeverity(severity), "{}",
-                  absl::Utf8SafeCEscape({message.data(), message.size()}));
+  if (!GetLogger().should_log(ConvertSeverity(severity))) return;
+  std::string line;
+  for (const char character : message) {
+    if (absl::ascii_iscntrl(character)) {
+      absl::StrAppendFormat(&line, "\\x%02x", character);
+    } else {
+      line.push_back(character);
+    }
+  }
+  GetLogger().log(ConvertSeverity(severity), "{}", line);
 }
 
 }  // namespace sivf

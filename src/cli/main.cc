@@ -9,6 +9,7 @@
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
+#include "cli/up_command.h"
 
 namespace {
 
@@ -21,7 +22,6 @@ void RaiseOpenFileLimit() {
 }
 
 }  // namespace
-#include "cli/up_command.h"
 
 int main(int argc, char** argv) {
   RaiseOpenFileLimit();

@@ -134,8 +134,25 @@ class EtcdStarter {
           index, survivors.empty()
                      ? std::vector{FormatInitialCluster(all)}
                      : std::vector<std::string>{"--force-new-cluster"}));
+      SIVF_RETURN_IF_ERROR(WaitForPeerListener(index));
     }
     return WaitUntilServing(founders);
+  }
+
+  // A founding member queries its peers before it answers them, so members that
+  // start at the same time block each other for 1 s per peer.
+  absl::Status WaitForPeerListener(size_t index) const {
+    AsioEventLoop loop;
+    SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client,
+                          HttpClient::Create(loop, GetPeerUrl(index)));
+    const proto::LocalProcess& process = table_.GetProcess(kEtcd, index);
+    const auto is_decided = [&] {
+      return !IsRunning(process) ||
+             loop.RunTask(client->Send({"GET", "/version"}, options_.deadline))
+                 .ok();
+    };
+    PollUntil(is_decided, options_.deadline);
+    return IsRunning(process) ? absl::OkStatus() : MakeExitError(process);
   }
 
   // Gives a stopped member a new identity and an empty directory, because its
