@@ -17,6 +17,8 @@ namespace {
 // which is the server's Retry-After.
 constexpr Duration kInitialBackoff = 50ms;
 constexpr Duration kMaxBackoff = 1s;
+// An attempt with less time left could only time out.
+constexpr Duration kMinAttemptDuration = 50ms;
 
 }  // namespace
 
@@ -31,22 +33,29 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     HttpRequest request, MonotonicTime deadline, CallOptions options) {
   size_t index = options.endpoint_index.value_or(preferred_index_);
   Duration backoff = kInitialBackoff;
+  absl::Status last_refusal;
   for (size_t attempt_count = 1;; ++attempt_count, ++index) {
     index %= clients_.size();
     const MonotonicTime attempt_deadline =
         options.attempt_timeout.has_value()
             ? std::min(deadline, loop_.GetTime() + *options.attempt_timeout)
             : deadline;
-    absl::StatusOr<std::string> body =
-        ExtractBody(co_await clients_[index]->Send(request, attempt_deadline));
+    absl::StatusOr<HttpResponse> response =
+        co_await clients_[index]->Send(request, attempt_deadline);
+    const bool is_answered = response.ok();
+    absl::StatusOr<std::string> body = ExtractBody(std::move(response));
     if (!IsRetryable(body.status().code())) {
       preferred_index_ = index;
       co_return body;
     }
-    // An attempt with almost no time left would replace the error by a timeout.
+    if (is_answered) last_refusal = body.status();
     const bool has_tried_all = attempt_count % clients_.size() == 0;
     const Duration pause = has_tried_all ? backoff : Duration::zero();
-    if (loop_.GetTime() + pause + kInitialBackoff >= deadline) co_return body;
+    if (loop_.GetTime() + pause + kMinAttemptDuration >= deadline) {
+      // A node's refusal explains more than the timeout of a later attempt.
+      if (is_answered || last_refusal.ok()) co_return body;
+      co_return AddContext(body.status(), absl::StrFormat("%s; last attempt", GetMessage(last_refusal)));
+    }
     if (has_tried_all) {
       co_await SleepFor(loop_, pause);
       backoff = std::min(2 * backoff, kMaxBackoff);

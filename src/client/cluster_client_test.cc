@@ -52,6 +52,16 @@ TEST_F(ClusterClientTest, AbandonsAnEndpointThatDoesNotAnswer) {
       ListCollections(200ms, {.endpoint_index = 0}).status()));
 }
 
+TEST_F(ClusterClientTest, KeepsARefusalWhenALaterAttemptTimesOut) {
+  EXPECT_CALL(first_.GetService(), ListCollections)
+      .WillOnce(Yield(absl::UnavailableError("no leader")));
+  EXPECT_CALL(second_.GetService(), ListCollections).WillOnce([&] {
+    return ListAfterOneHour(second_.GetLoop());
+  });
+  EXPECT_THAT(ListCollections(2s),
+              IsError(absl::StatusCode::kDeadlineExceeded, "no leader; last attempt"));
+}
+
 TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
   ClusterDescription cluster{.nodes = {{}, {}}, .collections = {{.name = "c"}}};
   cluster.nodes[0].registration.set_http_endpoint(first_.GetEndpoint());
