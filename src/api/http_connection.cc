@@ -23,7 +23,7 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
-// A search with the greatest dimension is small, and decodes in about 0.2 ms.
+// A search with the greatest dimension is small, and decodes in about 0.3 ms.
 constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 constexpr size_t kSmallReadBytes = size_t{16} << 10;

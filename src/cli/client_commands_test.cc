@@ -18,7 +18,8 @@ using testing::Return;
 class ClientCommandsTest : public testing::Test {
  protected:
   // Returns the standard output on success, or else the standard error.
-  std::string RunCommand(const std::string& command_line, bool should_succeed = true) {
+  std::string RunCommand(const std::string& command_line,
+                         bool should_succeed = true) {
     CLI::App app;
     AddImportCommand(app);
     AddSearchCommand(app);
@@ -38,7 +39,8 @@ class ClientCommandsTest : public testing::Test {
   }
 
   static auto HasQueryValues(auto matcher) {
-    return Field(&SearchRequest::queries, Field(&RequestVectors::values, matcher));
+    return Field(&SearchRequest::queries,
+                 Field(&RequestVectors::values, matcher));
   }
 
   MockNode node_;
@@ -50,39 +52,51 @@ class ClientCommandsTest : public testing::Test {
 
 TEST_F(ClientCommandsTest, SearchPassesOptionsAndMarksAPartialResult) {
   const SearchOptions expected = {10, 8, 2s, true, true, true};
-  EXPECT_CALL(service_, Search("c", AllOf(HasQueryValues(ElementsAre(-1, 0.5)),
-                                          Field(&SearchRequest::options, expected))))
+  EXPECT_CALL(service_,
+              Search("c", AllOf(HasQueryValues(ElementsAre(-1, 0.5)),
+                                Field(&SearchRequest::options, expected))))
       .WillOnce(Yield(std::vector<SearchResult>{{{{12345, 0.25}}, {4, 9}}}));
-  EXPECT_THAT(RunCommand("search --collection c --vector -1,0.5 -k 010 --nprobe 8 "
-                         "--timeout-ms 2000 --allow-partial --routing per_segment "
-                         "--precision exact"),
-              AllOf(HasSubstr("RANK  ID     DISTANCE\n1     12345  0.25\n"),
-                    HasSubstr("PARTIAL RESULT: segments 4,9")));
+  EXPECT_THAT(
+      RunCommand("search --collection c --vector -1,0.5 -k 010 --nprobe 8 "
+                 "--timeout-ms 2000 --allow-partial --routing per_segment "
+                 "--precision exact"),
+      AllOf(HasSubstr("RANK  ID     DISTANCE\n1     12345  0.25\n"),
+            HasSubstr("PARTIAL RESULT: segments 4,9")));
 }
 
 TEST_F(ClientCommandsTest, SearchSelectsRowsOfAFileAndPrintsExactJson) {
   EXPECT_CALL(service_, Search("c", HasQueryValues(ElementsAre(2, 3))))
       .WillOnce(Yield(std::vector<SearchResult>(2, {{{1, 0.1 + 0.2}}})));
-  const std::string command = "search --collection c --json --row-count 2 --file " + path_;
-  EXPECT_THAT(RunCommand(command + " --row 1"), HasSubstr("0.30000000000000004"));
+  const std::string command =
+      "search --collection c --json --row-count 2 --file " + path_;
+  EXPECT_THAT(RunCommand(command + " --row 1"),
+              HasSubstr("0.30000000000000004"));
   EXPECT_THAT(RunCommand(command + " --row 2", false), HasSubstr("has 3 rows"));
 }
 
 TEST_F(ClientCommandsTest, ImportIntoNonemptyCollectionRequiresExplicitIds) {
   CollectionDescription collection{.row_count = 1};
   collection.settings.set_dimension(1);
-  EXPECT_CALL(service_, DescribeCollection("c")).WillRepeatedly(Yield(collection));
+  EXPECT_CALL(service_, DescribeCollection("c"))
+      .WillRepeatedly(Yield(collection));
   const std::string command = "import --collection c " + path_;
-  EXPECT_THAT(RunCommand(command, false), HasSubstr("error: collection c has 1 rows"));
-  EXPECT_THAT(RunCommand(command + " --first-id -1", false), HasSubstr("--first-id is '-1'"));
-  EXPECT_THAT(RunCommand(command + " --first-id 0 --ids " + path_, false), HasSubstr("excludes"));
+  EXPECT_THAT(RunCommand(command, false),
+              HasSubstr("error: collection c has 1 rows"));
+  EXPECT_THAT(RunCommand(command + " --first-id -1", false),
+              HasSubstr("--first-id is '-1'"));
+  EXPECT_THAT(RunCommand(command + " --first-id 0 --ids " + path_, false),
+              HasSubstr("excludes"));
 
   EXPECT_CALL(service_, StartImport("c")).WillOnce(Yield("j"));
-  EXPECT_CALL(service_, AddImportPart(Field(&ImportPart::rows, Field(&RowBatch::ids, ElementsAre(0, 1, 2)))))
+  EXPECT_CALL(service_,
+              AddImportPart(Field(&ImportPart::rows,
+                                  Field(&RowBatch::ids, ElementsAre(0, 1, 2)))))
       .WillOnce(Yield(absl::OkStatus()));
   EXPECT_CALL(service_, CommitImport).WillOnce(Yield(absl::OkStatus()));
-  EXPECT_CALL(service_, DescribeJob).WillOnce(Yield(JobDescription{.state = "succeeded"}));
-  EXPECT_THAT(RunCommand(command + " --first-id 0 --json"), HasSubstr(R"("imported_row_count":3)"));
+  EXPECT_CALL(service_, DescribeJob)
+      .WillOnce(Yield(JobDescription{.state = "succeeded"}));
+  EXPECT_THAT(RunCommand(command + " --first-id 0 --json"),
+              HasSubstr(R"("imported_row_count":3)"));
 }
 
 TEST_F(ClientCommandsTest, StatusSucceedsWhileACollectionIsUnavailable) {
@@ -90,9 +104,10 @@ TEST_F(ClientCommandsTest, StatusSucceedsWhileACollectionIsUnavailable) {
       .WillOnce(Return(ClusterDescription{
           .controller_node_id = "n1",
           .collections = {{.name = "c", .waiting_reason = "no quorum"}}}));
-  EXPECT_CALL(service_, DescribeCollection).WillRepeatedly(Yield(absl::UnavailableError("")));
-  EXPECT_THAT(RunCommand("status"),
-              AllOf(HasSubstr("Controller: n1"), HasSubstr("unavailable: no quorum")));
+  EXPECT_CALL(service_, DescribeCollection)
+      .WillRepeatedly(Yield(absl::UnavailableError("")));
+  EXPECT_THAT(RunCommand("status"), AllOf(HasSubstr("Controller: n1"),
+                                          HasSubstr("unavailable: no quorum")));
 }
 
 }  // namespace

@@ -54,7 +54,9 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     if (loop_.GetTime() + pause + kMinAttemptDuration >= deadline) {
       // A node's refusal explains more than the timeout of a later attempt.
       if (is_answered || last_refusal.ok()) co_return body;
-      co_return AddContext(body.status(), absl::StrFormat("%s; last attempt", GetMessage(last_refusal)));
+      co_return AddContext(
+          body.status(),
+          absl::StrFormat("%s; last attempt", GetMessage(last_refusal)));
     }
     if (has_tried_all) {
       co_await SleepFor(loop_, pause);

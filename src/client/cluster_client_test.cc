@@ -58,8 +58,8 @@ TEST_F(ClusterClientTest, KeepsARefusalWhenALaterAttemptTimesOut) {
   EXPECT_CALL(second_.GetService(), ListCollections).WillOnce([&] {
     return ListAfterOneHour(second_.GetLoop());
   });
-  EXPECT_THAT(ListCollections(2s),
-              IsError(absl::StatusCode::kDeadlineExceeded, "no leader; last attempt"));
+  EXPECT_THAT(ListCollections(2s), IsError(absl::StatusCode::kDeadlineExceeded,
+                                           "no leader; last attempt"));
 }
 
 TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
