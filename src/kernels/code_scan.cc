@@ -3,6 +3,7 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
 
@@ -33,10 +34,8 @@ float ComputeLowerBound(const CodeQuery& query, int sum, uint32_t factor_word) {
   __builtin_prefetch(block.words + last_index);
 }
 
-size_t ScanCodesScalar(std::span<const CodeBlock> blocks,
-                       const CodeQuery& query, float threshold,
-                       float* lower_bounds, uint32_t* row_indexes) {
-  size_t count = 0;
+void ScanCodesScalar(std::span<const CodeBlock> blocks, CodeScan& scan) {
+  const CodeQuery& query = *scan.query;
   for (const CodeBlock& block : blocks) {
     for (size_t row = 0; row < block.row_count; ++row) {
       const uint32_t* word = block.words + row;
@@ -49,12 +48,11 @@ size_t ScanCodesScalar(std::span<const CodeBlock> blocks,
         word += block.row_count;
       }
       const float bound = ComputeLowerBound(query, sum, *word);
-      if (bound > threshold) continue;
-      lower_bounds[count] = bound;
-      row_indexes[count++] = block.first_row_index + row;
+      if (bound > scan.threshold) continue;
+      scan.lower_bounds[scan.row_count] = bound;
+      scan.row_indexes[scan.row_count++] = block.first_row_index + row;
     }
   }
-  return count;
 }
 
 SIVF_TARGET_AVX2 inline __m256i LoadAvx2(const void* address) {
@@ -114,14 +112,13 @@ SIVF_TARGET_AVX2 inline uint32_t ComputeBoundsAvx2(const CodeQuery& query,
 
 // A byte shuffle has one table per 128-bit half, so the words of a block are
 // transposed until each half holds one byte position of all 16 rows.
-SIVF_TARGET_AVX2 size_t ScanCodesAvx2(
-    std::span<const CodeBlock> blocks,
-    std::span<const CodeBlock> upcoming_blocks, const CodeQuery& shared_query,
-    float threshold, float* lower_bounds, uint32_t* row_indexes) {
-  const CodeQuery query = shared_query;  // Stores cannot alias the copy.
+SIVF_TARGET_AVX2 void ScanCodesAvx2(std::span<const CodeBlock> blocks,
+                                    std::span<const CodeBlock> upcoming_blocks,
+                                    CodeScan& scan) {
+  const CodeQuery query = *scan.query;  // Stores cannot alias the copy.
+  const float threshold = scan.threshold;
   const __m256i transposition = _mm256_broadcastsi128_si256(
       _mm_setr_epi8(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15));
-  size_t count = 0;
   for (size_t i = 0; i < blocks.size(); ++i) {
     if (i < upcoming_blocks.size()) {
       PrefetchBlock(upcoming_blocks[i], query.tables.size() + 1);
@@ -148,38 +145,35 @@ SIVF_TARGET_AVX2 size_t ScanCodesAvx2(
                         << 8;
     for (mask = _bzhi_u32(mask, stride); mask != 0; mask &= mask - 1) {
       const int lane = std::countr_zero(mask);
-      lower_bounds[count] = bounds[lane];
-      row_indexes[count++] = blocks[i].first_row_index + lane;
+      scan.lower_bounds[scan.row_count] = bounds[lane];
+      scan.row_indexes[scan.row_count++] = blocks[i].first_row_index + lane;
     }
   }
-  return count;
 }
 
-// Returns the sums of the two table entries of each byte of `words`. A byte
-// permutation has 64 entries: the nibble and its byte position form the index.
-SIVF_TARGET_AVX512 inline __m512i LookUpAvx512(__m512i words,
-                                               const SignWordTable& table) {
+// Adds the table entries for sign word `word` of 16 rows to each query's sums.
+// A byte permutation has 64 entries: the nibble and its byte position form the
+// index, which the queries share.
+template <size_t kQueryCount>
+SIVF_TARGET_AVX512 [[gnu::always_inline]] inline void AddSignWordAvx512(
+    __m512i words, size_t word, const CodeQuery (&queries)[kQueryCount],
+    __m512i (&sums)[kQueryCount]) {
   const __m512i mask = _mm512_set1_epi8(15);
   const __m512i positions = _mm512_set1_epi32(0x30201000);
-  return _mm512_add_epi8(
-      _mm512_permutexvar_epi8((words & mask) | positions,
-                              _mm512_load_si512(table.sums[0])),
-      _mm512_permutexvar_epi8((_mm512_srli_epi32(words, 4) & mask) | positions,
-                              _mm512_load_si512(table.sums[1])));
+  const __m512i low = (words & mask) | positions;
+  const __m512i high = (_mm512_srli_epi32(words, 4) & mask) | positions;
+#pragma unroll
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    const SignWordTable& table = queries[i].tables[word];
+    const __m512i entries = _mm512_add_epi8(
+        _mm512_permutexvar_epi8(low, _mm512_load_si512(table.sums[0])),
+        _mm512_permutexvar_epi8(high, _mm512_load_si512(table.sums[1])));
+    sums[i] = _mm512_dpbusd_epi32(sums[i], _mm512_set1_epi8(1), entries);
+  }
 }
 
 SIVF_TARGET_AVX512 [[gnu::always_inline]] inline __m512 ComputeBoundsAvx512(
-    const CodeQuery& query, const CodeBlock& block, size_t word_count) {
-  const uint32_t* words = block.words;
-  const size_t stride = block.row_count;
-  __m512i sums = _mm512_setzero_si512();
-#pragma unroll 4
-  for (size_t word = 0; word < word_count; ++word, words += stride) {
-    sums = _mm512_dpbusd_epi32(
-        sums, _mm512_set1_epi8(1),
-        LookUpAvx512(_mm512_loadu_si512(words), query.tables[word]));
-  }
-  const __m512i factors = _mm512_loadu_si512(words);
+    const CodeQuery& query, __m512i sums, __m512i factors) {
   __m512 bounds = _mm512_fmadd_ps(
       _mm512_castsi512_ps(factors & _mm512_set1_epi32(~0xffff)),
       _mm512_set1_ps(query.offset_weight), _mm512_set1_ps(query.constant));
@@ -193,50 +187,88 @@ SIVF_TARGET_AVX512 [[gnu::always_inline]] inline __m512 ComputeBoundsAvx512(
                          bounds);
 }
 
-// The first pass has no branch or store address that depends on a bound, so its
-// iterations overlap. The second visits the few blocks with a passing row.
-// `kWordCount` is the number of sign words, or 0 if it is not a constant.
-template <size_t kWordCount>
-SIVF_TARGET_AVX512 size_t ScanCodesAvx512(
-    std::span<const CodeBlock> blocks,
-    std::span<const CodeBlock> upcoming_blocks, const CodeQuery& shared_query,
-    float threshold, float* lower_bounds, uint32_t* row_indexes) {
-  const CodeQuery query = shared_query;  // Stores cannot alias the copy.
-  const size_t word_count = kWordCount != 0 ? kWordCount : query.tables.size();
+// One query's bounds for every block, and the masks of the passing rows.
+struct BlockBoundsAvx512 {
   __m512 bounds[kMaxScanBlockCount];
-  alignas(64) __mmask16 masks[kMaxScanBlockCount] = {};
-  for (size_t i = 0; i < blocks.size(); ++i) {
-    if (i < upcoming_blocks.size()) {
-      PrefetchBlock(upcoming_blocks[i], word_count + 1);
-    }
-    bounds[i] = ComputeBoundsAvx512(query, blocks[i], word_count);
-    masks[i] = _mm512_mask_cmp_ps_mask(_bzhi_u32(0xffff, blocks[i].row_count),
-                                       bounds[i], _mm512_set1_ps(threshold),
-                                       _CMP_NGT_UQ);
-  }
+  __mmask16 masks[kMaxScanBlockCount];
+};
 
-  const __m512i first_masks = _mm512_load_si512(masks);
-  const __m512i last_masks = _mm512_load_si512(masks + kMaxScanBlockCount / 2);
-  uint64_t passing_blocks =
-      _mm512_kunpackd(_mm512_test_epi16_mask(last_masks, last_masks),
-                      _mm512_test_epi16_mask(first_masks, first_masks));
-  size_t count = 0;
+// Visits only the few blocks that have a passing row.
+SIVF_TARGET_AVX512 void ExtractRowsAvx512(std::span<const CodeBlock> blocks,
+                                          const BlockBoundsAvx512& input,
+                                          CodeScan& scan) {
+  const __m512i first = _mm512_load_si512(input.masks);
+  const __m512i last = _mm512_load_si512(input.masks + kMaxScanBlockCount / 2);
+  uint64_t passing_blocks = _mm512_kunpackd(
+      _mm512_test_epi16_mask(last, last), _mm512_test_epi16_mask(first, first));
+  float* const lower_bounds = scan.lower_bounds;
+  uint32_t* const row_indexes = scan.row_indexes;
+  size_t count = scan.row_count;
   for (; passing_blocks != 0; passing_blocks &= passing_blocks - 1) {
     const size_t block = std::countr_zero(passing_blocks);
+    const __mmask16 mask = input.masks[block];
+    const __m512 bounds = input.bounds[block];
     const __m512i indexes =
         _mm512_add_epi32(_mm512_set1_epi32(blocks[block].first_row_index),
                          _mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11,
                                            12, 13, 14, 15));
-    const __mmask16 mask = masks[block];
-    _mm512_storeu_ps(
-        lower_bounds + count,
-        _mm512_mask_compress_ps(bounds[block], mask, bounds[block]));
+    _mm512_storeu_ps(lower_bounds + count,
+                     _mm512_mask_compress_ps(bounds, mask, bounds));
     _mm512_storeu_si512(row_indexes + count,
                         _mm512_mask_compress_epi32(indexes, mask, indexes));
     count += std::popcount(uint32_t{mask});
   }
-  return count;
+  scan.row_count = count;
 }
+
+// The loop has no branch or store address that depends on a bound, so its
+// iterations overlap. `kWordCount` is the number of sign words, or 0 for any.
+template <size_t kQueryCount, size_t kWordCount>
+SIVF_TARGET_AVX512 void ScanCodesAvx512(
+    std::span<const CodeBlock> blocks,
+    std::span<const CodeBlock> upcoming_blocks, CodeScan* scans) {
+  CodeQuery queries[kQueryCount];  // Stores cannot alias the copies.
+  float thresholds[kQueryCount];
+  BlockBoundsAvx512 outputs[kQueryCount];
+#pragma unroll
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    queries[i] = *scans[i].query;
+    thresholds[i] = scans[i].threshold;
+    std::ranges::fill(outputs[i].masks, 0);
+  }
+  const size_t word_count =
+      kWordCount != 0 ? kWordCount : queries[0].tables.size();
+  for (size_t block = 0; block < blocks.size(); ++block) {
+    if (block < upcoming_blocks.size()) {
+      PrefetchBlock(upcoming_blocks[block], word_count + 1);
+    }
+    const uint32_t* words = blocks[block].words;
+    const uint32_t stride = blocks[block].row_count;
+    __m512i sums[kQueryCount] = {};
+#pragma unroll 4
+    for (size_t word = 0; word < word_count; ++word, words += stride) {
+      AddSignWordAvx512(_mm512_loadu_si512(words), word, queries, sums);
+    }
+    const __m512i factors = _mm512_loadu_si512(words);
+#pragma unroll
+    for (size_t i = 0; i < kQueryCount; ++i) {
+      const __m512 bounds = ComputeBoundsAvx512(queries[i], sums[i], factors);
+      outputs[i].bounds[block] = bounds;
+      outputs[i].masks[block] =
+          _mm512_mask_cmp_ps_mask(_bzhi_u32(0xffff, stride), bounds,
+                                  _mm512_set1_ps(thresholds[i]), _CMP_NGT_UQ);
+    }
+  }
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    ExtractRowsAvx512(blocks, outputs[i], scans[i]);
+  }
+}
+
+// Indexed by the number of queries, minus 1.
+template <size_t kWordCount>
+constexpr std::array kAvx512Kernels = {
+    ScanCodesAvx512<1, kWordCount>, ScanCodesAvx512<2, kWordCount>,
+    ScanCodesAvx512<3, kWordCount>, ScanCodesAvx512<4, kWordCount>};
 
 }  // namespace
 
@@ -258,22 +290,30 @@ void BuildSignWordTables(std::span<const int8_t> levels,
   }
 }
 
-size_t ScanCodes(std::span<const CodeBlock> blocks,
-                 std::span<const CodeBlock> upcoming_blocks,
-                 const CodeQuery& query, float threshold, float* lower_bounds,
-                 uint32_t* row_indexes) {
+void ScanCodes(std::span<const CodeBlock> blocks,
+               std::span<const CodeBlock> upcoming_blocks,
+               std::span<CodeScan> scans) {
   const InstructionSet instruction_set = GetInstructionSet();
-  if (instruction_set == InstructionSet::kAvx512) {
-    const auto scan =
-        query.tables.size() == 4 ? ScanCodesAvx512<4> : ScanCodesAvx512<0>;
-    return scan(blocks, upcoming_blocks, query, threshold, lower_bounds,
-                row_indexes);
+  const auto& avx512_kernels = scans.front().query->tables.size() == 4
+                                   ? kAvx512Kernels<4>
+                                   : kAvx512Kernels<0>;
+  const size_t group_size =
+      instruction_set == InstructionSet::kAvx512 ? avx512_kernels.size() : 1;
+  while (!scans.empty()) {
+    const size_t count = std::min(group_size, scans.size());
+    // Dividing the prefetches among the queries overlaps them with work.
+    const std::span<const CodeBlock> share =
+        upcoming_blocks.first(upcoming_blocks.size() * count / scans.size());
+    if (instruction_set == InstructionSet::kAvx512) {
+      avx512_kernels[count - 1](blocks, share, scans.data());
+    } else if (instruction_set == InstructionSet::kAvx2) {
+      ScanCodesAvx2(blocks, share, scans.front());
+    } else {
+      ScanCodesScalar(blocks, scans.front());
+    }
+    upcoming_blocks = upcoming_blocks.subspan(share.size());
+    scans = scans.subspan(count);
   }
-  if (instruction_set == InstructionSet::kAvx2) {
-    return ScanCodesAvx2(blocks, upcoming_blocks, query, threshold,
-                         lower_bounds, row_indexes);
-  }
-  return ScanCodesScalar(blocks, query, threshold, lower_bounds, row_indexes);
 }
 
 }  // namespace sivf

@@ -7,12 +7,10 @@
 
 #pragma once
 
-#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <span>
-#include <vector>
 
 namespace sivf {
 
@@ -57,33 +55,44 @@ struct CodeBlock {
   uint32_t first_row_index;  // Reported for the first row.
 };
 
-// Appends the blocks of the run at `words`, whose rows have `word_count` words.
-inline void AppendCodeBlocks(const uint32_t* words, size_t word_count,
-                             uint32_t row_count, uint32_t first_row_index,
-                             std::vector<CodeBlock>& blocks) {
-  const size_t begin = blocks.size();
-  blocks.resize(begin +
-                (row_count + kCodeBlockRowCount - 1) / kCodeBlockRowCount);
-  CodeBlock* block = blocks.data() + begin;
-  for (uint32_t row = 0; row < row_count; row += kCodeBlockRowCount) {
-    *block++ = {words + row * word_count,
-                std::min<uint32_t>(kCodeBlockRowCount, row_count - row),
-                first_row_index + row};
-  }
+constexpr size_t GetCodeBlockCount(size_t row_count) {
+  return (row_count + kCodeBlockRowCount - 1) / kCodeBlockRowCount;
 }
+
+// Writes the blocks of the run at `words`, whose rows have `word_count` words,
+// to `output`. Returns their end.
+inline CodeBlock* SplitIntoBlocks(const uint32_t* words, size_t word_count,
+                                  uint32_t row_count, uint32_t first_row_index,
+                                  CodeBlock* output) {
+  for (; row_count >= kCodeBlockRowCount; row_count -= kCodeBlockRowCount) {
+    *output++ = {words, kCodeBlockRowCount, first_row_index};
+    words += kCodeBlockRowCount * word_count;
+    first_row_index += kCodeBlockRowCount;
+  }
+  if (row_count > 0) *output++ = {words, row_count, first_row_index};
+  return output;
+}
+
+// One query's part in a call of ScanCodes.
+struct CodeScan {
+  const CodeQuery* query = nullptr;
+  float threshold = 0;
+  // These receive the rows whose bound is NaN or at most `threshold`, in row
+  // order. Each needs capacity for kCodeBlockRowCount elements per block.
+  float* lower_bounds = nullptr;
+  uint32_t* row_indexes = nullptr;
+  size_t row_count = 0;  // Incremented for each row received.
+};
 
 // Fills `tables` from kBitsPerSignWord `levels` each. Level 32 * w + b belongs
 // to bit b of sign word w, and lies in [-kMaxQueryLevel, kMaxQueryLevel].
 void BuildSignWordTables(std::span<const int8_t> levels,
                          std::span<SignWordTable> tables);
 
-// Writes the lower bound and index of each row whose bound is NaN or at most
-// `threshold`, in row order, and returns their number. Each output must have
-// capacity for kCodeBlockRowCount elements per block. Meanwhile prefetches
-// `upcoming_blocks`, which are no more than `blocks`.
-size_t ScanCodes(std::span<const CodeBlock> blocks,
-                 std::span<const CodeBlock> upcoming_blocks,
-                 const CodeQuery& query, float threshold, float* lower_bounds,
-                 uint32_t* row_indexes);
+// Scans at most kMaxScanBlockCount `blocks` for one or more queries. Meanwhile
+// prefetches `upcoming_blocks`, which are no more than `blocks`.
+void ScanCodes(std::span<const CodeBlock> blocks,
+               std::span<const CodeBlock> upcoming_blocks,
+               std::span<CodeScan> scans);
 
 }  // namespace sivf

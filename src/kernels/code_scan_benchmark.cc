@@ -19,14 +19,14 @@ void MeasureScanCodes(benchmark::State& state, InstructionSet instruction_set) {
                                     kCodeBlockRowCount);
   std::vector<float> bounds(row_count + kCodeBlockRowCount);
   std::vector<uint32_t> indexes(bounds.size());
-  std::vector<CodeBlock> blocks;
-  AppendCodeBlocks(words.data(), tables.size() + 1, row_count, 0, blocks);
+  std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count));
+  SplitIntoBlocks(words.data(), tables.size() + 1, row_count, 0, blocks.data());
+  // Every bound is 0, so no row passes.
   const CodeQuery query = {.tables = tables};
-  for (auto _ : state) {
-    benchmark::DoNotOptimize(ScanCodes(blocks, {}, query, /*threshold=*/-1,
-                                       bounds.data(), indexes.data()));
-  }
-  state.SetItemsProcessed(state.iterations() * row_count);
+  std::vector<CodeScan> scans(state.range(2), {&query, /*threshold=*/-1,
+                                               bounds.data(), indexes.data()});
+  for (auto _ : state) ScanCodes(blocks, {}, scans);
+  state.SetItemsProcessed(state.iterations() * row_count * scans.size());
 }
 
 }  // namespace
@@ -38,8 +38,8 @@ int main(int argc, char** argv) {
     benchmark::RegisterBenchmark(
         std::string(sivf::GetInstructionSetName(set)).c_str(),
         sivf::MeasureScanCodes, set)
-        ->ArgNames({"dimension", "rows"})
-        ->ArgsProduct({{128, 768}, {8, 256, 1024}});
+        ->ArgNames({"dimension", "rows", "queries"})
+        ->ArgsProduct({{128, 768}, {192, 1024}, {1, 4}});
   }
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -50,6 +50,7 @@ struct alignas(64) SignTable {
 // Replaces each pair of groups at `distance` by its sum and difference.
 [[gnu::always_inline]] inline void ApplyButterflies(Lanes* groups,
                                                     size_t distance) {
+#pragma unroll 4
   for (size_t i = 0; i < distance; ++i) {
     const Lanes left = groups[i];
     const Lanes right = groups[i + distance];
@@ -65,13 +66,39 @@ struct alignas(64) SignTable {
                                                      const Lanes* signs) {
   const float scale =
       1 / std::sqrt(static_cast<float>(group_count * kLaneCount));
-  for (size_t i = 0; i < group_count; ++i) {
-    groups[i] *= signs[i] * scale;
-    TransformLanes(groups[i]);
+  // Four groups, the minimum, take their first stages in registers.
+#pragma unroll 2
+  for (size_t i = 0; i < group_count; i += 4) {
+#pragma unroll
+    for (size_t j = 0; j < 4; ++j) {
+      groups[i + j] *= signs[i + j] * scale;
+      TransformLanes(groups[i + j]);
+    }
+    ApplyButterflies(groups + i, 1);
+    ApplyButterflies(groups + i + 2, 1);
+    ApplyButterflies(groups + i, 2);
   }
-  for (size_t distance = 1; distance < group_count; distance *= 2) {
+  for (size_t distance = 4; distance < group_count; distance *= 2) {
     for (size_t begin = 0; begin < group_count; begin += 2 * distance) {
       ApplyButterflies(groups + begin, distance);
+    }
+  }
+}
+
+[[gnu::always_inline]] inline void ApplyRounds(Lanes* __restrict groups,
+                                               size_t group_count,
+                                               const SignTable& table) {
+  const size_t window = std::bit_floor(group_count);
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    const size_t begin = round % 2 == 0 ? 0 : group_count - window;
+    TransformHadamard(
+        groups + begin, window,
+        reinterpret_cast<const Lanes*>(table.signs[round].data()));
+    if (window == group_count || round % 2 == 0) continue;
+    // The two windows may barely overlap, so mix the halves as well.
+    ApplyButterflies(groups, group_count / 2);
+    for (size_t i = 0; i < group_count; ++i) {
+      groups[i] *= std::numbers::sqrt2_v<float> / 2;
     }
   }
 }
@@ -82,19 +109,13 @@ void RotateVector(std::span<float> vector) {
   static const SignTable kTable;
   auto* const groups = reinterpret_cast<Lanes*>(vector.data());
   const size_t group_count = vector.size() / kLaneCount;
-  const size_t window = std::bit_floor(group_count);
   RunVectorized([=] {
-    for (size_t round = 0; round < kRoundCount; ++round) {
-      const size_t begin = round % 2 == 0 ? 0 : group_count - window;
-      TransformHadamard(
-          groups + begin, window,
-          reinterpret_cast<const Lanes*>(kTable.signs[round].data()));
-      if (window == group_count || round % 2 == 0) continue;
-      // The two windows may barely overlap, so mix the halves as well.
-      ApplyButterflies(groups, group_count / 2);
-      for (size_t i = 0; i < group_count; ++i) {
-        groups[i] *= std::numbers::sqrt2_v<float> / 2;
-      }
+    // With a constant size, the whole vector stays in registers.
+    constexpr size_t kCommonGroupCount = 128 / kLaneCount;
+    if (group_count == kCommonGroupCount) {
+      ApplyRounds(groups, kCommonGroupCount, kTable);
+    } else {
+      ApplyRounds(groups, group_count, kTable);
     }
   });
 }

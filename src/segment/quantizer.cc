@@ -20,7 +20,7 @@ struct Stage {
   double error_deviation;  // Multiplied by sqrt(1 - u^2).
   double deviation_count;  // The width of the bound. See journal/codec.md.
 };
-constexpr Stage kSignStage = {0.7979, 0.6028, 2.2};
+constexpr Stage kSignStage = {0.7979, 0.6028, 2.5};
 constexpr Stage kRefinementStage = {1.770, 0.650, 2.6};
 // The step of the best uniform 2-bit quantizer, in standard deviations.
 constexpr float kOuterDeviationCount = 0.9957F;

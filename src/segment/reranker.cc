@@ -1,6 +1,7 @@
 #include "segment/reranker.h"
 
 #include <algorithm>
+#include <bit>
 #include <limits>
 
 #include "kernels/distance.h"
@@ -18,7 +19,9 @@ constexpr size_t kMaxRefinedRoundCount = 8;
 // Limits the rounds that wait for the end of the scan, when the threshold is
 // lowest.
 constexpr size_t kMaxWaitingRoundCount = 6;
-constexpr size_t kRefinementLookahead = 32;
+// A prefetch waits for its address translation, so only prefetches that are
+// close together in the instruction stream overlap their TLB misses.
+constexpr size_t kPrefetchBurstRowCount = 64;
 // A round passes over all survivors, so it takes at least this share of them.
 constexpr size_t kMaxRoundCount = 64;
 constexpr size_t kPrefetchByteCount = 4096;
@@ -39,47 +42,50 @@ size_t Reranker::Reset(std::span<const Segment* const> segments,
       sizeof(uint64_t) *
       GetRefinementWordCount(segments.front()->GetModel().GetDimension());
   corrupt_row_.reset();
-  first_row_indexes_.clear();
+  // Rounding the segments up to whole ranges at most doubles the row count.
   uint64_t row_count = 0;
+  size_t segment_count = 0;
   for (const Segment* segment : segments.subspan(first_segment_index)) {
-    const uint64_t end = row_count + segment->GetRowCount();
-    if (end > std::numeric_limits<uint32_t>::max()) break;
-    first_row_indexes_.push_back(row_count);
-    row_count = end;
+    if (row_count + segment->GetRowCount() > kMaxSegmentRowCount) break;
+    row_count += segment->GetRowCount();
+    ++segment_count;
   }
-  return first_segment_index + first_row_indexes_.size();
+  range_shift_ = std::bit_width(row_count / segment_count) - 1;
+  first_row_indexes_.clear();
+  segments_by_range_.clear();
+  for (uint32_t i = 0; i < segment_count; ++i) {
+    const size_t last = segments[first_segment_index + i]->GetRowCount() - 1;
+    first_row_indexes_.push_back(segments_by_range_.size() << range_shift_);
+    segments_by_range_.insert(segments_by_range_.end(),
+                              (last >> range_shift_) + 1, i);
+  }
+  return first_segment_index + segment_count;
 }
 
 RowLocation Reranker::LocateRow(uint32_t row_index) const {
-  // A binary search without unpredictable branches.
-  size_t index = 0;
-  for (size_t count = first_row_indexes_.size(); count > 1;) {
-    const size_t half = count / 2;
-    index +=
-        __builtin_unpredictable(first_row_indexes_[index + half] <= row_index)
-            ? half
-            : 0;
-    count -= half;
-  }
+  const uint32_t index = segments_by_range_[row_index >> range_shift_];
   return {first_segment_index_ + index, row_index - first_row_indexes_[index]};
 }
 
 void Reranker::RefineBounds(SurvivorBuffer& rows,
                             const PreparedQuery& prepared) {
   const size_t count = rows.GetSize();
-  refinements_.resize(count);
-  for (size_t i = 0; i < count + kRefinementLookahead; ++i) {
-    if (i < count) {
-      const auto [segment_index, position] = LocateRow(rows.GetRowIndex(i));
-      refinements_[i] = segments_[segment_index]->GetRefinement(position);
+  refinements_.resize(std::max(count, refinements_.size()));
+  for (size_t i = 0; i < count; ++i) {
+    const auto [segment_index, position] = LocateRow(rows.GetRowIndex(i));
+    refinements_[i] = segments_[segment_index]->GetRefinement(position);
+  }
+  for (size_t begin = 0; begin < count; begin += kPrefetchBurstRowCount) {
+    const size_t end = std::min(count, begin + kPrefetchBurstRowCount);
+    for (size_t i = begin; i < end; ++i) __builtin_prefetch(refinements_[i]);
+    for (size_t i = begin; i < end; ++i) {
       PrefetchBytes(refinements_[i], refinement_byte_count_);
     }
-    if (i < kRefinementLookahead) continue;
-    const size_t index = i - kRefinementLookahead;
-    rows.SetLowerBound(
-        index,
-        RefineLowerBound(prepared.code_query, prepared.refinement_query,
-                         refinements_[index], rows.GetLowerBound(index)));
+    for (size_t i = begin; i < end; ++i) {
+      rows.SetLowerBound(
+          i, RefineLowerBound(prepared.code_query, prepared.refinement_query,
+                              refinements_[i], rows.GetLowerBound(i)));
+    }
   }
 }
 
@@ -108,12 +114,6 @@ void Reranker::RefineRows(SurvivorBuffer& unrefined,
   }
 }
 
-void Reranker::PrefetchRow(RowLocation location) const {
-  const std::string_view record =
-      segments_[location.segment_index]->GetRecord(location.position);
-  PrefetchBytes(record.data(), record.size());
-}
-
 std::optional<Segment::Row> Reranker::ReadRow(RowLocation location) {
   const std::optional<Segment::Row> row =
       segments_[location.segment_index]->ReadRow(location.position);
@@ -138,13 +138,25 @@ void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
       round_);
   const size_t count = round_.GetSize();
   const size_t lookahead = kPrefetchByteCount / query.vector.size_bytes() + 1;
+  const size_t record_byte_count = GetRecordByteCount(query.vector.size());
   locations_.resize(count);
+  records_.resize(count);
   for (size_t i = 0; i < count; ++i) {
     locations_[i] = LocateRow(round_.GetRowIndex(i));
-    if (i < lookahead) PrefetchRow(locations_[i]);
+    records_[i] = segments_[locations_[i].segment_index]->GetRecord(
+        locations_[i].position);
   }
-  for (size_t i = 0; i < count; ++i) {
-    if (i + lookahead < count) PrefetchRow(locations_[i + lookahead]);
+  for (size_t i = 0, prefetched_count = 0; i < count; ++i) {
+    if (i % kPrefetchBurstRowCount == 0) {
+      for (size_t j = i;
+           j < std::min(count, i + kPrefetchBurstRowCount + lookahead); ++j) {
+        __builtin_prefetch(records_[j]);
+        __builtin_prefetch(records_[j] + record_byte_count - 1);
+      }
+    }
+    while (prefetched_count < std::min(count, i + 1 + lookahead)) {
+      PrefetchBytes(records_[prefetched_count++], record_byte_count);
+    }
     if (const std::optional<Segment::Row> row = ReadRow(locations_[i])) {
       OfferRow(locations_[i], *row, round_.GetLowerBound(i), query);
     }

@@ -25,12 +25,12 @@ inline float GetBoundThreshold(const ScanQuery& query) {
 
 // Takes rows through the stages that follow the scan of their signs: refines
 // their bounds, reads them, and offers them at their canonical distance.
-// Rows are numbered consecutively across segments. Memory is reused.
+// Rows are numbered across segments. Memory is reused.
 class Reranker {
  public:
-  // Starts on the longest prefix of `segments` from `first_segment_index` whose
-  // rows 32 bits can number, and returns the index of its end. The arguments
-  // must outlive the following calls.
+  // Starts on the segments from `first_segment_index`, as many as 32-bit row
+  // indexes can cover, and returns the index of their end. The arguments must
+  // outlive the following calls.
   size_t Reset(std::span<const Segment* const> segments,
                size_t first_segment_index, const RowFilter& filter);
 
@@ -61,7 +61,6 @@ class Reranker {
  private:
   RowLocation LocateRow(uint32_t row_index) const;
   void RefineBounds(SurvivorBuffer& rows, const PreparedQuery& prepared);
-  void PrefetchRow(RowLocation location) const;
   std::optional<Segment::Row> ReadRow(RowLocation location);
   void OfferRow(RowLocation location, const Segment::Row& row,
                 float lower_bound, const ScanQuery& query) const;
@@ -72,10 +71,16 @@ class Reranker {
   Metric metric_ = Metric::kL2;
   std::optional<RowLocation> corrupt_row_;
   std::vector<uint32_t> first_row_indexes_;
+  // Each segment begins at a multiple of 2^`range_shift_`, so a small table
+  // maps a row index to its element of `first_row_indexes_`.
+  int range_shift_ = 0;
+  std::vector<uint32_t> segments_by_range_;
   size_t refinement_byte_count_ = 0;
   std::vector<const uint64_t*> refinements_;
   SurvivorBuffer round_;
-  std::vector<RowLocation> locations_;  // Of the rows in `round_`.
+  // Of the rows in `round_`.
+  std::vector<RowLocation> locations_;
+  std::vector<const char*> records_;
 };
 
 }  // namespace sivf

@@ -4,7 +4,6 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <string_view>
 
 #include "base/file_system.h"
 #include "base/status.h"
@@ -65,14 +64,13 @@ class Segment {
   }
 
   // Returns the unverified bytes that ReadRow reads.
-  std::string_view GetRecord(RowPosition position) const {
-    const size_t byte_count = GetRecordByteCount(dimension_);
-    return {records_ + position * byte_count, byte_count};
+  const char* GetRecord(RowPosition position) const {
+    return records_ + position * GetRecordByteCount(dimension_);
   }
 
   // Returns nothing if the row fails its checksum.
   std::optional<Row> ReadRow(RowPosition position) const {
-    const char* const record = GetRecord(position).data();
+    const char* const record = GetRecord(position);
     Row row = {
         .vector = {reinterpret_cast<const float*>(record + sizeof(RowId)),
                    dimension_}};

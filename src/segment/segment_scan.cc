@@ -137,7 +137,7 @@ class Scanner {
         ++count;
       }
       PlanVisit(TakePrefix(rest, count));
-      if (rest.empty() || blocks_.size() >= kMaxPlannedBlockCount) {
+      if (rest.empty() || block_count_ >= kMaxPlannedBlockCount) {
         ScanPlannedVisits();
       }
     }
@@ -157,15 +157,21 @@ class Scanner {
     }
     if (row_count == 0) return 0;
 
-    const size_t block_begin = blocks_.size();
+    // Growing `blocks_` at each visit would initialize every element twice.
+    const size_t block_begin = block_count_;
+    blocks_.resize(
+        std::max(blocks_.size(),
+                 block_begin + GetCodeBlockCount(row_count) + ranges_.size()));
+    CodeBlock* output = &blocks_[block_begin];
     for (size_t i = 0; i < ranges_.size(); ++i) {
       const auto [begin, end] = ranges_[i];
-      AppendCodeBlocks(segments_[segment_begin_ + i]->GetCodes(begin),
-                       code_word_count_, end - begin,
-                       reranker_.GetRowIndex({segment_begin_ + i, begin}),
-                       blocks_);
+      output = SplitIntoBlocks(
+          segments_[segment_begin_ + i]->GetCodes(begin), code_word_count_,
+          end - begin, reranker_.GetRowIndex({segment_begin_ + i, begin}),
+          output);
     }
-    visits_.push_back({probes, block_begin, blocks_.size()});
+    block_count_ = output - blocks_.data();
+    visits_.push_back({probes, block_begin, block_count_});
     for (const Probe& probe : probes) {
       queries_[probe.query_index].scanned_row_count += row_count;
     }
@@ -173,7 +179,7 @@ class Scanner {
   }
 
   void ScanPlannedVisits() {
-    unprefetched_blocks_ = blocks_;
+    unprefetched_blocks_ = std::span(blocks_).first(block_count_);
     if (precision_ == Precision::kQuantized) {
       for (const CodeBlock& block :
            TakePrefix(unprefetched_blocks_, tile_block_count_)) {
@@ -195,7 +201,7 @@ class Scanner {
       ScanQuantized(visit.probes, blocks);
     }
     visits_.clear();
-    blocks_.clear();
+    block_count_ = 0;
   }
 
   std::span<const float> GetCentroid(std::span<const Probe> probes) const {
@@ -219,20 +225,21 @@ class Scanner {
       quantizer_.PrepareQuery(queries_[probes[i].query_index].vector,
                               list_scans_[i].prepared);
     }
+    code_scans_.resize(probes.size());
     while (!blocks.empty()) {
       const std::span<const CodeBlock> tile =
           TakePrefix(blocks, tile_block_count_);
-      // Dividing the prefetches among the queries overlaps them with work.
-      std::span<const CodeBlock> upcoming =
-          TakePrefix(unprefetched_blocks_, tile.size());
-      const size_t share =
-          (upcoming.size() + probes.size() - 1) / probes.size();
+      for (size_t i = 0; i < probes.size(); ++i) {
+        code_scans_[i] = list_scans_[i].unrefined.BeginScan(
+            list_scans_[i].prepared.code_query,
+            GetBoundThreshold(queries_[probes[i].query_index]), tile.size());
+      }
+      const auto upcoming = TakePrefix(unprefetched_blocks_, tile.size());
+      ScanCodes(tile, upcoming, code_scans_);
       for (size_t i = 0; i < probes.size(); ++i) {
         const uint32_t index = probes[i].query_index;
         auto& [prepared, unrefined] = list_scans_[i];
-        unrefined.AddPassingRows(tile, TakePrefix(upcoming, share),
-                                 prepared.code_query,
-                                 GetBoundThreshold(queries_[index]));
+        unrefined.FinishScan(code_scans_[i]);
         if (blocks.empty() || unrefined.GetSize() > kMaxUnrefinedRowCount) {
           reranker_.RefineRows(unrefined, prepared, survivors_[index],
                                queries_[index]);
@@ -259,11 +266,13 @@ class Scanner {
   std::vector<std::pair<RowPosition, RowPosition>> ranges_;  // By segment.
   std::vector<Visit> visits_;
   std::vector<CodeBlock> blocks_;
+  size_t block_count_ = 0;  // The planned prefix of `blocks_`.
   std::span<const CodeBlock> unprefetched_blocks_;
 
   // The current visit, by probe.
   Quantizer quantizer_;
   std::vector<ListScan> list_scans_;
+  std::vector<CodeScan> code_scans_;
   std::vector<const ScanQuery*> visit_queries_;
 };
 

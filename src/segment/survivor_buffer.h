@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "kernels/code_scan.h"
@@ -22,14 +21,14 @@ class SurvivorBuffer {
   }
   void Clear() { size_ = 0; }
 
-  // Adds the rows that ScanCodes selects.
-  void AddPassingRows(std::span<const CodeBlock> blocks,
-                      std::span<const CodeBlock> upcoming_blocks,
-                      const CodeQuery& query, float threshold) {
-    Reserve(size_ + blocks.size() * kCodeBlockRowCount);
-    size_ += ScanCodes(blocks, upcoming_blocks, query, threshold,
-                       &lower_bounds_[size_], &row_indexes_[size_]);
+  // Returns a scan of `block_count` blocks that writes to the end of the
+  // buffer. FinishScan adds its rows.
+  CodeScan BeginScan(const CodeQuery& query, float threshold,
+                     size_t block_count) {
+    Reserve(size_ + block_count * kCodeBlockRowCount);
+    return {&query, threshold, &lower_bounds_[size_], &row_indexes_[size_]};
   }
+  void FinishScan(const CodeScan& scan) { size_ += scan.row_count; }
 
   // Adds the rows of `source` whose bound is at most `threshold`.
   void AddPassingRows(const SurvivorBuffer& source, float threshold);
