@@ -97,16 +97,18 @@ std::vector<Segments> PackSegments(const Segments& segments,
   Segments remainder;
   uint64_t remainder_row_count = 0;
   for (const proto::SegmentInfo& segment : segments) {
-    if (is_filled(CountUnmarkedRows(segment))) {
+    const uint64_t row_count = CountUnmarkedRows(segment);
+    if (is_filled(row_count)) {
       groups.push_back({segment});
       continue;
     }
-    remainder.push_back(segment);
-    remainder_row_count += CountUnmarkedRows(segment);
-    if (is_filled(remainder_row_count)) {
+    if (is_filled(remainder_row_count) &&
+        remainder_row_count + row_count > get_capacity(remainder_row_count)) {
       groups.push_back(std::exchange(remainder, {}));
       remainder_row_count = 0;
     }
+    remainder.push_back(segment);
+    remainder_row_count += row_count;
   }
   auto target = std::ranges::find_if(groups, [&](const Segments& group) {
     const uint64_t row_count = CountUnmarkedRows(group);

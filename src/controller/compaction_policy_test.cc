@@ -12,6 +12,7 @@ namespace {
 
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::SizeIs;
 using ::testing::UnorderedElementsAre;
 
 // Replaces `inputs` as a worker would: by equal segments without deleted rows.
@@ -129,6 +130,13 @@ TEST(FullCompactionTest, MergesPartialSegmentsAndKeepsFullOnes) {
   // Each three inputs fill two outputs to 90%, and one input remains.
   EXPECT_EQ(manifest.segments_size(), 1 + 6 + 1);
   EXPECT_EQ(manifest.segments(0).segment_id(), 1);
+}
+
+TEST(FullCompactionTest, FillsOutputsCompletelyFromSmallSegments) {
+  proto::Manifest manifest = MakeTestManifest(100'000);
+  for (int i = 0; i < 300; ++i) AddTestSegment(manifest, 1000);
+  EXPECT_THAT(PlanFullCompaction(manifest),
+              ElementsAre(SizeIs(100), SizeIs(100), SizeIs(100)));
 }
 
 TEST(FullCompactionTest, AddsARemainderToASegmentWithSpareCapacity) {
