@@ -24,13 +24,13 @@ constexpr size_t kSetupThreads = 4;
 constexpr size_t kSampleRows = 524'288;
 
 const Catalog& GetCatalog() {
-  static const Catalog kCatalog(kDimension, /*seed=*/1);
-  return kCatalog;
+  static const Catalog catalog(kDimension, /*seed=*/1);
+  return catalog;
 }
 
 MatrixView GetSample() {
-  static const RowBatch kSample = GetCatalog().GenerateRows(0, kSampleRows);
-  return kSample.GetVectors();
+  static const RowBatch sample = GetCatalog().GenerateRows(0, kSampleRows);
+  return sample.GetVectors();
 }
 
 std::shared_ptr<const RoutingModel> TrainModel(size_t list_count,
@@ -63,7 +63,7 @@ const TailSnapshot& GetTail(size_t row_count) {
 // 2 the instruction set.
 void MeasureBatches(benchmark::State& state,
                     absl::FunctionRef<void(MatrixView)> search) {
-  static const RowBatch kQueries =
+  static const RowBatch queries =
       GetCatalog().GenerateRows(Catalog::kFirstQueryId, kQueryCount);
   const auto batch_size = static_cast<size_t>(state.range(1));
   const auto instruction_set = static_cast<InstructionSet>(state.range(2));
@@ -75,7 +75,7 @@ void MeasureBatches(benchmark::State& state,
   SetInstructionSet(instruction_set);
   size_t first = 0;
   for ([[maybe_unused]] const auto iteration : state) {
-    search(kQueries.GetVectors().GetRows(first, batch_size));
+    search(queries.GetVectors().GetRows(first, batch_size));
     first = (first + batch_size) % kQueryCount;
   }
   SetInstructionSet(best_set);

@@ -11,11 +11,12 @@ constexpr size_t kDimension = 32;
 constexpr size_t kRowCount = 4000;
 constexpr size_t kResultSize = 10;
 
-RowBatch GenerateBatch(Distribution distribution) {
+RowBatch GenerateBatch(Distribution distribution,
+                       size_t row_count = kRowCount) {
   RowBatch rows = {
       .dimension = kDimension,
-      .values = GenerateTestRows(distribution, kRowCount, kDimension, 1)};
-  for (RowId id = 0; id < kRowCount; ++id) rows.ids.push_back(id);
+      .values = GenerateTestRows(distribution, row_count, kDimension, 1)};
+  for (RowId id = 0; id < row_count; ++id) rows.ids.push_back(id);
   return rows;
 }
 
@@ -64,6 +65,25 @@ TEST(ExactSearchTest, PrunesByCandidatesAlreadyInTheResult) {
       1);
   const std::vector<Candidate> expected = {{0, 0, 7}, {1, 1, kRowCount}};
   EXPECT_EQ(std::move(result).TakeSorted(), expected);
+}
+
+TEST(ExactIndexTest, MatchesBruteForceAcrossPasses) {
+  constexpr size_t kQueryCount = 130;
+  for (const size_t row_count : {256, 257, 303}) {
+    const RowBatch rows = GenerateBatch(Distribution::kNormal, row_count);
+    const MatrixView queries =
+        rows.GetVectors().GetRows(row_count - kQueryCount, kQueryCount);
+    std::vector<uint32_t> expected;
+    for (size_t i = 0; i < kQueryCount; ++i) {
+      for (const Candidate& hit : SearchByBruteForce(
+               Metric::kL2, queries.GetRow(i), rows, kResultSize)) {
+        expected.push_back(hit.id);
+      }
+    }
+    EXPECT_EQ(ExactIndex(Metric::kL2, rows.GetVectors())
+                  .FindNearestRows(queries, kResultSize),
+              expected);
+  }
 }
 
 }  // namespace

@@ -15,6 +15,8 @@ namespace {
 // typical data 3 k rows have a lower bound below the final threshold.
 constexpr size_t kDeferredRowsPerResult = 12;
 constexpr size_t kMinDeferredRows = 64;
+// Beyond this, the buffer grows on demand, because k may exceed the row count.
+constexpr size_t kMaxReservedRows = 1024;
 
 // A threshold may admit k + k / this rows.
 constexpr size_t kRankToleranceDivisor = 16;
@@ -77,20 +79,23 @@ void ExactSelection::StartQuery(Metric metric, std::span<const float> query,
   threshold_ = ConvertToSeparation(metric, result.GetThreshold());
   update_count_ = GetK();
   max_row_count_ = kDeferredRowsPerResult * GetK() + kMinDeferredRows;
-  rescored_row_count_ = row_count_ = upper_bound_count_ = 0;
+  rescored_row_count_ = upper_bound_count_ = 0;
+  rows_.clear();
+  rows_.reserve(std::min(max_row_count_, kMaxReservedRows) +
+                kScreenTileBlocks * kScreenBlockRows);
 }
 
 void ExactSelection::UpdateThreshold() {
   ApplyUpperBounds();
-  if (row_count_ < max_row_count_) return;
-  row_count_ = PartitionRows({rows_.data(), row_count_}, threshold_);
-  if (row_count_ > max_row_count_ / 2) RescoreRows();
+  if (rows_.size() < max_row_count_) return;
+  PruneRows();
+  if (rows_.size() > max_row_count_ / 2) RescoreRows();
 }
 
 void ExactSelection::RescoreRows() {
   ApplyUpperBounds();
-  std::span rows(rows_.data(), row_count_);
-  rows = rows.first(PartitionRows(rows, threshold_));
+  PruneRows();
+  std::span<DeferredRow> rows = rows_;
   if (rows.size() > GetK()) {
     // The distances of the k most promising rows give a threshold without the
     // slack of upper bounds, which discards about half of the others.
@@ -104,7 +109,7 @@ void ExactSelection::RescoreRows() {
     rows = rows.first(PartitionRows(rows, threshold_));
   }
   OfferRows(rows);
-  row_count_ = 0;
+  rows_.clear();
 }
 
 void ExactSelection::ApplyUpperBounds() {
@@ -118,6 +123,13 @@ void ExactSelection::ApplyUpperBounds() {
         bounds, [this](double bound) { return bound < threshold_; });
   }
   update_count_ = upper_bound_count_ + (k + 1) / 2;
+}
+
+void ExactSelection::PruneRows() {
+  // Most rows fail the test, so this is faster than PartitionRows.
+  std::erase_if(rows_, [threshold = threshold_](const DeferredRow& row) {
+    return row.lower_bound > threshold;
+  });
 }
 
 size_t ExactSelection::PartitionRows(std::span<DeferredRow> rows,

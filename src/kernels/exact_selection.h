@@ -27,24 +27,22 @@ class ExactSelection {
 
   // Must precede each sequence of at most `row_count` calls of DeferRow.
   void ReserveRows(size_t row_count) {
-    if (rows_.size() < row_count_ + row_count) {
-      rows_.resize(2 * row_count_ + row_count);
-    }
     if (upper_bounds_.size() < upper_bound_count_ + row_count) {
-      upper_bounds_.resize(2 * upper_bound_count_ + row_count);
+      upper_bounds_.resize(2 * (upper_bound_count_ + row_count));
     }
   }
 
   // `vector` must stay valid until RescoreRows.
   void DeferRow(RowId id, const float* vector, SeparationBounds bounds) {
-    rows_[row_count_++] = {bounds.lower, vector, id};
+    rows_.push_back({bounds.lower, vector, id});
     upper_bounds_[upper_bound_count_] = bounds.upper;
     upper_bound_count_ += bounds.upper < threshold_ ? 1 : 0;
   }
 
   // Returns whether enough rows have accumulated to pay for UpdateThreshold.
   bool IsUpdateDue() const {
-    return upper_bound_count_ >= update_count_ || row_count_ >= max_row_count_;
+    return upper_bound_count_ >= update_count_ ||
+           rows_.size() >= max_row_count_;
   }
 
   // Lowers the threshold, and keeps the number of deferred rows bounded.
@@ -61,6 +59,7 @@ class ExactSelection {
   };
 
   void ApplyUpperBounds();
+  void PruneRows();
   // Moves the rows with a lower bound of at most `limit` to the front and
   // returns their count.
   static size_t PartitionRows(std::span<DeferredRow> rows, double limit);
@@ -73,10 +72,8 @@ class ExactSelection {
   size_t update_count_ = 0;
   size_t max_row_count_ = 0;
   size_t rescored_row_count_ = 0;
-  // Only a prefix of each vector is in use.
   std::vector<DeferredRow> rows_;
-  size_t row_count_ = 0;
-  std::vector<double> upper_bounds_;  // Of distinct rows.
+  std::vector<double> upper_bounds_;  // Of distinct rows; a prefix is in use.
   size_t upper_bound_count_ = 0;
   std::vector<double> lower_bounds_;  // Scratch of RescoreRows.
 };

@@ -47,24 +47,33 @@ class TopK {
 
   // Requires that `candidate.id` was not offered before.
   void Offer(const Candidate& candidate) {
-    if (heap_.size() == k_) {
-      if (!HasLowerKey(candidate, heap_.front())) return;
-      std::ranges::pop_heap(heap_, HasLowerKey);
-      heap_.pop_back();
+    if (heap_.size() < k_) {
+      if (heap_.empty()) heap_.reserve(std::min(k_, kMaxReservedCount));
+      heap_.push_back(candidate);
+      if (heap_.size() == k_) std::ranges::make_heap(heap_, kByKey);
+    } else if (HasLowerKey(candidate, heap_.front())) {
+      std::ranges::pop_heap(heap_, kByKey);
+      heap_.back() = candidate;
+      std::ranges::push_heap(heap_, kByKey);
     }
-    heap_.push_back(candidate);
-    std::ranges::push_heap(heap_, HasLowerKey);
   }
 
   // Returns the kept candidates ordered by (key, ID).
   std::vector<Candidate> TakeSorted() && {
-    std::ranges::sort(heap_, HasLowerKey);
+    std::ranges::sort(heap_, kByKey);
     return std::move(heap_);
   }
 
  private:
+  static constexpr size_t kMaxReservedCount = 128;
+  // Unlike a function pointer, a lambda is inlined into the algorithms.
+  static constexpr auto kByKey = [](const Candidate& left,
+                                    const Candidate& right) {
+    return HasLowerKey(left, right);
+  };
+
   size_t k_;
-  std::vector<Candidate> heap_;  // Max-heap.
+  std::vector<Candidate> heap_;  // A max-heap once it holds k candidates.
 };
 
 }  // namespace sivf

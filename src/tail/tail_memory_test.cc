@@ -72,8 +72,8 @@ TEST(TailMemoryTest, ScratchMemoryDoesNotGrowWithRowCount) {
   const ptrdiff_t bytes = MeasureScanBytes(200'000);
   EXPECT_GT(bytes, 0);
   EXPECT_LT(bytes, 16 << 20);
-  // The allocator's rounding depends on its free lists.
-  EXPECT_NEAR(MeasureScanBytes(2'000'000), bytes, bytes / 100);
+  // Which buffers have grown to their fixed limit depends on the data.
+  EXPECT_LT(MeasureScanBytes(2'000'000), bytes + bytes / 20);
 }
 
 TEST(TailMemoryTest, SmallTailTakesLittleMemory) {

@@ -163,11 +163,13 @@ TEST(TailTest, ReadersSeeTheirSnapshotWhileTheWriterContinues) {
   std::mutex mutex;
   auto latest = std::make_shared<ModeledTail::State>(tail.CaptureState());
   std::atomic<int> remaining_scans = 3000;
+  const auto get_latest = [&] {
+    const std::lock_guard lock(mutex);
+    return latest;
+  };
   const auto scan_repeatedly = [&] {
     while (remaining_scans.fetch_sub(1, std::memory_order_relaxed) > 0) {
-      std::unique_lock lock(mutex);
-      const auto state = latest;
-      lock.unlock();
+      const auto state = get_latest();
       EXPECT_EQ(ScanOne(state->snapshot, vectors.GetRow(0), 10),
                 SearchByBruteForce(Metric::kL2, vectors.GetRow(0),
                                    state->expected_rows, 10));
