@@ -12,7 +12,7 @@ namespace {
 
 // An exact search reads every row. This many occupy a large machine, and still
 // finish within their timeout on one core.
-constexpr size_t kConcurrentQueryCount = 16;
+constexpr size_t kConcurrentQueryCount = 8;
 
 using CreateRequest =
     HttpRequest (RequestFactory::*)(std::span<const float>) const;

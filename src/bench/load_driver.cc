@@ -40,8 +40,7 @@ Task<Measurements> LoadDriver::DriveWrites(double rate,
   const auto session =
       co_await client_.Call(workload_.requests.CreateSessionRequest(),
                             start + kWriteTimeout, Hedging::kEnabled);
-  session_id_ = session.ok() ? ParseIntegerField(*session, "session_id")
-                             : session.status();
+  session_id_ = session.ok() ? ParseSessionId(*session) : session.status();
   last_sequence_number_ = 0;
   co_return co_await DriveArrivals(rate, [this](MonotonicTime scheduled_time) {
     return SendWrite(scheduled_time);

@@ -65,7 +65,7 @@ class LoadDriver {
   // The state of the current trial.
   TrialSchedule* schedule_ = nullptr;
   Measurements measurements_;
-  absl::StatusOr<uint64_t> session_id_;
+  absl::StatusOr<std::string> session_id_;
   uint64_t last_sequence_number_ = 0;
 };
 

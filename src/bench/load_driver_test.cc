@@ -76,7 +76,8 @@ class FakeCluster final : public HttpClient {
         rows[row.at("id").to_number<RowId>()] = DecodeVector(row.at("vector"));
       }
     }
-    return json::object{{"session_id", "1"}, {"snapshot_version", ++version_}};
+    return json::object{{"session_id", "a-1"},
+                        {"snapshot_version", ++version_}};
   }
 
   json::value GetRows(const json::value& body) {

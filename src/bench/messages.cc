@@ -3,6 +3,7 @@
 #include <array>
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <stdexcept>
 #include <utility>
 
@@ -90,10 +91,11 @@ HttpRequest RequestFactory::CreateExactSearchRequest(
 
 HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
                                                PlannedWrite write,
-                                               uint64_t session_id,
+                                               std::string_view session_id,
                                                uint64_t sequence_number) const {
   const std::string identity = absl::StrFormat(
-      R"("session_id":"%d","sequence_number":%d)", session_id, sequence_number);
+      R"("session_id":%s,"sequence_number":%d)",
+      json::serialize(json::string_view(session_id)), sequence_number);
   if (write.kind == WriteKind::kDelete) {
     return CreatePostRequest(
         "delete", absl::StrFormat(R"({%s,"ids":[%d]})", identity, write.id));
@@ -139,6 +141,12 @@ absl::StatusOr<std::vector<RowId>> ParseRowIds(std::string_view body) {
       ids.push_back(ConvertToInteger(row.at("id")));
     }
     return ids;
+  });
+}
+
+absl::StatusOr<std::string> ParseSessionId(std::string_view body) {
+  return ConvertResponse(body, [](const json::value& response) {
+    return std::string(response.at("session_id").as_string());
   });
 }
 

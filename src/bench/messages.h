@@ -53,7 +53,7 @@ class RequestFactory {
   HttpRequest CreateExactSearchRequest(std::span<const float> query) const;
 
   HttpRequest CreateWriteRequest(const Catalog& catalog, PlannedWrite write,
-                                 uint64_t session_id,
+                                 std::string_view session_id,
                                  uint64_t sequence_number) const;
 
  private:
@@ -66,6 +66,7 @@ class RequestFactory {
 // type.
 absl::StatusOr<Answer> ParseAnswer(std::string_view body);
 absl::StatusOr<std::vector<RowId>> ParseRowIds(std::string_view body);
+absl::StatusOr<std::string> ParseSessionId(std::string_view body);
 // Accepts a JSON integer or a decimal string.
 absl::StatusOr<uint64_t> ParseIntegerField(std::string_view body,
                                            std::string_view name);

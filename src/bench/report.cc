@@ -204,13 +204,17 @@ double MixResult::GetSustainedRate() const {
 
 std::string FormatTrial(const TrialResult& trial) {
   const TrialSummary summary(trial);
-  return absl::StrFormat(
+  std::string line = absl::StrFormat(
       "%s at %.0f/s for %.1f s: p50 %.1f ms, p99 %.1f ms, write p99 %.1f ms, "
       "%s",
       GetMixName(trial.settings.mix), trial.settings.search_rate,
       trial.elapsed / 1.0s, summary.p50_ms, summary.p99_ms,
       summary.write_p99_ms,
       trial.IsSustained() ? "sustained" : "not sustained");
+  for (const auto& [name, failures] : trial.measurements.failures) {
+    absl::StrAppendFormat(&line, "; %d x %s", failures.count, name);
+  }
+  return line;
 }
 
 std::string FormatReportAsText(const std::vector<MixResult>& results) {
