@@ -5,6 +5,13 @@
 #include <utility>
 
 namespace sivf::replication {
+namespace {
+
+// An idle log releases its entries, so that memory does not grow with the
+// number of collections.
+constexpr Duration kIdleTimeout = 60s;
+
+}  // namespace
 
 Applier::Applier(LogContext& context, StateMachine& state_machine,
                  Listener listener)
@@ -50,8 +57,8 @@ LogIndex Applier::GetAwaitedIndex() const {
 
 Task<Checkpoint> Applier::CaptureCheckpoint() {
   const EntryLog& log = context_.replica.GetLog();
-  auto serialize = [position = log.GetPositionAt(applied_index_),
-                    configuration = log.GetConfigurationAt(applied_index_),
+  auto serialize = [position = log.GetPositionAt(boundary_index_),
+                    configuration = log.GetConfigurationAt(boundary_index_),
                     get_data = state_machine_.CaptureCheckpoint()]() mutable {
     return Checkpoint::Create(position, configuration, get_data());
   };
@@ -66,17 +73,13 @@ absl::Status Applier::InstallCheckpoint(const Checkpoint& checkpoint) {
     SIVF_RETURN_IF_ERROR(
         state_machine_.RestoreCheckpoint(position.index, checkpoint.data));
     context_.replica.ResetToCheckpoint(checkpoint.header);
-    applied_index_ = position.index;
+    applied_index_ = boundary_index_ = position.index;
+    std::string().swap(fragments_);
     listener_.on_checkpoint();
     WakeWaiters(applied_index_);
   }
   context_.changed.NotifyAll();
   return absl::OkStatus();
-}
-
-void Applier::PinEntriesAfter(LogIndex index, MonotonicTime expiry_time) {
-  pinned_index_ = index;
-  pin_expiry_time_ = expiry_time;
 }
 
 void Applier::ApplyBatch() {
@@ -86,28 +89,42 @@ void Applier::ApplyBatch() {
   for (const SharedEntry& entry : range.entries) {
     // The state machine may drop the log.
     if (context_.is_dropped) return;
-    ++applied_index_;
-    listener_.on_entry(
-        applied_index_, *entry,
-        state_machine_.ApplyEntry(applied_index_, entry->payload()));
+    absl::Status outcome = ApplyNextEntry(*entry);
+    listener_.on_entry(applied_index_, *entry, std::move(outcome));
   }
+  last_apply_time_ = context_.GetTime();
   WakeWaiters(applied_index_);
   TrimLog();
 }
 
+absl::Status Applier::ApplyNextEntry(const proto::LogEntry& entry) {
+  ++applied_index_;
+  if (entry.remaining_byte_count() > 0) {
+    fragments_.reserve(fragments_.size() + entry.payload().size() +
+                       entry.remaining_byte_count());
+    fragments_ += entry.payload();
+    return state_machine_.ApplyEntry(applied_index_, "");
+  }
+  boundary_index_ = applied_index_;
+  std::string payload = std::exchange(fragments_, {});
+  // The first entry of an epoch discards the fragments of an earlier one.
+  if (payload.empty() || entry.has_configuration())
+    return state_machine_.ApplyEntry(applied_index_, entry.payload());
+  payload += entry.payload();
+  return state_machine_.ApplyEntry(applied_index_, payload);
+}
+
 void Applier::TrimLog() {
   Replica& replica = context_.replica;
-  // The last entry stays, whatever its size: other nodes may still fetch it.
-  const LogIndex max_index = std::max<LogIndex>(applied_index_, 1) - 1;
-  LogIndex unneeded_index = max_index;
+  LogIndex unneeded_index =
+      std::min(boundary_index_, context_.FindPinnedIndex());
   if (replica.IsStoring()) {
     unneeded_index = std::min(unneeded_index, replica.GetSyncedIndex());
   }
-  if (context_.GetTime() < pin_expiry_time_) {
-    unneeded_index = std::min(unneeded_index, pinned_index_);
-  }
-  replica.TrimLog(unneeded_index, context_.options.retained_bytes);
-  replica.TrimLog(max_index, context_.options.max_retained_bytes);
+  const bool is_idle = context_.GetTime() > last_apply_time_ + kIdleTimeout;
+  replica.TrimLog(unneeded_index,
+                  is_idle ? 0 : context_.options.retained_bytes);
+  replica.TrimLog(boundary_index_, context_.options.max_retained_bytes);
 }
 
 void Applier::WakeWaiters(LogIndex max_index) {

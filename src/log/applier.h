@@ -2,7 +2,7 @@
 
 #include <functional>
 #include <map>
-#include <memory>
+#include <string>
 
 #include "log/log_context.h"
 #include "log/log_files.h"
@@ -26,6 +26,10 @@ class Applier {
 
   LogIndex GetAppliedIndex() const { return applied_index_; }
 
+  // Returns the last applied index that is not within a fragmented payload. The
+  // state machine has not changed since, so checkpoints have this index.
+  LogIndex GetBoundaryIndex() const { return boundary_index_; }
+
   // Yields OK once `index` is applied.
   Task<absl::Status> WaitUntilApplied(LogIndex index, MonotonicTime deadline);
 
@@ -39,11 +43,9 @@ class Applier {
   // Brings the state machine and the log at least to the checkpoint's position.
   absl::Status InstallCheckpoint(const Checkpoint& checkpoint);
 
-  // Retains the entries after `index`, within the limit, until `expiry_time`.
-  void PinEntriesAfter(LogIndex index, MonotonicTime expiry_time);
-
  private:
   void ApplyBatch();
+  absl::Status ApplyNextEntry(const proto::LogEntry& entry);
   void TrimLog();
   void WakeWaiters(LogIndex max_index);
 
@@ -51,9 +53,10 @@ class Applier {
   StateMachine& state_machine_;
   const Listener listener_;
   LogIndex applied_index_ = 0;
+  LogIndex boundary_index_ = 0;
+  MonotonicTime last_apply_time_;
+  std::string fragments_;  // The payloads after `boundary_index_`.
   std::multimap<LogIndex, Promise<bool>> waiters_;
-  LogIndex pinned_index_ = 0;
-  MonotonicTime pin_expiry_time_;
 };
 
 }  // namespace sivf::replication

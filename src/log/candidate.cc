@@ -72,7 +72,7 @@ Task<> Candidate::Run() {
   while (!context_.is_dropped) {
     if (!NeedsLeader()) {
       election_status_ = absl::OkStatus();
-      co_await SleepFor(loop, kHeartbeatInterval);
+      co_await WaitForHeartbeat();
       if (NeedsLeader()) co_await SleepFor(loop, GetRankDelay());
       continue;
     }
@@ -104,6 +104,17 @@ bool Candidate::NeedsLeader() const {
          context_.storage_status.ok() &&
          context_.GetTime() >= context_.leader_expiry_time &&
          IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
+}
+
+Task<> Candidate::WaitForHeartbeat() {
+  const MonotonicTime wake_time = context_.GetTime() + kHeartbeatInterval;
+  co_await SleepFor(context_.node.loop, kHeartbeatInterval);
+  // The time for which this loop was stalled is no evidence against the leader:
+  // its heartbeats may be unread, or the same large entry may stall it too.
+  const MonotonicTime now = context_.GetTime();
+  MonotonicTime& expiry_time = context_.leader_expiry_time;
+  expiry_time = std::max(expiry_time, std::min(expiry_time + (now - wake_time),
+                                               now + kFailureTimeout));
 }
 
 Duration Candidate::GetRankDelay() const {

@@ -26,6 +26,7 @@ class Candidate {
 
  private:
   bool NeedsLeader() const;
+  Task<> WaitForHeartbeat();
   Duration GetRankDelay() const;
   Task<absl::Status> Campaign();
 

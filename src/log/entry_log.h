@@ -12,9 +12,10 @@ namespace sivf::replication {
 
 using SharedEntry = std::shared_ptr<const proto::LogEntry>;
 
-// Returns the memory that an entry with `payload` is charged for.
+// The memory that an entry is charged for, apart from its payload.
+inline constexpr size_t kEntryOverheadBytes = 128;
+
 inline size_t GetEntryByteCount(const std::string& payload) {
-  constexpr size_t kEntryOverheadBytes = 128;
   return payload.size() + kEntryOverheadBytes;
 }
 

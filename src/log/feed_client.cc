@@ -46,7 +46,7 @@ Task<> FeedClient::Run() {
     const NodeId parent = SelectParent();
     const LogIndex old_index = context_.replica.GetStableIndex();
     if ((co_await Fetch(parent)).ok()) {
-      // Two replicas that both lag must not keep polling each other.
+      // A replica polls only if it lags, so it tries its sources in turn.
       if (context_.replica.IsStoring() &&
           context_.replica.GetStableIndex() == old_index) {
         failure_times_[parent] = context_.GetTime();
@@ -82,6 +82,10 @@ NodeId FeedClient::SelectParent() {
     sources_ = GetFeedSources(context_.node.node_id,
                               GetMembers(context_.replica.GetConfiguration()),
                               get_live_node_ids_(), context_.collection_id);
+    // Only the leader is certain to hold what a lagging replica lacks.
+    if (context_.replica.IsStoring() && !context_.last_leader_node_id.empty()) {
+      sources_.insert(sources_.begin(), context_.last_leader_node_id);
+    }
     sources_expiry_time_ = now + kTreeLifetime;
   }
   std::erase_if(failure_times_, [&](const auto& failure) {
@@ -139,42 +143,28 @@ void FeedClient::StartDirectFetch() {
 }
 
 Task<absl::Status> FeedClient::Fetch(NodeId node_id) {
-  proto::LogFetchRequest request =
-      MakeFetchRequest(context_.options.batch_bytes);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      proto::LogFetchResponse response,
-      co_await context_.Call(node_id, kFetch.interactive, request));
+  proto::LogFetchRequest request;
+  request.set_after_index(context_.replica.GetStableIndex());
+  *request.mutable_witness() = read_index_.GetWitness();
+  SIVF_CO_ASSIGN_OR_RETURN(proto::LogFetchResponse response,
+                           co_await context_.Call(node_id, kFetch, request));
   Replica& replica = context_.replica;
   replica.LearnCommittedConfiguration(response.committed_configuration());
   replica.LearnStableEntries(std::move(*response.mutable_batch()));
   context_.changed.NotifyAll();
-  if ((!response.needs_checkpoint() && response.oversized_byte_count() == 0) ||
+  if (!response.needs_checkpoint() ||
       replica.GetStableIndex() > request.after_index()) {
     co_return absl::OkStatus();
   }
-  if (std::exchange(is_fetching_bulk_, true)) {
+  if (std::exchange(is_fetching_checkpoint_, true)) {
     co_await context_.WaitUntil(context_.GetTime() + kPollDuration,
-                                [this] { return !is_fetching_bulk_; });
+                                [this] { return !is_fetching_checkpoint_; });
     co_return absl::OkStatus();
   }
-  const absl::Status status = co_await (
-      response.needs_checkpoint()
-          ? FetchCheckpoint(node_id)
-          : FetchOversizedEntry(node_id, response.oversized_byte_count()));
-  is_fetching_bulk_ = false;
+  const absl::Status status = co_await FetchCheckpoint(node_id);
+  is_fetching_checkpoint_ = false;
   context_.changed.NotifyAll();
   co_return status;
-}
-
-Task<absl::Status> FeedClient::FetchOversizedEntry(const NodeId& node_id,
-                                                   size_t byte_count) {
-  proto::LogFetchRequest request = MakeFetchRequest(byte_count);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      proto::LogFetchResponse response,
-      co_await context_.Call(node_id, kFetch.bulk, request,
-                             GetTransferTimeout(byte_count)));
-  context_.replica.LearnStableEntries(std::move(*response.mutable_batch()));
-  co_return absl::OkStatus();
 }
 
 Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
@@ -205,15 +195,6 @@ Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
                context_.collection_id, node_id, GetMessage(status));
   }
   co_return status;
-}
-
-proto::LogFetchRequest FeedClient::MakeFetchRequest(
-    size_t max_byte_count) const {
-  proto::LogFetchRequest request;
-  request.set_after_index(context_.replica.GetStableIndex());
-  request.set_max_byte_count(max_byte_count);
-  *request.mutable_witness() = read_index_.GetWitness();
-  return request;
 }
 
 }  // namespace sivf::replication

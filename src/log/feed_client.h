@@ -33,10 +33,8 @@ class FeedClient {
 
   // Fetches one batch of entries, or a checkpoint.
   Task<absl::Status> Fetch(NodeId node_id);
-  Task<absl::Status> FetchOversizedEntry(const NodeId& node_id,
-                                         size_t byte_count);
+
   Task<absl::Status> FetchCheckpoint(const NodeId& node_id);
-  proto::LogFetchRequest MakeFetchRequest(size_t max_byte_count) const;
 
   LogContext& context_;
   Applier& applier_;
@@ -54,7 +52,7 @@ class FeedClient {
   // The highest index that a pending direct fetch from each replica knows as
   // committed.
   std::map<NodeId, LogIndex> direct_fetches_;
-  bool is_fetching_bulk_ = false;  // One large transfer runs at a time.
+  bool is_fetching_checkpoint_ = false;
 };
 
 }  // namespace sivf::replication

@@ -23,6 +23,7 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
     context_.changed.NotifyAll();
   }
   const LogIndex after_index = request.after_index();
+  context_.PinEntriesAfter(after_index, kLagPinDuration);
   const bool has_entries = co_await context_.WaitUntil(
       context_.GetTime() + kPollDuration,
       [&] { return replica.GetStableIndex() > after_index; });
@@ -34,13 +35,11 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
     response.set_needs_checkpoint(true);
     co_return response;
   }
-  const EntryRange range = replica.GetLog().GetRange(
-      after_index, replica.GetStableIndex(), request.max_byte_count());
-  if (range.byte_count > request.max_byte_count()) {
-    response.set_oversized_byte_count(range.byte_count);
-  } else {
-    *response.mutable_batch() = range.ToProto();
-  }
+  *response.mutable_batch() =
+      replica.GetLog()
+          .GetRange(after_index, replica.GetStableIndex(),
+                    context_.options.batch_bytes)
+          .ToProto();
   co_return response;
 }
 
@@ -51,7 +50,7 @@ Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
     return request.offset() > 0 ? checkpoint_.has_value()
                                 : HasCheckpointAfter(request.after_index());
   };
-  if (!is_ready() && applier_.GetAppliedIndex() > request.after_index() &&
+  if (!is_ready() && applier_.GetBoundaryIndex() > request.after_index() &&
       !is_capturing_) {
     context_.SpawnTask(CaptureCheckpoint());
   }
@@ -63,8 +62,8 @@ Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
         context_.node.node_id, request.after_index(), request.offset()));
   }
   checkpoint_expiry_time_ = context_.GetTime() + kCheckpointLifetime;
-  applier_.PinEntriesAfter(checkpoint_->header.position().index(),
-                           checkpoint_expiry_time_);
+  context_.PinEntriesAfter(checkpoint_->header.position().index(),
+                           kCheckpointLifetime);
   proto::LogCheckpointResponse response;
   *response.mutable_header() = checkpoint_->header;
   response.set_chunk(checkpoint_->data.substr(
@@ -80,11 +79,10 @@ bool FeedServer::HasCheckpointAfter(LogIndex index) const {
 
 Task<> FeedServer::CaptureCheckpoint() {
   is_capturing_ = true;
-  applier_.PinEntriesAfter(applier_.GetAppliedIndex(), MonotonicTime::max());
+  context_.PinEntriesAfter(applier_.GetBoundaryIndex(), kCheckpointLifetime);
   Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
   checkpoint_expiry_time_ = context_.GetTime() + kCheckpointLifetime;
-  applier_.PinEntriesAfter(checkpoint.header.position().index(),
-                           checkpoint_expiry_time_);
+
   if (!std::exchange(checkpoint_, std::move(checkpoint))) {
     context_.SpawnTask(ExpireCheckpoint());
   }

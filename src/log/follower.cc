@@ -27,6 +27,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
                                      : GetEndPosition(request.batch()).index;
   const MonotonicTime now = context_.GetTime();
   context_.replica_contact_time = now;
+  context_.last_leader_node_id = leader_node_id;
   if (request.should_campaign()) {
     context_.leader_expiry_time = now;
   } else if (request.has_quorum()) {

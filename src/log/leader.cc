@@ -236,16 +236,10 @@ std::string Leader::FindRefusal(const proto::LogProposeRequest& request) const {
 void Leader::SendEntries(const NodeId& node_id, Peer& peer) {
   const EntryLog& log = replica_.GetLog();
   if (peer.sent_index < log.GetBase().index) peer.is_probing = true;
-  while (!peer.is_probing && !peer.has_pending_bulk_batch &&
-         peer.pending_batch_count < kMaxPendingCallCount &&
+  while (!peer.is_probing && peer.pending_batch_count < kMaxPendingCallCount &&
          peer.sent_index < log.GetLastIndex()) {
     const EntryRange range = log.GetRange(peer.sent_index, log.GetLastIndex(),
                                           context_.options.batch_bytes);
-    // Batches on different connections would overtake each other.
-    if (range.byte_count > context_.options.batch_bytes) {
-      if (peer.pending_batch_count > 0) return;
-      peer.has_pending_bulk_batch = true;
-    }
     peer.sent_index += range.entries.size();
     SendAppend(node_id, peer, range);
   }
@@ -290,22 +284,19 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   request.set_has_quorum(HasResponsiveQuorum());
   request.set_should_campaign(IsLeaving() &&
                               peer.commit_index == log.GetLastIndex());
-  const bool is_bulk = range.byte_count > context_.options.batch_bytes;
-  if (!is_bulk) {
-    peer.sent_commit_index = request.commit_index();
-    peer.sent_stable_index = request.stable_index();
-  }
+  peer.sent_commit_index = request.commit_index();
+  peer.sent_stable_index = request.stable_index();
   size_t* pending_count = range.entries.empty() ? &peer.pending_heartbeat_count
                                                 : &peer.pending_batch_count;
   ++*pending_count;
   context_.SpawnTask(
-      context_.Call(node_id, kAppend.Select(is_bulk), request,
+      context_.Call(node_id, kAppend, request,
                     GetTransferTimeout(range.byte_count)),
       [leader = shared_from_this(), peer = peers_.at(node_id), pending_count,
-       is_bulk, generation = peer.generation](
+       generation = peer.generation](
           const absl::StatusOr<proto::LogAppendResponse>& response) {
         --*pending_count;
-        if (is_bulk) peer->has_pending_bulk_batch = false;
+
         leader->HandleAppendResponse(*peer, generation, response);
       });
 }
@@ -323,6 +314,7 @@ void Leader::HandleAppendResponse(
   }
   peer.response_time = context_.GetTime();
   peer.last_response = *response;
+  context_.PinEntriesAfter(response->matched_index(), kLagPinDuration);
   // These stay valid if the peer restarts: it then recovers at least as much.
   peer.commit_index = std::max(peer.commit_index, response->commit_index());
   if (response->is_recovered()) {

@@ -42,7 +42,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
     LogIndex sent_stable_index = 0;
     size_t pending_batch_count = 0;
     size_t pending_heartbeat_count = 0;
-    bool has_pending_bulk_batch = false;
+
     MonotonicTime heartbeat_time;  // When the next heartbeat is due.
     MonotonicTime response_time;
     LogIndex synced_index = 0;  // Reported while recovered.

@@ -1,5 +1,8 @@
 #include "log/log_context.h"
 
+#include <algorithm>
+#include <limits>
+
 namespace sivf::replication {
 
 LogContext::LogContext(NodeContext node_context, CollectionId id,
@@ -18,6 +21,21 @@ proto::LogReplicaStatus LogContext::GetReplicaStatus() const {
   status.set_incarnation_id(incarnation_id);
   status.set_has_live_leader(GetTime() < leader_expiry_time);
   return status;
+}
+
+void LogContext::PinEntriesAfter(LogIndex index, Duration duration) {
+  MonotonicTime& expiry_time = pin_expiry_times_[index];
+  expiry_time = std::max(expiry_time, GetTime() + duration);
+}
+
+LogIndex LogContext::FindPinnedIndex() {
+  const MonotonicTime now = GetTime();
+  for (auto pin = pin_expiry_times_.begin(); pin != pin_expiry_times_.end();
+       pin = pin_expiry_times_.erase(pin)) {
+    if (now < pin->second && pin->first >= replica.GetLog().GetBase().index)
+      return pin->first;
+  }
+  return std::numeric_limits<LogIndex>::max();
 }
 
 absl::Status LogContext::MakeWaitError(std::string_view what) const {

@@ -25,6 +25,9 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // loaded machine rarely delays seven heartbeats in a row.
 inline constexpr Duration kFailureTimeout = 700ms;
 
+// How long a node's last message retains the entries that it lacks.
+inline constexpr Duration kLagPinDuration = 1s;
+
 // What the components of one log on one node share. A component changes
 // `replica`, then calls `changed.NotifyAll()`; the others react from their
 // tasks.
@@ -85,6 +88,13 @@ struct LogContext {
 
   proto::LogReplicaStatus GetReplicaStatus() const;
 
+  // Retains the entries after `index` in memory for `duration`, within the
+  // limit.
+  void PinEntriesAfter(LogIndex index, Duration duration);
+
+  // Returns the lowest index of an unexpired pin, or the highest LogIndex.
+  LogIndex FindPinnedIndex();
+
   // Returns the error of a call that ended while it was waiting for `what`.
   absl::Status MakeWaitError(std::string_view what) const;
 
@@ -102,6 +112,9 @@ struct LogContext {
   MonotonicTime leader_expiry_time;
   // Until when a leader is presumed to send this node all new entries.
   MonotonicTime replication_expiry_time;
+  // The sender of the last accepted append. It may be missing from the known
+  // configuration, or deposed.
+  NodeId last_leader_node_id;
   // When a leader or a candidate last addressed this node as a replica.
   MonotonicTime replica_contact_time;
 
@@ -115,6 +128,8 @@ struct LogContext {
   std::shared_ptr<ResponseCollection> CollectResponses(
       const std::vector<NodeId>& node_ids,
       std::vector<Result<proto::LogReplicaStatus>> calls);
+
+  std::map<LogIndex, MonotonicTime> pin_expiry_times_;
 };
 
 }  // namespace sivf::replication

@@ -7,35 +7,25 @@
 
 namespace sivf::replication {
 
-// A method whose large calls must not delay the interactive connection.
-template <typename Request, typename Response>
-struct SizedMethod {
-  Method<Request, Response> Select(bool is_bulk) const {
-    return is_bulk ? bulk : interactive;
-  }
-
-  Method<Request, Response> interactive;
-  Method<Request, Response> bulk;
-};
-
 inline constexpr Method<proto::LogStatusRequest, proto::LogReplicaStatus>
     kGetStatus{{1}};
 inline constexpr Method<proto::LogVoteRequest, proto::LogReplicaStatus> kVote{
     {2}};
-inline constexpr SizedMethod<proto::LogAppendRequest, proto::LogAppendResponse>
-    kAppend{{{3}}, {{4, TrafficClass::kBulk}}};
-inline constexpr SizedMethod<proto::LogProposeRequest,
-                             proto::LogProposeResponse>
-    kPropose{{{5}}, {{6, TrafficClass::kBulk}}};
-inline constexpr SizedMethod<proto::LogFetchRequest, proto::LogFetchResponse>
-    kFetch{{{7}}, {{8, TrafficClass::kBulk}}};
+inline constexpr Method<proto::LogAppendRequest, proto::LogAppendResponse>
+    kAppend{{3}};
+inline constexpr Method<proto::LogProposeRequest, proto::LogProposeResponse>
+    kPropose{{4}};
+inline constexpr Method<proto::LogProposeRequest, proto::LogProposeResponse>
+    kProposeLarge{{5, TrafficClass::kBulk}};
+inline constexpr Method<proto::LogFetchRequest, proto::LogFetchResponse> kFetch{
+    {6}};
 inline constexpr Method<proto::LogCheckpointRequest,
                         proto::LogCheckpointResponse>
-    kReadCheckpoint{{9, TrafficClass::kBulk}};
+    kReadCheckpoint{{7, TrafficClass::kBulk}};
 inline constexpr Method<proto::LogReplaceRequest, proto::LogReplaceResponse>
-    kReplaceReplica{{10}};
+    kReplaceReplica{{8}};
 inline constexpr Method<proto::LogForceRequest, proto::LogForceResponse>
-    kForceLeadership{{11}};
+    kForceLeadership{{9}};
 
 // The timeout of a small call to a node or to the store.
 inline constexpr Duration kCallTimeout = 1s;

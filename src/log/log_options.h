@@ -7,14 +7,14 @@ namespace sivf {
 // The size limits of each log on a node. Tests lower them to reach the
 // checkpoint and overload paths with little data.
 struct LogOptions {
-  // Applied entries kept in memory for nodes that lag: a few seconds of the
-  // peak write rate.
+  // Applied entries kept in memory for nodes that return from a pause: some
+  // seconds of 10,000 rows/s.
   size_t retained_bytes = size_t{32} << 20;
-  // The limit instead while a checkpoint transfer or the disk needs them.
+  // The limit instead while the disk or a responsive node needs them.
   size_t max_retained_bytes = size_t{512} << 20;
   // Proposals that wait on one node, and uncommitted entries on the leader.
   size_t max_pending_bytes = size_t{256} << 20;
-  // Entries per message. A larger entry travels alone, as bulk traffic.
+  // Entries per message. A larger payload is split into fragments.
   size_t batch_bytes = size_t{1} << 20;
   size_t checkpoint_chunk_bytes = size_t{4} << 20;
   // The size at which a log file ends, and the least growth of the log between

@@ -95,9 +95,13 @@ class FaultRun {
 
   void StartAppend(size_t node) {
     std::string payload = absl::StrFormat("payload %d", ++payload_count_);
-    if (random_.GenerateBool(0.05)) {
-      payload.resize(2 * kSmallLogOptions.batch_bytes, '.');
+    if (random_.GenerateBool(0.1)) {
+      payload.resize(
+          random_.GenerateIndex(kSmallLogOptions.max_pending_bytes / 2) +
+              payload.size(),
+          '.');
     }
+    proposed_payloads_.insert(payload);
     Spawn(cluster_.GetContext(node).loop,
           cluster_.GetLog(node).Append(payload, cluster_.GetDeadline(node, 3s)),
           [this, payload](const absl::StatusOr<LogIndex>& index) {
@@ -135,6 +139,7 @@ class FaultRun {
                               &FaultRun::RestartAllNodes,
                               &FaultRun::PauseNode,
                               &FaultRun::IsolateNode,
+                              &FaultRun::MovePartition,
                               &FaultRun::BlockLinks,
                               &FaultRun::DegradeNetwork,
                               &FaultRun::DegradeDisk,
@@ -193,6 +198,11 @@ class FaultRun {
 
   void PauseNode() { cluster_.PauseNode(PickTracedNode("pause")); }
   void IsolateNode() { cluster_.IsolateNode(PickTracedNode("isolate")); }
+
+  void MovePartition() {
+    cluster_.HealPartitions();
+    cluster_.IsolateNode(PickTracedNode("move partition to"));
+  }
 
   void BlockLinks() {
     const NodeId node_id = cluster_.GetNodeId(PickTracedNode("block links of"));
@@ -283,6 +293,8 @@ class FaultRun {
       }
     }
     cluster_.StartNode(node);
+    // The node may then reach a deposed leader, but not its successor.
+    if (random_.GenerateBool()) MovePartition();
   }
 
   void RegressStore() {
@@ -336,6 +348,11 @@ class FaultRun {
   }
 
   void CheckOutcomes() {
+    for (const auto& [payload, index] : cluster_.GetHistory().indexes) {
+      EXPECT_TRUE(proposed_payloads_.contains(payload) ||
+                  payload.starts_with("final"))
+          << "applied but never proposed: " << payload;
+    }
     for (const std::string& payload : refused_payloads_) {
       EXPECT_FALSE(cluster_.GetHistory().indexes.contains(payload))
           << "applied although refused: " << payload;
@@ -349,6 +366,7 @@ class FaultRun {
   const MonotonicTime start_time_ = cluster_.GetTime();
   bool is_requesting_ = true;
   size_t payload_count_ = 0;
+  std::set<std::string> proposed_payloads_;
   std::set<std::string> refused_payloads_;
   std::vector<MemoryFileSystem::Image> disk_images_;
   SimulatedStore::Image store_image_;

@@ -100,7 +100,7 @@ bool LogStorage::IsCheckpointDue() const {
   }
   if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
   // Checkpoints then at most double the bytes written.
-  return applier_.GetAppliedIndex() > checkpoint_index_ &&
+  return applier_.GetBoundaryIndex() > checkpoint_index_ &&
          bytes_since_checkpoint_ >
              std::max(context_.options.file_bytes, checkpoint_byte_count_);
 }

@@ -39,7 +39,11 @@ class CheckingStateMachine final : public StateMachine {
 
   absl::Status ApplyEntry(LogIndex index, const std::string& payload) override {
     EXPECT_EQ(index, index_ + 1);
-    SetState(index, ComputeCrc32c(payload + ";", checksum_));
+    SetState(index,
+             payload.empty()
+                 ? checksum_
+                 : ComputeCrc32c(absl::StrFormat("%d:%s", index, payload),
+                                 checksum_));
     if (!payload.empty()) {
       EXPECT_EQ(history_.indexes.emplace(payload, index).first->second, index)
           << "applied twice: " << payload;

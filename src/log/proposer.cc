@@ -11,6 +11,20 @@ constexpr Duration kRetryDelay = 50ms;
 // Leaves room for the fields that surround an entry in a message.
 constexpr size_t kMaxPayloadBytes = kMaxMessageBytes - (size_t{1} << 20);
 
+// Adds `payload` to `request` and returns the entry of its last fragment. As
+// one entry, a large payload would stall each node's loop beyond the failure
+// timeout; see journal/log-large-entries.md.
+proto::LogEntry& AddFragments(std::string_view payload, size_t fragment_bytes,
+                              proto::LogProposeRequest& request) {
+  while (true) {
+    proto::LogEntry& entry = *request.add_entries();
+    entry.mutable_payload()->assign(payload.substr(0, fragment_bytes));
+    payload.remove_prefix(entry.payload().size());
+    entry.set_remaining_byte_count(payload.size());
+    if (payload.empty()) return entry;
+  }
+}
+
 }  // namespace
 
 Proposer::Proposer(LogContext& context, const Applier& applier,
@@ -106,8 +120,9 @@ proto::LogProposeRequest Proposer::TakeRequest() {
         !request.entries().empty()) {
       break;
     }
-    proto::LogEntry& entry = *request.add_entries();
-    entry.set_payload(proposal->second.payload);
+    proto::LogEntry& entry = AddFragments(
+        proposal->second.payload,
+        context_.options.batch_bytes - kEntryOverheadBytes, request);
     entry.set_proposer_id(context_.incarnation_id);
     entry.set_proposal_number(proposal->first);
     last_sent_number_ = proposal->first;
@@ -125,10 +140,11 @@ Task<> Proposer::SendRequests(Epoch epoch, NodeId leader_node_id) {
     }
     const size_t byte_count = request.ByteSizeLong();
     const absl::StatusOr<proto::LogProposeResponse> response =
-        co_await context_.Call(
-            leader_node_id,
-            kPropose.Select(byte_count > context_.options.batch_bytes), request,
-            GetTransferTimeout(byte_count));
+        co_await context_.Call(leader_node_id,
+                               byte_count > context_.options.batch_bytes
+                                   ? kProposeLarge
+                                   : kPropose,
+                               request, GetTransferTimeout(byte_count));
     if (epoch != epoch_) co_return;
     if (!response.ok()) {
       // This node's parent may be withholding the next epoch's first entry.

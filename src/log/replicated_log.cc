@@ -22,6 +22,7 @@ class LogServiceImpl final : public LogService {
     Serve(kVote);
     Serve(kAppend);
     Serve(kPropose);
+    Serve(kProposeLarge);
     Serve(kFetch);
     Serve(kReadCheckpoint);
     Serve(kReplaceReplica);
@@ -56,12 +57,6 @@ class LogServiceImpl final : public LogService {
         method, [this](Request request, MonotonicTime /*deadline*/) {
           return Dispatch<Response>(std::move(request));
         });
-  }
-
-  template <typename Request, typename Response>
-  void Serve(SizedMethod<Request, Response> method) {
-    Serve(method.interactive);
-    Serve(method.bulk);
   }
 
   template <typename Response, typename Request>

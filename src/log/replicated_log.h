@@ -24,8 +24,9 @@ class StateMachine {
   virtual ~StateMachine() = default;
 
   // Applies the committed entry that follows the previous entry or checkpoint.
-  // The log's own entries have an empty `payload`. The returned status is the
-  // outcome for the proposer, and equal on every node.
+  // The log's own entries have an empty `payload`, and must change nothing that
+  // a checkpoint contains. The returned status is the outcome for the proposer,
+  // and equal on every node.
   virtual absl::Status ApplyEntry(LogIndex index,
                                   const std::string& payload) = 0;
 

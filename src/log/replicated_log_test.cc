@@ -201,6 +201,26 @@ TEST_P(ReplicatedLogTest, KeepsLeaderWhenFollowerPausesOrIsIsolated) {
   EXPECT_EQ(cluster_->GetHistory().GetLastIndex(), last_index_);
 }
 
+TEST_P(ReplicatedLogTest, KeepsLeaderWhenAllReplicasStallTogether) {
+  StartCluster(3);
+  for (size_t node = 0; node < 3; ++node) cluster_->PauseNode(node);
+  cluster_->RunFor(2s);
+  cluster_->ResumeNode(follower_);
+  cluster_->ResumeNode(other_follower_);
+  cluster_->RunFor(200ms);
+  cluster_->ResumeNode(leader_);
+  cluster_->RunFor(2s);
+  EXPECT_EQ(cluster_->GetHistory().GetLastIndex(), last_index_);
+}
+
+TEST_P(ReplicatedLogTest, ReleasesEntriesOfIdleLog) {
+  StartCluster(4);
+  cluster_->RunFor(70s);
+  cluster_->RestartNode(3);
+  ExpectFreshRead(3);
+  EXPECT_EQ(cluster_->GetHistory().restore_count, 1);
+}
+
 TEST_P(ReplicatedLogTest, ServesWritesAndRecoversFollowerWithoutStore) {
   StartCluster(4);
   cluster_->GetStore().SetAvailable(false);
@@ -225,6 +245,37 @@ TEST_P(ReplicatedLogTest, RecoversFromLeaderThatStoreConfirms) {
   AppendEntries(leader_, 3);
   WipeNode(follower_);
   AppendEntries(follower_, 1);
+}
+
+TEST_P(ReplicatedLogTest, RestartedFollowerJoinsNoQuorumUntilConfirmed) {
+  StartCluster(3);
+  cluster_->CrashNode(other_follower_);
+  cluster_->GetStore().SetAvailable(false);
+  cluster_->RestartNode(follower_);
+  EXPECT_FALSE(cluster_->Append(leader_, MakePayload()).ok());
+  EXPECT_THAT(GetWaitingReason(follower_), HasSubstr("recovering"));
+  cluster_->GetStore().SetAvailable(true);
+  AppendEntries(leader_, 1);
+}
+
+TEST_P(ReplicatedLogTest, DiscardsVoteOfReplicaThatRestartsDuringElection) {
+  StartCluster(3);
+  cluster_->GetNetwork().GetConditions().delay = {20ms, 20ms};
+  cluster_->CrashNode(leader_);
+  cluster_->RunFor(200ms);
+  // The candidate stores its own vote one network delay before the voter.
+  const size_t first_size = GetStoredByteCount(follower_);
+  const size_t second_size = GetStoredByteCount(other_follower_);
+  ASSERT_TRUE(cluster_->RunUntil(
+      [&] {
+        return GetStoredByteCount(follower_) > first_size ||
+               GetStoredByteCount(other_follower_) > second_size;
+      },
+      2s));
+  const bool is_first_candidate = GetStoredByteCount(follower_) > first_size;
+  cluster_->RunFor(30ms);
+  cluster_->RestartNode(is_first_candidate ? other_follower_ : follower_);
+  EXPECT_FALSE(cluster_->Append(follower_, MakePayload()).ok());
 }
 
 TEST_P(ReplicatedLogTest, DoesNotRecoverFromDeposedLeader) {
@@ -305,9 +356,10 @@ TEST_P(ReplicatedLogTest, RefusesWritesAboveThePendingLimit) {
 }
 
 TEST_P(ReplicatedLogTest, DistributesEntryLargerThanTheRetainedBytes) {
-  StartCluster(4, {.retained_bytes = 1000, .batch_bytes = 1000});
-  ASSERT_OK_AND_ASSIGN(last_index_,
-                       cluster_->Append(3, std::string(1'000'000, 'x')));
+  StartCluster(4, {.retained_bytes = 1000, .batch_bytes = 10'000});
+  const std::string payload(1'000'000, 'x');
+  ASSERT_OK_AND_ASSIGN(last_index_, cluster_->Append(3, payload));
+  EXPECT_EQ(cluster_->GetHistory().indexes[payload], last_index_);
   for (size_t node = 0; node < 4; ++node) ExpectFreshRead(node);
   EXPECT_EQ(cluster_->GetHistory().restore_count, 0);
 }
