@@ -81,4 +81,23 @@ Task<absl::Status> InstallModel(const Scope& scope,
                              copy_count, replication_factor));
 }
 
+Task<absl::Status> ConfirmFiles(const Scope& scope,
+                                const proto::CommitTransactions& edit) {
+  InstallOptions options;
+  for (const proto::ModelInfo& model : edit.added_models()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await InstallModel(scope, model));
+    options.model = &model;
+  }
+  std::vector<SegmentCopy> copies;
+  for (const auto* segments :
+       {&edit.added_segments(), &edit.updated_segments()}) {
+    for (const proto::SegmentInfo& segment : *segments) {
+      copies.push_back(
+          {segment, {segment.node_ids().begin(), segment.node_ids().end()}});
+    }
+  }
+  co_return (co_await InstallSegments(scope, std::move(copies), options))
+      .status();
+}
+
 }  // namespace sivf

@@ -33,4 +33,9 @@ Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
 Task<absl::Status> InstallModel(const Scope& scope,
                                 const proto::ModelInfo& model);
 
+// Makes one attempt to install every file that `edit` adds on its holders
+// again, which restores those that a restarted holder has lost.
+Task<absl::Status> ConfirmFiles(const Scope& scope,
+                                const proto::CommitTransactions& edit);
+
 }  // namespace sivf

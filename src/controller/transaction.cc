@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/install_step.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -128,15 +129,29 @@ void Transaction::UpdateSegments(Segments segments,
 
 Task<absl::Status> Transaction::Commit(proto::CommitTransactions edit) const {
   edit.add_transaction_ids(GetId());
+  // No file of the edit is older than its job or its first transaction.
+  edit.set_confirmation_index(scope_.job_id != 0
+                                  ? scope_.job_id
+                                  : std::ranges::min(edit.transaction_ids()));
   proto::Command command;
-  *command.mutable_commit_transactions() = std::move(edit);
+  proto::CommitTransactions& commit = *command.mutable_commit_transactions();
+  commit = std::move(edit);
+  const auto needs_confirmation = [&] {
+    return scope_.term.GetManifest()->restart_index() >
+           commit.confirmation_index();
+  };
   for (int attempt = 1;; ++attempt) {
     SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
+    if (needs_confirmation()) {
+      commit.set_confirmation_index(scope_.term.GetManifest()->restart_index());
+      SIVF_CO_RETURN_IF_ERROR(co_await ConfirmFiles(scope_, commit));
+    }
     const absl::Status status =
         (co_await scope_.term.Propose(command)).status();
-    const bool is_transient = absl::IsUnavailable(status) ||
-                              absl::IsDeadlineExceeded(status) ||
-                              absl::IsResourceExhausted(status);
+    const bool is_transient =
+        (absl::IsAborted(status) && needs_confirmation()) ||
+        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+        absl::IsResourceExhausted(status);
     if (!is_transient || attempt == kMaxCommitAttempts) co_return status;
     co_await SleepFor(scope_.term.GetLoop(), kCommitRetryDelay);
   }

@@ -173,7 +173,9 @@ absl::Status Coordinator::CheckReadiness() {
 absl::Status Coordinator::CheckCollectionReadiness(
     const Collection& collection) const {
   const LogStatus log = collection.GetLog().GetStatus();
-  if (log.is_caught_up) return check_files_(collection.GetId());
+  if (log.is_caught_up && collection.HasFencedEarlierProcess()) {
+    return check_files_(collection.GetId());
+  }
   return absl::UnavailableError(log.waiting_reason.empty()
                                     ? "catching up with the log"
                                     : log.waiting_reason);

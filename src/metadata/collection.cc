@@ -7,6 +7,19 @@
 #include "rpc/rpc.h"
 
 namespace sivf {
+namespace {
+
+constexpr Duration kFenceAttemptTimeout = 5s;
+constexpr Duration kFenceRetryDelay = 20ms;
+
+bool HasUncommittedFiles(const proto::Manifest& manifest) {
+  return !manifest.transactions().empty() ||
+         std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
+           return job.state() == proto::Job::RUNNING && !job.is_published();
+         });
+}
+
+}  // namespace
 
 Collection::Collection(EventLoop& loop, LogService& log_service,
                        const proto::CatalogEntry& entry)
@@ -70,6 +83,21 @@ Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
 Task<absl::StatusOr<LogIndex>> Collection::Propose(
     const proto::Command& command, MonotonicTime deadline) {
   return log_->Append(command.SerializeAsString(), deadline);
+}
+
+Task<> Collection::FenceEarlierProcess() {
+  proto::Command report;
+  report.mutable_report_restart();
+  while (!is_closed_) {
+    const MonotonicTime deadline = loop_.GetTime() + kFenceAttemptTimeout;
+    const absl::StatusOr<Snapshot> snapshot =
+        co_await GetFreshSnapshot(deadline);
+    has_fenced_earlier_process_ =
+        snapshot.ok() && (!HasUncommittedFiles(*snapshot->manifest) ||
+                          (co_await Propose(report, deadline)).ok());
+    if (has_fenced_earlier_process_) break;
+    co_await SleepFor(loop_, kFenceRetryDelay);
+  }
 }
 
 void Collection::Close() {

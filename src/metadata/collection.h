@@ -53,6 +53,12 @@ class Collection final : private StateMachine {
   Task<absl::StatusOr<LogIndex>> Propose(const proto::Command& command,
                                          MonotonicTime deadline);
 
+  // Ensures that no later commit counts on files that an earlier process of
+  // this node confirmed, since its disk may have lost them. Retries until it
+  // succeeds or the collection is closed.
+  Task<> FenceEarlierProcess();
+  bool HasFencedEarlierProcess() const { return has_fenced_earlier_process_; }
+
   // Stops following the log and deletes its files. Tasks that serve the
   // collection end when IsClosed turns true; manifest waiters are notified.
   void Close();
@@ -79,6 +85,7 @@ class Collection final : private StateMachine {
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
   Notifier manifest_changed_;
   bool is_closed_ = false;
+  bool has_fenced_earlier_process_ = false;
   std::shared_ptr<ReplicatedLog> log_;
 };
 

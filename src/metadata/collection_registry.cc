@@ -105,6 +105,7 @@ void CollectionRegistry::ApplyCatalog() {
       const auto collection = collections_[id] =
           std::make_shared<Collection>(loop_, *log_service_, entry);
       Spawn(loop_, ResumeDrop(collection));
+      Spawn(loop_, collection->FenceEarlierProcess(), [collection] {});
       for (const Listener& listener : listeners_) {
         if (listener.on_open) listener.on_open(collection);
       }

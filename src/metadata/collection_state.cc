@@ -147,6 +147,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       manifest.set_controller_token(index_);
       manifest.clear_transactions();
       break;
+    case proto::Command::kReportRestart:
+      manifest.set_restart_index(index_);
+      break;
     case proto::Command::kBeginTransaction:
       return BeginTransaction(command.begin_transaction(), index_, manifest);
     case proto::Command::kAbortTransaction:

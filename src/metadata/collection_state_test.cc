@@ -147,6 +147,14 @@ TEST_F(CollectionStateTest, ClaimFencesEarlierController) {
               IsError(StatusCode::kPermissionDenied, "is 1, expected 3"));
 }
 
+TEST_F(CollectionStateTest, CommitNeedsConfirmationAfterRestart) {
+  const LogIndex transaction_id = BeginTransaction("");
+  ASSERT_OK(Apply("report_restart {}"));
+  EXPECT_THAT(CommitSegment(transaction_id, "confirmation_index: 1"),
+              IsError(StatusCode::kAborted, "restarted"));
+  EXPECT_OK(CommitSegment(transaction_id, "confirmation_index: 2"));
+}
+
 TEST_F(CollectionStateTest, JobEitherFailsOrPublishes) {
   ASSERT_OK(Apply("submit_job {}"));
   ASSERT_OK(Apply("submit_job {}"));

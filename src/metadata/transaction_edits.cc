@@ -189,6 +189,10 @@ void EndTransaction(LogIndex transaction_id, proto::Manifest& manifest) {
 
 absl::StatusOr<LogIndex> CommitTransactions(
     const proto::CommitTransactions& command, proto::Manifest& manifest) {
+  if (manifest.restart_index() > command.confirmation_index()) {
+    return absl::AbortedError(
+        "a node has restarted since confirming the files");
+  }
   SIVF_ASSIGN_OR_RETURN(const Locks locks, ReleaseLocks(command, manifest));
   SIVF_RETURN_IF_ERROR(UpdateSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, manifest));

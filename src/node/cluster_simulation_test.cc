@@ -137,7 +137,7 @@ class ClusterFaultRun {
   void DamageDisk(size_t node) {
     if (has_damaged_disk_) {
       HealFaults();
-      ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout));
+      ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout)) << DescribeNodes();
     }
     has_damaged_disk_ = true;
     const bool is_wipe = random_.GenerateBool();
@@ -164,11 +164,20 @@ class ClusterFaultRun {
     clients_.StopClients();
     ASSERT_TRUE(nodes_.RunUntil([&] { return clients_.HaveClientsEnded(); },
                                 kRecoveryTimeout))
-        << GetManifest().DebugString();
-    ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout));
+        << DescribeNodes();
+    ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout)) << DescribeNodes();
     for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
       EXPECT_TRUE(nodes_.RunTask(clients_.SearchAllRows(i, {}))) << "n" << i;
     }
+  }
+
+  std::string DescribeNodes() {
+    std::string text;
+    for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+      absl::StrAppendFormat(&text, "n%d: %s\n", i,
+                            nodes_.GetService(i).CheckReadiness().ToString());
+    }
+    return text + GetManifest().ShortDebugString();
   }
 
   const proto::Manifest& GetManifest() {
