@@ -72,15 +72,15 @@ Task<> Candidate::Run() {
   while (!context_.is_dropped) {
     if (!NeedsLeader()) {
       election_status_ = absl::OkStatus();
-      co_await WaitForHeartbeat();
-      if (NeedsLeader()) co_await SleepFor(loop, GetRankDelay());
+      co_await SleepExcludingStalls(kHeartbeatInterval);
+      if (NeedsLeader()) co_await SleepExcludingStalls(GetRankDelay());
       continue;
     }
     election_status_ = co_await Campaign();
     const auto jitter = static_cast<Duration::rep>(loop.GenerateRandomBits() %
                                                    retry_delay.count());
-    co_await SleepFor(loop,
-                      retry_delay / 2 + Duration(jitter) + GetRankDelay());
+    co_await SleepExcludingStalls(retry_delay / 2 + Duration(jitter) +
+                                  GetRankDelay());
     retry_delay = std::min(retry_delay * 3 / 2, kMaxRetryDelay);
   }
 }
@@ -106,9 +106,9 @@ bool Candidate::NeedsLeader() const {
          IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
 }
 
-Task<> Candidate::WaitForHeartbeat() {
-  const MonotonicTime wake_time = context_.GetTime() + kHeartbeatInterval;
-  co_await SleepFor(context_.node.loop, kHeartbeatInterval);
+Task<> Candidate::SleepExcludingStalls(Duration duration) {
+  const MonotonicTime wake_time = context_.GetTime() + duration;
+  co_await SleepFor(context_.node.loop, duration);
   // The time for which this loop was stalled is no evidence against the leader:
   // its heartbeats may be unread, or the same large entry may stall it too.
   const MonotonicTime now = context_.GetTime();

@@ -26,7 +26,8 @@ class Candidate {
 
  private:
   bool NeedsLeader() const;
-  Task<> WaitForHeartbeat();
+  // Sleeps, then postpones the leader's expiry by the delay of the wake-up.
+  Task<> SleepExcludingStalls(Duration duration);
   Duration GetRankDelay() const;
   Task<absl::Status> Campaign();
 
