@@ -1,0 +1,41 @@
+# Read index
+
+## Problem
+
+A query on any node must observe every acknowledged write, and keep its latency while any one replica is paused, the
+leader included.
+
+## Options
+
+Only the last was built.
+
+| Option | Assessment |
+|---|---|
+| Ask the leader, which confirms with a quorum | Two round trips from another node, and no reads for the 0.8 s of a leader change. |
+| Leases | No round trip, but correctness depends on clocks, and a write waits for a paused lease holder. |
+| Highest last index of two replicas | One round trip, but that entry may be uncommitted, so the query waits for the next leader. |
+| Highest commit index of two replicas | One round trip and no leader. A write must wait until two replicas know its commit. |
+
+## Details that the simple rule misses
+
+- **The extra wait is half a round trip.** A follower that hears of a commit from the leader knows that two replicas
+  know it, and applies the entry at once. Applying only such stable entries also makes reads monotonic across nodes, and
+  lets a proposer acknowledge a write as soon as it has applied it.
+- **The leader can pause right after its response**, before any follower knows the commit that it reported. The reader
+  therefore passes the position and its source with its fetch, and a replica that holds the entry commits it.
+- **A restarted replica forgets commits.** It counts for reads only once its commit index reaches the last index that
+  the confirmed leader had. That is later than the point at which it may acknowledge entries; with one threshold for both,
+  a leader with two restarted followers could never commit. Without the second threshold, seed 4 found a stale read.
+- **Replacement.** The responses must contain a quorum of the newest configuration that any of them reports. A
+  configuration entry carries the commit index, so its holder covers the writes of the old replicas. Using the oldest
+  reported configuration instead gave a stale read at seed 1124.
+
+## Results
+
+| Measurement | Result |
+|---|---|
+| Read index over loopback TCP, from a node that is no replica | 0.12 and 0.18 ms in two runs |
+| Longest of 300 reads while the leader pauses under 1,000 writes/s (simulated, five seeds) | 10, 11, 12, 12 and 21 ms |
+
+The longest read is one hedge delay, or two if the fetch also goes to the paused node. Later reads avoid that node and
+probe it in the background.
