@@ -19,7 +19,7 @@ A query sends a message to every worker that it probes, and every batch of queri
 
 An earlier set of runs with 32 outstanding calls gave 3.8 to 4.2 µs. "One per frame" sets `kMaxWriteBufferBytes` to 1.
 
-Coalescing alone gains 8 to 12 times. At 1.6 µs per side, the full transport is close to the prototype. A lone call costs about 38 µs per side, as in the prototype (37 µs): that is system calls and waking a sleeping virtual core, so only batching in the caller, or busy polling, can reduce it. Busy polling was not tried, because nodes share cores with scans.
+Coalescing alone cuts CPU time by a factor of 7 to 14. At 1.6 µs per side, the full transport is close to the prototype. A lone call costs about 38 µs per side, as in the prototype (37 µs): that is system calls and waking a sleeping virtual core, so only batching in the caller, or busy polling, can reduce it. Busy polling was not tried, because nodes share cores with scans.
 
 ## Decisions
 

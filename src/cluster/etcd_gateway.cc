@@ -23,10 +23,10 @@ constexpr int kHttpNotFound = 404;
 
 const json::value& FindJsonValue(const json::value& message,
                                  std::string_view pointer) {
-  static const json::value kAbsent;
+  static const json::value absent;
   json::error_code error;
   const json::value* value = message.find_pointer(pointer, error);
-  return value != nullptr ? *value : kAbsent;
+  return value != nullptr ? *value : absent;
 }
 
 // Parses the last message of `response`. A stream has one message per line.

@@ -173,7 +173,7 @@ absl::StatusOr<proto::LocalCluster> StartLocalCluster(
     SIVF_RETURN_IF_ERROR(CheckAllPortsAreFree(*table));
   }
   SIVF_RETURN_IF_ERROR(StartProcesses(options, *table, node_indexes, deadline));
-  const proto::LocalCluster cluster = table->GetCluster();
+  proto::LocalCluster cluster = table->GetCluster();
   // A node may become ready only after another `sivf up` has started a peer.
   table.reset();
   for (const size_t index : node_indexes) {

@@ -3,6 +3,7 @@
 #include <boost/asio/connect.hpp>
 #include <memory>
 #include <string>
+#include <tuple>
 
 #include "base/async.h"
 
@@ -40,7 +41,8 @@ struct ConnectAttempt : std::enable_shared_from_this<ConnectAttempt> {
     boost::asio::async_connect(
         socket, endpoints,
         [self = shared_from_this()](error_code error, const tcp::endpoint&) {
-          if (!error) self->socket.set_option(tcp::no_delay(true), error);
+          if (!error)
+            error = self->socket.set_option(tcp::no_delay(true), error);
           self->result.Resolve(error);
         });
   }
@@ -87,7 +89,7 @@ absl::StatusOr<TcpAcceptor> ListenTcp(AsioEventLoop& loop,
 
 void CloseSocket(TcpSocket& socket) {
   error_code ignored;
-  socket.close(ignored);
+  std::ignore = socket.close(ignored);
 }
 
 }  // namespace sivf

@@ -220,7 +220,7 @@ void Listener::AcceptConnections() {
 
 void Listener::AddConnection(TcpSocket socket) {
   boost::system::error_code error;
-  socket.set_option(boost::asio::ip::tcp::no_delay(true), error);
+  error = socket.set_option(boost::asio::ip::tcp::no_delay(true), error);
   if (error || connections.size() >= options.max_inbound_connection_count) {
     return;
   }
