@@ -12,7 +12,7 @@ namespace sivf {
 namespace {
 
 // A query defers about this many rows per unit of k, plus the constant. On
-// typical data 3 k rows have a lower bound below the final threshold.
+// typical data a few times k rows remain after pruning.
 constexpr size_t kDeferredRowsPerResult = 12;
 constexpr size_t kMinDeferredRows = 64;
 // Beyond this, the buffer grows on demand, because k may exceed the row count.

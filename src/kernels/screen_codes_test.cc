@@ -76,6 +76,19 @@ TEST(ScreenCodesTest, BoundsHoldAtEveryExponent) {
   }
 }
 
+TEST(ScreenCodesTest, BoundsHoldWhenTheCenterDominatesFloat64Rounding) {
+  constexpr size_t kDimension = 40;
+  std::vector<float> values =
+      GenerateTestRows(Distribution::kNormal, 256, kDimension, /*seed=*/1);
+  for (size_t i = 0; i < values.size(); i += 2) values[i] = 1e15F;
+  const std::vector<float> query =
+      GenerateTestRows(Distribution::kNormal, 1, kDimension, /*seed=*/2);
+  for (const Metric metric : kAllMetrics) {
+    EXPECT_EQ(CountViolations(metric, {values, kDimension}, query), 0)
+        << GetMetricName(metric);
+  }
+}
+
 TEST(ScreenCodesTest, BoundsHoldAtTheMaximumDimension) {
   for (int i = 0; i < static_cast<int>(Distribution::kCount); ++i) {
     const std::vector<float> values =

@@ -197,8 +197,8 @@ template <typename Variant, size_t kBlocks, size_t kQueries>
       for (size_t block = 0; block < kBlocks; ++block) {
         row_mask |= ScoreBlock(products[i][block], tile, block, query, *output);
       }
-      // This branch is a third faster than advancing `output` by the mask,
-      // which makes the addresses of later stores wait for the products.
+      // This branch takes a third less time than advancing `output` by the
+      // mask, which makes the addresses of later stores wait for the products.
       if (row_mask == 0) continue;
       output->row_mask = row_mask;
       output->query_index = first + i;
