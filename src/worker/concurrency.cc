@@ -53,6 +53,7 @@ Throttle::Throttle(EventLoop& loop, uint64_t bytes_per_second,
       next_admission_time_(loop.GetTime()) {}
 
 Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {
+  admitted_byte_count_ += byte_count;
   if (bytes_per_second_ == 0) co_return CheckCancellation();
   constexpr Duration kCancellationPollInterval = 1s;
   const MonotonicTime admission_time =

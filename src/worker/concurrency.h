@@ -62,12 +62,14 @@ class Throttle {
   Task<absl::Status> AdmitBytes(uint64_t byte_count);
 
   absl::Status CheckCancellation() const { return check_cancellation_(); }
+  uint64_t GetAdmittedByteCount() const { return admitted_byte_count_; }
 
  private:
   EventLoop& loop_;
   uint64_t bytes_per_second_;
   std::function<absl::Status()> check_cancellation_;
   MonotonicTime next_admission_time_;
+  uint64_t admitted_byte_count_ = 0;
 };
 
 // Awaits `task` and stores its value in `output`.

@@ -12,7 +12,10 @@ namespace {
 // Bounds the time until a corrupt file or a failed load is noticed.
 constexpr Duration kPollInterval = 250ms;
 
-constexpr Duration kRetryDelay = 500ms;
+// A retry also waits for each byte that the failed load read, which limits the
+// traffic for a file without an intact copy to 50 MB/s.
+constexpr Duration kMinRetryDelay = 500ms;
+constexpr Duration kRetryDelayPerByte = 20ns;
 
 // Enough to overlap the syncs and round trips of small segments.
 constexpr size_t kMaxConcurrentSegmentLoads = 8;
@@ -92,7 +95,8 @@ void Reconciler::StartModelLoad(const proto::ModelInfo& info) {
   const FileKey key = GetFileKey(info.file());
   if (!context_->cache.IsIntact(info.file()) &&
       pending_files_.insert(key).second) {
-    Spawn(context_->node.loop, RunLoad(key, LoadModel(info)));
+    Spawn(context_->node.loop,
+          RunLoad(key, std::bind_front(&Reconciler::LoadModel, this, info)));
   }
 }
 
@@ -102,31 +106,35 @@ void Reconciler::StartSegmentLoad(const proto::SegmentInfo& info) {
                          (!info.has_delete_bitmap() ||
                           context_->cache.IsIntact(info.delete_bitmap()));
   if (!is_intact && pending_files_.insert(key).second) {
-    Spawn(context_->node.loop, RunLoad(key, LoadSegment(info.segment_id())));
+    Spawn(context_->node.loop,
+          RunLoad(key, std::bind_front(&Reconciler::LoadSegment, this,
+                                       info.segment_id())));
   }
 }
 
-Task<absl::Status> Reconciler::LoadModel(proto::ModelInfo info) {
-  Throttle throttle = context_->MakeThrottle(/*bytes_per_second=*/0);
+Task<absl::Status> Reconciler::LoadModel(const proto::ModelInfo& info,
+                                         Throttle& throttle) {
   co_return (co_await context_->cache.LoadModel(info, throttle)).status();
 }
 
-Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id) {
+Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id,
+                                           Throttle& throttle) {
   const Semaphore::Permit slot = co_await segment_load_slots_.Acquire();
   const auto manifest = context_->GetLatestManifest();
   const proto::SegmentInfo* info = FindSegment(*manifest, segment_id);
   if (info == nullptr || !IsHolder(*info, context_->node.node_id)) {
     co_return absl::OkStatus();
   }
-  // The manifest counts this copy, so the segment lacks redundancy until then.
-  Throttle throttle = context_->MakeThrottle(/*bytes_per_second=*/0);
   co_return (co_await context_->cache.LoadSegment(*info, *manifest, throttle))
       .status();
 }
 
-Task<> Reconciler::RunLoad(FileKey key, Task<absl::Status> load) {
+Task<> Reconciler::RunLoad(FileKey key,
+                           std::function<Task<absl::Status>(Throttle&)> load) {
   const auto self = shared_from_this();
-  absl::Status status = co_await load;
+  // Unlimited, because the manifest already counts this copy as redundancy.
+  Throttle throttle = context_->MakeThrottle(/*bytes_per_second=*/0);
+  absl::Status status = co_await load(throttle);
   load_finished_.NotifyAll();
   if (status.ok()) status = co_await context_->store.SyncDirectory();
   // The files of a manifest that is being replayed may rightly be gone.
@@ -135,7 +143,11 @@ Task<> Reconciler::RunLoad(FileKey key, Task<absl::Status> load) {
     LogWarning("collection %s: retrying after an error: %s",
                context_->collection->GetName(), GetMessage(status));
   }
-  if (!status.ok()) co_await SleepFor(context_->node.loop, kRetryDelay);
+  if (!status.ok()) {
+    co_await SleepFor(
+        context_->node.loop,
+        kMinRetryDelay + throttle.GetAdmittedByteCount() * kRetryDelayPerByte);
+  }
   pending_files_.erase(key);
 }
 

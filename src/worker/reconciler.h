@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -27,11 +28,13 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   Task<> FollowManifest();
   void StartModelLoad(const proto::ModelInfo& info);
   void StartSegmentLoad(const proto::SegmentInfo& info);
-  Task<absl::Status> LoadModel(proto::ModelInfo info);
-  Task<absl::Status> LoadSegment(SegmentId segment_id);
+  Task<absl::Status> LoadModel(const proto::ModelInfo& info,
+                               Throttle& throttle);
+  Task<absl::Status> LoadSegment(SegmentId segment_id, Throttle& throttle);
 
   // Awaits `load` and records its result. Requires `key` in `pending_files_`.
-  Task<> RunLoad(FileKey key, Task<absl::Status> load);
+  Task<> RunLoad(FileKey key,
+                 std::function<Task<absl::Status>(Throttle&)> load);
 
   // Returns Unavailable, with the last error of loading `file` if there is one.
   absl::Status MakeNotLoadedError(const proto::FileReference& file) const;

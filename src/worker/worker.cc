@@ -24,6 +24,10 @@ namespace {
 constexpr uint64_t kMaxBulkRequestBytes = uint64_t{1} << 30;
 constexpr uint64_t kMinBulkRequestBytes = uint64_t{256} << 10;
 
+// Each sample or table of overriding IDs takes up to about 200 MB. These tasks
+// are short, so they do not wait behind builds.
+constexpr size_t kMaxConcurrentShortTasks = 4;
+
 constexpr Duration kDirectoryRemovalRetryDelay = 5s;
 
 const proto::TaskScope& GetScope(const auto& request) {
@@ -49,6 +53,7 @@ class WorkerImpl final : public Worker {
         disk_slots_(node.loop, std::max<size_t>(
                                    1, node.disk_executor.GetConcurrency() / 2)),
         build_slots_(node.loop, options.max_concurrent_builds),
+        short_task_slots_(node.loop, kMaxConcurrentShortTasks),
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
         segment_reader_(node_, options) {
     registry.AddListener(
@@ -64,9 +69,9 @@ class WorkerImpl final : public Worker {
     });
     ServeTask(kReadRows, ServeRows);
     ServeTask(kStageImportPart, StageImportPart);
-    ServeTask(kSampleRows, SampleRows);
     ServeTask(kInstallFiles, InstallFiles);
-    ServeTask(kBuildBitmaps, BuildBitmaps);
+    ServeTask(kSampleRows, SampleRows, &short_task_slots_);
+    ServeTask(kBuildBitmaps, BuildBitmaps, &short_task_slots_);
     ServeTask(kBuildModel, BuildModel, &build_slots_);
     ServeTask(kBuildSegments, BuildSegments, &build_slots_);
   }
@@ -206,6 +211,7 @@ class WorkerImpl final : public Worker {
   const WorkerOptions options_;
   Semaphore disk_slots_;
   Semaphore build_slots_;
+  Semaphore short_task_slots_;
   Semaphore bulk_request_bytes_;
   SegmentReader segment_reader_;
   std::map<CollectionId, OpenedCollection> collections_;
