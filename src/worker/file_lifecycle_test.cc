@@ -206,12 +206,12 @@ TEST_F(FileLifecycleTest, InstallsOneFileFromConcurrentRequests) {
 
 TEST_F(FileLifecycleTest, KeepsSegmentInTransitAndRemovesSourceAfterMove) {
   const LogIndex transaction_id = BeginTransaction();
-  const auto edit = CopySegments(transaction_id, 1);
+  CopySegments(transaction_id, 1);
   const std::vector<std::string> names = ListFiles(1);
   cluster_.RestartNode(1);
   cluster_.RunFor(kCleanupTime);
   EXPECT_EQ(ListFiles(1), names);
-  Commit(transaction_id, edit);
+  Commit(transaction_id, CopySegments(transaction_id, 1));
   cluster_.RunFor(kCleanupTime);
   ExpectRowsOnNode(1);
   ExpectExactlyAssignedFiles();

@@ -178,6 +178,7 @@ class WorkerTest : public testing::Test {
 
   void Commit(LogIndex transaction_id, proto::CommitTransactions edit) {
     edit.add_transaction_ids(transaction_id);
+    edit.set_confirmation_index(GetLatestIndex());
     for (auto* segments :
          {edit.mutable_added_segments(), edit.mutable_updated_segments()}) {
       for (auto& segment : *segments) segment.set_base_index(transaction_id);
