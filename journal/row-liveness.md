@@ -59,3 +59,7 @@ A merge first tested a row's liveness and then read its vector, which verifies t
 a mapped array that is verified only at load. A zeroed page there turns IDs into 0; if ID 0 was deleted, the merge would
 have dropped live rows without reading a checksum. It now verifies the row first, and does not trust a live count of 0
 either.
+
+Lookups, counts and new bitmaps read the same array, and have no row checksum to fall back on. On a running cluster,
+zeroing one 4 KiB page of it in one copy made `get` return 990 of 1,000 stored rows, without an error. The IDs and their
+index must be copied into memory when they are verified, at 12 bytes per row.
