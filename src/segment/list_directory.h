@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "segment/segment_format.h"
@@ -33,11 +34,17 @@ class ListDirectory {
 
   // Returns the position of the first row whose list ID is at least `list_id`.
   RowPosition GetListBegin(ListId list_id) const {
-    if (list_id / kGroupSize >= groups_.size()) return begins_.back();
-    const Group& group = groups_[list_id / kGroupSize];
-    const uint32_t lower_bits = (1U << (list_id % kGroupSize)) - 1;
-    return begins_[group.rank +
-                   std::popcount(group.non_empty_bits & lower_bits)];
+    return begins_[FindList(list_id).rank];
+  }
+
+  // Returns the begin and the end of the list.
+  std::pair<RowPosition, RowPosition> GetListRange(ListId list_id) const {
+    const auto [rank, is_non_empty] = FindList(list_id);
+    return {begins_[rank], begins_[rank + (is_non_empty ? 1 : 0)]};
+  }
+
+  void PrefetchList(ListId list_id) const {
+    __builtin_prefetch(&begins_[FindList(list_id).rank]);
   }
 
  private:
@@ -47,6 +54,19 @@ class ListDirectory {
     uint32_t non_empty_bits = 0;
     uint32_t rank = 0;  // The number of non-empty lists in earlier groups.
   };
+
+  struct ListRank {
+    size_t rank = 0;  // The number of earlier non-empty lists.
+    bool is_non_empty = false;
+  };
+
+  ListRank FindList(ListId list_id) const {
+    if (list_id / kGroupSize >= groups_.size()) return {begins_.size() - 1};
+    const Group& group = groups_[list_id / kGroupSize];
+    const uint32_t bit = 1U << (list_id % kGroupSize);
+    return {group.rank + std::popcount(group.non_empty_bits & (bit - 1)),
+            (group.non_empty_bits & bit) != 0};
+  }
 
   std::vector<Group> groups_;
   // The begin of each non-empty list, then the row count.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <limits>
 
 #include "kernels/distance.h"
 #include "kernels/prefetch.h"
@@ -125,8 +124,7 @@ void Reranker::OfferRow(RowLocation location, const Segment::Row& row,
                         float lower_bound, const ScanQuery& query) const {
   const double distance = ComputeDistance(metric_, query.vector, row.vector);
   const double key = lower_bound > distance ? lower_bound : distance;
-  if (key <= query.result->GetThreshold() &&
-      filter_->IsLive(location.segment_index, location.position, row.id)) {
+  if (key <= query.result->GetThreshold() && IsLive(location, row.id)) {
     query.result->Offer({key, distance, row.id});
   }
 }
@@ -136,6 +134,11 @@ void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
   survivors.MoveLowestRows(
       std::max(GetRoundRowCount(query), survivors.GetSize() / kMaxRoundCount),
       round_);
+  RerankRound(query);
+  survivors.KeepPassingRows(GetBoundThreshold(query));
+}
+
+void Reranker::RerankRound(const ScanQuery& query) {
   const size_t count = round_.GetSize();
   const size_t lookahead = kPrefetchByteCount / query.vector.size_bytes() + 1;
   const size_t record_byte_count = GetRecordByteCount(query.vector.size());
@@ -159,22 +162,6 @@ void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
     }
     if (const std::optional<Segment::Row> row = ReadRow(locations_[i])) {
       OfferRow(locations_[i], *row, round_.GetLowerBound(i), query);
-    }
-  }
-  survivors.KeepPassingRows(GetBoundThreshold(query));
-}
-
-void Reranker::ScanExactly(std::span<const CodeBlock> blocks,
-                           std::span<const ScanQuery* const> queries) {
-  constexpr float kNoBound = -std::numeric_limits<float>::infinity();
-  for (const CodeBlock& block : blocks) {
-    RowLocation location = LocateRow(block.first_row_index);
-    for (size_t i = 0; i < block.row_count; ++i, ++location.position) {
-      const std::optional<Segment::Row> row = ReadRow(location);
-      if (!row.has_value()) return;
-      for (const ScanQuery* query : queries) {
-        OfferRow(location, *row, kNoBound, *query);
-      }
     }
   }
 }

@@ -49,9 +49,21 @@ class Reranker {
   // the new threshold. Removes at least one row unless the buffer is empty.
   void RerankLowestRows(SurvivorBuffer& survivors, const ScanQuery& query);
 
-  // Offers all rows of `blocks` to each of `queries`.
-  void ScanExactly(std::span<const CodeBlock> blocks,
-                   std::span<const ScanQuery* const> queries);
+  Metric GetMetric() const { return metric_; }
+
+  // The inverse of GetRowIndex.
+  RowLocation LocateRow(uint32_t row_index) const;
+
+  // Returns nothing if the row fails its checksum; see GetCorruptRow.
+  std::optional<Segment::Row> ReadRow(RowLocation location);
+
+  bool IsLive(RowLocation location, RowId id) const {
+    return filter_->IsLive(location.segment_index, location.position, id);
+  }
+
+  // Offers the row if it is live. `lower_bound` may be NaN.
+  void OfferRow(RowLocation location, const Segment::Row& row,
+                float lower_bound, const ScanQuery& query) const;
 
   // Returns a row that failed its checksum since Reset, if any.
   const std::optional<RowLocation>& GetCorruptRow() const {
@@ -59,11 +71,8 @@ class Reranker {
   }
 
  private:
-  RowLocation LocateRow(uint32_t row_index) const;
   void RefineBounds(SurvivorBuffer& rows, const PreparedQuery& prepared);
-  std::optional<Segment::Row> ReadRow(RowLocation location);
-  void OfferRow(RowLocation location, const Segment::Row& row,
-                float lower_bound, const ScanQuery& query) const;
+  void RerankRound(const ScanQuery& query);
 
   std::span<const Segment* const> segments_;
   size_t first_segment_index_ = 0;

@@ -54,6 +54,8 @@ class Segment {
 
   // The following methods serve scans.
 
+  const ListDirectory& GetDirectory() const { return directory_; }
+
   // Returns the codes from `position` on, which begins a list or a block of it.
   const uint32_t* GetCodes(RowPosition position) const {
     return codes_ + position * code_word_count_;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "kernels/prefetch.h"
+#include "segment/exact_scan.h"
 #include "segment/quantizer.h"
 #include "segment/reranker.h"
 #include "segment/survivor_buffer.h"
@@ -18,7 +19,7 @@ namespace sivf {
 namespace {
 
 // The first phase ends with the list that brings it to this many rows times k.
-constexpr size_t kSeedRowsPerResult = 64;
+constexpr size_t kSeedRowsPerResult = 16;
 // A tile of blocks stays in the L1 cache while each query of a visit scans it.
 constexpr size_t kMaxTileByteCount = 20480;
 
@@ -130,16 +131,26 @@ class Scanner {
   // The second phase. A single query keeps its order, nearest list first.
   void ScanProbes() {
     if (queries_.size() > 1) std::ranges::sort(probes_, {}, &Probe::list_id);
+    const size_t max_count = precision_ == Precision::kExact
+                                 ? kMaxBatchQueryCount
+                                 : kMaxVisitQueryCount;
     for (std::span<const Probe> rest = probes_; !rest.empty();) {
       size_t count = 1;
-      while (count < std::min(rest.size(), kMaxVisitQueryCount) &&
+      while (count < std::min(rest.size(), max_count) &&
              rest[count].list_id == rest.front().list_id) {
         ++count;
       }
+      if (count < rest.size()) PrefetchDirectories(rest[count].list_id);
       PlanVisit(TakePrefix(rest, count));
       if (rest.empty() || block_count_ >= kMaxPlannedBlockCount) {
         ScanPlannedVisits();
       }
+    }
+  }
+
+  void PrefetchDirectories(ListId list_id) const {
+    for (size_t i = segment_begin_; i < segment_end_; ++i) {
+      segments_[i]->GetDirectory().PrefetchList(list_id);
     }
   }
 
@@ -150,9 +161,8 @@ class Scanner {
     ranges_.resize(segment_end_ - segment_begin_);
     size_t row_count = 0;
     for (size_t i = 0; i < ranges_.size(); ++i) {
-      const Segment& segment = *segments_[segment_begin_ + i];
-      ranges_[i] = {segment.GetListBegin(list_id),
-                    segment.GetListBegin(list_id + 1)};
+      ranges_[i] =
+          segments_[segment_begin_ + i]->GetDirectory().GetListRange(list_id);
       row_count += ranges_[i].second - ranges_[i].first;
     }
     if (row_count == 0) return 0;
@@ -214,7 +224,7 @@ class Scanner {
     for (const Probe& probe : probes) {
       visit_queries_.push_back(&queries_[probe.query_index]);
     }
-    reranker_.ScanExactly(blocks, visit_queries_);
+    sivf::ScanExactly(blocks, visit_queries_, reranker_);
   }
 
   void ScanQuantized(std::span<const Probe> probes,

@@ -55,9 +55,21 @@ class ScanDistributionTest : public testing::TestWithParam<int> {
 
 TEST_P(ScanDistributionTest, ExactScanEqualsBruteForce) {
   search_.precision = Precision::kExact;
+  search_.is_live = [](RowId id) { return id % 3 != 0; };
   ForEachCollection([&] {
-    EXPECT_EQ(search_.Run(segments_, queries_.GetVectors()).value(),
-              SearchAllByBruteForce(metric_, queries_, rows_, search_.k));
+    RowBatch live_rows = {.dimension = rows_.dimension};
+    for (const RowId id : rows_.ids) {
+      if (search_.is_live(id))
+        live_rows.AppendRow(id, rows_.GetVectors().GetRow(id));
+    }
+    const Results expected =
+        SearchAllByBruteForce(metric_, queries_, live_rows, search_.k);
+    // Only the larger batch is screened.
+    for (const size_t query_count : {3, 20}) {
+      search_.queries_per_call = query_count;
+      EXPECT_EQ(search_.Run(segments_, queries_.GetVectors()).value(),
+                expected);
+    }
   });
 }
 
@@ -70,7 +82,7 @@ TEST_P(ScanDistributionTest, QuantizationLosesLittleRecall) {
       EXPECT_GE(ComputeRecall(
                     search_.Run(segments_, queries.GetVectors()).value(),
                     SearchAllByBruteForce(metric_, queries, rows_, search_.k)),
-                0.985);
+                0.99);
     }
   });
 }
@@ -123,6 +135,11 @@ TEST(SegmentScanTest, KeepsEqualCandidatesPastTheScratchLimits) {
     TestSearch search;
     search.is_live = [](RowId id) { return id % 20 == 0; };
     const Results batched = search.Run(segments, queries.GetVectors()).value();
+    TestSearch exact = search;
+    exact.precision = Precision::kExact;
+    EXPECT_GE(ComputeRecall(batched,
+                            exact.Run(segments, queries.GetVectors()).value()),
+              0.99);
     search.queries_per_call = 1;
     EXPECT_EQ(search.Run(segments, queries.GetVectors()).value(), batched);
     EXPECT_EQ(search.scanned_row_count, rows.ids.size());

@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "kernels/prefetch.h"
 #include "segment/quantizer.h"
 #include "segment/resident_buffer.h"
 #include "segment/segment_format.h"
@@ -19,6 +20,8 @@ constexpr size_t kRowsPerAssignmentTask = 2048;
 constexpr size_t kRowsPerEncodingTask = 256;
 // Bounds the buffer of records.
 constexpr size_t kWriteByteCount = size_t{8} << 20;
+// Rows are read in list order, which is random in the input.
+constexpr size_t kPrefetchRowCount = 8;
 constexpr uint32_t kSectionCount = 6;
 
 // The order of the kept rows in the file: by (list ID, row ID).
@@ -192,6 +195,11 @@ class RowEncoder {
       output = std::ranges::copy(ViewAsBytes(values), output).out;
     };
     for (RowPosition position = begin; position < end; ++position) {
+      if (position + kPrefetchRowCount < end) {
+        const std::span<const float> upcoming =
+            GetVector(position + kPrefetchRowCount);
+        PrefetchBytes(upcoming.data(), upcoming.size_bytes());
+      }
       const RowId id = layout_.row_ids[position];
       const std::span<const float> vector = GetVector(position);
       append(std::array{id});
