@@ -49,10 +49,10 @@ Task<absl::Status> RunActivity(Term& term, std::string_view name,
 
 // The activities exclude each other only through the locks of transactions, so
 // a long merge or job delays no flush.
-Task<> RunTerm(Term& term) {
+Task<> RunTerm(std::shared_ptr<Term> term) {
   std::vector<Task<absl::Status>> activities;
   const auto add_activity = [&](std::string_view name, Activity activity) {
-    activities.push_back(RunActivity(term, name, std::move(activity)));
+    activities.push_back(RunActivity(*term, name, std::move(activity)));
   };
   add_activity("job or calibration", JobExecutor());
   add_activity("progress report", PublishJobProgress);
@@ -64,7 +64,7 @@ Task<> RunTerm(Term& term) {
   add_activity("flush", TailFlusher());
   add_activity("merge", MergeNextSegments);
   add_activity("fold", FoldNextSegments);
-  co_await WaitForAll(term.GetLoop(), std::move(activities));
+  co_await WaitForAll(term->GetLoop(), std::move(activities));
 }
 
 class ControllerImpl final : public Controller {
@@ -99,8 +99,13 @@ class ControllerImpl final : public Controller {
       const absl::StatusOr<LogIndex> token =
           co_await ClaimCollection(*collection);
       if (token.ok()) {
-        Term term(context_, collection, *token);
-        co_await RunTerm(term);
+        // The next term does not wait for the pending calls of this one.
+        const auto term = std::make_shared<Term>(context_, collection, *token);
+        Spawn(context_.loop, RunTerm(term));
+        while (term->IsActive()) {
+          co_await collection->WaitForManifestChange(context_.loop.GetTime() +
+                                                     kPollInterval);
+        }
       }
       co_await backoff.Wait(context_.loop);
     }
