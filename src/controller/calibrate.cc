@@ -125,14 +125,24 @@ class RecallMeter {
            i < queries_.ids.size() && batch.ids.size() < kQueryBatchSize; ++i) {
         batch.AppendRow(queries_.ids[i], queries_.GetVectors().GetRow(i));
       }
-      SIVF_CO_ASSIGN_OR_RETURN(
-          const Results batch_results, co_await RetryStep(scope_, [&] {
-            return scope_.term.GetContext().search(scope_.term.GetCollection(),
-                                                   batch, k, probe_count);
-          }));
+      SIVF_CO_ASSIGN_OR_RETURN(const Results batch_results,
+                               co_await RetryStep(scope_, [&] {
+                                 return SearchBatch(batch, k, probe_count);
+                               }));
       results.insert(results.end(), batch_results.begin(), batch_results.end());
     }
     co_return results;
+  }
+
+  // Fails at once if a segment has no live holder: the search would wait for
+  // its timeout, and jobs wait for the calibration.
+  Task<absl::StatusOr<Results>> SearchBatch(const RowBatch& batch, uint32_t k,
+                                            uint32_t probe_count) const {
+    Term& term = scope_.term;
+    SIVF_CO_RETURN_IF_ERROR(
+        AssignToHolders(term, GetSegments(*term.GetManifest())).status());
+    co_return co_await term.GetContext().search(term.GetCollection(), batch, k,
+                                                probe_count);
   }
 
   IdLists SelectIds(const Results& results) const {

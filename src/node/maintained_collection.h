@@ -117,7 +117,7 @@ class MaintainedCollection {
   absl::StatusOr<std::string> UploadParts(
       size_t node_index, const std::vector<RowBatch>& parts,
       const std::optional<RowBatch>& centroids = std::nullopt) {
-    SIVF_ASSIGN_OR_RETURN(const std::string job_id,
+    SIVF_ASSIGN_OR_RETURN(std::string job_id,
                           Call(&Service::StartImport, kName));
     for (uint32_t i = 0; i < parts.size(); ++i) {
       SIVF_RETURN_IF_ERROR(nodes_.Call(node_index, &Service::AddImportPart,
@@ -135,7 +135,7 @@ class MaintainedCollection {
   absl::StatusOr<std::string> StartImport(
       const std::vector<RowBatch>& parts,
       const std::optional<RowBatch>& centroids = std::nullopt) {
-    SIVF_ASSIGN_OR_RETURN(const std::string job_id,
+    SIVF_ASSIGN_OR_RETURN(std::string job_id,
                           UploadParts(client_index_, parts, centroids));
     SIVF_RETURN_IF_ERROR(Call(&Service::CommitImport, job_id,
                               ImportOptions{static_cast<uint32_t>(parts.size()),
