@@ -107,10 +107,13 @@ absl::Status Segment::LoadRows(const SectionTable& table) {
                        row_count));
   records_ = records.data();
   SIVF_ASSIGN_OR_RETURN(
-      row_ids_, GetArray<RowId>(table, SectionKind::kRowIds, row_count));
+      const auto row_ids,
+      GetArray<RowId>(table, SectionKind::kRowIds, row_count));
   SIVF_ASSIGN_OR_RETURN(
-      id_index_,
+      const auto id_index,
       GetArray<RowPosition>(table, SectionKind::kIdIndex, row_count));
+  row_ids_.assign(row_ids.begin(), row_ids.end());
+  id_index_.assign(id_index.begin(), id_index.end());
   return absl::OkStatus();
 }
 
@@ -164,7 +167,7 @@ absl::Status Segment::VerifyAssignments() const {
 }
 
 std::optional<RowPosition> Segment::FindRow(RowId id) const {
-  // The index is mapped, so it can become corrupt after Open verified it.
+  // A checksum does not establish that the positions are in range.
   const auto get_id = [this](RowPosition position) {
     return row_ids_[std::min<size_t>(position, GetRowCount() - 1)];
   };

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/file_system.h"
 #include "base/status.h"
@@ -107,10 +108,10 @@ class Segment {
   const uint64_t* refinements_ = nullptr;
   std::shared_ptr<const RoutingModel> model_;
   std::unique_ptr<MappedFile> mapping_;
-  // These point into `mapping_`.
-  const char* records_ = nullptr;
-  std::span<const RowId> row_ids_;
-  std::span<const RowPosition> id_index_;
+  const char* records_ = nullptr;  // Points into `mapping_`.
+  // Copies, because the file can become corrupt after Open has verified it.
+  std::vector<RowId> row_ids_;
+  std::vector<RowPosition> id_index_;
 };
 
 }  // namespace sivf
