@@ -62,7 +62,7 @@ template <typename Vector>
 
 [[gnu::always_inline]] inline double ComputeInnerProduct(
     std::span<const double> left, std::span<const double> right) {
-  Doubles sums = {};
+  alignas(sizeof(Doubles)) Doubles sums = {};
   for (size_t i = 0; i < left.size(); i += kLaneCount) {
     sums += *reinterpret_cast<const Doubles*>(&left[i]) *
             *reinterpret_cast<const Doubles*>(&right[i]);
