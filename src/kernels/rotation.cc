@@ -106,16 +106,16 @@ struct alignas(64) SignTable {
 }  // namespace
 
 void RotateVector(std::span<float> vector) {
-  static const SignTable kTable;
+  static const SignTable table;
   auto* const groups = reinterpret_cast<Lanes*>(vector.data());
   const size_t group_count = vector.size() / kLaneCount;
   RunVectorized([=] {
     // With a constant size, the whole vector stays in registers.
     constexpr size_t kCommonGroupCount = 128 / kLaneCount;
     if (group_count == kCommonGroupCount) {
-      ApplyRounds(groups, kCommonGroupCount, kTable);
+      ApplyRounds(groups, kCommonGroupCount, table);
     } else {
-      ApplyRounds(groups, group_count, kTable);
+      ApplyRounds(groups, group_count, table);
     }
   });
 }

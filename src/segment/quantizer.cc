@@ -43,8 +43,8 @@ constexpr float kNoBound = std::numeric_limits<float>::quiet_NaN();
 
 // A reduction keeps this many partial sums, which fixes its summation order.
 constexpr size_t kLaneCount = 16;
-using Doubles [[gnu::vector_size(128), gnu::aligned(8), gnu::may_alias]] =
-    double;
+using Doubles [[gnu::vector_size(128)]] = double;
+using UnalignedDoubles [[gnu::aligned(8), gnu::may_alias]] = Doubles;
 using Floats [[gnu::vector_size(64)]] = float;
 using UnalignedFloats [[gnu::aligned(4), gnu::may_alias]] = Floats;
 using Integers [[gnu::vector_size(64)]] = int32_t;
@@ -64,8 +64,8 @@ template <typename Vector>
     std::span<const double> left, std::span<const double> right) {
   alignas(sizeof(Doubles)) Doubles sums = {};
   for (size_t i = 0; i < left.size(); i += kLaneCount) {
-    sums += *reinterpret_cast<const Doubles*>(&left[i]) *
-            *reinterpret_cast<const Doubles*>(&right[i]);
+    sums += *reinterpret_cast<const UnalignedDoubles*>(&left[i]) *
+            *reinterpret_cast<const UnalignedDoubles*>(&right[i]);
   }
   return SumLanes(sums);
 }

@@ -1,0 +1,65 @@
+# Scan loop
+
+**Problem.** Twice the best Faiss configuration allows 135 µs per batched query and 238 µs per single query, for 145,000
+rows in 27 lists of 20 segments.
+
+All times are from one core of a Zen 5 virtual machine that ran other builds (load 6 to 30 on 32 cores). The same binary
+varied by up to 45% between runs, so only interleaved runs are comparable. Routing is not included.
+
+## Roofline
+
+| Resource | Measured limit | Per query |
+|---|---|---|
+| Streaming 5 KiB runs | 18 GB/s; 23 to 25 with software prefetch | 2.9 MB: 116 µs alone, about a tenth of it in a batch of 1,000 |
+| Sign kernel, cached | 4.2 billion rows/s at best for one query; 5.2 for four | 28 to 35 µs |
+| One random cache line | 10 ns | 1,900 refinements: 19 µs |
+| One random record, 9 lines | 45 ns | 256 reranked rows: 12 µs |
+
+The sum is about 150 µs alone, if computation hides behind the stream, and 70 µs in a batch. The AVX2 kernel reaches
+0.8 billion rows/s, so there computation is the limit.
+
+The kernel looks up nibbles with `vpermb`, using the byte position as the upper index bits: 7 instructions per 32
+dimensions of 16 rows, for a 5-bit query. The popcount form needs 12 for a 4-bit query, so it was not built for the
+scan. The refinement does use it, since it handles one row at a time.
+
+## Steps
+
+`segment_benchmark DIRECTORY 10000000 128 2048 20 27`, µs per query. The last three rows are three alternating runs.
+
+| Version | Single | Batch of 1,000 |
+|---|---|---|
+| One bit; compress and store after every block (two runs, not alternated) | 586, 604 | 288, 345 |
+| Passing rows extracted in a second pass | 449, 505, 428 | 300, 340, 361 |
+| Second bit; tiles of 64 blocks, with prefetches inside the kernel (`fe60b1f`) | 303, 353, 375 | 166, 233, 246 |
+| Four queries per block; prefetch bursts; table instead of binary search for a row's segment (`5bdebbc`) | 255, 272, 274 | 157, 128, 168 |
+
+The changes within a row were not timed separately. At a quieter moment, a nearly final version took 221 and 114 µs.
+
+- **Wrong guess: the kernel's throughput decides.** It took 64 ns per 270-row run in the L1 cache and about 150 in the
+  scan. Each call ended in a drained pipeline and a mispredicted loop over passing rows. Tiles that span segments pay
+  that once per 1,024 rows, and also suit lists of 8 rows.
+- **Wrong guess: a prefetch is free.** A reranked row cost 145 ns instead of 45, and the profile put 80% of that on the
+  prefetch instruction. It appears to wait for its address translation, so with 150 instructions between prefetches few
+  TLB misses overlap. A tight loop now touches 64 rows first. Bursts of 32 cost 8% more in all.
+- **The same trick failed for the codes.** Touching every eighth upcoming block changed nothing, and touching every one
+  cost 6 to 26%.
+- **Prefetching the next list's directory entries** took a single query from 175 to 160 µs at 7.6 rows per list (7.5M
+  rows, 32,768 lists, 30 segments, 64 probes), and changed nothing in a batch.
+- **Ending the first phase at 16 × `k` rows instead of 64 × `k`** took that batch from 124 to 115 µs, and a single query from 160
+  to 169. Long lists are unaffected.
+- **Flat parameters.** Round size (0.75 to 2 × `k`), waiting rounds (2 to 16), tile size and planning window each moved the
+  time by 5% or less. Waiting less reads more rows: 298 at 2 rounds, 252 at 6.
+
+At 7.6 rows per list a query reads only 14,700 rows but takes as long as one over 145,000, because each of its 1,920
+runs is a cache and TLB miss. That is the case for segments that own list ranges.
+
+## Exact scans
+
+One float64 distance per row and query costs 15 ns at 128 dimensions. When at least 16 queries visit a list, its rows
+are encoded for the int8 screen of the tail, which has a proven bound: 2.2 ns per pair with 500 queries. With 13 queries
+per list it gains nothing, because encoding a row costs about as much as their distances.
+
+## Not tried
+
+Sub-lists would cut the stream, which is half of a single query. Refinement and reranking still take about twice their
+limits, because their misses do not overlap the scan.
