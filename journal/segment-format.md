@@ -9,7 +9,7 @@ below were made by arithmetic; only the figures under "Measured" are timings.
 | Short lists | Padding each list to 16 rows more than doubles the codes at 7.6 rows per list. Blocks that straddle lists waste nothing, but such a list touches about 7 cache lines. A last block with a shorter stride touches about 3.4. | The shorter stride. Loads are unaligned, and a list begins at `position * 20` bytes. |
 | List directory | Dense offsets for 65,536 lists take 256 bytes per row of a 1,000-row segment. A sorted array needs a binary search per list and segment. A bitmap with ranks takes 16 KiB and two dependent loads. | Bitmap with ranks. |
 | Row checksum | One CRC stream over 512 bytes is 64 dependent instructions, about 190 cycles. Four streams need about 60. | Four streams, seeded with the position, so a zeroed or misplaced record fails too. |
-| Row ID | A separate array costs a reranked row one more cache and TLB miss, and its checksum is verified only on opening. | Stored twice: in the record for scans, and in an array for lookups. `GetVector` compares them. |
+| Row ID | A separate array costs a reranked row one more cache and TLB miss. | Stored twice: in the record for scans, and in an array for lookups. `GetVector` compares them. |
 | Section table | At the start, the writer would have to seek back and could not compute the file's checksum as it goes. | At the end. Truncation then fails the trailer's checksum. |
 | Copied fingerprint | Reassigning 32 rows notices two swapped centroids out of 2,048 about 3% of the time, and a changed bit almost never. | The sample, and also a checksum of the centroids that encoded the rows. |
 | Tiny segments | A shared arena needs a free list and fragments as segments are merged. | Huge pages from 2 MiB of codes (48,000 rows); ordinary allocation below. |
@@ -17,6 +17,10 @@ below were made by arithmetic; only the figures under "Measured" are timings.
 Opening computes checksums with `ReadAt`. The first version read the mapping, which is advised as random and so would
 load an uncached section one page at a time. Record writes end at multiples of 2 MiB, because the page cache maps a
 2 MiB folio with one TLB entry; with unaligned 8 MiB writes, `FilePmdMapped` showed 4.0 GB of 5.4 GB.
+
+**The memory target is missed: 56 bytes per row, not 48.** The row IDs and their index (12 bytes) were mapped at first,
+and verified only on opening, so corruption after that made lookups omit rows. They are now copied into memory. Mapping
+them again needs a checksum per block that `FindRow` and `GetRowId` verify, and an error result for both.
 
 ## Measured
 
@@ -26,7 +30,7 @@ load an uncached section one page at a time. Record writes end at multiples of 2
 |---|---|
 | Write, with assignment to 2,048 lists | 378,000, 391,000 and 462,000 rows/s |
 | Write, lists given | 722,000, 1,036,000 and 1,394,000 rows/s |
-| Open, cached file | 76 million rows/s in each |
+| Open, cached file, before the IDs were copied | 76 million rows/s in each |
 
 Earlier runs of the write with assignment gave 210,000 to 342,000 rows/s. The kernel's clearing of new pages was 17% of
 one profile, and first touches are slow on this machine. Opening an uncached file was not measured.

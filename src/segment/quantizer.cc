@@ -62,7 +62,7 @@ template <typename Vector>
 
 [[gnu::always_inline]] inline double ComputeInnerProduct(
     std::span<const double> left, std::span<const double> right) {
-  alignas(sizeof(Doubles)) Doubles sums = {};
+  Doubles sums = {};
   for (size_t i = 0; i < left.size(); i += kLaneCount) {
     sums += *reinterpret_cast<const UnalignedDoubles*>(&left[i]) *
             *reinterpret_cast<const UnalignedDoubles*>(&right[i]);
