@@ -14,6 +14,10 @@ constexpr Duration kWriteTimeout = 10s;
 // the gaps between a session's sequence numbers within the server's limit.
 constexpr uint64_t kMaxOutstandingWriteCount = 1000;
 
+// A generator that is behind schedule handles replies after this many sends.
+// Otherwise each overdue request would open a connection, which delays it more.
+constexpr int kMaxBurstSize = 16;
+
 }  // namespace
 
 LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload)
@@ -58,7 +62,8 @@ Task<Measurements> LoadDriver::DriveArrivals(
     // Suspends also when behind schedule, so that replies are handled.
     co_await SleepFor(loop_, next - loop_.GetTime());
     const MonotonicTime now = loop_.GetTime();
-    for (; next <= now && next < schedule_->end; next += draw_gap()) {
+    for (int i = 0; i < kMaxBurstSize && next <= now && next < schedule_->end;
+         ++i, next += draw_gap()) {
       ++outstanding_count_;
       Spawn(loop_, send(next), [this] {
         if (--outstanding_count_ == 0) drained_.NotifyAll();
@@ -75,8 +80,12 @@ Task<> LoadDriver::SendSearch(Query query, MonotonicTime scheduled_time) {
   HttpRequest request = workload_.requests.CreateSearchRequest(query.vector);
   RequestInterval interval = {.start = loop_.GetTime()};
   const MonotonicTime deadline = scheduled_time + kSearchTimeout;
-  const auto response =
-      co_await client_.Call(std::move(request), deadline, Hedging::kEnabled);
+  const absl::StatusOr<std::string> response =
+      interval.start < deadline
+          ? co_await client_.Call(std::move(request), deadline,
+                                  Hedging::kEnabled)
+          : absl::CancelledError(
+                "not sent, because the generator is overloaded");
   interval.end = loop_.GetTime();
 
   absl::StatusOr<Answer> answer =
