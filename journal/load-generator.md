@@ -88,7 +88,8 @@ trials take 1 to 2 s, and each failed short trial can be repeated: in the first 
 passed. Short trials overestimate. In that run (1M rows, 4 server cores shared with other work) they
 passed at 1,957/s, and the first confirmation to pass was at 853/s. Interference and the growing tail
 were not separated. The steps down grow (5%, 10%, 15%, …) to bound the run time, so a noisy machine
-gives a coarse, low figure.
+gives a coarse, low figure. A limit of seven confirmations was removed after it reported 0 on one
+server core that could sustain about 180/s.
 
 The first run against real nodes had no successful write, because the generator assumed a numeric
 session ID. The searches alone looked excellent. The figure was 0 only because a trial also requires

@@ -14,7 +14,6 @@ constexpr double kResolution = 1.04;
 // A confirmation spans flushes and merges that a short trial may miss. Each
 // failed one lowers the rate by one more step than the previous failure did.
 constexpr double kBackoffStep = 0.05;
-constexpr int kMaxConfirmationCount = 7;
 
 using TrialFunction = absl::FunctionRef<bool(double, TrialKind)>;
 
@@ -44,12 +43,11 @@ double LocateLimit(double rate, TrialFunction run_trial) {
 std::optional<double> FindSustainedRate(double initial_rate,
                                         TrialFunction run_trial) {
   double rate = LocateLimit(initial_rate, run_trial);
-  for (int attempt = 1; attempt <= kMaxConfirmationCount; ++attempt) {
-    if (run_trial(rate, TrialKind::kConfirmation)) return rate;
-    if (rate <= kMinRate) break;
+  for (int attempt = 1; !run_trial(rate, TrialKind::kConfirmation); ++attempt) {
+    if (rate <= kMinRate) return std::nullopt;
     rate = std::max(kMinRate, rate * (1 - (attempt * kBackoffStep)));
   }
-  return std::nullopt;
+  return rate;
 }
 
 }  // namespace sivf

@@ -24,6 +24,13 @@ TEST(RateSearchTest, ReturnsOnlyARateThatPassedAConfirmation) {
   EXPECT_GE(*rate, 3300);
 }
 
+TEST(RateSearchTest, ConfirmsARateFarBelowTheShortTrials) {
+  const auto rate = FindSustainedRate(1000, [](double offered, TrialKind kind) {
+    return offered <= (kind == TrialKind::kShort ? 5000 : 200);
+  });
+  EXPECT_GE(rate.value_or(0), 100);
+}
+
 TEST(RateSearchTest, OneStallDoesNotLowerTheResult) {
   int trial_count = 0;
   const auto rate = FindSustainedRate(1000, [&](double offered, TrialKind) {
