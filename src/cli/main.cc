@@ -5,6 +5,7 @@
 
 #include "cli/bench_command.h"
 #include "cli/command.h"
+#include "cli/etcd_command.h"
 #include "cli/import_command.h"
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
@@ -37,6 +38,7 @@ int main(int argc, char** argv) {
   sivf::AddUpCommand(app);
   sivf::AddDownCommand(app);
   sivf::AddServeCommand(app);
+  sivf::AddEtcdCommand(app);
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);

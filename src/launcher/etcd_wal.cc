@@ -21,6 +21,9 @@ constexpr int64_t kSnapshotRecord = 5;
 constexpr size_t kWordBytes = sizeof(uint64_t);
 constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
 
+// The term of the entries that a member writes before any election.
+constexpr uint64_t kBootstrapTerm = 1;
+
 class WalScanner {
  public:
   // Returns false at a damaged record.
@@ -81,7 +84,7 @@ std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
     const auto mapping = (*file)->Map();
     if (!mapping.ok() || !scanner.ScanFile((*mapping)->GetBytes())) break;
   }
-  if (scanner.GetPosition().index == 0) return std::nullopt;
+  if (scanner.GetPosition().term <= kBootstrapTerm) return std::nullopt;
   return scanner.GetPosition();
 }
 

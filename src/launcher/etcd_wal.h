@@ -17,8 +17,8 @@ struct RaftPosition {
 };
 
 // Returns the position of the last entry before the first damaged record in the
-// write-ahead log of the stopped etcd member with `data_directory`, or nullopt
-// if there is no such entry.
+// write-ahead log of the etcd member with `data_directory`, or nullopt if no
+// leader wrote such an entry.
 std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
                                                  const Path& data_directory);
 

@@ -1,15 +1,12 @@
 #pragma once
 
-#include <cstddef>
-
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
+#include "launcher/etcd_recovery_plan.h"
 #include "launcher/process_table.h"
 
 namespace sivf {
-
-inline constexpr size_t kEtcdMemberCount = 3;
 
 struct LocalEtcdOptions {
   Path executable;

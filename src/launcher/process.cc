@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 #include <optional>
 
@@ -72,6 +75,13 @@ std::vector<char*> GetEnvironmentWithoutEtcdVariables() {
   return variables;
 }
 
+std::vector<char*> GetArgumentPointers(std::vector<std::string>& arguments) {
+  std::vector<char*> pointers;
+  for (std::string& argument : arguments) pointers.push_back(argument.data());
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
 }  // namespace
 
 absl::StatusOr<ProcessIdentity> StartDetachedProcess(
@@ -99,9 +109,7 @@ absl::StatusOr<ProcessIdentity> StartDetachedProcess(
                                             POSIX_SPAWN_SETSIGMASK |
                                             POSIX_SPAWN_SETSIGDEF);
 
-  std::vector<char*> pointers;
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
+  const std::vector<char*> pointers = GetArgumentPointers(arguments);
   pid_t pid = 0;
   if (const int error =
           posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(),
@@ -129,6 +137,39 @@ absl::Status KillProcess(const ProcessIdentity& process) {
   }
   return absl::PermissionDeniedError(
       absl::StrFormat("not permitted to kill process %d", process.pid));
+}
+
+absl::StatusOr<ChildProcess> ChildProcess::Start(
+    std::vector<std::string> arguments) {
+  const std::vector<char*> pointers = GetArgumentPointers(arguments);
+  const std::vector<char*> environment = GetEnvironmentWithoutEtcdVariables();
+  const pid_t parent_pid = getpid();
+  // posix_spawn cannot set the signal for the parent's death.
+  const pid_t pid = access(pointers[0], X_OK) == 0 ? fork() : -1;
+  if (pid < 0) {
+    return MakeFileError("start", arguments[0],
+                         {errno, std::generic_category()});
+  }
+  if (pid > 0) return ChildProcess(pid);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  closefrom(STDERR_FILENO + 1);
+  if (getppid() == parent_pid) {
+    execve(pointers[0], pointers.data(), environment.data());
+  }
+  _exit(EXIT_FAILURE);
+}
+
+bool ChildProcess::HasExited() const {
+  siginfo_t info{};
+  return waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 ||
+         info.si_pid != 0;
+}
+
+bool ChildProcess::WaitForExit() const {
+  int status = 0;
+  waitpid(pid_, &status, 0);
+  return WIFSIGNALED(status) &&
+         (WTERMSIG(status) == SIGKILL || WTERMSIG(status) == SIGTERM);
 }
 
 }  // namespace sivf

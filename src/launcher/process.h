@@ -1,4 +1,4 @@
-// Background processes that outlive the program that starts them.
+// Starting, observing and killing other processes.
 
 #pragma once
 
@@ -35,5 +35,23 @@ ProcessState GetProcessState(const ProcessIdentity& process);
 
 // Sends SIGKILL, which also ends a paused process, unless it has exited.
 absl::Status KillProcess(const ProcessIdentity& process);
+
+// A process that shares its parent's standard streams, and is killed when the
+// thread that started it exits.
+class ChildProcess {
+ public:
+  // Starts the program `arguments[0]` without ETCD_ environment variables.
+  static absl::StatusOr<ChildProcess> Start(std::vector<std::string> arguments);
+
+  bool HasExited() const;
+
+  // Returns whether SIGKILL or SIGTERM ended the process. Call it once.
+  bool WaitForExit() const;
+
+ private:
+  explicit ChildProcess(pid_t pid) : pid_(pid) {}
+
+  pid_t pid_;
+};
 
 }  // namespace sivf

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "base/status.h"
+#include "base/types.h"
+#include "launcher/etcd_recovery_plan.h"
+#include "rpc/network_address.h"
+
+namespace sivf {
+
+struct EtcdMember {
+  // Returns the client address with `offset` added to its port.
+  NetworkAddress GetAddress(uint16_t offset) const;
+  std::string GetClientUrl() const;
+  std::string GetPeerUrl() const;  // Has the port after the client port.
+
+  std::string name;
+  NetworkAddress client_address;
+};
+
+using EtcdMembers = std::array<EtcdMember, kEtcdMemberCount>;
+
+// How a member enters the cluster.
+enum class EtcdStartMode : uint8_t {
+  kBootstrap,
+  // Under its old identity if it has a log; otherwise it must have been added.
+  kJoin,
+  // As the only member, with the committed entries of its log.
+  kForceNewCluster,
+};
+
+struct EtcdProcessOptions {
+  Path executable;
+  Path data_directory;
+  std::string listen_host;
+  Duration election_timeout;
+};
+
+// Returns the command line of member `index`. `configuration` lists the members
+// that the cluster has, which matters only to a member without a log.
+std::vector<std::string> BuildEtcdArguments(
+    const EtcdMembers& members, size_t index, const EtcdProcessOptions& options,
+    EtcdStartMode mode, const EtcdMemberIndexes& configuration = {0, 1, 2});
+
+// Removes a stopped member's data, but not `data_directory`, which may be a
+// mount point.
+absl::Status RemoveEtcdData(const Path& data_directory);
+
+// Returns whether one of the members `indexes` answers a linearizable read.
+// Blocks for up to 2 s.
+bool HasEtcdQuorum(const EtcdMembers& members,
+                   const EtcdMemberIndexes& indexes);
+
+// Removes the stopped member `index` from the configuration and adds it again,
+// because its directory may lack votes and entries that the others rely on.
+// Returns the new configuration. Blocks.
+absl::StatusOr<EtcdMemberIndexes> AssignNewEtcdIdentity(
+    const EtcdMembers& members, size_t index);
+
+// Returns the indexes of all members but `index`.
+EtcdMemberIndexes ListOtherEtcdMembers(size_t index);
+
+}  // namespace sivf

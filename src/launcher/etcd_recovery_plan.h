@@ -1,0 +1,54 @@
+// Decides which stopped members of etcd may start, so that no acknowledged
+// write is lost as long as at most one directory is empty, older or corrupt.
+// journal/etcd-member-recovery.md has the argument.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "launcher/etcd_wal.h"
+
+namespace sivf {
+
+inline constexpr size_t kEtcdMemberCount = 3;
+inline constexpr size_t kEtcdQuorumSize = (kEtcdMemberCount / 2) + 1;
+
+using EtcdMemberIndexes = std::vector<size_t>;
+
+struct EtcdMemberState {
+  bool is_running = false;  // Includes a paused process.
+  // Absent if the member has no usable log. The value matters only while it is
+  // stopped.
+  std::optional<RaftPosition> position;
+};
+
+using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;
+
+struct EtcdRecoveryPlan {
+  enum class Action : uint8_t {
+    // No member has a log: `member_indexes` start as a new cluster.
+    kBootstrap,
+    // `member_indexes` start under their old identities.
+    kRestart,
+    // Once the running `member_indexes` serve, the others get new identities.
+    kAwaitQuorum,
+    // Only the one member in `member_indexes` has a log, which may lack
+    // acknowledged writes.
+    kAwaitConsent,
+  };
+
+  bool operator==(const EtcdRecoveryPlan&) const = default;
+
+  Action action = Action::kAwaitQuorum;
+  EtcdMemberIndexes member_indexes;
+};
+
+// Restarts no more members than a quorum needs, and those with the most recent
+// logs, so that every possible leader has the best log.
+EtcdRecoveryPlan PlanEtcdRecovery(const EtcdMemberStates& states);
+
+}  // namespace sivf

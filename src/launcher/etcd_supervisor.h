@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/status.h"
+#include "launcher/etcd_members.h"
+
+namespace sivf {
+
+// A supervisor reports its member's state on the client port plus this offset.
+inline constexpr uint16_t kEtcdSupervisorPortOffset = 2;
+
+struct EtcdSupervisorOptions {
+  EtcdMembers members;
+  size_t member_index = 0;
+  EtcdProcessOptions process;
+  // Until the member first serves, treats unreachable members as lost, and
+  // continues with one log if no second one exists.
+  bool accepts_data_loss = false;
+};
+
+// Runs one member of etcd as a child process that dies with the calling thread,
+// and starts it again whenever it exits. Before each start it obtains the
+// states of the other members' supervisors and follows PlanEtcdRecovery,
+// logging what it waits for. Returns only on an error.
+absl::Status RunEtcdSupervisor(const EtcdSupervisorOptions& options);
+
+}  // namespace sivf
