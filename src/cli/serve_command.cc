@@ -87,6 +87,12 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
   AddDurationOption<std::chrono::milliseconds>(
       command, "--max-batch-delay-ms", node.coordinator.max_batch_delay,
       "How long a search may wait, under load, to share messages with others");
+  AddDurationOption<std::chrono::milliseconds>(
+      command, "--target-latency-ms", node.coordinator.target_latency,
+      "Median search latency above which further searches are refused");
+  command.add_option("--seed-thresholds", node.coordinator.seeds_thresholds,
+                     "Whether a search asks the workers of its nearest lists "
+                     "first, which saves work and costs a round trip");
   AddDurationOption<std::chrono::seconds>(
       command, "--repair-delay-s", node.controller.repair_delay,
       "How long a node must be absent before its data is rebuilt elsewhere");

@@ -17,7 +17,11 @@ namespace sivf {
 
 struct CoordinatorOptions {
   // How long a search may wait for others to share its messages.
-  Duration max_batch_delay = 4ms;
+  Duration max_batch_delay = 20ms;
+  // The median latency above which a node sheds load.
+  Duration target_latency = 55ms;
+  // Scans the nearest lists first, and sends their threshold with the others.
+  bool seeds_thresholds = true;
 };
 
 // Implements the public API on any node. Holds no state that another node

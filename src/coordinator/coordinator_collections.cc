@@ -44,8 +44,10 @@ Coordinator::Coordinator(const NodeContext& context,
       registry_(registry),
       check_files_(std::move(check_files)),
       fanout_(context),
-      search_context_{context.loop, context.query_executor, fanout_, models},
-      batcher_(search_context_, options.max_batch_delay) {}
+      search_context_{context.loop, context.query_executor, fanout_, models,
+                      options.seeds_thresholds},
+      batcher_(search_context_, options.max_batch_delay,
+               options.target_latency) {}
 
 Service::Result<CollectionDescription> Coordinator::CreateCollection(
     std::string name, proto::CollectionSettings settings) {
@@ -82,7 +84,7 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
       co_await CallWithCollection(
           name, deadline, [&](const CollectionPointer& collection) {
             return ReadFreshSnapshot(
-                *collection, deadline, [&](const ReadScope& scope) {
+                fanout_, *collection, deadline, [&](const ReadScope& scope) {
                   log_node_ids =
                       collection->GetLog().GetStatus().replica_node_ids;
                   return DescribeSnapshot(search_context_, scope);

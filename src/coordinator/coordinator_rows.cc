@@ -88,7 +88,7 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
   co_return co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ReadFreshSnapshot(
-            *collection, deadline, [&](const ReadScope& scope) {
+            fanout_, *collection, deadline, [&](const ReadScope& scope) {
               return LookUpRows(search_context_, scope, ids);
             });
       });

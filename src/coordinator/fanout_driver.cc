@@ -39,7 +39,8 @@ absl::Status MakeMissingSegmentsError(
       missing_segment_ids);
 }
 
-std::vector<SegmentId> GetSegmentIds(const SegmentList& segments) {
+std::vector<SegmentId> GetSegmentIds(
+    const std::vector<const proto::SegmentInfo*>& segments) {
   std::vector<SegmentId> ids(segments.size());
   std::ranges::transform(segments, ids.begin(),
                          &proto::SegmentInfo::segment_id);
@@ -47,33 +48,32 @@ std::vector<SegmentId> GetSegmentIds(const SegmentList& segments) {
 }
 
 Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
-    const ReadScope& scope, const SegmentList& segments,
-    Duration segment_scan_time, SetOperation set_operation) {
+    const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
+    SetOperation set_operation) {
   const MonotonicTime start_time = loop_.GetTime();
-  SegmentFanout fanout(segments, segment_scan_time, tracker_, start_time,
-                       scope.deadline);
+  SegmentFanout fanout(std::move(targets), tracker_, start_time, deadline);
   const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
 
-  while (!fanout.IsComplete() && loop_.GetTime() < scope.deadline) {
+  while (!fanout.IsComplete() && loop_.GetTime() < deadline) {
     const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
     for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
       proto::ReadSegmentsRequest request;
       request.set_collection_id(scope.collection_id);
       request.set_snapshot_index(scope.snapshot.index);
-      for (const proto::SegmentInfo* segment : attempts[i].segments) {
-        request.add_segment_ids(segment->segment_id());
+      for (const ReadTarget& target : attempts[i].targets) {
+        for (const proto::SegmentInfo* segment : target.group->segments) {
+          request.add_segment_ids(segment->segment_id());
+        }
       }
-      set_operation(attempts[i].segments, request);
-      SendRequest(attempts[i], i, request, segment_scan_time, scope.deadline,
-                  inbox);
-      outcome.requests.push_back(
-          {attempts[i].segments, attempts[i].parent_index.has_value()});
+      set_operation(attempts[i].targets, request);
+      SendRequest(attempts[i], i, request, deadline, inbox);
+      outcome.requests.push_back({attempts[i].node_id, attempts[i].targets,
+                                  attempts[i].parent_index.has_value()});
     }
 
-    co_await inbox->reply_arrived.WaitUntil(
-        std::min(next_time, scope.deadline));
+    co_await inbox->reply_arrived.WaitUntil(std::min(next_time, deadline));
     const MonotonicTime now = loop_.GetTime();
     for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
       absl::StatusOr<proto::ReadSegmentsResponse> response =
@@ -108,25 +108,19 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
 void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
                                size_t attempt_index,
                                const proto::ReadSegmentsRequest& request,
-                               Duration segment_scan_time,
                                MonotonicTime deadline,
                                std::shared_ptr<Inbox> inbox) {
-  const size_t segment_count = attempt.segments.size();
-  const MonotonicTime expected_time =
-      attempt.start_time +
-      (segment_scan_time * static_cast<int64_t>(segment_count));
-  tracker_.RecordRequest(attempt.node_id, segment_count, attempt.start_time);
+  tracker_.RecordRequest(attempt.node_id, attempt.work, attempt.start_time);
   transport_.Call(
       attempt.node_id, kReadSegments, request.SerializeAsString(), deadline,
-      [this, node_id = attempt.node_id, attempt_index, segment_count,
-       expected_time,
+      [this, node_id = attempt.node_id, attempt_index, work = attempt.work,
+       start_time = attempt.start_time,
        inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
         const MonotonicTime now = loop_.GetTime();
         if (bytes.ok()) {
-          tracker_.RecordResponse(node_id, segment_count, now - expected_time,
-                                  now);
+          tracker_.RecordResponse(node_id, work, now - start_time, now);
         } else {
-          tracker_.RecordFailure(node_id, segment_count, now);
+          tracker_.RecordFailure(node_id, work, now);
         }
         inbox->replies.push_back({attempt_index, std::move(bytes)});
         inbox->reply_arrived.NotifyAll();

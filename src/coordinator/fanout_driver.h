@@ -18,20 +18,22 @@ namespace sivf {
 struct ReadScope {
   CollectionId collection_id = 0;
   Snapshot snapshot;
+  std::shared_ptr<const SegmentLayout> layout;  // Of `snapshot`.
   MonotonicTime deadline;
 };
 
 // Each requested segment is in exactly one response or is missing.
 struct SegmentReadOutcome {
   struct Request {
-    SegmentList segments;
+    NodeId node_id;
+    ReadTargets targets;
     bool is_retry = false;
     // Absent if the worker failed, was too slow or was superseded.
     std::optional<proto::ReadSegmentsResponse> response;
   };
 
   std::vector<Request> requests;
-  SegmentList missing_segments;
+  std::vector<const proto::SegmentInfo*> missing_segments;
   absl::Status last_error;
 };
 
@@ -40,36 +42,42 @@ absl::Status MakeMissingSegmentsError(
     const std::vector<SegmentId>& missing_segment_ids,
     const absl::Status& last_error);
 
-std::vector<SegmentId> GetSegmentIds(const SegmentList& segments);
+std::vector<SegmentId> GetSegmentIds(
+    const std::vector<const proto::SegmentInfo*>& segments);
 
 // Reads segments from their holders, with hedging and failover. Use it on the
 // event loop.
 class FanoutDriver {
  public:
-  // Sets the operation of the request for the given segments.
+  // Sets the operation of the request for the given targets. It is called in
+  // the order of SegmentReadOutcome::requests.
   using SetOperation =
-      absl::FunctionRef<void(const SegmentList&, proto::ReadSegmentsRequest&)>;
+      absl::FunctionRef<void(const ReadTargets&, proto::ReadSegmentsRequest&)>;
 
   explicit FanoutDriver(const NodeContext& context)
       : loop_(context.loop), transport_(context.transport) {}
 
-  // Yields once all `segments` have answered, or at the scope's deadline.
-  // Yields OutOfRange if the read should be repeated on a newer snapshot.
+  std::shared_ptr<const SegmentLayout> GetLayout(const Snapshot& snapshot) {
+    return layouts_.GetLayout(snapshot.manifest);
+  }
+
+  // Yields once all `targets` have answered, or at `deadline`. Yields
+  // OutOfRange if the read should be repeated on a newer snapshot.
   Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
-      const ReadScope& scope, const SegmentList& segments,
-      Duration segment_scan_time, SetOperation set_operation);
+      const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
+      SetOperation set_operation);
 
  private:
   struct Inbox;
 
   void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
                    const proto::ReadSegmentsRequest& request,
-                   Duration segment_scan_time, MonotonicTime deadline,
-                   std::shared_ptr<Inbox> inbox);
+                   MonotonicTime deadline, std::shared_ptr<Inbox> inbox);
 
   EventLoop& loop_;
   Transport& transport_;
   WorkerTracker tracker_;
+  SegmentLayoutCache layouts_;
 };
 
 }  // namespace sivf

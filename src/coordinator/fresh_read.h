@@ -14,7 +14,8 @@ namespace sivf {
 // a worker no longer retains that one.
 template <typename Read>
 std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
-    Collection& collection, MonotonicTime deadline, Read read) {
+    FanoutDriver& fanout, Collection& collection, MonotonicTime deadline,
+    Read read) {
   while (true) {
     absl::StatusOr<Snapshot> snapshot =
         co_await collection.GetFreshSnapshot(deadline);
@@ -26,7 +27,8 @@ std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
     if (snapshot->manifest->is_dropped()) {
       co_return absl::NotFoundError("the collection was deleted");
     }
-    const ReadScope scope{collection.GetId(), *std::move(snapshot), deadline};
+    const ReadScope scope{collection.GetId(), *snapshot,
+                          fanout.GetLayout(*snapshot), deadline};
     auto result = co_await read(scope);
     if (!absl::IsOutOfRange(result.status())) co_return result;
   }

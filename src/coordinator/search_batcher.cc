@@ -13,19 +13,14 @@ namespace {
 // A batch of this size gains little from growing further.
 constexpr size_t kFullBatchQueryCount = 256;
 
-// Bounds the memory of the admitted searches. A query weighs 1 per started
-// kHitsPerWeight hits.
-constexpr size_t kMaxAdmittedWeight = 8192;
-constexpr size_t kHitsPerWeight = 100;
+// A batch costs one or two messages per worker. Waiting this long per worker
+// keeps their share of a busy node's time roughly constant.
+constexpr Duration kDelayPerWorker = 500us;
 
 // The end of a timeout is reserved for completing a partial result or a refusal
 // that names the missing segments.
 constexpr Duration kMaxReservedTime = 50ms;
 constexpr int kReservedTimeDivisor = 10;
-
-size_t GetWeight(size_t query_count, const SearchOptions& options) {
-  return query_count * ((options.k + kHitsPerWeight - 1) / kHitsPerWeight);
-}
 
 // Returns the results of one request, or its first refusal.
 SearchBatcher::Results TakeResults(
@@ -44,13 +39,10 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline) {
   const size_t query_count = queries.GetRowCount();
-  const size_t weight = GetWeight(query_count, options);
-  // One request may exceed the limit, so that a heavy one is never starved.
-  if (admitted_weight_ >= kMaxAdmittedWeight) {
+  if (!admission_.TryAdmit(query_count * options.k)) {
     co_return absl::ResourceExhaustedError(
         "this node has too many searches in progress");
   }
-  admitted_weight_ += weight;
 
   const Key key{collection->GetId(), options};
   Queue& queue = queues_[key];
@@ -61,20 +53,28 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
                             queries.values.end());
   batch.query_count += query_count;
   batch.deadline = std::min(batch.deadline, deadline);
-  batch.requests.push_back({query_count, results});
+  batch.requests.push_back({query_count, deadline - options.timeout, results});
 
   if (queue.running_batch_count == 0 ||
       batch.query_count >= kFullBatchQueryCount) {
     StartPendingBatch(key);
   } else if (queue.timer_id == 0) {
     queue.timer_id = context_.loop.StartTimer(
-        context_.loop.GetTime() +
-            std::min(max_delay_, options.timeout / kReservedTimeDivisor),
+        context_.loop.GetTime() + GetBatchDelay(*batch.collection, options),
         [this, key] { StartPendingBatch(key); });
   }
   static const auto* const timeout_error = new absl::Status(
       absl::DeadlineExceededError("the search did not finish in timeout_ms"));
   co_return co_await results.WaitUntil(deadline, *timeout_error);
+}
+
+Duration SearchBatcher::GetBatchDelay(const Collection& collection,
+                                      const SearchOptions& options) const {
+  const auto worker_count = static_cast<Duration::rep>(
+      context_.fanout.GetLayout(collection.GetLatestSnapshot())
+          ->GetWorkerCount());
+  return std::min({max_delay_, kDelayPerWorker * (worker_count + 1),
+                   options.timeout / kReservedTimeDivisor});
 }
 
 void SearchBatcher::StartPendingBatch(const Key& key) {
@@ -89,7 +89,7 @@ Task<> SearchBatcher::RunBatch(Key key, Batch batch) {
   const Duration reserved_time =
       std::min(kMaxReservedTime, options.timeout / kReservedTimeDivisor);
   auto outcomes = co_await ReadFreshSnapshot(
-      *batch.collection, batch.deadline - reserved_time,
+      context_.fanout, *batch.collection, batch.deadline - reserved_time,
       [&](const ReadScope& scope) {
         const size_t dimension =
             scope.snapshot.manifest->settings().dimension();
@@ -97,14 +97,16 @@ Task<> SearchBatcher::RunBatch(Key key, Batch batch) {
                               options, batch.deadline);
       });
 
+  const MonotonicTime now = context_.loop.GetTime();
   for (size_t begin = 0; const Batch::Request& request : batch.requests) {
     request.results.Resolve(outcomes.ok()
                                 ? TakeResults(std::span(*outcomes).subspan(
                                       begin, request.query_count))
                                 : outcomes.status());
     begin += request.query_count;
+    admission_.Release(request.query_count * options.k,
+                       now - request.arrival_time, now);
   }
-  admitted_weight_ -= GetWeight(batch.query_count, options);
 
   Queue& queue = queues_.at(key);
   if (--queue.running_batch_count > 0) co_return;

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "base/status.h"
+#include "coordinator/admission_controller.h"
 #include "coordinator/segment_search.h"
 #include "coordinator/service.h"
 #include "metadata/collection.h"
@@ -22,9 +23,11 @@ class SearchBatcher {
  public:
   using Results = absl::StatusOr<std::vector<SearchResult>>;
 
-  // A search waits at most `max_delay` for others to join it.
-  SearchBatcher(SearchContext context, Duration max_delay)
-      : context_(context), max_delay_(max_delay) {}
+  // A search waits at most `max_delay` for others to join it. Searches are
+  // refused while a standing queue keeps latency above `target_latency`.
+  SearchBatcher(SearchContext context, Duration max_delay,
+                Duration target_latency)
+      : context_(context), max_delay_(max_delay), admission_(target_latency) {}
 
   // Yields by `deadline`, on a snapshot that includes every write acknowledged
   // before this call. Requires valid queries.
@@ -36,6 +39,7 @@ class SearchBatcher {
   struct Batch {
     struct Request {
       size_t query_count;
+      MonotonicTime arrival_time;
       Promise<Results> results;
     };
 
@@ -55,13 +59,15 @@ class SearchBatcher {
 
   using Key = std::pair<CollectionId, SearchOptions>;
 
+  Duration GetBatchDelay(const Collection& collection,
+                         const SearchOptions& options) const;
   void StartPendingBatch(const Key& key);
   Task<> RunBatch(Key key, Batch batch);
 
   const SearchContext context_;
   const Duration max_delay_;
   std::map<Key, Queue> queues_;
-  size_t admitted_weight_ = 0;
+  AdmissionController admission_;
 };
 
 }  // namespace sivf

@@ -1,20 +1,22 @@
 #include "coordinator/segment_fanout.h"
 
 #include <algorithm>
+#include <functional>
+#include <string_view>
 #include <utility>
 
 #include "base/status.h"
 
 namespace sivf {
 
-SegmentFanout::SegmentFanout(const SegmentList& segments,
-                             Duration segment_scan_time, WorkerTracker& tracker,
+SegmentFanout::SegmentFanout(ReadTargets targets, WorkerTracker& tracker,
                              MonotonicTime now, MonotonicTime deadline)
-    : segment_scan_time_(segment_scan_time),
-      unconditional_hedge_age_((deadline - now) / 4),
+    : unconditional_hedge_age_((deadline - now) / 4),
       tracker_(tracker),
-      unanswered_count_(segments.size()) {
-  const SegmentList unassigned = AddAttempts(segments, std::nullopt, now);
+      unanswered_count_(targets.size()) {
+  // Assigning the largest first lets the small ones even out the load.
+  std::ranges::sort(targets, std::greater(), &ReadTarget::work);
+  const ReadTargets unassigned = AddAttempts(targets, std::nullopt, now);
   SIVF_CHECK(unassigned.empty());
 }
 
@@ -32,8 +34,7 @@ void SegmentFanout::HandleOutcome(size_t attempt_index, bool is_success,
     if (!IsAncestor(attempt_index, index)) continue;
     Attempt& descendant = attempts_[index];
     descendant.state = State::kSuperseded;
-    unanswered_count_ -=
-        std::exchange(descendant.unretried_segments, {}).size();
+    unanswered_count_ -= std::exchange(descendant.unretried_targets, {}).size();
   }
   attempt.state = State::kAccepted;
 }
@@ -42,13 +43,13 @@ MonotonicTime SegmentFanout::HandleTimeout(MonotonicTime now) {
   MonotonicTime next_time = MonotonicTime::max();
   // AddAttempts invalidates references, and the new attempts are visited too.
   for (size_t index = 0; index < attempts_.size(); ++index) {
-    if (attempts_[index].unretried_segments.empty()) continue;
+    if (attempts_[index].unretried_targets.empty()) continue;
     if (attempts_[index].retry_time <= now) {
       if (attempts_[index].state == State::kFailed ||
           TryChargeHedge(attempts_[index], now)) {
-        SegmentList unassigned = AddAttempts(
-            std::exchange(attempts_[index].unretried_segments, {}), index, now);
-        attempts_[index].unretried_segments = std::move(unassigned);
+        ReadTargets unassigned = AddAttempts(
+            std::exchange(attempts_[index].unretried_targets, {}), index, now);
+        attempts_[index].unretried_targets = std::move(unassigned);
       }
       attempts_[index].retry_time = now + kRetryInterval;
     }
@@ -62,29 +63,37 @@ bool SegmentFanout::HasOutstandingAttempt() const {
          0;
 }
 
-SegmentList SegmentFanout::GetMissingSegments() const {
-  SegmentList missing;
+std::vector<const proto::SegmentInfo*> SegmentFanout::GetMissingSegments()
+    const {
+  std::vector<const proto::SegmentInfo*> missing;
   for (const Attempt& attempt : attempts_) {
-    missing.insert(missing.end(), attempt.unretried_segments.begin(),
-                   attempt.unretried_segments.end());
+    for (const ReadTarget& target : attempt.unretried_targets) {
+      std::ranges::copy(target.group->segments, std::back_inserter(missing));
+    }
   }
   std::ranges::sort(missing, {}, &proto::SegmentInfo::segment_id);
   return missing;
 }
 
-SegmentList SegmentFanout::AddAttempts(const SegmentList& segments,
+ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
                                        std::optional<size_t> parent_index,
                                        MonotonicTime now) {
   struct Assignment {
+    WorkerTracker::Cost GetCost() const {
+      return {cost.first,
+              cost.second + (targets.empty() ? kMessageWork : work)};
+    }
+
     bool is_eligible = false;
     WorkerTracker::Cost cost;
-    SegmentList segments;
+    ReadTargets targets;
+    Duration work{};
   };
-  std::map<NodeId, Assignment> assignments;
-  SegmentList unassigned;
-  for (const proto::SegmentInfo* segment : segments) {
+  std::map<std::string_view, Assignment> assignments;
+  ReadTargets unassigned;
+  for (const ReadTarget& target : targets) {
     Assignment* best = nullptr;
-    for (const NodeId& node_id : segment->node_ids()) {
+    for (const NodeId& node_id : target.group->node_ids) {
       const auto [entry, is_new] = assignments.try_emplace(node_id);
       Assignment& assignment = entry->second;
       if (is_new) {
@@ -92,29 +101,29 @@ SegmentList SegmentFanout::AddAttempts(const SegmentList& segments,
         assignment.cost = tracker_.GetCost(node_id, now);
       }
       if (assignment.is_eligible &&
-          (best == nullptr || assignment.cost < best->cost)) {
+          (best == nullptr || assignment.GetCost() < best->GetCost())) {
         best = &assignment;
       }
     }
     if (best == nullptr) {
-      unassigned.push_back(segment);
+      unassigned.push_back(target);
     } else {
-      best->segments.push_back(segment);
-      ++best->cost.second;
+      best->targets.push_back(target);
+      best->work += target.work;
     }
   }
 
   for (const auto& [node_id, assignment] : assignments) {
-    if (assignment.segments.empty()) continue;
-    const Duration scan_time =
-        segment_scan_time_ * static_cast<int64_t>(assignment.segments.size());
+    if (assignment.targets.empty()) continue;
+    const Duration work = assignment.work + kMessageWork;
     attempts_.push_back(
-        {.node_id = node_id,
-         .segments = assignment.segments,
+        {.node_id = NodeId(node_id),
+         .targets = assignment.targets,
+         .work = work,
          .parent_index = parent_index,
          .start_time = now,
-         .unretried_segments = assignment.segments,
-         .retry_time = now + std::min(scan_time + tracker_.GetHedgeDelay(),
+         .unretried_targets = assignment.targets,
+         .retry_time = now + std::min(work + tracker_.GetHedgeDelay(),
                                       unconditional_hedge_age_)});
   }
   return unassigned;

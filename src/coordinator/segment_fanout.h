@@ -7,18 +7,24 @@
 #include <vector>
 
 #include "base/types.h"
+#include "coordinator/segment_layout.h"
 #include "coordinator/worker_tracker.h"
-#include "sivf/manifest.pb.h"
 
 namespace sivf {
 
-using SegmentList = std::vector<const proto::SegmentInfo*>;
+// A group that a read needs, and the expected time to read it.
+struct ReadTarget {
+  const SegmentGroup* group = nullptr;
+  Duration work{};
+};
 
-// Decides which holder is asked for each segment of one read, when to hedge and
+using ReadTargets = std::vector<ReadTarget>;
+
+// Decides which holder is asked for each target of one read, when to hedge and
 // when to fail over. Performs no I/O and reads no clock. Not thread-safe.
 //
-// A worker merges the segments of a request into one response, so responses
-// must not overlap. A retry therefore covers a subset of the attempt that it
+// A worker merges the targets of a request into one response, so responses must
+// not overlap. A retry therefore covers a subset of the attempt that it
 // repeats. The attempts form a forest, in which a response supersedes its
 // descendants.
 class SegmentFanout {
@@ -26,29 +32,32 @@ class SegmentFanout {
   enum class State : uint8_t {
     kOutstanding,
     kFailed,
-    kAccepted,    // The accepted attempts have no segment in common.
+    kAccepted,    // The accepted attempts have no target in common.
     kSuperseded,  // An ancestor has answered.
   };
 
   // One request to one worker.
   struct Attempt {
     NodeId node_id;
-    SegmentList segments;
+    ReadTargets targets;
+    Duration work{};  // Of the targets and the message.
     std::optional<size_t> parent_index;
     State state = State::kOutstanding;
     MonotonicTime start_time;
-    // Those of `segments` that no later attempt covers, and when to retry them.
-    SegmentList unretried_segments;
+    // Those of `targets` that no later attempt covers, and when to retry them.
+    ReadTargets unretried_targets;
     MonotonicTime retry_time;
   };
 
   // A worker that failed is not asked again within this time.
-  static constexpr Duration kRetryInterval = 20ms;
+  static constexpr Duration kRetryInterval = 10ms;
 
-  // `segment_scan_time` is the expected work per segment, which delays hedges.
-  // The segments and `tracker` must outlive this object.
-  SegmentFanout(const SegmentList& segments, Duration segment_scan_time,
-                WorkerTracker& tracker, MonotonicTime now,
+  // What one more request costs both sides, which makes small reads prefer few
+  // workers.
+  static constexpr Duration kMessageWork = 200us;
+
+  // The groups and `tracker` must outlive this object.
+  SegmentFanout(ReadTargets targets, WorkerTracker& tracker, MonotonicTime now,
                 MonotonicTime deadline);
 
   // Attempts are only appended. The caller sends each new one at once.
@@ -65,12 +74,12 @@ class SegmentFanout {
   bool HasOutstandingAttempt() const;
 
   // Returns the segments that no accepted attempt covers, by ascending ID.
-  SegmentList GetMissingSegments() const;
+  std::vector<const proto::SegmentInfo*> GetMissingSegments() const;
 
  private:
-  // Appends one attempt per chosen holder. Returns the segments for which no
+  // Appends one attempt per chosen holder. Returns the targets for which no
   // holder is eligible.
-  SegmentList AddAttempts(const SegmentList& segments,
+  ReadTargets AddAttempts(const ReadTargets& targets,
                           std::optional<size_t> parent_index,
                           MonotonicTime now);
 
@@ -82,7 +91,6 @@ class SegmentFanout {
 
   bool IsAncestor(size_t ancestor_index, size_t attempt_index) const;
 
-  const Duration segment_scan_time_;
   // An attempt this old is hedged whatever the budget, so that an unresponsive
   // worker never causes a refusal.
   const Duration unconditional_hedge_age_;

@@ -18,20 +18,23 @@ using testing::ElementsAre;
 
 constexpr MonotonicTime kStart{1h};
 constexpr MonotonicTime kDeadline = kStart + 1s;
-constexpr MonotonicTime kHedgeTime = kStart + WorkerTracker::kMinHedgeDelay;
+constexpr MonotonicTime kHedgeTime =
+    kStart + SegmentFanout::kMessageWork + WorkerTracker::kMinHedgeDelay;
 
 class SegmentFanoutTest : public testing::Test {
  protected:
   // Segment i + 1 is held by the nodes named by the letters of `holders[i]`.
   SegmentFanout StartFanout(const std::vector<std::string>& holders) {
-    SegmentList segments;
+    ReadTargets targets;
     for (const std::string& letters : holders) {
-      proto::SegmentInfo& segment = storage_.emplace_back();
-      segment.set_segment_id(segments.size() + 1);
-      for (const char letter : letters) segment.add_node_ids(NodeId(1, letter));
-      segments.push_back(&segment);
+      proto::SegmentInfo& segment = segments_.emplace_back();
+      segment.set_segment_id(targets.size() + 1);
+      SegmentGroup& group = groups_.emplace_back();
+      group.segments = {&segment};
+      for (const char letter : letters) group.node_ids.emplace_back(1, letter);
+      targets.push_back({&group});
     }
-    return {segments, Duration::zero(), tracker_, kStart, kDeadline};
+    return {targets, tracker_, kStart, kDeadline};
   }
 
   static std::string GetAskedNodes(const SegmentFanout& fanout) {
@@ -40,19 +43,24 @@ class SegmentFanoutTest : public testing::Test {
     return letters;
   }
 
-  std::deque<proto::SegmentInfo> storage_;
+  std::deque<proto::SegmentInfo> segments_;
+  std::deque<SegmentGroup> groups_;
   WorkerTracker tracker_;
 };
 
 TEST_F(SegmentFanoutTest, PrefersHolderWithLessOutstandingWork) {
-  tracker_.RecordRequest("a", 5, kStart);
+  tracker_.RecordRequest("a", 5ms, kStart);
   EXPECT_EQ(GetAskedNodes(StartFanout({"ab", "ac"})), "bc");
 }
 
 TEST_F(SegmentFanoutTest, AvoidsSilentHolderDespiteLessOutstandingWork) {
-  tracker_.RecordRequest("a", 1, kStart - 1s);
-  tracker_.RecordRequest("b", 100, kStart);
+  tracker_.RecordRequest("a", 1ms, kStart - 1s);
+  tracker_.RecordRequest("b", 100ms, kStart);
   EXPECT_EQ(GetAskedNodes(StartFanout({"ab"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, SendsSmallReadToFewWorkers) {
+  EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "b");
 }
 
 TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
@@ -65,8 +73,8 @@ TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
 }
 
 TEST_F(SegmentFanoutTest, LateResponseSupersedesItsHedges) {
-  tracker_.RecordRequest("b", 5, kStart);
-  tracker_.RecordRequest("c", 5, kStart);
+  tracker_.RecordRequest("b", 5ms, kStart);
+  tracker_.RecordRequest("c", 5ms, kStart);
   SegmentFanout fanout = StartFanout({"ab", "ac"});
   ASSERT_EQ(fanout.HandleTimeout(kStart), kHedgeTime);
   fanout.HandleTimeout(kHedgeTime);
@@ -110,8 +118,9 @@ TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
     std::vector<SegmentId> accepted_ids;
     for (const auto& attempt : attempts) {
       if (attempt.state != State::kAccepted) continue;
-      std::ranges::copy(GetSegmentIds(attempt.segments),
-                        std::back_inserter(accepted_ids));
+      for (const ReadTarget& target : attempt.targets) {
+        accepted_ids.push_back(target.group->segments.front()->segment_id());
+      }
     }
     ASSERT_THAT(accepted_ids, testing::UnorderedElementsAre(2, 3, 4, 6, 7, 8));
     ASSERT_THAT(GetSegmentIds(fanout.GetMissingSegments()), ElementsAre(1, 5));

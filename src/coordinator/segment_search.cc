@@ -1,16 +1,14 @@
 #include "coordinator/segment_search.h"
 
 #include <algorithm>
-#include <chrono>
+#include <cstring>
 #include <numeric>
 #include <span>
 #include <utility>
 
 #include "base/async.h"
-#include "base/bytes.h"
 #include "coordinator/query_chunks.h"
-#include "kernels/top_k.h"
-#include "metadata/manifest.h"
+#include "coordinator/scan_round.h"
 
 namespace sivf {
 namespace {
@@ -20,247 +18,165 @@ constexpr uint32_t kWideningFactor = 4;
 // Queries are divided among fan-outs so that no message is larger than this.
 constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
 
-// Rough scan costs per vector component. They only delay hedges.
-using Picoseconds = std::chrono::duration<double, std::pico>;
-constexpr Picoseconds kQuantizedComponentTime{5};
-constexpr Picoseconds kExactComponentTime{200};
+// The groups of the nearest 1/32 of the lists form the seed round, which is
+// worthwhile only if the threshold spares several workers their own top k. See
+// journal/threshold-seeding.md.
+constexpr size_t kListsPerSeedList = 32;
+constexpr size_t kMinSeededWorkerCount = 6;
 
-// The properties of a snapshot's segments that determine routing.
-struct SegmentSetSummary {
-  bool has_one_fingerprint = true;
-  uint32_t max_list_count = 0;
-  uint64_t row_count = 0;
-};
+// The seed round may use this fraction of the remaining time, so that the other
+// workers are asked even if a group does not answer.
+constexpr int kSeedTimeDivisor = 4;
 
-SegmentSetSummary SummarizeSegments(const proto::Manifest& manifest) {
-  SegmentSetSummary summary;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    summary.has_one_fingerprint &=
-        segment.fingerprint() == manifest.segments(0).fingerprint();
-    summary.max_list_count =
-        std::max(summary.max_list_count,
-                 FindModel(manifest, segment.fingerprint())->list_count());
-    summary.row_count += segment.row_count();
-  }
-  return summary;
-}
-
-// The arguments of SearchSegments and the state that its rounds share.
+// The arguments of SearchSegments and the state that its passes share.
 struct Search {
   const SearchContext& context;
   const ReadScope& scope;
   MatrixView queries;
   const SearchOptions& options;
-  SegmentSetSummary summary;
-  std::shared_ptr<const RoutingModel> shared_model;  // Null if workers route.
+  // Both are empty if workers route.
+  std::string fingerprint;
+  std::shared_ptr<const RoutingModel> model;
   std::vector<SegmentMatches> matches;
 };
 
-// One fan-out for some of a search's queries at one probe count. A "position"
-// is an index into `query_indexes`.
-class ScanRound {
- public:
-  ScanRound(Search& search, std::span<const size_t> query_indexes,
-            uint32_t probe_count)
-      : search_(search),
-        query_indexes_(query_indexes),
-        probe_count_(probe_count) {}
-
-  // Replaces the matches of the round's queries.
-  static Task<absl::Status> Run(ScanRound round) {
-    SIVF_CO_RETURN_IF_ERROR(co_await round.SelectLists());
-    SIVF_CO_ASSIGN_OR_RETURN(SegmentReadOutcome outcome,
-                             co_await round.search_.context.fanout.ReadSegments(
-                                 round.search_.scope, round.GetProbedSegments(),
-                                 round.EstimateSegmentScanTime(),
-                                 [&](const SegmentList& segments,
-                                     proto::ReadSegmentsRequest& request) {
-                                   round.FillScan(segments,
-                                                  *request.mutable_scan());
-                                 }));
-    co_return round.RecordOutcome(
-        std::make_shared<SegmentReadOutcome>(std::move(outcome)));
-  }
-
- private:
-  Task<absl::Status> SelectLists() {
-    if (search_.shared_model == nullptr) co_return absl::OkStatus();
-    list_ids_.resize(query_indexes_.size() * probe_count_);
-    const bool is_finished = co_await RunQueryChunks(
-        search_.context.loop, search_.context.executor, query_indexes_.size(),
-        search_.scope.deadline, [this](size_t begin, size_t count) {
-          RowBatch chunk{search_.queries.dimension};
-          for (const size_t index : query_indexes_.subspan(begin, count)) {
-            chunk.AppendRow(index, search_.queries.GetRow(index));
-          }
-          std::ranges::copy(search_.shared_model->SelectLists(
-                                chunk.GetVectors(), probe_count_),
-                            &list_ids_[begin * probe_count_]);
-        });
-    co_return is_finished
-        ? absl::OkStatus()
-        : absl::DeadlineExceededError("the deadline passed during routing");
-  }
-
-  std::span<const ListId> GetListIds(size_t position) const {
-    return std::span(list_ids_).subspan(position * probe_count_, probe_count_);
-  }
-
-  // Returns false if the segment is known to hold none of the query's lists.
-  bool IsProbed(const proto::SegmentInfo& segment, size_t position) const {
-    return search_.shared_model == nullptr ||
-           std::ranges::any_of(GetListIds(position), [&](ListId list_id) {
-             return segment.list_begin() <= list_id &&
-                    list_id < segment.list_end();
-           });
-  }
-
-  SegmentList GetProbedSegments() const {
-    SegmentList probed;
-    for (const auto& segment : search_.scope.snapshot.manifest->segments()) {
-      for (size_t position = 0; position < query_indexes_.size(); ++position) {
-        if (!IsProbed(segment, position)) continue;
-        probed.push_back(&segment);
-        break;
-      }
-    }
-    return probed;
-  }
-
-  // Returns the positions of the queries that probe any of `segments`.
-  std::vector<size_t> GetProbingPositions(const SegmentList& segments) const {
-    std::vector<size_t> positions;
-    for (size_t position = 0; position < query_indexes_.size(); ++position) {
-      if (std::ranges::any_of(segments, [&](const proto::SegmentInfo* segment) {
-            return IsProbed(*segment, position);
-          })) {
-        positions.push_back(position);
-      }
-    }
-    return positions;
-  }
-
-  Duration EstimateSegmentScanTime() const {
-    const SegmentSetSummary& summary = search_.summary;
-    const double list_row_count =
-        static_cast<double>(summary.row_count) / summary.max_list_count /
-        search_.scope.snapshot.manifest->segments_size();
-    const auto components_per_row =
-        static_cast<double>(query_indexes_.size() * search_.queries.dimension);
-    return std::chrono::duration_cast<Duration>(
-        (search_.options.is_exact ? kExactComponentTime
-                                  : kQuantizedComponentTime) *
-        (list_row_count * probe_count_ * components_per_row));
-  }
-
-  void FillScan(const SegmentList& segments, proto::ScanQueries& scan) const {
-    scan.set_k(search_.options.k);
-    scan.set_is_exact(search_.options.is_exact);
-    scan.set_probe_count(probe_count_);
-    scan.set_disable_memoization(search_.options.force_per_segment_routing);
-    if (search_.shared_model != nullptr) {
-      scan.set_fingerprint(search_.shared_model->GetFingerprint());
-    }
-    for (const size_t position : GetProbingPositions(segments)) {
-      scan.mutable_vectors()->append(
-          ViewAsBytes(search_.queries.GetRow(query_indexes_[position])));
-      if (search_.shared_model != nullptr) {
-        scan.mutable_list_ids()->append(ViewAsBytes(GetListIds(position)));
-      }
-    }
-  }
-
-  SegmentMatches& GetMatches(size_t position) const {
-    return search_.matches[query_indexes_[position]];
-  }
-
-  absl::Status RecordOutcome(
-      const std::shared_ptr<const SegmentReadOutcome>& outcome) const {
-    for (size_t position = 0; position < query_indexes_.size(); ++position) {
-      SegmentMatches& matches = GetMatches(position);
-      matches.outcome = outcome;
-      matches.candidate_arrays.clear();
-      matches.result.stats.probe_count = probe_count_;
-      matches.result.stats.worker_count = 0;
-      if (search_.shared_model != nullptr) ++matches.result.stats.routing_count;
-      for (const proto::SegmentInfo* segment : outcome->missing_segments) {
-        if (IsProbed(*segment, position)) {
-          matches.result.missing_segment_ids.push_back(segment->segment_id());
-        }
-      }
-    }
-    for (const SegmentReadOutcome::Request& request : outcome->requests) {
-      const std::vector<size_t> positions =
-          GetProbingPositions(request.segments);
-      for (const size_t position : positions) {
-        if (!request.is_retry) ++GetMatches(position).result.stats.worker_count;
-      }
-      if (request.response.has_value()) {
-        SIVF_RETURN_IF_ERROR(
-            RecordResults(request.response->scan(), positions));
-      }
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status RecordResults(const proto::ScanResults& results,
-                             const std::vector<size_t>& positions) const {
-    const auto& counts = results.candidate_counts();
-    std::string_view candidates = results.candidates();
-    if (std::cmp_not_equal(counts.size(), positions.size()) ||
-        results.scanned_row_counts_size() != counts.size() ||
-        std::accumulate(counts.begin(), counts.end(), size_t{0}) *
-                sizeof(Candidate) !=
-            candidates.size()) {
-      return absl::UnavailableError("a worker's scan results are malformed");
-    }
-    for (int i = 0; i < counts.size(); ++i) {
-      SegmentMatches& matches = GetMatches(positions[i]);
-      const size_t byte_count = counts[i] * sizeof(Candidate);
-      matches.candidate_arrays.push_back(candidates.substr(0, byte_count));
-      candidates.remove_prefix(byte_count);
-      matches.result.stats.routing_count += results.routing_count();
-      matches.result.stats.scanned_row_count += results.scanned_row_counts(i);
-    }
-    return absl::OkStatus();
-  }
-
-  Search& search_;
-  std::span<const size_t> query_indexes_;
-  uint32_t probe_count_;
-  std::vector<ListId> list_ids_;  // `probe_count_` per position, if shared.
+// A query's lists in two parts, each nearest first.
+struct QueryPlan {
+  std::vector<ProbedList> seed_lists;
+  std::vector<ProbedList> other_lists;
 };
 
-Task<absl::Status> ScanQueries(Search& search,
-                               std::span<const size_t> query_indexes,
-                               uint32_t probe_count) {
+QueryPlan PlanQuery(const SegmentLayout& layout,
+                    std::span<const ListId> list_ids, bool may_seed) {
+  QueryPlan plan;
+  plan.other_lists.reserve(list_ids.size());
+  const size_t nearest_count =
+      may_seed ? (list_ids.size() / kListsPerSeedList) + 1 : 0;
+  std::vector<uint32_t> seed_groups;
+  for (size_t rank = 0; rank < list_ids.size(); ++rank) {
+    const ProbedList list{list_ids[rank], layout.FindInterval(list_ids[rank])};
+    const auto group = layout.GetMajorityGroup(list.interval_index);
+    if (group.has_value() && rank < nearest_count)
+      seed_groups.push_back(*group);
+    const bool is_seed = std::ranges::count(seed_groups, group) > 0;
+    (is_seed ? plan.seed_lists : plan.other_lists).push_back(list);
+  }
+  if (plan.other_lists.empty()) std::swap(plan.seed_lists, plan.other_lists);
+  return plan;
+}
+
+Task<absl::StatusOr<std::vector<QueryPlan>>> RouteQueries(
+    const Search& search, std::span<const size_t> query_indexes,
+    uint32_t probe_count) {
+  std::vector<QueryPlan> plans(query_indexes.size());
+  if (search.model == nullptr) co_return plans;
+  const SegmentLayout& layout = *search.scope.layout;
+  // With a second round, a query for all lists could outlast its snapshot.
+  const bool may_seed = search.context.seeds_thresholds &&
+                        layout.GetWorkerCount() >= kMinSeededWorkerCount &&
+                        probe_count < layout.GetMaxListCount();
+  const bool is_finished = co_await RunQueryChunks(
+      search.context.loop, search.context.executor, query_indexes.size(),
+      search.scope.deadline, [&](size_t begin, size_t count) {
+        RowBatch chunk{search.queries.dimension};
+        for (const size_t index : query_indexes.subspan(begin, count)) {
+          chunk.AppendRow(index, search.queries.GetRow(index));
+        }
+        const std::vector<ListId> list_ids =
+            search.model->SelectLists(chunk.GetVectors(), probe_count);
+        for (size_t i = 0; i < count; ++i) {
+          plans[begin + i] = PlanQuery(
+              layout, std::span(list_ids).subspan(i * probe_count, probe_count),
+              may_seed);
+        }
+      });
+  if (is_finished) co_return plans;
+  co_return absl::DeadlineExceededError("the deadline passed during routing");
+}
+
+void DiscardCandidates(SegmentMatches& matches) {
+  matches.candidate_arrays.clear();
+  matches.result.missing_segment_ids.clear();
+}
+
+// Replaces the matches of the given queries by those of `probe_count` lists.
+//
+// The nearest lists are scanned first. Their k-th key bounds that of the
+// result, so the other workers rerank and return only rows that can still win.
+Task<absl::Status> ProbeLists(Search& search,
+                              std::span<const size_t> query_indexes,
+                              uint32_t probe_count) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<QueryPlan> plans,
+      co_await RouteQueries(search, query_indexes, probe_count));
+  const ReadScope& scope = search.scope;
+  const MonotonicTime now = search.context.loop.GetTime();
+  ScanRound seed_round{search.options, search.fingerprint, probe_count,
+                       now + ((scope.deadline - now) / kSeedTimeDivisor)};
+  ScanRound main_round{search.options, search.fingerprint, probe_count,
+                       scope.deadline};
+  for (size_t i = 0; i < plans.size(); ++i) {
+    SegmentMatches& matches = search.matches[query_indexes[i]];
+    DiscardCandidates(matches);
+    matches.result.stats.probe_count = probe_count;
+    if (search.model != nullptr) ++matches.result.stats.routing_count;
+    RoundQuery query{.vector = search.queries.GetRow(query_indexes[i]),
+                     .lists = plans[i].seed_lists,
+                     .matches = &matches};
+    if (!query.lists.empty()) seed_round.queries.push_back(query);
+    main_round.queries.push_back(query);
+  }
+  if (!seed_round.queries.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await RunScanRound(search.context.fanout, scope, seed_round));
+  }
+
+  for (size_t i = 0; i < plans.size(); ++i) {
+    RoundQuery& query = main_round.queries[i];
+    auto& [seed_lists, other_lists] = plans[i];
+    if (!query.matches->result.missing_segment_ids.empty()) {
+      DiscardCandidates(*query.matches);
+      other_lists.insert(other_lists.begin(), seed_lists.begin(),
+                         seed_lists.end());
+    }
+    query.lists = other_lists;
+    query.max_key =
+        MergeCandidates(*query.matches, search.options.k).GetThreshold();
+  }
+  co_return co_await RunScanRound(search.context.fanout, scope, main_round);
+}
+
+Task<absl::Status> ProbeListsInChunks(Search& search,
+                                      std::span<const size_t> query_indexes,
+                                      uint32_t probe_count) {
   const size_t query_bytes = (search.options.k * sizeof(Candidate)) +
                              (probe_count * sizeof(ListId)) +
                              (search.queries.dimension * sizeof(float));
-  std::vector<Task<absl::Status>> rounds;
+  std::vector<Task<absl::Status>> chunks;
   while (!query_indexes.empty()) {
     const size_t count =
         std::min(query_indexes.size(), kMaxFanoutBytes / query_bytes);
-    rounds.push_back(
-        ScanRound::Run({search, query_indexes.first(count), probe_count}));
+    chunks.push_back(
+        ProbeLists(search, query_indexes.first(count), probe_count));
     query_indexes = query_indexes.subspan(count);
   }
   for (const absl::Status& status :
-       co_await WaitForAll(search.context.loop, std::move(rounds))) {
+       co_await WaitForAll(search.context.loop, std::move(chunks))) {
     SIVF_CO_RETURN_IF_ERROR(status);
   }
   co_return absl::OkStatus();
 }
 
-uint32_t GetInitialProbeCount(const Search& search) {
+uint32_t GetInitialProbeCount(const SegmentLayout& layout,
+                              const SearchOptions& options) {
   const uint32_t requested =
-      search.options.probe_count != 0
-          ? search.options.probe_count
-          : search.scope.snapshot.manifest->calibration().probe_count();
+      options.probe_count != 0
+          ? options.probe_count
+          : layout.GetManifest()->calibration().probe_count();
   // With fewer than k stored rows, widening would reach all lists anyway.
-  return requested == 0 || search.summary.row_count < search.options.k
-             ? search.summary.max_list_count
-             : std::min(requested, search.summary.max_list_count);
+  return requested == 0 || layout.GetRowCount() < options.k
+             ? layout.GetMaxListCount()
+             : std::min(requested, layout.GetMaxListCount());
 }
 
 bool NeedsWidening(const SegmentMatches& matches, size_t k) {
@@ -274,32 +190,48 @@ bool NeedsWidening(const SegmentMatches& matches, size_t k) {
 
 }  // namespace
 
+TopK MergeCandidates(const SegmentMatches& matches, size_t k) {
+  TopK top_k(k);
+  for (std::string_view array : matches.candidate_arrays) {
+    for (; !array.empty(); array.remove_prefix(sizeof(Candidate))) {
+      Candidate candidate;
+      std::memcpy(&candidate, array.data(), sizeof(candidate));
+      if (candidate.key > top_k.GetThreshold()) break;
+      top_k.Offer(candidate);
+    }
+  }
+  return top_k;
+}
+
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
     const SearchOptions& options) {
   const proto::Manifest& manifest = *scope.snapshot.manifest;
-  Search search{context, scope, queries, options, SummarizeSegments(manifest)};
+  const SegmentLayout& layout = *scope.layout;
+  Search search{context, scope, queries, options};
   SegmentMatches initial;
   initial.result.snapshot_version = scope.snapshot.index;
   initial.result.stats.segment_count = manifest.segments_size();
   initial.result.is_routing_shared =
-      search.summary.has_one_fingerprint && !options.force_per_segment_routing;
+      layout.HasOneFingerprint() && !options.force_per_segment_routing;
   search.matches.resize(queries.GetRowCount(), initial);
   if (manifest.segments().empty()) co_return std::move(search.matches);
 
   if (initial.result.is_routing_shared) {
+    search.fingerprint = manifest.segments(0).fingerprint();
     SIVF_CO_ASSIGN_OR_RETURN(
-        search.shared_model,
+        search.model,
         co_await context.models.GetModel(scope.collection_id,
-                                         manifest.segments(0).fingerprint(),
-                                         scope.deadline));
+                                         search.fingerprint, scope.deadline));
   }
   std::vector<size_t> pending(queries.GetRowCount());
   std::iota(pending.begin(), pending.end(), 0);
-  const uint32_t list_count = search.summary.max_list_count;
-  for (uint32_t probe_count = GetInitialProbeCount(search); !pending.empty();
+  const uint32_t list_count = layout.GetMaxListCount();
+  for (uint32_t probe_count = GetInitialProbeCount(layout, options);
+       !pending.empty();
        probe_count = std::min(probe_count * kWideningFactor, list_count)) {
-    SIVF_CO_RETURN_IF_ERROR(co_await ScanQueries(search, pending, probe_count));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await ProbeListsInChunks(search, pending, probe_count));
     std::erase_if(pending, [&](size_t index) {
       return probe_count == list_count ||
              !NeedsWidening(search.matches[index], options.k);

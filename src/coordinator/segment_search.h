@@ -11,6 +11,7 @@
 #include "coordinator/fanout_driver.h"
 #include "coordinator/service.h"
 #include "kernels/matrix.h"
+#include "kernels/top_k.h"
 #include "metadata/model_source.h"
 
 namespace sivf {
@@ -21,17 +22,23 @@ struct SearchContext {
   Executor& executor;
   FanoutDriver& fanout;
   ModelSource& models;
+  bool seeds_thresholds = true;
 };
 
 // What the segments yield for one query.
 struct SegmentMatches {
-  // Arrays of Candidate records from disjoint sets of segments, each ordered by
-  // (key, ID). They point into `outcome`.
+  // Arrays of Candidate records without a common row, each ordered by (key,
+  // ID). They point into `outcomes`.
   std::vector<std::string_view> candidate_arrays;
-  std::shared_ptr<const SegmentReadOutcome> outcome;
-  // Complete but for the hits and the tail's statistics.
+  std::vector<std::shared_ptr<const SegmentReadOutcome>> outcomes;
+  // Of the first attempts, possibly repeated. They point into `outcomes`.
+  std::vector<std::string_view> asked_node_ids;
+  // Complete but for the hits, `worker_count` and the tail's statistics.
   SearchResult result;
 };
+
+// Returns the `k` lowest of the candidates of `matches`.
+TopK MergeCandidates(const SegmentMatches& matches, size_t k);
 
 // Searches the segments of the scope's snapshot, and yields the matches of each
 // query. Routes once if all fingerprints are equal; otherwise the workers

@@ -16,13 +16,20 @@ namespace {
 // The expected time of a lookup or count in one segment.
 constexpr Duration kSegmentReadTime = 1ms;
 
-// Yields only the requests that have a response.
+// Reads the groups with a segment that satisfies `is_needed`. Yields only the
+// requests that have a response.
 Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
-    FanoutDriver& fanout, const ReadScope& scope, const SegmentList& segments,
+    FanoutDriver& fanout, const ReadScope& scope,
+    absl::FunctionRef<bool(const proto::SegmentInfo*)> is_needed,
     FanoutDriver::SetOperation set_operation) {
+  ReadTargets targets;
+  for (const SegmentGroup& group : scope.layout->GetGroups()) {
+    const auto count = std::ranges::count_if(group.segments, is_needed);
+    if (count > 0) targets.push_back({&group, count * kSegmentReadTime});
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       SegmentReadOutcome outcome,
-      co_await fanout.ReadSegments(scope, segments, kSegmentReadTime,
+      co_await fanout.ReadSegments(scope, std::move(targets), scope.deadline,
                                    set_operation));
   if (!outcome.missing_segments.empty()) {
     co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_segments),
@@ -31,19 +38,6 @@ Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
   std::erase_if(outcome.requests,
                 [](const auto& request) { return !request.response; });
   co_return std::move(outcome.requests);
-}
-
-// Returns the segments whose ID range includes one of `sorted_ids`.
-SegmentList FindSegmentsInRange(const proto::Manifest& manifest,
-                                const std::vector<RowId>& sorted_ids) {
-  SegmentList segments;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    const auto id = std::ranges::lower_bound(sorted_ids, segment.min_row_id());
-    if (id != sorted_ids.end() && *id <= segment.max_row_id()) {
-      segments.push_back(&segment);
-    }
-  }
-  return segments;
 }
 
 absl::Status MakeMalformedResponseError() {
@@ -75,8 +69,13 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto requests,
       co_await ReadAllSegments(
-          context.fanout, scope, FindSegmentsInRange(manifest, segment_row_ids),
-          [&](const SegmentList&, proto::ReadSegmentsRequest& request) {
+          context.fanout, scope,
+          [&](const proto::SegmentInfo* segment) {
+            const auto id = std::ranges::lower_bound(segment_row_ids,
+                                                     segment->min_row_id());
+            return id != segment_row_ids.end() && *id <= segment->max_row_id();
+          },
+          [&](const ReadTargets&, proto::ReadSegmentsRequest& request) {
             request.mutable_look_up()->mutable_ids()->Add(
                 segment_row_ids.begin(), segment_row_ids.end());
           }));
@@ -104,13 +103,11 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
 Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
     const SearchContext& context, const ReadScope& scope) {
   const proto::Manifest& manifest = *scope.snapshot.manifest;
-  SegmentList segments;
-  for (const auto& segment : manifest.segments()) segments.push_back(&segment);
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto requests,
       co_await ReadAllSegments(
-          context.fanout, scope, segments,
-          [](const SegmentList&, proto::ReadSegmentsRequest& request) {
+          context.fanout, scope, [](const proto::SegmentInfo*) { return true; },
+          [](const ReadTargets&, proto::ReadSegmentsRequest& request) {
             request.mutable_count();
           }));
 
@@ -118,13 +115,15 @@ Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
   std::vector<uint64_t> list_row_counts(1);
   for (const SegmentReadOutcome::Request& request : requests) {
     const proto::RowCounts& counts = request.response->counts();
-    if (std::cmp_not_equal(counts.live_row_counts_size(),
-                           request.segments.size())) {
-      co_return MakeMalformedResponseError();
-    }
-    for (int i = 0; i < counts.live_row_counts_size(); ++i) {
-      live_row_counts[request.segments[i]->segment_id()] =
-          counts.live_row_counts(i);
+    int position = 0;
+    for (const ReadTarget& target : request.targets) {
+      for (const proto::SegmentInfo* segment : target.group->segments) {
+        if (position == counts.live_row_counts_size()) {
+          co_return MakeMalformedResponseError();
+        }
+        live_row_counts[segment->segment_id()] =
+            counts.live_row_counts(position++);
+      }
     }
     list_row_counts.resize(std::max<size_t>(list_row_counts.size(),
                                             counts.list_row_counts_size()));

@@ -1,7 +1,6 @@
 #include "coordinator/snapshot_search.h"
 
 #include <algorithm>
-#include <cstring>
 #include <span>
 #include <tuple>
 #include <utility>
@@ -11,15 +10,6 @@
 
 namespace sivf {
 namespace {
-
-void OfferCandidates(std::string_view array, TopK& top_k) {
-  for (; !array.empty(); array.remove_prefix(sizeof(Candidate))) {
-    Candidate candidate;
-    std::memcpy(&candidate, array.data(), sizeof(candidate));
-    if (candidate.key > top_k.GetThreshold()) return;
-    top_k.Offer(candidate);
-  }
-}
 
 std::vector<Hit> OrderByDistance(TopK top_k) {
   std::vector<Hit> hits;
@@ -35,16 +25,19 @@ std::vector<Hit> OrderByDistance(TopK top_k) {
 // all of its rescoring.
 void MergeWithTail(const TailSnapshot& tail, MatrixView queries, size_t k,
                    std::span<SegmentMatches> matches) {
-  std::vector<TopK> top_ks(matches.size(), TopK(k));
-  for (size_t i = 0; i < matches.size(); ++i) {
-    for (const std::string_view array : matches[i].candidate_arrays) {
-      OfferCandidates(array, top_ks[i]);
-    }
+  std::vector<TopK> top_ks;
+  top_ks.reserve(matches.size());
+  for (const SegmentMatches& query_matches : matches) {
+    top_ks.push_back(MergeCandidates(query_matches, k));
   }
   tail.Scan(queries, top_ks);
   for (size_t i = 0; i < matches.size(); ++i) {
     SearchResult& result = matches[i].result;
     result.hits = OrderByDistance(std::move(top_ks[i]));
+    std::vector<std::string_view>& node_ids = matches[i].asked_node_ids;
+    std::ranges::sort(node_ids);
+    result.stats.worker_count =
+        std::ranges::unique(node_ids).begin() - node_ids.begin();
     result.stats.tail_row_count = tail.GetRowCount();
     result.stats.scanned_row_count += tail.GetRowCount();
   }
@@ -80,7 +73,7 @@ Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
     if (is_refused(query_matches)) {
       results.emplace_back(
           MakeMissingSegmentsError(query_matches.result.missing_segment_ids,
-                                   query_matches.outcome->last_error));
+                                   query_matches.outcomes.back()->last_error));
     } else {
       results.emplace_back(std::move(query_matches.result));
     }

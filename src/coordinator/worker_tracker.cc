@@ -6,53 +6,69 @@
 namespace sivf {
 namespace {
 
-// The estimator is TCP's retransmission timeout (RFC 6298) with a longer
+// The hedge delay is TCP's retransmission timeout (RFC 6298), with a longer
 // memory.
-constexpr int kSmoothingSampleCount = 32;
+constexpr int kOverallSampleCount = 128;
 constexpr int kDeviationFactor = 4;
+
+constexpr int kWorkerSampleCount = 8;
+
+// All coordinators see the same queue at a worker and react to it together, so
+// each weighs it less than its own work. Otherwise the load would oscillate.
+constexpr int kOverheadDivisor = 16;
 
 }  // namespace
 
 WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
                                            MonotonicTime now) const {
   const auto found = workers_.find(node_id);
-  if (found == workers_.end()) return {false, 0};
+  if (found == workers_.end()) return {};
   const WorkerState& worker = found->second;
-  const bool is_silent = worker.outstanding_segment_count > 0 &&
-                         now - worker.last_activity_time > GetHedgeDelay();
-  return {is_silent || now < worker.penalty_end_time,
-          worker.outstanding_segment_count};
+  const Duration silence = now - worker.last_activity_time;
+  const bool is_unresponsive =
+      now < worker.penalty_end_time ||
+      (worker.outstanding_work > Duration::zero() &&
+       silence > worker.outstanding_work + GetHedgeDelay());
+  return {is_unresponsive, worker.outstanding_work +
+                               (silence < kPenaltyDuration
+                                    ? worker.excess_overhead / kOverheadDivisor
+                                    : Duration::zero())};
 }
 
-void WorkerTracker::RecordRequest(const NodeId& node_id, size_t segment_count,
+void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
                                   MonotonicTime now) {
   WorkerState& worker = workers_[node_id];
-  if (worker.outstanding_segment_count == 0) worker.last_activity_time = now;
-  worker.outstanding_segment_count += segment_count;
+  if (worker.outstanding_work == Duration::zero()) {
+    worker.last_activity_time = now;
+  }
+  worker.outstanding_work += work;
 }
 
-void WorkerTracker::RecordResponse(const NodeId& node_id, size_t segment_count,
-                                   Duration overhead, MonotonicTime now) {
-  WorkerState& worker = workers_[node_id];
-  worker.outstanding_segment_count -= segment_count;
-  worker.last_activity_time = now;
-  worker.penalty_end_time = MonotonicTime::min();
-
+void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
+                                   Duration latency, MonotonicTime now) {
   // Clamping keeps the replies of a resumed worker from delaying later hedges.
   const Duration error =
-      std::clamp(overhead, Duration::zero(), kMaxHedgeDelay) - mean_overhead_;
-  mean_overhead_ += error / kSmoothingSampleCount;
+      std::clamp(latency - work, Duration::zero(), 2 * kMaxHedgeDelay) -
+      mean_overhead_;
+  mean_overhead_ += error / kOverallSampleCount;
   mean_deviation_ +=
-      (std::chrono::abs(error) - mean_deviation_) / kSmoothingSampleCount;
+      (std::chrono::abs(error) - mean_deviation_) / kOverallSampleCount;
   hedge_credit_ =
       std::min(hedge_credit_ + 1, kMaxHedgeBurst * kRequestsPerHedge);
+
+  WorkerState& worker = workers_[node_id];
+  worker.outstanding_work -= work;
+  worker.excess_overhead +=
+      (error - worker.excess_overhead) / kWorkerSampleCount;
+  worker.last_activity_time = now;
+  worker.penalty_end_time = MonotonicTime::min();
 }
 
-void WorkerTracker::RecordFailure(const NodeId& node_id, size_t segment_count,
+void WorkerTracker::RecordFailure(const NodeId& node_id, Duration work,
                                   MonotonicTime now) {
   WorkerState& worker = workers_[node_id];
-  worker.outstanding_segment_count -= segment_count;
-  worker.penalty_end_time = now + kFailurePenalty;
+  worker.outstanding_work -= work;
+  worker.penalty_end_time = now + kPenaltyDuration;
 }
 
 Duration WorkerTracker::GetHedgeDelay() const {

@@ -10,33 +10,30 @@
 namespace sivf {
 
 // What one coordinator has observed of the workers: the basis of replica choice
-// and hedging. Performs no I/O and reads no clock. Not thread-safe.
+// and hedging. "Work" is the expected scan time of a request, and "overhead"
+// the latency beyond it. Performs no I/O and reads no clock. Not thread-safe.
 class WorkerTracker {
  public:
-  // Lower is better: whether the worker appears unresponsive, then the number
-  // of segment reads that it has not answered. A paused worker sends no latency
-  // samples, but both components notice it.
-  using Cost = std::pair<bool, size_t>;
+  // Lower is better: whether the worker appears unresponsive, then its load. A
+  // paused worker sends no latency samples, but both components notice it.
+  using Cost = std::pair<bool, Duration>;
 
   static constexpr Duration kMinHedgeDelay = 4ms;
-  static constexpr Duration kMaxHedgeDelay = 25ms;
-  // How long a worker is avoided after a failure.
-  static constexpr Duration kFailurePenalty = 1s;
+  static constexpr Duration kMaxHedgeDelay = 20ms;
+  // How long a failure or a latency sample counts against a worker.
+  static constexpr Duration kPenaltyDuration = 1s;
   // Hedges are limited to one per this many requests, after an initial burst.
-  static constexpr size_t kRequestsPerHedge = 10;
+  static constexpr size_t kRequestsPerHedge = 20;
   static constexpr size_t kMaxHedgeBurst = 200;
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
   // Each RecordRequest is followed by one RecordResponse or RecordFailure with
-  // the same `segment_count`.
-  void RecordRequest(const NodeId& node_id, size_t segment_count,
-                     MonotonicTime now);
-  // `overhead` is the latency beyond the expected scan time.
-  void RecordResponse(const NodeId& node_id, size_t segment_count,
-                      Duration overhead, MonotonicTime now);
-  void RecordFailure(const NodeId& node_id, size_t segment_count,
-                     MonotonicTime now);
+  // the same positive `work`.
+  void RecordRequest(const NodeId& node_id, Duration work, MonotonicTime now);
+  void RecordResponse(const NodeId& node_id, Duration work, Duration latency,
+                      MonotonicTime now);
+  void RecordFailure(const NodeId& node_id, Duration work, MonotonicTime now);
 
   // Returns an overhead that few recent responses exceeded.
   Duration GetHedgeDelay() const;
@@ -46,7 +43,9 @@ class WorkerTracker {
 
  private:
   struct WorkerState {
-    size_t outstanding_segment_count = 0;
+    Duration outstanding_work{};
+    // How much its overhead exceeds that of all workers; may be negative.
+    Duration excess_overhead{};
     // The last response, or the request that ended an idle period.
     MonotonicTime last_activity_time;
     MonotonicTime penalty_end_time = MonotonicTime::min();

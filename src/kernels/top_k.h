@@ -33,21 +33,23 @@ inline bool HasLowerKey(const Candidate& left, const Candidate& right) {
 // arrival. Not thread-safe.
 class TopK {
  public:
-  // Requires k >= 1.
-  explicit TopK(size_t k) : k_(k) {}
+  // Ignores candidates whose key exceeds `max_key`. Requires k >= 1.
+  explicit TopK(size_t k,
+                double max_key = std::numeric_limits<double>::infinity())
+      : k_(k), max_key_(max_key) {}
 
   size_t GetK() const { return k_; }
 
   // Returns a bound such that no candidate with a greater key can be kept. One
   // with an equal key can still win by its ID.
   double GetThreshold() const {
-    return heap_.size() < k_ ? std::numeric_limits<double>::infinity()
-                             : heap_.front().key;
+    return heap_.size() < k_ ? max_key_ : heap_.front().key;
   }
 
   // Requires that `candidate.id` was not offered before.
   void Offer(const Candidate& candidate) {
     if (heap_.size() < k_) {
+      if (candidate.key > max_key_) return;
       if (heap_.empty()) heap_.reserve(std::min(k_, kMaxReservedCount));
       heap_.push_back(candidate);
       if (heap_.size() == k_) std::ranges::make_heap(heap_, kByKey);
@@ -73,6 +75,7 @@ class TopK {
   };
 
   size_t k_;
+  double max_key_;
   std::vector<Candidate> heap_;  // A max-heap once it holds k candidates.
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <climits>
+#include <functional>
+#include <numeric>
 #include <utility>
 
 #include "base/async.h"
@@ -48,6 +50,22 @@ const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
   return segment.segment->GetModel().GetFingerprint();
 }
 
+// Returns the size of the union of the segments' list ranges, at least 1.
+uint64_t CountCoveredLists(std::span<const LiveSegment> segments) {
+  std::vector<std::pair<ListId, ListId>> ranges;
+  for (const LiveSegment& segment : segments) {
+    ranges.emplace_back(segment.info->list_begin(), segment.info->list_end());
+  }
+  std::ranges::sort(ranges);
+  uint64_t count = 0;
+  for (ListId covered_end = 0; const auto& [begin, end] : ranges) {
+    if (end <= covered_end) continue;
+    count += end - std::max(begin, covered_end);
+    covered_end = end;
+  }
+  return std::max<uint64_t>(count, 1);
+}
+
 // `is_seen` has one element per list, all false before and after a success.
 absl::Status ValidateListIds(std::span<const ListId> list_ids,
                              std::vector<bool>& is_seen) {
@@ -71,7 +89,12 @@ ScanOperation::ScanOperation(ReadOperation& read,
       request_(request),
       queries_{ViewBytesAs<float>(request.vectors()),
                read.snapshot.manifest->settings().dimension()},
-      query_count_(queries_.GetRowCount()) {}
+      query_count_(queries_.GetRowCount()),
+      list_offsets_(request.list_counts_size() + 1) {
+  std::inclusive_scan(request.list_counts().begin(),
+                      request.list_counts().end(), list_offsets_.begin() + 1,
+                      std::plus(), size_t{0});
+}
 
 absl::Status ScanOperation::Prepare() {
   SIVF_RETURN_IF_ERROR(ValidateSizes());
@@ -123,9 +146,15 @@ absl::Status ScanOperation::ValidateSizes() const {
         "the results of %d queries with k %d exceed the limit of %d bytes",
         query_count_, request_.k(), kMaxMessageBytes));
   }
-  const size_t expected_byte_count =
-      IsRoutingShared() ? query_count_ * request_.probe_count() * sizeof(ListId)
-                        : 0;
+  const size_t list_count_count = request_.list_counts_size();
+  const size_t max_key_count = request_.max_keys_size();
+  if (list_count_count != (IsRoutingShared() ? query_count_ : 0) ||
+      (max_key_count != 0 && max_key_count != query_count_)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "list_counts has %d elements and max_keys %d, for %d queries",
+        list_count_count, max_key_count, query_count_));
+  }
+  const size_t expected_byte_count = list_offsets_.back() * sizeof(ListId);
   if (request_.list_ids().size() != expected_byte_count) {
     return absl::InvalidArgumentError(
         absl::StrFormat("list_ids has %d bytes, expected %d",
@@ -149,15 +178,12 @@ absl::Status ScanOperation::ValidateSharedRouting() const {
 absl::Status ScanOperation::ValidateQueries(IndexRange queries) const {
   const Metric metric = GetMetric(read_.snapshot.manifest->settings());
   const bool has_list_ids = IsRoutingShared() && !groups_.empty();
-  const size_t probe_count = request_.probe_count();
-  const auto list_ids = ViewBytesAs<ListId>(request_.list_ids());
   std::vector<bool> is_seen(has_list_ids ? groups_[0].model->GetListCount()
                                          : 0);
   for (size_t query = queries.begin; query < queries.end; ++query) {
     absl::Status status = ValidateVector(metric, queries_.GetRow(query));
     if (status.ok() && has_list_ids) {
-      status = ValidateListIds(
-          list_ids.subspan(query * probe_count, probe_count), is_seen);
+      status = ValidateListIds(GetSharedListIds(query), is_seen);
     }
     if (!status.ok()) {
       return absl::InvalidArgumentError(
@@ -167,12 +193,19 @@ absl::Status ScanOperation::ValidateQueries(IndexRange queries) const {
   return absl::OkStatus();
 }
 
+std::span<const ListId> ScanOperation::GetSharedListIds(size_t query) const {
+  return ViewBytesAs<ListId>(request_.list_ids())
+      .subspan(list_offsets_[query], request_.list_counts(query));
+}
+
 ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
   const RoutingModel& model =
       read_.segments[segments.begin].segment->GetModel();
   const uint64_t list_count = model.GetListCount();
-  const uint64_t probe_count =
-      std::min<uint64_t>(request_.probe_count(), list_count);
+  const uint64_t probe_count = std::clamp<uint64_t>(
+      IsRoutingShared() ? DivideRoundingUp(list_offsets_.back(), query_count_)
+                        : request_.probe_count(),
+      1, list_count);
   uint64_t row_count = 0;
   for (size_t index = segments.begin; index < segments.end; ++index) {
     row_count += read_.segments[index].info->row_count();
@@ -181,8 +214,11 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
   const uint64_t row_bytes =
       request_.is_exact() ? GetRowBytes(dimension)
                           : dimension / CHAR_BIT + kCodeOverheadBytesPerRow;
-  const uint64_t list_bytes = row_count * row_bytes / list_count +
-                              segments.GetSize() * kListLookupBytes;
+  const uint64_t list_bytes =
+      row_count * row_bytes /
+          CountCoveredLists(std::span(read_.segments)
+                                .subspan(segments.begin, segments.GetSize())) +
+      segments.GetSize() * kListLookupBytes;
   return {.segments = segments,
           .model = &model,
           .probe_count = probe_count,
@@ -244,9 +280,14 @@ Task<bool> ScanOperation::RunShard(Shard& shard) {
 Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
   SIVF_CO_RETURN_IF_ERROR(ValidateQueries(shard.queries));
   const size_t query_count = shard.queries.GetSize();
-  shard.results.assign(query_count, TopK(request_.k()));
+  shard.results.reserve(query_count);
   shard.scans.reserve(query_count);
   for (size_t index = 0; index < query_count; ++index) {
+    shard.results.push_back(
+        request_.max_keys().empty()
+            ? TopK(request_.k())
+            : TopK(request_.k(),
+                   request_.max_keys(shard.queries.begin + index)));
     shard.scans.push_back(
         {.vector = queries_.GetRow(shard.queries.begin + index),
          .result = &shard.results[index]});
@@ -273,14 +314,10 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
                                             std::span<ScanQuery> scans,
                                             TimeSlice& slice) {
   std::vector<ListId> routed_list_ids;
-  std::span<const ListId> list_ids;
-  if (IsRoutingShared()) {
-    list_ids = ViewBytesAs<ListId>(request_.list_ids())
-                   .subspan(queries.begin * group.probe_count);
-  } else {
+  if (!IsRoutingShared()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await slice.BeginStep(group.routing_bytes * scans.size()));
-    list_ids = routed_list_ids = group.model->SelectLists(
+    routed_list_ids = group.model->SelectLists(
         queries_.GetRows(queries.begin, scans.size()), group.probe_count);
   }
   // Divides by lists first, so that the nearest ones set the threshold.
@@ -293,11 +330,15 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
   const uint64_t step_count = probe_steps * segment_steps;
   for (uint64_t step = 0; step < step_count; ++step) {
     SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(byte_count / step_count));
-    const IndexRange probes = IndexRange{0, group.probe_count}.GetPart(
-        step / segment_steps, probe_steps);
     for (size_t query = 0; query < scans.size(); ++query) {
-      scans[query].list_ids = list_ids.subspan(
-          query * group.probe_count + probes.begin, probes.GetSize());
+      const std::span<const ListId> list_ids =
+          IsRoutingShared()
+              ? GetSharedListIds(queries.begin + query)
+              : std::span(routed_list_ids)
+                    .subspan(query * group.probe_count, group.probe_count);
+      const IndexRange probes = IndexRange{0, list_ids.size()}.GetPart(
+          step / segment_steps, probe_steps);
+      scans[query].list_ids = list_ids.subspan(probes.begin, probes.GetSize());
     }
     const IndexRange range =
         group.segments.GetPart(step % segment_steps, segment_steps);

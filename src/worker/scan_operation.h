@@ -38,7 +38,7 @@ class ScanOperation {
   struct Group {
     IndexRange segments;
     const RoutingModel* model = nullptr;
-    size_t probe_count = 0;
+    size_t probe_count = 0;      // The mean, with shared routing.
     uint64_t scan_bytes = 0;     // Per query.
     uint64_t routing_bytes = 0;  // Per query.
   };
@@ -55,6 +55,7 @@ class ScanOperation {
   absl::Status ValidateSizes() const;
   absl::Status ValidateSharedRouting() const;
   absl::Status ValidateQueries(IndexRange queries) const;
+  std::span<const ListId> GetSharedListIds(size_t query) const;
   Group MakeGroup(IndexRange segments) const;
   void GroupSegments();
   void PlanShards();
@@ -70,6 +71,8 @@ class ScanOperation {
   const proto::ScanQueries& request_;
   const MatrixView queries_;
   const size_t query_count_;
+  // Where each query's shared list IDs begin, then their total.
+  std::vector<size_t> list_offsets_;
   std::vector<const Segment*> segments_;  // Parallel to `read_.segments`.
   std::vector<Group> groups_;
   uint64_t query_work_bytes_ = 0;

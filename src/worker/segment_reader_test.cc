@@ -35,6 +35,8 @@ class SegmentReaderTest : public WorkerTest {
                                 collection_id_, fingerprint, GetDeadline(0)));
     auto request = MakeScan(queries, probe_count, is_exact);
     request.mutable_scan()->set_fingerprint(fingerprint);
+    request.mutable_scan()->mutable_list_counts()->Resize(queries.ids.size(),
+                                                          probe_count);
     request.mutable_scan()->mutable_list_ids()->assign(ViewAsBytes(
         model.value()->SelectLists(queries.GetVectors(), probe_count)));
     return request;
@@ -241,7 +243,12 @@ TEST_F(SegmentReaderTest, RefusesInvalidRequests) {
   expect_refusal("probe_count is 0",
                  [](auto&, auto& scan) { scan.set_probe_count(0); });
   expect_refusal("list_ids has 8 bytes",
-                 [](auto&, auto& scan) { scan.set_probe_count(3); });
+                 [](auto&, auto& scan) { scan.set_list_counts(0, 3); });
+  expect_refusal("list_counts has 2 elements",
+                 [](auto&, auto& scan) { scan.add_list_counts(0); });
+  expect_refusal("max_keys 2", [](auto&, auto& scan) {
+    scan.mutable_max_keys()->Resize(2, 0);
+  });
   expect_refusal("vectors has 3 bytes",
                  [](auto&, auto& scan) { scan.set_vectors("abc"); });
   expect_refusal("non-finite", [](auto&, auto& scan) {

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+
+#include "base/types.h"
+
+namespace sivf {
+
+// Limits the searches in progress on one node, so that overload is refused at
+// once instead of making every answer late. By Little's law, the throughput
+// times the target latency is the limit at which the latency meets the target.
+// Performs no I/O and reads no clock. Not thread-safe.
+class AdmissionController {
+ public:
+  // So many concurrent requests are always admitted, however slow they are.
+  static constexpr size_t kMinLimit = 64;
+  // The limit while latency is below the target. It absorbs bursts.
+  static constexpr size_t kMaxLimit = 4096;
+  // Bounds the memory of the admitted requests.
+  static constexpr size_t kMaxHitCount = 1'000'000;
+  // The limit changes once per interval.
+  static constexpr Duration kInterval = 100ms;
+
+  explicit AdmissionController(Duration target_latency)
+      : target_latency_(target_latency) {}
+
+  // Returns whether a request for `hit_count` hits in total may start. One
+  // request may exceed kMaxHitCount, so that a large one is never starved.
+  bool TryAdmit(size_t hit_count);
+
+  // Ends an admitted request.
+  void Release(size_t hit_count, Duration latency, MonotonicTime now);
+
+ private:
+  void UpdateLimit(Duration elapsed);
+
+  const Duration target_latency_;
+  size_t limit_ = kMaxLimit;
+  size_t request_count_ = 0;
+  size_t hit_count_ = 0;
+
+  // The current interval.
+  MonotonicTime interval_start_;
+  size_t completed_count_ = 0;
+  size_t late_count_ = 0;
+  bool has_refused_ = false;
+  bool was_previous_interval_late_ = false;
+};
+
+}  // namespace sivf

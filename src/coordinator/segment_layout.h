@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+// Segments with the same holders. A read sends them to one holder together, so
+// that the recent segments of a list range add no worker to a query.
+struct SegmentGroup {
+  std::vector<NodeId> node_ids;
+  std::vector<const proto::SegmentInfo*> segments;  // By ascending ID.
+  uint64_t row_count = 0;
+  std::vector<uint32_t> interval_indexes;  // Where it may have rows.
+};
+
+// An index from lists to the groups of one manifest. The list ranges of all
+// segments divide the list IDs into intervals, whose lists have equal groups.
+// Immutable and thread-safe.
+class SegmentLayout {
+ public:
+  // A group's part of each list of an interval.
+  struct Share {
+    uint32_t group_index = 0;
+    double row_count = 0;  // An estimate.
+  };
+
+  explicit SegmentLayout(std::shared_ptr<const proto::Manifest> manifest);
+
+  const std::shared_ptr<const proto::Manifest>& GetManifest() const {
+    return manifest_;
+  }
+  const std::vector<SegmentGroup>& GetGroups() const { return groups_; }
+  bool HasOneFingerprint() const { return has_one_fingerprint_; }
+  uint32_t GetMaxListCount() const { return max_list_count_; }
+  uint64_t GetRowCount() const { return row_count_; }
+  size_t GetWorkerCount() const { return worker_count_; }
+
+  // The following are meaningful only if HasOneFingerprint.
+
+  size_t GetIntervalCount() const { return interval_begins_.size(); }
+  uint32_t FindInterval(ListId list_id) const;
+  std::span<const Share> GetShares(uint32_t interval_index) const {
+    return shares_[interval_index];
+  }
+
+  // Returns the group that holds most rows of the interval, if one does.
+  std::optional<uint32_t> GetMajorityGroup(uint32_t interval_index) const {
+    return majority_groups_[interval_index];
+  }
+
+ private:
+  void GroupSegments();
+  void IndexIntervals();
+
+  const std::shared_ptr<const proto::Manifest> manifest_;
+  std::vector<SegmentGroup> groups_;
+  bool has_one_fingerprint_ = true;
+  uint32_t max_list_count_ = 0;
+  uint64_t row_count_ = 0;
+  size_t worker_count_ = 0;
+  std::vector<ListId> interval_begins_;  // Ascending, from 0.
+  std::vector<std::vector<Share>> shares_;
+  std::vector<std::optional<uint32_t>> majority_groups_;
+};
+
+// Keeps the layout of each manifest that is still in use. Not thread-safe.
+class SegmentLayoutCache {
+ public:
+  std::shared_ptr<const SegmentLayout> GetLayout(
+      const std::shared_ptr<const proto::Manifest>& manifest);
+
+ private:
+  std::map<const proto::Manifest*, std::shared_ptr<const SegmentLayout>>
+      layouts_;
+};
+
+}  // namespace sivf
