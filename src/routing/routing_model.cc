@@ -69,7 +69,7 @@ absl::StatusOr<FileHeader> ParseHeader(std::string_view bytes) {
       bytes.substr(0, bytes.size() - sizeof(stored_checksum));
   std::memcpy(&header, bytes.data(), sizeof(header));
   std::memcpy(&stored_checksum, &bytes[body.size()], sizeof(stored_checksum));
-  if (const uint32_t checksum = ComputeCrc32c(body);
+  if (const uint32_t checksum = ComputeTrailerChecksum(body);
       checksum != stored_checksum) {
     return absl::DataLossError(
         absl::StrFormat("routing model has checksum %08x, expected %08x",
@@ -178,7 +178,7 @@ RoutingModel::~RoutingModel() = default;
 
 std::string RoutingModel::Serialize() const {
   std::string bytes = SerializeBody(GetMetric(), GetCentroids());
-  const uint32_t checksum = ComputeCrc32c(bytes);
+  const uint32_t checksum = ComputeTrailerChecksum(bytes);
   bytes.append(ViewAsBytes(std::span(&checksum, 1)));
   return bytes;
 }

@@ -39,7 +39,7 @@ std::vector<ListId> RankByBruteForce(const SearchProblem& problem,
 std::string PatchFile(std::string bytes, size_t offset, uint32_t value) {
   std::memcpy(&bytes[offset], &value, sizeof(value));
   const size_t body_size = bytes.size() - sizeof(uint32_t);
-  const uint32_t checksum = ComputeCrc32c({bytes.data(), body_size});
+  const uint32_t checksum = ComputeTrailerChecksum({bytes.data(), body_size});
   std::memcpy(&bytes[body_size], &checksum, sizeof(checksum));
   return bytes;
 }

@@ -41,7 +41,8 @@ absl::StatusOr<DeleteBitmap> DeleteBitmap::Parse(std::string_view bytes,
   const std::string_view contents = bytes.substr(0, content_byte_count);
   const uint32_t expected =
       CopyFromBytes<uint32_t>(bytes.substr(content_byte_count)).front();
-  if (const uint32_t actual = ComputeCrc32c(contents); actual != expected) {
+  if (const uint32_t actual = ComputeTrailerChecksum(contents);
+      actual != expected) {
     return absl::DataLossError(absl::StrFormat(
         "delete bitmap has checksum %08x, expected %08x", actual, expected));
   }
@@ -64,7 +65,7 @@ absl::StatusOr<DeleteBitmap> DeleteBitmap::Parse(std::string_view bytes,
 std::string DeleteBitmap::Serialize() const {
   std::string bytes = SerializeHeader(row_count_);
   bytes += ViewAsBytes(words_);
-  bytes += ViewAsBytes(std::array{ComputeCrc32c(bytes)});
+  bytes += ViewAsBytes(std::array{ComputeTrailerChecksum(bytes)});
   return bytes;
 }
 

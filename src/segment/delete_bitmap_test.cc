@@ -48,7 +48,7 @@ TEST(DeleteBitmapTest, RejectsPositionsPastTheRowCount) {
   std::string bytes = DeleteBitmap(10).Serialize();
   bytes.resize(bytes.size() - sizeof(uint32_t));
   bytes.back() = 1;
-  bytes += ViewAsBytes(std::array{ComputeCrc32c(bytes)});
+  bytes += ViewAsBytes(std::array{ComputeTrailerChecksum(bytes)});
   EXPECT_THAT(DeleteBitmap::Parse(bytes, 10), IsError(kDataLoss, "10 rows"));
 }
 
