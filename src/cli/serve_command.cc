@@ -119,6 +119,8 @@ void AddServeCommand(CLI::App& app) {
   command.option_defaults()->always_capture_default();
   // CLI11 reads configuration files only in the top-level command.
   app.set_config("--config", "", "TOML file with a [serve] table of options");
+  // By default CLI11 ignores a misspelled option in the file.
+  app.allow_config_extras(CLI::config_extras_mode::error);
   command.fallthrough();
   const auto options = std::make_shared<ServeOptions>();
   AddPlacementOptions(command, *options);
