@@ -1,0 +1,127 @@
+"""`sivf up`, `down`, `serve`, `search` and `status`."""
+
+import contextlib
+import json
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from support.client import Client, Collection, get_hits
+from support.cluster import BINARY, is_running, run_sivf
+from support.ports import reserve_ports
+from support.waiting import wait_until
+from support.workload import assert_rows_equal, populate_collection, run_client_command
+
+
+def test_up_starts_only_exited_processes_and_down_keeps_the_data(start_cluster):
+    cluster = start_cluster()
+    oracle = populate_collection(cluster.get_collection("items"), 1)
+    pids = {name: entry["pid"] for name, entry in cluster.get_processes().items()}
+    assert sorted(pids) == ["etcd0", "etcd1", "etcd2", "n0", "n1", "n2"]
+    assert Path(f"/proc/{pids['n0']}/exe").resolve() == BINARY.resolve()
+
+    cluster.kill("n1", "etcd1")
+    cluster.start("--only", "n1")
+    assert [name for name in pids if cluster.get_pid(name) != pids[name]] == ["n1"]
+    cluster.start()
+    assert [name for name in pids if cluster.get_pid(name) != pids[name]] == ["n1", "etcd1"]
+
+    pids = [cluster.get_pid(name) for name in pids]
+    cluster.pause("n2")
+    cluster.stop()
+    assert not any(map(is_running, pids))
+    cluster.start()
+    assert_rows_equal(cluster.get_collection("items", "n2"), oracle)
+
+
+@pytest.mark.parametrize("arguments", [["--nodes", 2], ["--only", "n9"], ["--port", 1024]], ids=str)
+def test_up_refuses_options_that_do_not_fit_the_cluster(shared_cluster, arguments):
+    processes = shared_cluster.get_processes()
+
+    result = shared_cluster.start(*arguments, check=False)
+
+    assert result.returncode != 0
+    assert arguments[0] in result.stderr
+    assert shared_cluster.get_processes() == processes
+
+
+@pytest.mark.parametrize("source", ["flags", "file", "windows_file"])
+def test_serve_joins_a_cluster_as_a_coordinator(start_cluster, tmp_path, source):
+    cluster = start_cluster()
+    oracle = populate_collection(cluster.get_collection("items"), 1)
+    with contextlib.ExitStack() as stack:
+        port = reserve_ports(2, stack)
+        options = {
+            "node-id": "gateway",
+            "data-dir": str(tmp_path / "gateway"),
+            "etcd-endpoints": ",".join(f"http://127.0.0.1:{cluster.port + i}" for i in (8, 18)),
+            "http-address": f"127.0.0.1:{port}",
+            "rpc-address": f"127.0.0.1:{port + 1}",
+            "roles": "coordinator",
+            "threads": 1,
+        }
+        arguments = [f"--{name}={value}" for name, value in options.items()]
+        if source != "flags":
+            text = "".join(f"{name} = {json.dumps(value)}\n" for name, value in options.items())
+            newline = "\r\n" if source == "windows_file" else "\n"
+            (tmp_path / "node.toml").write_text(f"[serve]\n{text}", newline=newline)
+            arguments = ["--config", tmp_path / "node.toml"]
+        process = stack.enter_context(subprocess.Popen([BINARY, "serve", *arguments]))
+        stack.callback(process.kill)
+        client = Client(f"http://127.0.0.1:{port}")
+
+        wait_until(lambda: process.poll() is not None or client.is_ready(), "gateway is ready")
+
+        assert_rows_equal(Collection(client, "items"), oracle)
+        roles = {
+            node["node_id"]: node["roles"] for node in client.call("GET", "/v1/cluster")["nodes"]
+        }
+        assert set(roles["n0"]) - set(roles["gateway"]) >= {"worker", "controller"}
+
+
+def test_serve_refuses_an_unknown_option_in_its_file(tmp_path):
+    path = tmp_path / "node.toml"
+    path.write_text("[serve]\nthreds = 2\n")
+
+    result = run_sivf("serve", "--config", path, check=False)
+
+    assert result.returncode != 0
+    assert "threds" in result.stderr
+
+
+def test_search_prints_the_hits_of_the_api(collection, tmp_path):
+    collection.create(2)
+    collection.upsert([71, 82, 93], [[-1, 0], [2, 0], [9, 9]])
+    path = tmp_path / "queries.npy"
+    np.save(path, [[9, 9], [-1, 0.5]])
+    options = ["-k", 2, "--timeout-ms", 60_000]
+
+    for query in [["--vector", "-1,0.5"], ["--vector", "[-1, 0.5]"], ["--file", path, "--row", 1]]:
+        result = run_client_command("search", collection, *query, *options, "--json")
+        assert get_hits(json.loads(result.stdout)) == [(71, 0.25), (82, 9.25)]
+    table = run_client_command("search", collection, "--vector", "-1 0.5", *options).stdout
+    assert {"71", "0.25", "82", "9.25"} <= set(table.split())
+    for query in [["--vector", "1,2,3"], ["--vector", "1,x"], ["--file", path, "--row", 2], []]:
+        result = run_client_command("search", collection, *query, check=False)
+        assert (result.returncode != 0, result.stdout) == (True, "")
+
+
+def test_status_uses_the_next_endpoint_when_one_is_down(collection):
+    collection.create(1)
+    collection.upsert([1, 2], [[1], [2]])
+    with contextlib.ExitStack() as stack:
+        dead_endpoint = f"http://127.0.0.1:{reserve_ports(1, stack)}"
+        endpoints = f"{dead_endpoint},{collection.client.endpoint}"
+
+        status = json.loads(run_sivf("status", "--endpoint", endpoints, "--json").stdout)
+        table = run_sivf("status", "--endpoint", endpoints).stdout
+        failure = run_sivf("status", "--endpoint", dead_endpoint, check=False)
+
+    assert sorted(node["node_id"] for node in status["nodes"]) == ["n0", "n1", "n2"]
+    entry = next(entry for entry in status["collections"] if entry["name"] == collection.name)
+    assert entry["description"]["row_count"] == 2
+    assert collection.name in table
+    assert failure.returncode != 0
+    assert dead_endpoint.removeprefix("http://") in failure.stderr
