@@ -12,6 +12,10 @@ namespace {
 constexpr double kFirstBoundMs = 0.01;
 constexpr double kBoundRatio = 1.005;
 
+double GetBoundMs(size_t index) {
+  return kFirstBoundMs * std::pow(kBoundRatio, index);
+}
+
 }  // namespace
 
 void LatencyHistogram::Record(Duration latency) {
@@ -34,10 +38,20 @@ double LatencyHistogram::GetQuantileMs(double fraction) const {
   for (size_t index = 0; index < kFiniteBucketCount; ++index) {
     cumulative_count += bucket_counts_[index];
     if (static_cast<double>(cumulative_count) >= rank) {
-      return kFirstBoundMs * std::pow(kBoundRatio, index);
+      return GetBoundMs(index);
     }
   }
   return std::numeric_limits<double>::infinity();
+}
+
+std::vector<std::pair<double, uint64_t>> LatencyHistogram::GetBuckets() const {
+  std::vector<std::pair<double, uint64_t>> buckets;
+  for (size_t index = 0; index < kFiniteBucketCount; ++index) {
+    if (bucket_counts_[index] > 0) {
+      buckets.emplace_back(GetBoundMs(index), bucket_counts_[index]);
+    }
+  }
+  return buckets;
 }
 
 }  // namespace sivf

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <utility>
+#include <vector>
 
 #include "base/types.h"
 
@@ -23,6 +25,10 @@ class LatencyHistogram {
   // Returns the upper bound of the bucket that holds the quantile `fraction`,
   // so never less than the true value. Returns 0 if the histogram is empty.
   double GetQuantileMs(double fraction) const;
+
+  // Returns the upper bound in milliseconds and the count of each finite bucket
+  // that is not empty.
+  std::vector<std::pair<double, uint64_t>> GetBuckets() const;
 
  private:
   static constexpr size_t kFiniteBucketCount = 3200;

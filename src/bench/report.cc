@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <boost/json/value_from.hpp>
 #include <cmath>
 
 #include "absl/strings/str_format.h"
@@ -129,12 +130,22 @@ json::value EncodeNumber(double number) {
   return std::isfinite(number) ? json::value(number) : json::value();
 }
 
+// Lets the reports of several load processes be merged exactly.
+json::object EncodeHistogram(const LatencyHistogram& histogram) {
+  return {{"count", histogram.GetCount()},
+          {"buckets", json::value_from(histogram.GetBuckets())}};
+}
+
 json::object EncodeTrial(const TrialResult& trial) {
   const Measurements& measured = trial.measurements;
   const TrialSummary summary(trial);
   json::array windows;
   for (const double p99_ms : summary.window_p99_ms) {
     windows.push_back(EncodeNumber(p99_ms));
+  }
+  json::array window_histograms;
+  for (const LatencyHistogram& window : measured.window_latencies) {
+    window_histograms.push_back(EncodeHistogram(window));
   }
   json::object failures;
   for (const auto& [name, entry] : measured.failures) {
@@ -163,6 +174,8 @@ json::object EncodeTrial(const TrialResult& trial) {
       {"send_delay_p99_ms", EncodeNumber(summary.send_delay_p99_ms)},
       {"recomputed_answer_count", measured.verified_answer_count},
       {"probed_row_count", measured.probed_row_count},
+      {"window_histograms", window_histograms},
+      {"write_histogram", EncodeHistogram(measured.write_latencies)},
       {"failures", failures}};
 }
 

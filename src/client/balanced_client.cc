@@ -23,6 +23,11 @@ constexpr Duration kAvoidanceDuration = 250ms;
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 500ms;
 
+// The hedge delay rises by 99 steps after a slower answer and falls by one
+// after a faster one, so it settles at the 99th percentile.
+constexpr Duration kHedgeDelayStep = 2us;
+constexpr int kHedgeDelayRiseSteps = 99;
+
 }  // namespace
 
 struct BalancedClient::Endpoint {
@@ -59,18 +64,22 @@ Task<absl::StatusOr<std::string>> BalancedClient::Call(HttpRequest request,
   const auto call = std::make_shared<CallState>(std::move(request), deadline,
                                                 Notifier(loop_));
   const bool may_hedge = hedging == Hedging::kEnabled && endpoints_.size() > 1;
+  const MonotonicTime start_time = loop_.GetTime();
   for (Duration backoff = 0s;;
        backoff = std::clamp(2 * backoff, kInitialBackoff, kMaxBackoff)) {
     StartAttempt(call);
     // Every attempt ends by the deadline.
     while (!call->IsDecided() && call->outstanding_count > 0) {
       const bool has_finished = co_await call->attempt_finished.WaitUntil(
-          loop_.GetTime() + kHedgeDelay);
+          loop_.GetTime() + hedge_delay_);
       if (!has_finished && may_hedge && call->outstanding_count == 1 &&
           !call->IsDecided() && loop_.GetTime() < deadline &&
           TrySpendBudget()) {
         StartAttempt(call);
       }
+    }
+    if (may_hedge && call->outcome.ok()) {
+      UpdateHedgeDelay(loop_.GetTime() - start_time);
     }
     if (call->IsDecided() || loop_.GetTime() + backoff >= deadline ||
         (absl::IsResourceExhausted(call->outcome.status()) &&
@@ -116,6 +125,12 @@ std::shared_ptr<BalancedClient::Endpoint> BalancedClient::SelectEndpoint(
     if (get_cost(index) < get_cost(best)) best = index;
   }
   return endpoints_[best];
+}
+
+void BalancedClient::UpdateHedgeDelay(Duration latency) {
+  const int steps = latency > hedge_delay_ ? kHedgeDelayRiseSteps : -1;
+  hedge_delay_ =
+      std::max(kMinHedgeDelay, hedge_delay_ + (steps * kHedgeDelayStep));
 }
 
 bool BalancedClient::TrySpendBudget() {

@@ -22,9 +22,10 @@ enum class Hedging : bool { kDisabled, kEnabled };
 // an overload.
 class BalancedClient {
  public:
-  // An attempt that takes this long is repeated on another endpoint. That
-  // leaves most of an 80 ms latency target for the second attempt.
-  static constexpr Duration kHedgeDelay = 30ms;
+  // An attempt is repeated on another endpoint once it is slower than 99% of
+  // the recent answers, but not before this time. A fixed delay below the usual
+  // latency would spend the whole budget on attempts that are about to finish.
+  static constexpr Duration kMinHedgeDelay = 30ms;
 
   // Requires at least one endpoint.
   BalancedClient(EventLoop& loop,
@@ -44,12 +45,14 @@ class BalancedClient {
   void StartAttempt(const std::shared_ptr<CallState>& call);
   std::shared_ptr<Endpoint> SelectEndpoint(const Endpoint* previous);
   bool TrySpendBudget();
+  void UpdateHedgeDelay(Duration latency);
 
   EventLoop& loop_;
   // Shared with the attempts, which may outlast their call and this client.
   std::vector<std::shared_ptr<Endpoint>> endpoints_;
   size_t rotation_;
   int budget_;
+  Duration hedge_delay_ = kMinHedgeDelay;
 };
 
 }  // namespace sivf

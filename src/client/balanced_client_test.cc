@@ -94,7 +94,7 @@ TEST_F(BalancedClientTest, PausedNodeCostsOneHedgeDelay) {
   nodes_[1].latency = 1h;
   RunCalls();
   EXPECT_EQ(counts_by_code_[absl::StatusCode::kOk], kCallCount);
-  EXPECT_LT(max_latency_, BalancedClient::kHedgeDelay + 10ms);
+  EXPECT_LT(max_latency_, BalancedClient::kMinHedgeDelay + 10ms);
   EXPECT_LT(nodes_[1].request_count, kCallCount / 100);
 }
 
