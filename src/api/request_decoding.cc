@@ -120,6 +120,19 @@ JsonDecoder MakeChoiceDecoder(bool& is_alternative,
           }};
 }
 
+JsonDecoder MakeLayoutDecoder(std::optional<proto::Layout>& layout) {
+  return {.expected_type = "a string",
+          .decode_string = [&layout](std::string_view text) {
+            bool is_row_range = false;
+            SIVF_RETURN_IF_ERROR(
+                MakeChoiceDecoder(is_row_range, "list_range", "row_range")
+                    .decode_string(text));
+            layout = is_row_range ? proto::LAYOUT_ROW_RANGE
+                                  : proto::LAYOUT_LIST_RANGE;
+            return absl::OkStatus();
+          }};
+}
+
 JsonDecoder MakeMetricDecoder(Metric& metric) {
   return {.expected_type = "a string",
           .decode_string = [&metric](std::string_view text) {
@@ -213,6 +226,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   uint32_t list_count = 0;
   uint32_t segment_rows = 0;
   bool auto_compaction = true;
+  std::optional<proto::Layout> layout;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body, {{"dimension", MakeIntegerDecoder(dimension, 1, kMaxDimension),
               kRequired},
@@ -221,6 +235,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
              MakeAttributesField(),
              MakeListCountField(list_count),
              MakeSegmentRowsField(segment_rows),
+             {"layout", MakeLayoutDecoder(layout)},
              {"auto_compaction", MakeBoolDecoder(auto_compaction)}}));
   proto::CollectionSettings settings;
   settings.set_dimension(dimension);
@@ -229,6 +244,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   settings.set_list_count(list_count);
   settings.set_segment_rows(segment_rows);
   settings.set_auto_compaction(auto_compaction);
+  settings.set_layout(layout.value_or(proto::LAYOUT_LIST_RANGE));
   return settings;
 }
 
@@ -236,6 +252,7 @@ absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
   SettingsUpdate update;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body, {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
+             {"layout", MakeLayoutDecoder(update.layout)},
              MakeReplicationFactorField(update.replication_factor)}));
   return update;
 }

@@ -125,6 +125,8 @@ json::object ConvertSegment(const SegmentDescription& segment) {
   return {{"segment_id", std::to_string(segment.segment_id)},
           {"row_count", segment.row_count},
           {"fingerprint", segment.fingerprint},
+          {"list_begin", segment.list_begin},
+          {"list_end", segment.list_end},
           {"node_ids", ConvertStrings(segment.node_ids)}};
 }
 
@@ -236,6 +238,8 @@ std::string EncodeCollection(const CollectionDescription& collection) {
       {"list_count", ConvertZeroToNull(settings.list_count())},
       {"segment_rows", settings.segment_rows()},
       {"auto_compaction", settings.auto_compaction()},
+      {"layout", settings.layout() == proto::LAYOUT_ROW_RANGE ? "row_range"
+                                                              : "list_range"},
       {"row_count", collection.row_count},
       {"tail_row_count", collection.tail_row_count},
       {"snapshot_version", std::to_string(collection.snapshot_version)},

@@ -99,10 +99,13 @@ TEST_F(RoutesTest, ManagesCollections) {
   const std::string path = "/v1/collections/c";
   const std::string body = Call("PUT", path, R"({"dimension":2})").body;
   EXPECT_THAT(
-      body, AllOf(HasSubstr(R"("metric":"l2")"),
-                  HasSubstr(R"("log_node_ids":["n1","n0"])"),
-                  HasSubstr(R"("segments":[{"segment_id":"9","row_count":5,)"
-                            R"("fingerprint":"ab","node_ids":["n2","n0"]}])")));
+      body,
+      AllOf(
+          HasSubstr(R"("metric":"l2")"),
+          HasSubstr(R"("log_node_ids":["n1","n0"])"),
+          HasSubstr(
+              R"("segments":[{"segment_id":"9","row_count":5,)"
+              R"("fingerprint":"ab","list_begin":0,"list_end":0,"node_ids":["n2","n0"]}])")));
   EXPECT_EQ(Call("GET", path).body, body);
   EXPECT_EQ(Call("PATCH", path, R"({"auto_compaction":false})").body, body);
   EXPECT_EQ(Call("GET", "/v1/collections").body, R"({"collections":["c"]})");

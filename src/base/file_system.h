@@ -27,6 +27,10 @@ class MappedFile {
  public:
   virtual ~MappedFile() = default;
   virtual std::string_view GetBytes() const = 0;
+
+  // Starts reading `bytes`, a part of GetBytes, from the disk. Otherwise each
+  // page that is not cached is read by itself when it is first accessed.
+  virtual void Prefetch(std::string_view bytes) const = 0;
 };
 
 // An open file. Thread-safe.

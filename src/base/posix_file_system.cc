@@ -29,6 +29,17 @@ class PosixMappedFile final : public MappedFile {
     return {static_cast<const char*>(address_), byte_count_};
   }
 
+  void Prefetch(std::string_view bytes) const override {
+    // Linux limits each call to the readahead window, which defaults to this.
+    constexpr size_t kWindowBytes = size_t{128} << 10;
+    const size_t begin = bytes.data() - GetBytes().data();
+    for (size_t offset = begin - (begin % kWindowBytes);
+         offset < begin + bytes.size(); offset += kWindowBytes) {
+      madvise(static_cast<char*>(address_) + offset,
+              std::min(kWindowBytes, byte_count_ - offset), MADV_WILLNEED);
+    }
+  }
+
  private:
   void* const address_;
   const size_t byte_count_;

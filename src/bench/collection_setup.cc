@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "client/row_reader.h"
-
 namespace sivf {
 namespace {
 
@@ -15,23 +13,6 @@ constexpr uint64_t kRowGrowthPerBlock = 5;
 // An insert is the only trace that a write leaves for certain. The writes end
 // where this many blocks have none, which is more than a run skips.
 constexpr uint64_t kScanBlockCount = 4 * kMaxProcessCount;
-
-class CatalogReader final : public RowReader {
- public:
-  CatalogReader(const Catalog& catalog, uint64_t row_count)
-      : catalog_(catalog), row_count_(row_count) {}
-
-  size_t GetDimension() const override { return catalog_.GetDimension(); }
-  uint64_t GetRowCount() const override { return row_count_; }
-  absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
-                                    size_t count) const override {
-    return catalog_.GenerateRows(begin, count);
-  }
-
- private:
-  const Catalog& catalog_;
-  const uint64_t row_count_;
-};
 
 // Yields the existing rows that the scanned blocks from `first_block` insert.
 Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
@@ -49,12 +30,6 @@ Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
 }
 
 }  // namespace
-
-absl::Status LoadCatalog(const std::vector<std::string>& endpoints,
-                         const Catalog& catalog, uint64_t row_count,
-                         const ImportSettings& settings) {
-  return ImportRows(endpoints, CatalogReader(catalog, row_count), settings);
-}
 
 Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
     ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,

@@ -13,10 +13,23 @@
 
 namespace sivf {
 
-// Imports the rows [0, row_count) of `catalog`, generating them on demand.
-absl::Status LoadCatalog(const std::vector<std::string>& endpoints,
-                         const Catalog& catalog, uint64_t row_count,
-                         const ImportSettings& settings);
+// The rows [0, row_count) of `catalog`, generated on demand.
+class CatalogReader final : public RowReader {
+ public:
+  CatalogReader(const Catalog& catalog, uint64_t row_count)
+      : catalog_(catalog), row_count_(row_count) {}
+
+  size_t GetDimension() const override { return catalog_.GetDimension(); }
+  uint64_t GetRowCount() const override { return row_count_; }
+  absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
+                                    size_t count) const override {
+    return catalog_.GenerateRows(begin, count);
+  }
+
+ private:
+  const Catalog& catalog_;
+  const uint64_t row_count_;
+};
 
 // Yields a block of `plan` from which no earlier run has written: 0 for a
 // freshly loaded collection. Yields FailedPrecondition if the collection cannot

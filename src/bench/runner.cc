@@ -67,22 +67,33 @@ absl::StatusOr<TruthIds> ObtainTruthIds(const BenchmarkSettings& settings,
   return ids;
 }
 
+ImportSettings MakeImportSettings(const BenchmarkSettings& settings) {
+  return {.collection_name = settings.collection_name,
+          .metric = Metric::kL2,
+          .list_count = settings.list_count,
+          .segment_rows = settings.segment_rows,
+          .requires_empty_collection = true,
+          .report_progress = settings.report_import_progress};
+}
+
+// Only the first process of a shared load compacts.
 absl::Status LoadCollection(const std::vector<std::string>& endpoints,
                             const BenchmarkSettings& settings,
-                            const Catalog& catalog) {
-  const MonotonicTime start = Clock::now();
-  const absl::Status status =
-      LoadCatalog(endpoints, catalog, settings.row_count,
-                  {.collection_name = settings.collection_name,
-                   .metric = Metric::kL2,
-                   .list_count = settings.list_count,
-                   .segment_rows = settings.segment_rows,
-                   .requires_empty_collection = true,
-                   .report_progress = settings.report_import_progress});
+                            const Catalog& catalog,
+                            const std::optional<ImportShare>& share) {
+  const CatalogReader rows(catalog, settings.row_count);
+  ImportSettings import_settings = MakeImportSettings(settings);
+  import_settings.share = share;
+  MonotonicTime start = Clock::now();
   SIVF_RETURN_IF_ERROR(
-      AddContext(status, "loading the rows (--skip-load reuses loaded ones)"));
+      AddContext(ImportRows(endpoints, rows, import_settings),
+                 "loading the rows (--skip-load reuses loaded ones)"));
   ReportStep(settings, absl::StrFormat("loaded %d rows", settings.row_count),
              start);
+  if (share.has_value() && share->process_index != 0) return absl::OkStatus();
+  start = Clock::now();
+  SIVF_RETURN_IF_ERROR(CompactImportedRows(endpoints, rows, import_settings));
+  ReportStep(settings, "compacted the rows", start);
   return absl::OkStatus();
 }
 
@@ -162,6 +173,28 @@ absl::Status AddExactComparisons(const BenchmarkSettings& settings,
 
 }  // namespace
 
+absl::StatusOr<std::string> StartSharedLoad(
+    const std::vector<std::string>& endpoints,
+    const BenchmarkSettings& settings) {
+  const Catalog catalog(settings.dimension, settings.seed);
+  return StartSharedImport(endpoints,
+                           CatalogReader(catalog, settings.row_count),
+                           MakeImportSettings(settings));
+}
+
+absl::Status LoadShare(const std::vector<std::string>& endpoints,
+                       const BenchmarkSettings& settings,
+                       const std::string& job_id) {
+  if (settings.process_index >= settings.process_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "--process-index is %d, expected less than --process-count %d",
+        settings.process_index, settings.process_count));
+  }
+  return LoadCollection(
+      endpoints, settings, Catalog(settings.dimension, settings.seed),
+      ImportShare{job_id, settings.process_index, settings.process_count});
+}
+
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
     const std::vector<std::string>& endpoints,
     const BenchmarkSettings& settings) {
@@ -176,7 +209,8 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
   SIVF_ASSIGN_OR_RETURN(const TruthIds truth_ids,
                         ObtainTruthIds(settings, catalog, pool));
   if (!settings.skips_load) {
-    SIVF_RETURN_IF_ERROR(LoadCollection(endpoints, settings, catalog));
+    SIVF_RETURN_IF_ERROR(
+        LoadCollection(endpoints, settings, catalog, std::nullopt));
   }
 
   const RequestFactory requests(collection_path);

@@ -50,6 +50,17 @@ struct BenchmarkSettings {
   std::function<void(std::string_view)> report_import_progress;
 };
 
+// Creates the collection and returns the ID of an import job for LoadShare.
+absl::StatusOr<std::string> StartSharedLoad(
+    const std::vector<std::string>& endpoints,
+    const BenchmarkSettings& settings);
+
+// Generates and uploads this process's share of the rows, and returns when
+// those of all processes are searchable. Process 0 then runs a full compaction.
+absl::Status LoadShare(const std::vector<std::string>& endpoints,
+                       const BenchmarkSettings& settings,
+                       const std::string& job_id);
+
 // Returns one result per mix, also if answers were wrong. Blocks.
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
     const std::vector<std::string>& endpoints,

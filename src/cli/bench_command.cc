@@ -26,6 +26,8 @@ struct BenchArguments {
   ClientOptions client;
   BenchmarkSettings settings;
   std::string mix_name;  // Empty for both mixes.
+  bool starts_shared_load = false;
+  std::string load_job_id;
 };
 
 // Adds an integer option whose default is the current `value`. The help omits a
@@ -103,6 +105,17 @@ void AddProcessOptions(CLI::App& command, BenchmarkSettings& settings) {
              "Start the load no earlier than this Unix time");
 }
 
+void AddSharedLoadOptions(CLI::App& command, BenchArguments& arguments) {
+  CLI::Option* start = command.add_flag(
+      "--start-load", arguments.starts_shared_load,
+      "Only create the collection, and print a job ID for --load-job");
+  command
+      .add_option("--load-job", arguments.load_job_id,
+                  "Only upload this process's share of the rows to this job")
+      ->type_name("JOB_ID")
+      ->excludes(start);
+}
+
 absl::Status RunBench(const BenchArguments& arguments) {
   BenchmarkSettings settings = arguments.settings;
   std::erase_if(settings.mixes, [&](QueryMix mix) {
@@ -118,6 +131,17 @@ absl::Status RunBench(const BenchArguments& arguments) {
     absl::FPrintF(stderr, "%s\n", step);
   };
 
+  if (arguments.starts_shared_load) {
+    SIVF_ASSIGN_OR_RETURN(
+        const std::string job_id,
+        StartSharedLoad(arguments.client.endpoints, settings));
+    absl::PrintF("%s\n", job_id);
+    return absl::OkStatus();
+  }
+  if (!arguments.load_job_id.empty()) {
+    return LoadShare(arguments.client.endpoints, settings,
+                     arguments.load_job_id);
+  }
   SIVF_ASSIGN_OR_RETURN(const std::vector<MixResult> results,
                         RunBenchmark(arguments.client.endpoints, settings));
   absl::PrintF("%s", arguments.client.prints_json
@@ -141,6 +165,7 @@ void AddBenchCommand(CLI::App& app) {
   AddDatasetOptions(command, arguments->settings);
   AddLoadOptions(command, *arguments);
   AddProcessOptions(command, arguments->settings);
+  AddSharedLoadOptions(command, *arguments);
   SetCommandAction(command, [arguments] { return RunBench(*arguments); });
 }
 

@@ -20,10 +20,16 @@ namespace {
 
 namespace json = boost::json;
 
-// Amortizes the log entry and the file sync of a part.
-constexpr size_t kMaxPartBytes = size_t{16} << 20;
-// Each holds up to three copies of its part: about 800 MiB in all.
+// Amortizes the log entry of a part. Every node copies its list of parts for
+// each one, so a large import uses parts close to the limit on a request's
+// body.
+constexpr size_t kMinPartBytes = size_t{16} << 20;
+constexpr size_t kMaxPartBytes = size_t{63} << 20;
+constexpr size_t kPreferredPartCount = 1024;
+
+// Each upload holds up to three copies of its part: about 800 MiB in all.
 constexpr size_t kMaxConcurrentParts = 16;
+constexpr size_t kMaxConcurrentBytes = kMaxConcurrentParts * kMinPartBytes;
 
 // A wrong endpoint fails quickly; a running import outlasts a failover.
 constexpr Duration kFirstCallTimeout = 15s;
@@ -55,6 +61,10 @@ absl::StatusOr<std::string> ReadPart(const RowReader& reader,
   return EncodeImportPart(rows, has_ids);
 }
 
+std::string MakeJobPath(const std::string& job_id) {
+  return "/v1/jobs/" + job_id;
+}
+
 // Runs one import up to its end, its first error or a signal.
 class Importer {
  public:
@@ -64,7 +74,8 @@ class Importer {
         read_pool_("import",
                    std::min(GetAvailableCoreCount(), kMaxConcurrentParts)) {}
 
-  absl::Status Run(const std::vector<std::string>& endpoints) {
+  absl::Status Run(const std::vector<std::string>& endpoints,
+                   Task<absl::Status> (Importer::*procedure)()) {
     SIVF_ASSIGN_OR_RETURN(collection_path_,
                           MakeCollectionPath(settings_.collection_name));
     SIVF_RETURN_IF_ERROR(CheckInput());
@@ -73,13 +84,14 @@ class Importer {
     signals.async_wait([this](boost::system::error_code, int) {
       Finish(absl::CancelledError("the import was interrupted"));
     });
-    Spawn(loop_, Import(), [this](absl::Status status) { Finish(status); });
+    Spawn(loop_, (this->*procedure)(),
+          [this](absl::Status status) { Finish(status); });
     loop_.Run();
     return *result_;
   }
 
   // Empty until the job exists.
-  const std::string& GetJobPath() const { return job_path_; }
+  const std::string& GetJobId() const { return job_id_; }
 
  private:
   // The parts of one reader, and the progress over them.
@@ -213,7 +225,7 @@ class Importer {
         }));
     if (!pass.uploads) co_return absl::OkStatus();
     const std::string path =
-        absl::StrFormat("%s/%s/%d", job_path_,
+        absl::StrFormat("%s/%s/%d", MakeJobPath(job_id_),
                         has_ids ? "parts" : "centroid_parts", part.part_index);
     const absl::StatusOr<std::string> response = co_await client_->CallForText(
         {"PUT", path, std::move(body), "application/octet-stream"},
@@ -246,25 +258,38 @@ class Importer {
     if (reader == nullptr) co_return 0;
     const size_t row_bytes =
         (reader->GetDimension() * sizeof(float)) + sizeof(RowId);
-    Pass pass{*reader, target.metric, uploads,
-              PlanParts(reader->GetRowCount(),
-                        {.max_part_rows = kMaxPartBytes / row_bytes,
-                         .segment_rows = target.segment_rows,
-                         .endpoint_count = client_->GetEndpointCount()})};
+    const size_t part_bytes =
+        std::clamp(reader->GetRowCount() * row_bytes / kPreferredPartCount,
+                   kMinPartBytes, kMaxPartBytes);
+    const std::optional<ImportShare>& share = settings_.share;
+    Pass pass{
+        *reader, target.metric, uploads,
+        PlanParts(reader->GetRowCount(),
+                  {.max_part_rows = part_bytes / row_bytes,
+                   .segment_rows = target.segment_rows,
+                   .endpoint_count = share ? share->process_count
+                                           : client_->GetEndpointCount()})};
+    const size_t part_count = pass.parts.size();
+    if (share.has_value()) {
+      std::erase_if(pass.parts, [&](const PlannedPart& part) {
+        return part.endpoint_index != share->process_index;
+      });
+      for (PlannedPart& part : pass.parts) part.endpoint_index = 0;
+    }
     std::vector<Task<absl::Status>> tasks;
-    while (tasks.size() < kMaxConcurrentParts) {
+    while (tasks.size() < kMaxConcurrentBytes / part_bytes) {
       tasks.push_back(ProcessRemainingParts(pass));
     }
     for (const absl::Status& status :
          co_await WaitForAll(loop_, std::move(tasks))) {
       SIVF_CO_RETURN_IF_ERROR(status);
     }
-    co_return pass.parts.size();
+    co_return part_count;
   }
 
   Task<absl::Status> WaitForJob() {
-    const std::string target =
-        absl::StrFormat("%s?wait_ms=%d", job_path_, kJobPollInterval / 1ms);
+    const std::string target = absl::StrFormat(
+        "%s?wait_ms=%d", MakeJobPath(job_id_), kJobPollInterval / 1ms);
     while (true) {
       SIVF_CO_ASSIGN_OR_RETURN(const json::value job,
                                co_await Call({"GET", target}));
@@ -276,14 +301,38 @@ class Importer {
     }
   }
 
+  Task<absl::Status> SubmitJob(std::string_view call, std::string body) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const json::value job,
+        co_await Call(
+            {"POST", collection_path_ + std::string(call), std::move(body)}));
+    job_id_ = GetStringField(job, "job_id");
+    co_return absl::OkStatus();
+  }
+
+ public:
+  // The procedures that Run accepts.
+
+  Task<absl::Status> StartJob() {
+    SIVF_CO_RETURN_IF_ERROR((co_await PrepareCollection()).status());
+    co_return co_await SubmitJob("/imports", "");
+  }
+
+  Task<absl::Status> Compact() {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await SubmitJob("/compact", R"({"full": true, "wait": false})"));
+    co_return co_await WaitForJob();
+  }
+
   Task<absl::Status> Import() {
     SIVF_CO_ASSIGN_OR_RETURN(const TargetCollection target,
                              co_await PrepareCollection());
-    // A retry may leave an unused job, which expires.
-    SIVF_CO_ASSIGN_OR_RETURN(
-        const json::value job,
-        co_await Call({"POST", collection_path_ + "/imports"}));
-    job_path_ = "/v1/jobs/" + GetStringField(job, "job_id");
+    if (settings_.share.has_value()) {
+      job_id_ = settings_.share->job_id;
+    } else {
+      // A retry may leave an unused job, which expires.
+      SIVF_CO_RETURN_IF_ERROR(co_await SubmitJob("/imports", ""));
+    }
     json::object counts;
     SIVF_CO_ASSIGN_OR_RETURN(
         counts["centroid_part_count"],
@@ -291,16 +340,22 @@ class Importer {
     SIVF_CO_ASSIGN_OR_RETURN(
         counts["part_count"],
         co_await ProcessRows(&rows_, target, /*uploads=*/true));
-    const absl::StatusOr<json::value> committed = co_await Call(
-        {"POST", job_path_ + "/commit", EncodeWithLayoutOptions(counts)});
-    SIVF_CO_RETURN_IF_ERROR(committed.status());
+    const absl::StatusOr<json::value> committed =
+        co_await Call({"POST", MakeJobPath(job_id_) + "/commit",
+                       EncodeWithLayoutOptions(counts)});
+    // While parts are missing the commit is refused, so the last process's
+    // counts.
+    if (!settings_.share || !absl::IsInvalidArgument(committed.status())) {
+      SIVF_CO_RETURN_IF_ERROR(committed.status());
+    }
     co_return co_await WaitForJob();
   }
 
+ private:
   const RowReader& rows_;
   const ImportSettings& settings_;
   std::string collection_path_;
-  std::string job_path_;
+  std::string job_id_;
   std::optional<absl::Status> result_;
   AsioEventLoop loop_;
   std::unique_ptr<ClusterClient> client_;
@@ -326,13 +381,28 @@ Task<absl::StatusOr<std::string>> CancelJob(
 
 }  // namespace
 
+absl::StatusOr<std::string> StartSharedImport(
+    const std::vector<std::string>& endpoints, const RowReader& rows,
+    const ImportSettings& settings) {
+  Importer importer(rows, settings);
+  SIVF_RETURN_IF_ERROR(importer.Run(endpoints, &Importer::StartJob));
+  return importer.GetJobId();
+}
+
+absl::Status CompactImportedRows(const std::vector<std::string>& endpoints,
+                                 const RowReader& rows,
+                                 const ImportSettings& settings) {
+  return Importer(rows, settings).Run(endpoints, &Importer::Compact);
+}
+
 absl::Status ImportRows(const std::vector<std::string>& endpoints,
                         const RowReader& rows, const ImportSettings& settings) {
   auto importer = std::make_unique<Importer>(rows, settings);
-  absl::Status status = importer->Run(endpoints);
-  const std::string job_path = importer->GetJobPath();
+  absl::Status status = importer->Run(endpoints, &Importer::Import);
+  const std::string job_id = importer->GetJobId();
   importer.reset();
-  if (status.ok() || job_path.empty()) return status;
+  if (status.ok() || job_id.empty()) return status;
+  const std::string job_path = MakeJobPath(job_id);
 
   AsioEventLoop loop;
   const absl::StatusOr<std::string> state =

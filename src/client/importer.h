@@ -15,6 +15,14 @@
 
 namespace sivf {
 
+// One of several processes that upload the same rows to one job. Each reads
+// only its own segments, and sends them to its first endpoint.
+struct ImportShare {
+  std::string job_id;  // From StartSharedImport.
+  size_t process_index = 0;
+  size_t process_count = 1;
+};
+
 struct ImportSettings {
   std::string collection_name;
 
@@ -40,6 +48,8 @@ struct ImportSettings {
   // an invalid row fails the import during the upload.
   bool validates_rows_first = false;
 
+  std::optional<ImportShare> share;
+
   // Receives a one-line description of the current step, a few times a second.
   std::function<void(std::string_view)> report_progress;
 };
@@ -53,5 +63,17 @@ struct ImportSettings {
 // the message.
 absl::Status ImportRows(const std::vector<std::string>& endpoints,
                         const RowReader& rows, const ImportSettings& settings);
+
+// Creates the collection if it is absent, and returns the ID of a job for which
+// ImportRows then runs with each share. The first part must arrive in 2
+// minutes.
+absl::StatusOr<std::string> StartSharedImport(
+    const std::vector<std::string>& endpoints, const RowReader& rows,
+    const ImportSettings& settings);
+
+// Runs a full compaction, which moves imported rows into the serving layout.
+absl::Status CompactImportedRows(const std::vector<std::string>& endpoints,
+                                 const RowReader& rows,
+                                 const ImportSettings& settings);
 
 }  // namespace sivf

@@ -8,6 +8,8 @@
 #include "controller/fold.h"
 #include "controller/merge.h"
 #include "controller/move.h"
+#include "controller/shard_policy.h"
+#include "controller/shuffle.h"
 #include "controller/training_policy.h"
 #include "controller/transaction.h"
 #include "metadata/manifest.h"
@@ -17,6 +19,13 @@ namespace {
 
 // After a training job failed or was cancelled.
 constexpr Duration kTrainingRetryDelay = 60s;
+
+// Lets consecutive imports share one shuffle.
+constexpr Duration kShuffleDelay = 10s;
+
+// After a shuffle that failed or left work that it cannot do, such as balancing
+// very large lists. Each attempt may rewrite the whole collection.
+constexpr Duration kShuffleRetryDelay = 2min;
 
 // The new replica receives a checkpoint, which contains the tail.
 constexpr Duration kReplicaReplacementTimeout = 30s;
@@ -63,10 +72,34 @@ Task<absl::Status> TrainingScheduler::operator()(Term& term) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> MergeNextSegments(Term& term) {
-  const Segments inputs = SelectMergeInputs(*term.GetManifest());
-  if (inputs.empty()) co_return absl::OkStatus();
-  co_return co_await MergeSegments(term, GetSegmentIds(inputs));
+Task<absl::Status> SegmentMerger::operator()(Term& term) {
+  const auto manifest = term.GetManifest();
+  const MonotonicTime now = term.GetLoop().GetTime();
+  const size_t worker_count = term.GetNodes().GetLiveWorkers().size();
+  const bool needs_shuffle = manifest->settings().auto_compaction() &&
+                             FindNextJob(*manifest) == nullptr &&
+                             NeedsShuffle(*manifest, worker_count);
+  if (!needs_shuffle || !shuffle_time_.has_value()) {
+    shuffle_time_ = now + kShuffleDelay;
+  } else if (now >= *shuffle_time_) {
+    const absl::Status status = co_await ReshardCollection(term);
+    // The flushes that ran during a new division span its boundaries.
+    const bool has_progress =
+        status.ok() &&
+        !std::ranges::equal(manifest->shard_map().boundaries(),
+                            term.GetManifest()->shard_map().boundaries());
+    if (!has_progress && !absl::IsAborted(status)) {
+      shuffle_time_ = term.GetLoop().GetTime() + kShuffleRetryDelay;
+    }
+    co_return status;
+  }
+  if (manifest == idle_manifest_) co_return absl::OkStatus();
+  std::vector<Segments> merges = PlanMerges(*manifest);
+  if (merges.empty()) {
+    idle_manifest_ = manifest;
+    co_return absl::OkStatus();
+  }
+  co_return co_await MergeSegments(term, std::move(merges));
 }
 
 Task<absl::Status> FoldNextSegments(Term& term) {

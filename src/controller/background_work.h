@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include <memory>
 #include <optional>
 
 #include "controller/term.h"
@@ -30,7 +31,16 @@ class TrainingScheduler {
   MonotonicTime last_running_time_;
 };
 
-Task<absl::Status> MergeNextSegments(Term& term);
+// Shuffles segments into shards, or else merges small ones.
+class SegmentMerger {
+ public:
+  Task<absl::Status> operator()(Term& term);
+
+ private:
+  std::optional<MonotonicTime> shuffle_time_;  // The earliest next start.
+  // The last manifest in which no merge was due.
+  std::shared_ptr<const proto::Manifest> idle_manifest_;
+};
 
 Task<absl::Status> FoldNextSegments(Term& term);
 

@@ -23,6 +23,9 @@ constexpr size_t kLargeTasksPerWorker = 2;
 constexpr size_t kSmallTasksPerWorker = 8;
 constexpr uint64_t kSmallTaskByteCount = uint64_t{16} << 20;
 
+// The third task's output is being copied while two others build.
+constexpr size_t kShardTasksPerWorker = 3;
+
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
     const Scope& scope, const TaskInput& input, uint32_t list_count) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
@@ -59,12 +62,12 @@ class SegmentBuilder {
         placement_(placement),
         outputs_(plan.inputs.size()) {}
 
-  Task<absl::Status> BuildInput(size_t index) {
-    SIVF_CO_ASSIGN_OR_RETURN(outputs_[index], co_await RetryStep(scope_, [&] {
-                               return TryBuildInput(plan_.inputs[index]);
-                             }));
-    ReportProgress(++finished_count_);
-    co_return absl::OkStatus();
+  // Yields the first error of any input, and starts none after it.
+  Task<absl::Status> BuildInputs(const std::vector<size_t>& indexes,
+                                 size_t max_concurrency) {
+    return RunConcurrently(
+        scope_.term.GetLoop(), indexes.size(), max_concurrency,
+        [this, &indexes](size_t i) { return BuildInput(indexes[i]); });
   }
 
   void ReportProgress(size_t finished_count) const {
@@ -81,6 +84,17 @@ class SegmentBuilder {
   }
 
  private:
+  Task<absl::Status> BuildInput(size_t index) {
+    SIVF_CO_RETURN_IF_ERROR(first_error_);
+    auto output = co_await RetryStep(
+        scope_, [&] { return TryBuildInput(plan_.inputs[index]); });
+    first_error_.Update(output.status());
+    SIVF_CO_RETURN_IF_ERROR(first_error_);
+    outputs_[index] = *std::move(output);
+    ReportProgress(++finished_count_);
+    co_return absl::OkStatus();
+  }
+
   size_t GetReplicationFactor() const {
     return scope_.term.GetManifest()->settings().replication_factor();
   }
@@ -91,9 +105,12 @@ class SegmentBuilder {
     SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope_.term));
     const uint64_t reserved_row_count =
         std::min(input.row_count, plan_.max_segment_rows);
-    const NodeIds holders =
-        placement_.ChooseHolders({}, GetReplicationFactor(), reserved_row_count,
-                                 workers, input.local_node_ids);
+    NodeIds holders = input.shard_node_ids;
+    std::erase_if(holders,
+                  [&](const NodeId& id) { return !ContainsNode(workers, id); });
+    holders = placement_.ChooseHolders(
+        std::move(holders), GetReplicationFactor(), reserved_row_count, workers,
+        input.local_node_ids);
     placement_.AddSegment(holders, reserved_row_count);
     auto response = co_await BuildOnNode(ChooseBuilder(holders, input), input);
     placement_.RemoveSegment(holders, reserved_row_count);
@@ -102,9 +119,12 @@ class SegmentBuilder {
     std::vector<SegmentCopy> copies;
     for (const proto::SegmentInfo& segment : response->segments()) {
       copies.push_back(
-          {segment, placement_.ChooseHolders(
-                        copies.empty() ? holders : NodeIds(), holders.size(),
-                        segment.row_count(), workers, GetHolders(segment))});
+          {segment,
+           placement_.ChooseHolders(
+               copies.empty() || !input.shard_node_ids.empty() ? holders
+                                                               : NodeIds(),
+               holders.size(), segment.row_count(), workers,
+               GetHolders(segment))});
       placement_.AddSegment(copies.back().destination_node_ids,
                             segment.row_count());
     }
@@ -119,6 +139,7 @@ class SegmentBuilder {
   }
 
   NodeId ChooseBuilder(const NodeIds& holders, const TaskInput& input) {
+    if (!input.shard_node_ids.empty()) return holders.front();
     const NodeId& builder =
         *std::ranges::min_element(holders, {}, [&](const NodeId& node_id) {
           return std::pair(built_row_counts_[node_id],
@@ -132,6 +153,11 @@ class SegmentBuilder {
       const NodeId& node_id, const TaskInput& input) const {
     proto::BuildSegmentsRequest request;
     request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
+    if (input.lists.has_value()) {
+      for (proto::RowSource& source : *request.mutable_sources()) {
+        *source.mutable_lists() = *input.lists;
+      }
+    }
     *request.mutable_model() = plan_.model;
     request.set_max_segment_rows(plan_.max_segment_rows);
     return CallWorker(
@@ -145,6 +171,7 @@ class SegmentBuilder {
   std::vector<Segments> outputs_;
   std::map<NodeId, uint64_t> built_row_counts_;
   size_t finished_count_ = 0;
+  absl::Status first_error_;
 };
 
 size_t ChooseConcurrency(const Term& term, const BuildPlan& plan) {
@@ -184,10 +211,23 @@ Task<absl::StatusOr<Segments>> BuildSegments(const Scope& scope, BuildPlan plan,
                                              Placement& placement) {
   SegmentBuilder builder(scope, plan, placement);
   builder.ReportProgress(0);
-  SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      scope.term.GetLoop(), plan.inputs.size(),
-      ChooseConcurrency(scope.term, plan),
-      [&](size_t index) { return builder.BuildInput(index); }));
+  // Each builder of shards has its own queue, so a slow one idles no other. The
+  // inputs that any worker may build share the queue with the empty name.
+  std::map<NodeId, std::vector<size_t>> queues;
+  for (size_t i = 0; i < plan.inputs.size(); ++i) {
+    const NodeIds& holders = plan.inputs[i].shard_node_ids;
+    queues[holders.empty() ? NodeId() : holders.front()].push_back(i);
+  }
+  std::vector<Task<absl::Status>> tasks;
+  for (const auto& [node_id, indexes] : queues) {
+    tasks.push_back(builder.BuildInputs(
+        indexes, node_id.empty() ? ChooseConcurrency(scope.term, plan)
+                                 : kShardTasksPerWorker));
+  }
+  for (const absl::Status& status :
+       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {
+    SIVF_CO_RETURN_IF_ERROR(status);
+  }
   co_return builder.JoinOutputs();
 }
 

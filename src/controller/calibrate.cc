@@ -17,11 +17,16 @@
 namespace sivf {
 namespace {
 
-// The standard error of the mean recall is then about 0.003.
-constexpr uint64_t kQueryCount = 512;
+// The standard error of the mean recall is then between 0.003 and 0.001. A
+// large collection saves more by a smaller margin than the additional queries
+// cost.
+constexpr uint64_t kMinQueryCount = 512;
+constexpr uint64_t kMaxQueryCount = 4096;
+constexpr uint64_t kRowsPerQuery = 2500;
 
 // Small batches keep the delay that other queries see short.
 constexpr size_t kQueryBatchSize = 16;
+constexpr size_t kWorkersPerConcurrentBatch = 4;
 
 // Leaves kRecallDepth rows after the excluded ones are removed.
 constexpr uint32_t kTruthK = 200;
@@ -29,6 +34,9 @@ constexpr uint32_t kTruthK = 200;
 // The truth probes at least this many lists, and this multiple of the result.
 constexpr uint32_t kMinTruthProbeCount = 512;
 constexpr uint32_t kTruthProbeFactor = 8;
+
+// With many lists, a deeper first truth saves repeating the measurement.
+constexpr uint32_t kListsPerTruthProbe = 64;
 
 // Up to this size, probing every list costs less than a round trip.
 constexpr uint64_t kMaxExhaustiveRowCount = 2000;
@@ -42,6 +50,8 @@ Task<absl::StatusOr<RowBatch>> SampleQueries(const Scope& scope) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
                            AssignToHolders(scope.term, segments));
   const uint64_t row_count = std::max<uint64_t>(CountUnmarkedRows(segments), 1);
+  const uint64_t query_count =
+      std::clamp(row_count / kRowsPerQuery, kMinQueryCount, kMaxQueryCount);
   std::vector<Task<absl::StatusOr<proto::SampleRowsResponse>>> tasks;
   for (const auto& [node_id, indexes] : assignments) {
     Segments assigned;
@@ -49,10 +59,10 @@ Task<absl::StatusOr<RowBatch>> SampleQueries(const Scope& scope) {
     const TaskInput input = MakeSegmentInput(assigned);
     proto::SampleRowsRequest request;
     request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
-    request.set_row_count(1 + kQueryCount * input.row_count / row_count);
+    request.set_row_count(1 + query_count * input.row_count / row_count);
     request.set_seed(scope.term.GetLoop().GenerateRandomBits());
     tasks.push_back(CallWorker(scope, node_id, kSampleRows, std::move(request),
-                               EstimateTaskTimeout(scope, kQueryCount, 0)));
+                               EstimateTaskTimeout(scope, query_count, 0)));
   }
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto responses,
@@ -94,7 +104,8 @@ class RecallMeter {
       SIVF_CO_ASSIGN_OR_RETURN(const auto results,
                                co_await Search(k, search.GetCandidate()));
       search.RecordOutcome(IsRecallSufficient(
-          ComputeRecalls(SelectIds(results), SelectIds(truth))));
+          ComputeRecalls(SelectIds(results), SelectIds(truth)),
+          CountUnmarkedRows(*manifest_)));
     }
     co_return search.GetResult();
   }
@@ -118,20 +129,34 @@ class RecallMeter {
   }
 
   Task<absl::StatusOr<Results>> Search(uint32_t k, uint32_t probe_count) const {
-    Results results;
-    while (results.size() < queries_.ids.size()) {
-      RowBatch batch{queries_.dimension};
-      for (size_t i = results.size();
-           i < queries_.ids.size() && batch.ids.size() < kQueryBatchSize; ++i) {
-        batch.AppendRow(queries_.ids[i], queries_.GetVectors().GetRow(i));
-      }
-      SIVF_CO_ASSIGN_OR_RETURN(const Results batch_results,
-                               co_await RetryStep(scope_, [&] {
-                                 return SearchBatch(batch, k, probe_count);
-                               }));
-      results.insert(results.end(), batch_results.begin(), batch_results.end());
-    }
+    Results results(queries_.ids.size());
+    const size_t worker_count = scope_.term.GetNodes().GetLiveWorkers().size();
+    SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
+        scope_.term.GetLoop(),
+        (results.size() + kQueryBatchSize - 1) / kQueryBatchSize,
+        std::max<size_t>(1, worker_count / kWorkersPerConcurrentBatch),
+        [&](size_t batch_index) {
+          return SearchQueries(batch_index * kQueryBatchSize, k, probe_count,
+                               results);
+        }));
     co_return results;
+  }
+
+  // Sets the results of the batch that starts at the query `begin`.
+  Task<absl::Status> SearchQueries(size_t begin, uint32_t k,
+                                   uint32_t probe_count,
+                                   Results& results) const {
+    RowBatch batch{queries_.dimension};
+    for (size_t i = begin;
+         i < std::min(begin + kQueryBatchSize, results.size()); ++i) {
+      batch.AppendRow(queries_.ids[i], queries_.GetVectors().GetRow(i));
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(Results batch_results,
+                             co_await RetryStep(scope_, [&] {
+                               return SearchBatch(batch, k, probe_count);
+                             }));
+    std::ranges::move(batch_results, &results[begin]);
+    co_return absl::OkStatus();
   }
 
   // Fails at once if a segment has no live holder: the search would wait for
@@ -182,7 +207,8 @@ Task<absl::StatusOr<uint32_t>> MeasureProbeCount(
                              return SampleQueries(scope);
                            }));
   RecallMeter meter(scope, std::move(queries));
-  uint32_t truth_probe_count = kMinTruthProbeCount;
+  uint32_t truth_probe_count =
+      std::max(kMinTruthProbeCount, list_count / kListsPerTruthProbe);
   while (true) {
     truth_probe_count = std::min(truth_probe_count, list_count);
     SIVF_CO_ASSIGN_OR_RETURN(const std::optional<uint32_t> probe_count,

@@ -11,9 +11,14 @@
 namespace sivf {
 namespace {
 
-// Exceeds 0.95 because sampled rows may have been training rows, which are
-// slightly easier than unseen queries. See journal/calibration.md.
-constexpr double kTargetRecall = 0.955;
+// Exceeds 0.95 because the truth is itself approximate.
+constexpr double kTargetRecall = 0.952;
+
+// Training rows are slightly easier than unseen queries, and up to this size a
+// large part of the sample consists of them. See journal/calibration.md.
+constexpr uint64_t kMaxBiasedRowCount = 2'000'000;
+constexpr double kTrainingRowBias = 0.003;
+
 constexpr double kStandardErrorCount = 2;
 
 // Recall falls when rows are deleted, since the neighbors then span more lists.
@@ -78,7 +83,7 @@ std::vector<double> ComputeRecalls(std::span<const std::vector<RowId>> results,
   return recalls;
 }
 
-bool IsRecallSufficient(std::span<const double> recalls) {
+bool IsRecallSufficient(std::span<const double> recalls, uint64_t row_count) {
   if (recalls.size() < 2) return false;
   const double count = recalls.size();
   const double mean =
@@ -86,7 +91,8 @@ bool IsRecallSufficient(std::span<const double> recalls) {
   double square_sum = 0;
   for (double recall : recalls) square_sum += (recall - mean) * (recall - mean);
   const double standard_error = std::sqrt(square_sum / (count - 1) / count);
-  return mean - kStandardErrorCount * standard_error >= kTargetRecall;
+  const double bias = row_count <= kMaxBiasedRowCount ? kTrainingRowBias : 0;
+  return mean - bias - kStandardErrorCount * standard_error >= kTargetRecall;
 }
 
 bool ProbeCountSearch::IsFinished() const {

@@ -35,8 +35,9 @@ std::vector<double> ComputeRecalls(std::span<const std::vector<RowId>> results,
                                    std::span<const std::vector<RowId>> truths);
 
 // Returns whether the per-query `recalls` show with high confidence that unseen
-// queries reach a mean recall of 0.95.
-bool IsRecallSufficient(std::span<const double> recalls);
+// queries reach a mean recall of 0.95. The queries are among `row_count` stored
+// rows.
+bool IsRecallSufficient(std::span<const double> recalls, uint64_t row_count);
 
 // Finds the smallest sufficient probe count in [1, `max_probe_count`] to within
 // 1/16, by doubling and then bisection. Assumes that the maximum is sufficient.

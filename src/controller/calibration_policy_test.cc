@@ -44,12 +44,15 @@ TEST(CalibrationPolicyTest, ComputesRecallAtTheCommonDepth) {
 }
 
 TEST(CalibrationPolicyTest, RequiresALargerMarginForNoisierRecalls) {
-  EXPECT_TRUE(IsRecallSufficient(std::vector<double>(500, 0.96)));
-  EXPECT_FALSE(IsRecallSufficient(std::vector<double>(500, 0.95)));
+  EXPECT_TRUE(IsRecallSufficient(std::vector<double>(500, 0.96), 100'000));
+  EXPECT_FALSE(IsRecallSufficient(std::vector<double>(500, 0.95), 100'000));
   std::vector<double> recalls(480, 1.0);
   recalls.resize(500, 0.0);  // The mean is again 0.96.
-  EXPECT_FALSE(IsRecallSufficient(recalls));
-  EXPECT_FALSE(IsRecallSufficient({}));
+  EXPECT_FALSE(IsRecallSufficient(recalls, 100'000));
+  const std::vector<double> marginal(4000, 0.953);
+  EXPECT_FALSE(IsRecallSufficient(marginal, 100'000));
+  EXPECT_TRUE(IsRecallSufficient(marginal, 10'000'000));
+  EXPECT_FALSE(IsRecallSufficient({}, 100'000));
 }
 
 TEST(ProbeCountSearchTest, FindsASufficientCountNearTheSmallestInFewSteps) {

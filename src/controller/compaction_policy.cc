@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "controller/shards.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -17,6 +18,16 @@ constexpr Duration kFlushAge = 30s;
 
 // Smaller segments count as this size: rewriting them costs next to nothing.
 constexpr uint64_t kMinTierRowCount = 1000;
+
+// A shard with more small segments per large one merges at a lower factor,
+// because all shards have about as many and each costs its queries a lookup per
+// list.
+constexpr size_t kMaxSmallSegmentsPerLargeSegment = 2;
+
+// Bounds the rows that one transaction rewrites. All shards are due at about
+// the same time, and their large merges must not all compete with queries at
+// once.
+constexpr uint64_t kMaxMergeBytes = uint64_t{256} << 20;
 
 // A rewrite at this fraction writes at most three rows per row that it drops.
 constexpr double kMaxDeletedFraction = 0.25;
@@ -45,11 +56,13 @@ std::map<std::string, Segments> GroupByFingerprint(const Segments& segments) {
   return groups;
 }
 
-Segments GetUnlockedSegments(const proto::Manifest& manifest) {
+Segments SelectUnlockedSegments(
+    const proto::Manifest& manifest,
+    const std::vector<const proto::SegmentInfo*>& candidates) {
   Segments segments;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    if (!IsSegmentLocked(manifest, segment.segment_id())) {
-      segments.push_back(segment);
+  for (const proto::SegmentInfo* segment : candidates) {
+    if (!IsSegmentLocked(manifest, segment->segment_id())) {
+      segments.push_back(*segment);
     }
   }
   return segments;
@@ -80,6 +93,32 @@ Segments SelectTier(Segments segments, uint64_t segment_rows,
   }
   segments.resize(input_count);
   return segments;
+}
+
+// Returns the inputs of one merge among `segments`, or none. Lowers
+// `merge_factor` if they are a shard with many small segments.
+Segments SelectMergeInputs(const Segments& segments, uint64_t segment_rows,
+                           uint64_t merge_factor, bool is_shard) {
+  const size_t small_count =
+      std::ranges::count_if(segments, [&](const proto::SegmentInfo& segment) {
+        return CountUnmarkedRows(segment) <= segment_rows / 2;
+      });
+  const size_t max_small_count =
+      std::max<size_t>(merge_factor - 1, kMaxSmallSegmentsPerLargeSegment *
+                                             (segments.size() - small_count));
+  const uint64_t min_factor =
+      is_shard && small_count > max_small_count ? 2 : merge_factor;
+  for (uint64_t factor = merge_factor; factor >= min_factor; --factor) {
+    Segments inputs = SelectTier(segments, segment_rows, factor);
+    if (!inputs.empty()) return inputs;
+  }
+  for (const proto::SegmentInfo& segment : segments) {
+    if (segment.deleted_row_count() >=
+        kMaxDeletedFraction * segment.row_count()) {
+      return {segment};
+    }
+  }
+  return {};
 }
 
 // Partitions `segments` into groups whose outputs are sufficiently full, except
@@ -166,22 +205,34 @@ bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
          (tail.live_row_count > 0 && tail.age >= kFlushAge);
 }
 
-Segments SelectMergeInputs(const proto::Manifest& manifest,
-                           uint64_t merge_factor) {
-  if (!manifest.settings().auto_compaction()) return {};
-  const Segments unlocked = GetUnlockedSegments(manifest);
-  for (auto& [fingerprint, segments] : GroupByFingerprint(unlocked)) {
-    Segments inputs = SelectTier(
-        std::move(segments), manifest.settings().segment_rows(), merge_factor);
-    if (!inputs.empty()) return inputs;
+std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
+                                 uint64_t merge_factor) {
+  const proto::CollectionSettings& settings = manifest.settings();
+  if (!settings.auto_compaction()) return {};
+  const ShardLayout layout(manifest);
+  std::vector<Segments> merges;
+  for (const auto& [fingerprint, segments] : GroupByFingerprint(
+           SelectUnlockedSegments(manifest, layout.GetUnshardedSegments()))) {
+    merges.push_back(SelectMergeInputs(segments, settings.segment_rows(),
+                                       merge_factor, /*is_shard=*/false));
   }
-  for (const proto::SegmentInfo& segment : unlocked) {
-    if (segment.deleted_row_count() >=
-        kMaxDeletedFraction * segment.row_count()) {
-      return {segment};
-    }
+  for (const PlacementGroup& shard : layout.GetShards()) {
+    merges.push_back(SelectMergeInputs(
+        SelectUnlockedSegments(manifest, shard.segments),
+        settings.segment_rows(), merge_factor, /*is_shard=*/true));
   }
-  return {};
+  std::erase_if(merges, [](const Segments& inputs) { return inputs.empty(); });
+  std::ranges::sort(merges, {}, [](const Segments& inputs) {
+    return CountUnmarkedRows(inputs);
+  });
+  size_t merge_count = 0;
+  for (uint64_t byte_count = 0;
+       merge_count < merges.size() && byte_count < kMaxMergeBytes;) {
+    byte_count += CountUnmarkedRows(merges[merge_count++]) *
+                  settings.dimension() * sizeof(float);
+  }
+  merges.resize(merge_count);
+  return merges;
 }
 
 std::vector<Segments> PlanFullCompaction(const Segments& segments,

@@ -35,11 +35,11 @@ struct TailState {
 // Returns whether a background flush is due and can start.
 bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail);
 
-// Returns the inputs of the next background merge, or none. They are unlocked,
-// have one fingerprint and are either several small segments or one with many
-// deleted rows.
-Segments SelectMergeInputs(const proto::Manifest& manifest,
-                           uint64_t merge_factor = kMergeFactor);
+// Returns the inputs of the background merges of the next transaction, smallest
+// first. Those of one merge are unlocked, have one fingerprint and shard, and
+// are either several small segments or one with many deleted rows.
+std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
+                                 uint64_t merge_factor = kMergeFactor);
 
 // Returns groups of segments with one fingerprint each. Rewriting each group to
 // equal segments of at most `segment_rows` rows leaves no deleted row and few

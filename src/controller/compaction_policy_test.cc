@@ -10,6 +10,12 @@
 namespace sivf {
 namespace {
 
+Segments SelectMergeInputs(const proto::Manifest& manifest,
+                           uint64_t merge_factor = kMergeFactor) {
+  const std::vector<Segments> merges = PlanMerges(manifest, merge_factor);
+  return merges.empty() ? Segments() : merges.front();
+}
+
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;

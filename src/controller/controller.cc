@@ -62,7 +62,7 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("segment repair", RepairSegments);
   add_activity("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
-  add_activity("merge", MergeNextSegments);
+  add_activity("merge", SegmentMerger());
   add_activity("fold", FoldNextSegments);
   co_await WaitForAll(term->GetLoop(), std::move(activities));
 }

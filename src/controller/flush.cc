@@ -1,13 +1,89 @@
 #include "controller/flush.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "controller/build_step.h"
+#include "controller/shards.h"
 #include "controller/training_policy.h"
+#include "controller/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/task_methods.h"
 
 namespace sivf {
+namespace {
+
+// With 65,536 lists, assigning this many rows takes about 30 ms of one core.
+constexpr uint64_t kMinRowsPerAssignment = 1000;
+
+// Keeps the IDs and lists of one task well within a message.
+constexpr int kMaxRowsPerMessage = 1'000'000;
+
+// Every node has the tail, so each worker assigns a share of it.
+Task<absl::StatusOr<std::vector<proto::AssignedTailRows>>> TryAssignTail(
+    const Scope& scope, const proto::ModelInfo& model, uint64_t row_count) {
+  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+  proto::AssignTailRowsRequest request;
+  request.set_max_index(scope.owner_id);
+  *request.mutable_model() = model;
+  request.set_partition_count(
+      std::max(std::min(workers.size(), row_count / kMinRowsPerAssignment),
+               (row_count / kMaxRowsPerMessage) + 1));
+  std::vector<Task<absl::StatusOr<proto::AssignedTailRows>>> tasks;
+  for (uint32_t i = 0; i < request.partition_count(); ++i) {
+    request.set_partition_index(i);
+    tasks.push_back(
+        CallWorker(scope, workers[i % workers.size()], kAssignTailRows, request,
+                   EstimateTaskTimeout(scope, row_count, model.list_count())));
+  }
+  co_return co_await CollectResults(scope.term.GetLoop(), std::move(tasks));
+}
+
+// Returns the inputs with which each shard's holder builds from its own tail.
+std::vector<TaskInput> SplitByShard(
+    const std::vector<proto::AssignedTailRows>& partitions,
+    const ShardLayout& layout) {
+  std::vector<TaskInput> inputs;
+  std::vector<std::optional<size_t>> input_indexes(layout.GetShards().size());
+  for (const proto::AssignedTailRows& partition : partitions) {
+    for (int row = 0; row < partition.ids_size(); ++row) {
+      const size_t shard = layout.FindListShard(partition.list_ids(row));
+      std::optional<size_t>& index = input_indexes[shard];
+      if (!index || inputs[*index].row_count == kMaxRowsPerMessage) {
+        index = inputs.size();
+        inputs.push_back(
+            {.sources = {proto::RowSource()},
+             .shard_node_ids = layout.GetShards()[shard].GetHolders()});
+      }
+      TaskInput& input = inputs[*index];
+      auto& rows = *input.sources.front().mutable_assigned_tail_rows();
+      rows.set_max_index(partition.max_index());
+      rows.add_ids(partition.ids(row));
+      rows.add_list_ids(partition.list_ids(row));
+      ++input.row_count;
+    }
+  }
+  return inputs;
+}
+
+Task<absl::StatusOr<std::vector<TaskInput>>> PlanFlushTasks(
+    const Scope& scope, const TaskInput& tail, const proto::ModelInfo& model) {
+  const auto manifest = scope.term.GetManifest();
+  const ShardLayout layout(*manifest);
+  if (layout.GetShards().empty() ||
+      manifest->current_fingerprint() != model.fingerprint()) {
+    co_return std::vector{tail};
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const auto partitions,
+                           co_await RetryStep(scope, [&] {
+                             return TryAssignTail(scope, model, tail.row_count);
+                           }));
+  co_return SplitByShard(partitions, layout);
+}
+
+}  // namespace
 
 Task<absl::Status> FlushTail(const Transaction& transaction,
                              FlushOptions options) {
@@ -36,11 +112,14 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
   } else {
     model = *FindModel(*manifest, manifest->current_fingerprint());
   }
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<TaskInput> inputs,
+                           co_await PlanFlushTasks(scope, input, *model));
   Placement placement(*manifest);
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,
       co_await BuildSegments(
-          scope, {{input}, *model, manifest->settings().segment_rows()},
+          scope,
+          {std::move(inputs), *model, manifest->settings().segment_rows()},
           placement));
   transaction.AddSegments(std::move(segments), edit);
   co_return co_await transaction.Commit(std::move(edit));

@@ -1,11 +1,15 @@
 #include "controller/merge.h"
 
+#include <algorithm>
+#include <iterator>
 #include <map>
 #include <string>
 #include <utility>
 
 #include "controller/bitmap_step.h"
 #include "controller/build_step.h"
+#include "controller/shards.h"
+#include "controller/shuffle.h"
 #include "controller/transaction.h"
 #include "controller/worker_calls.h"
 #include "metadata/manifest.h"
@@ -13,21 +17,29 @@
 namespace sivf {
 namespace {
 
-// Replaces each group of locked segments, which has one fingerprint.
+// Replaces each group of locked segments, which has one fingerprint, and
+// commits that together with `edit`. A group within a shard stays on its
+// holders.
 Task<absl::Status> RewriteGroups(const Transaction& transaction,
-                                 std::vector<Segments> groups) {
+                                 std::vector<Segments> groups,
+                                 proto::CommitTransactions edit) {
   const Scope& scope = transaction.GetScope();
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   const auto manifest = scope.term.GetManifest();
+  const ShardLayout layout(*manifest);
   Segments replaced;
   std::map<std::string, std::vector<TaskInput>> inputs_by_fingerprint;
   for (const Segments& group : groups) {
     replaced.insert(replaced.end(), group.begin(), group.end());
     if (CountUnmarkedRows(group) == 0) continue;
-    inputs_by_fingerprint[group.front().fingerprint()].push_back(
-        MakeSegmentInput(group));
+    TaskInput& input =
+        inputs_by_fingerprint[group.front().fingerprint()].emplace_back(
+            MakeSegmentInput(group));
+    const std::optional<size_t> shard = layout.FindSegmentShard(group.front());
+    if (shard.has_value() && !edit.has_shard_map()) {
+      input.shard_node_ids = layout.GetShards()[*shard].GetHolders();
+    }
   }
-  proto::CommitTransactions edit;
   RemoveSegments(replaced, edit);
   Placement placement = MakePlacementWithout(scope.term, replaced);
   for (auto& [fingerprint, inputs] : inputs_by_fingerprint) {
@@ -70,23 +82,39 @@ Task<absl::StatusOr<Segments>> CountDeletedRows(
 
 }  // namespace
 
-Task<absl::Status> MergeSegments(Term& term,
-                                 std::vector<SegmentId> segment_ids) {
+Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups) {
+  std::vector<SegmentId> segment_ids;
+  for (const Segments& group : groups) {
+    std::ranges::copy(GetSegmentIds(group), std::back_inserter(segment_ids));
+  }
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, std::move(segment_ids)));
-  co_return co_await RewriteGroups(*transaction, {transaction->GetSegments()});
+  // A move or fold may have changed the segments before they were locked.
+  for (Segments& group : groups) {
+    for (proto::SegmentInfo& segment : group) {
+      segment = *std::ranges::lower_bound(transaction->GetSegments(),
+                                          segment.segment_id(), {},
+                                          &proto::SegmentInfo::segment_id);
+    }
+  }
+  co_return co_await RewriteGroups(*transaction, std::move(groups), {});
 }
 
 Task<absl::Status> MergeAllSegments(const Scope& job) {
   job.ReportProgress("counting deleted rows");
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockForJob(job, {.segments = true}));
-  SIVF_CO_ASSIGN_OR_RETURN(const Segments segments,
+  SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
                            co_await CountDeletedRows(*transaction));
+  proto::CommitTransactions edit;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      segments, co_await ShuffleSegments(*transaction, std::move(segments),
+                                         /*is_full=*/true, edit));
   co_return co_await RewriteGroups(
       *transaction,
       PlanFullCompaction(segments,
-                         job.term.GetManifest()->settings().segment_rows()));
+                         job.term.GetManifest()->settings().segment_rows()),
+      std::move(edit));
 }
 
 }  // namespace sivf

@@ -2,16 +2,17 @@
 
 #include <vector>
 
+#include "controller/compaction_policy.h"
 #include "controller/term.h"
 
 namespace sivf {
 
-// Rewrites the segments, which have one fingerprint, to as few segments as
-// possible without their deleted rows. This is background work.
-Task<absl::Status> MergeSegments(Term& term,
-                                 std::vector<SegmentId> segment_ids);
+// Rewrites each group, which has one fingerprint, to as few segments as
+// possible without its deleted rows, in one commit. This is background work.
+Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups);
 
-// Drops all deleted rows and merges within each fingerprint, in one commit.
+// Drops all deleted rows and merges within each shard or fingerprint, in one
+// commit.
 // Changes no segment if there is nothing to gain.
 Task<absl::Status> MergeAllSegments(const Scope& job);
 

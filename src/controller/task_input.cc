@@ -28,6 +28,19 @@ TaskInput MakeSegmentInput(const Segments& segments) {
   return input;
 }
 
+TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
+                             uint64_t row_count) {
+  TaskInput input{.row_count = row_count};
+  input.lists.emplace().set_begin(begin);
+  input.lists->set_end(end);
+  for (const proto::SegmentInfo& segment : segments) {
+    if (segment.list_begin() < end && begin < segment.list_end()) {
+      input.sources.emplace_back().set_segment_id(segment.segment_id());
+    }
+  }
+  return input;
+}
+
 std::vector<TaskInput> SplitImportParts(const ImportParts& parts,
                                         uint64_t max_row_count) {
   std::vector<TaskInput> inputs;

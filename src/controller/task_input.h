@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "controller/compaction_policy.h"
@@ -18,11 +19,21 @@ struct TaskInput {
   std::vector<proto::RowSource> sources;
   uint64_t row_count = 0;  // An upper bound on the live rows.
   NodeIds local_node_ids;  // Nodes that store some of the sources.
+  // The holders of the shard that the rows belong to, if any. The first one
+  // that responds runs the task.
+  NodeIds shard_node_ids;
+  // If present, restricts the sources, which are segments, to these lists.
+  std::optional<proto::ListRange> lists;
 };
 
 TaskInput MakeTailInput(LogIndex max_index, uint64_t row_count);
 
 TaskInput MakeSegmentInput(const Segments& segments);
+
+// Reads the lists [begin, end) of `segments`, which have `row_count` rows
+// there.
+TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
+                             uint64_t row_count);
 
 // Cuts the rows of `parts`, in order, into inputs of exactly `max_row_count`
 // rows and a last one with the remainder.

@@ -103,6 +103,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
   if (update.auto_compaction) {
     settings.set_auto_compaction(*update.auto_compaction);
   }
+  if (update.layout) settings.set_layout(*update.layout);
   if (update.replication_factor) {
     SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
     SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,

@@ -93,6 +93,9 @@ struct SegmentDescription {
   uint64_t row_count = 0;  // Live rows.
   std::string fingerprint;
   std::vector<NodeId> node_ids;
+  // Every row belongs to a list in [list_begin, list_end).
+  ListId list_begin = 0;
+  ListId list_end = 0;
 };
 
 struct CollectionDescription {
@@ -110,6 +113,7 @@ struct CollectionDescription {
 struct SettingsUpdate {
   std::optional<bool> auto_compaction;
   std::optional<uint32_t> replication_factor;
+  std::optional<proto::Layout> layout;
 };
 
 struct ImportOptions {

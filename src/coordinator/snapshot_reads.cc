@@ -146,7 +146,9 @@ Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
         {segment.segment_id(),
          row_count,
          segment.fingerprint(),
-         {segment.node_ids().begin(), segment.node_ids().end()}});
+         {segment.node_ids().begin(), segment.node_ids().end()},
+         segment.list_begin(),
+         segment.list_end()});
   }
   co_return description;
 }

@@ -28,6 +28,7 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
   if (update.has_auto_compaction()) {
     settings.set_auto_compaction(update.auto_compaction());
   }
+  if (update.has_layout()) settings.set_layout(update.layout());
   if (!update.has_replication_factor()) return absl::OkStatus();
   if (update.replication_factor() < kMinReplicationFactor) {
     return absl::InvalidArgumentError(

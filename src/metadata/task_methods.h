@@ -23,4 +23,11 @@ inline constexpr Method<proto::InstallFilesRequest, proto::InstallFilesResponse>
 inline constexpr Method<proto::BuildBitmapsRequest, proto::BuildBitmapsResponse>
     kBuildBitmaps{{114, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::AssignTailRowsRequest, proto::AssignedTailRows>
+    kAssignTailRows{{115, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::CountListRowsRequest,
+                        proto::CountListRowsResponse>
+    kCountListRows{{116, TrafficClass::kBulk}};
+
 }  // namespace sivf

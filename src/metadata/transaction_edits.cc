@@ -201,6 +201,9 @@ absl::StatusOr<LogIndex> CommitTransactions(
   if (command.flush_tail()) {
     manifest.set_flushed_index(locks.tail_transaction_id);
   }
+  if (command.has_shard_map()) {
+    *manifest.mutable_shard_map() = command.shard_map();
+  }
   if (command.has_calibration()) {
     *manifest.mutable_calibration() = command.calibration();
   }

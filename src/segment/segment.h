@@ -53,6 +53,12 @@ class Segment {
   // if they fail their checksum.
   absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
 
+  // Starts reading the float32 rows at the positions [begin, end) from the
+  // disk.
+  void PrefetchRows(RowPosition begin, RowPosition end) const {
+    mapping_->Prefetch({GetRecord(begin), GetRecord(end)});
+  }
+
   // The following methods serve scans.
 
   const ListDirectory& GetDirectory() const { return directory_; }

@@ -44,6 +44,7 @@ class MemoryMappedFile final : public MappedFile {
   ~MemoryMappedFile() override { operator delete(bytes_, kAlignment); }
 
   std::string_view GetBytes() const override { return {bytes_, byte_count_}; }
+  void Prefetch(std::string_view /*bytes*/) const override {}
 
  private:
   static constexpr std::align_val_t kAlignment{64};

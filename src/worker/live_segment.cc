@@ -15,9 +15,11 @@ DeleteBitmap LiveSegment::FindDeadRows(const ChangeSnapshot& changes) const {
 
 void LiveSegment::MarkChangedRows(const ChangeSnapshot& changes, LogIndex index,
                                   DeleteBitmap& dead_rows) const {
-  // Iterates over the smaller side and searches the other.
+  // Iterates over one side and searches the other. A binary search in the
+  // segment costs about this many hash lookups in the changes.
+  constexpr size_t kSearchCost = 16;
   const size_t row_count = segment->GetRowCount();
-  if (changes.CountChanges(index) < row_count) {
+  if (changes.CountChanges(index) * kSearchCost < row_count) {
     changes.VisitChanges(index, [&](RowId id, LogIndex /*change_index*/) {
       if (!MayContain(id)) return;
       if (const std::optional<RowPosition> position = segment->FindRow(id)) {

@@ -46,9 +46,17 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
   }
   SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live,
                            context.cache.GetLoadedSegment(*info));
-  auto chunk = co_await context.store.RunOnDisk([&] {
-    return SelectSegmentRows(live, snapshot.changes, request.selection());
-  });
+  proto::RowSelection selection = request.selection();
+  if (request.has_lists()) {
+    selection.set_begin(live.segment->GetListBegin(request.lists().begin()));
+    selection.set_end(live.segment->GetListBegin(request.lists().end()));
+    selection.set_stratum_count(selection.end() - selection.begin());
+  }
+  auto chunk = co_await context.store.RunOnDisk(
+      [&] { return SelectSegmentRows(live, snapshot.changes, selection); });
+  if (chunk.ok() && request.has_lists()) {
+    chunk->positions = {selection.begin(), selection.end()};
+  }
   if (absl::IsDataLoss(chunk.status())) {
     context.cache.ReportCorruption(info->file(), chunk.status());
     co_return absl::UnavailableError(chunk.status().message());
@@ -64,7 +72,8 @@ absl::StatusOr<RowChunk> ParseRowChunk(
   RowChunk chunk{
       .row_count = response.row_count(),
       .rows = {settings.dimension(), {rows.ids().begin(), rows.ids().end()}},
-      .list_ids = {response.list_ids().begin(), response.list_ids().end()}};
+      .list_ids = {response.list_ids().begin(), response.list_ids().end()},
+      .positions = {response.position_begin(), response.position_end()}};
   if (chunk.row_count > selection.stratum_count() ||
       (selection.columns() != proto::RowSelection::NONE &&
        chunk.rows.ids.size() != chunk.row_count) ||
@@ -130,6 +139,8 @@ Task<absl::StatusOr<proto::ReadRowsResponse>> ServeRows(
                            co_await ReadLocalRows(task, request));
   proto::ReadRowsResponse response;
   response.set_row_count(chunk.row_count);
+  response.set_position_begin(chunk.positions.begin);
+  response.set_position_end(chunk.positions.end);
   response.mutable_list_ids()->Add(chunk.list_ids.begin(),
                                    chunk.list_ids.end());
   proto::Rows& rows = *response.mutable_rows();

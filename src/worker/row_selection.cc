@@ -1,7 +1,9 @@
 #include "worker/row_selection.h"
 
+#include <algorithm>
 #include <limits>
 #include <random>
+#include <ranges>
 
 #include "worker/index_range.h"
 #include "worker/part_file.h"
@@ -84,7 +86,20 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
   SIVF_RETURN_IF_ERROR(
       ValidateSelection(selection, segment.GetRowCount(), dimension));
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
-  ListId list_id = 0;
+  if (selection.columns() == Selection::ALL &&
+      SelectsEveryPosition(selection)) {
+    segment.PrefetchRows(selection.begin(), selection.end());
+  }
+  const auto list_ids =
+      std::views::iota(live.info->list_begin(), live.info->list_end());
+  ListId list_id =
+      live.info->list_begin() +
+      (std::ranges::partition_point(list_ids,
+                                    [&](ListId id) {
+                                      return segment.GetListBegin(id + 1) <=
+                                             selection.begin();
+                                    }) -
+       list_ids.begin());
   SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](RowPosition position) {
     const RowId id = segment.GetRowId(position);
     // Verifies the ID too, before it can make a live row appear dead.

@@ -10,6 +10,7 @@
 #include "kernels/matrix.h"
 #include "metadata/change_history.h"
 #include "sivf/worker_peer.pb.h"
+#include "worker/index_range.h"
 #include "worker/live_segment.h"
 
 namespace sivf {
@@ -22,6 +23,7 @@ struct RowChunk {
   uint64_t row_count = 0;
   RowBatch rows;                 // Has only the selected columns.
   std::vector<ListId> list_ids;  // Empty, or one per row.
+  IndexRange positions;          // Set if the request named lists.
 };
 
 struct TailRowView {

@@ -5,19 +5,25 @@
 #include <random>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "worker/row_access.h"
 
 namespace sivf {
 namespace {
 
-// With kMaxRowChunkBytes, a stream buffers at most 32 MiB of rows.
-constexpr size_t kMaxConcurrentReads = 16;
+// The reads of a list range are small, so only many of them hide the round
+// trip.
+constexpr size_t kMaxConcurrentReads = 64;
 
-std::vector<TailRowView> CollectTailRows(const TailSnapshot& tail,
-                                         LogIndex max_index) {
+// Bounds the rows that a stream buffers, in chunks of kMaxRowChunkBytes.
+constexpr uint64_t kMaxBufferedChunkCount = 16;
+
+std::vector<TailRowView> CollectTailRows(
+    const TailSnapshot& tail, LogIndex max_index,
+    absl::FunctionRef<bool(RowId)> is_selected) {
   std::vector<TailRowView> rows;
   tail.VisitRows([&](RowId id, LogIndex index, std::span<const float> vector) {
-    if (index <= max_index) rows.push_back({id, vector});
+    if (index <= max_index && is_selected(id)) rows.push_back({id, vector});
   });
   return rows;
 }
@@ -63,6 +69,16 @@ Task<absl::StatusOr<uint64_t>> RowStream::AddSources(
   co_return row_count;
 }
 
+Task<> RowStream::AddTailRows(LogIndex max_index,
+                              std::function<bool(RowId)> is_selected) {
+  SIVF_CHECK(sources_.empty());
+  tail_ = task_.context.collection->GetLatestSnapshot().tail;
+  Source& source = sources_.emplace_back();
+  source.tail_rows = co_await task_.RunInBackground(
+      [&] { return CollectTailRows(tail_, max_index, is_selected); });
+  source.positions = {0, source.tail_rows.size()};
+}
+
 void RowStream::AddUnpublishedSegment(const proto::SegmentInfo& segment) {
   proto::SegmentInfo& added = *sources_.emplace_back(MakeSegmentSource(segment))
                                    .request.mutable_unpublished_segment();
@@ -84,8 +100,13 @@ Task<absl::StatusOr<std::vector<RowStream::SourceChunk>>>
 RowStream::ReadChunks() {
   SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
   std::vector<PlannedRead> reads;
-  while (!IsAtEnd() && reads.size() < kMaxConcurrentReads) {
+  const uint64_t max_row_count =
+      kMaxBufferedChunkCount *
+      GetMaxStratumCount(columns_, task_.settings.dimension());
+  for (uint64_t row_count = 0; !IsAtEnd() && row_count < max_row_count &&
+                               reads.size() < kMaxConcurrentReads;) {
     PlannedRead read = PlanNextRead();
+    row_count += read.selection.stratum_count();
     if (read.selection.stratum_count() > 0) reads.push_back(std::move(read));
   }
   std::vector<SourceChunk> chunks(reads.size());
@@ -93,6 +114,23 @@ RowStream::ReadChunks() {
       task_.context.node.loop, reads.size(), kMaxConcurrentReads,
       [&](size_t index) { return ReadChunk(reads[index], chunks[index]); }));
   co_return chunks;
+}
+
+RowStream::Source RowStream::MakeAssignedTailSource(
+    const TailSnapshot& tail, const proto::AssignedTailRows& assigned) {
+  absl::flat_hash_map<RowId, ListId> list_ids;
+  for (int i = 0; i < assigned.ids_size(); ++i) {
+    list_ids[assigned.ids(i)] = assigned.list_ids(i);
+  }
+  Source source;
+  source.tail_rows = CollectTailRows(tail, assigned.max_index(), [&](RowId id) {
+    return list_ids.contains(id);
+  });
+  for (const TailRowView& row : source.tail_rows) {
+    source.tail_list_ids.push_back(list_ids[row.id]);
+  }
+  source.positions = {0, source.tail_rows.size()};
+  return source;
 }
 
 RowStream::Source RowStream::MakeSegmentSource(
@@ -106,15 +144,29 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
     const proto::RowSource& source, const proto::Manifest& manifest) {
   Source resolved;
   if (source.has_tail_max_index()) {
-    resolved.tail_rows = co_await task_.RunInBackground(
-        [&] { return CollectTailRows(tail_, source.tail_max_index()); });
+    resolved.tail_rows = co_await task_.RunInBackground([&] {
+      return CollectTailRows(tail_, source.tail_max_index(),
+                             [](RowId /*id*/) { return true; });
+    });
     resolved.positions = {0, resolved.tail_rows.size()};
+  } else if (source.has_assigned_tail_rows()) {
+    const proto::AssignedTailRows& assigned = source.assigned_tail_rows();
+    if (!model_ || assigned.ids_size() != assigned.list_ids_size()) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "assigned_tail_rows has %d IDs and %d list IDs, expected equal "
+          "counts and a task with a model",
+          assigned.ids_size(), assigned.list_ids_size()));
+    }
+    resolved = co_await task_.RunInBackground(
+        [&] { return MakeAssignedTailSource(tail_, assigned); });
+    resolved.fingerprint = model_->GetFingerprint();
   } else if (source.has_segment_id()) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const proto::SegmentInfo* segment,
         GetPublishedSegment(manifest, source.segment_id()));
     resolved = MakeSegmentSource(*segment);
     resolved.request.set_segment_id(source.segment_id());
+    if (source.has_lists()) *resolved.request.mutable_lists() = source.lists();
   } else {
     const proto::RowSource::PartRange& range = source.part_range();
     if (!range.has_part() || range.row_begin() > range.row_end() ||
@@ -132,7 +184,7 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
   co_return resolved;
 }
 
-Task<absl::Status> RowStream::AddLiveRowCount(const Source& source,
+Task<absl::Status> RowStream::AddLiveRowCount(Source& source,
                                               uint64_t& row_count) {
   if (!source.request.has_segment_id()) {
     row_count += source.positions.GetSize();
@@ -145,6 +197,11 @@ Task<absl::Status> RowStream::AddLiveRowCount(const Source& source,
   SIVF_CO_ASSIGN_OR_RETURN(const RowChunk chunk,
                            co_await ReadSelection(source, selection));
   row_count += chunk.row_count;
+  if (source.request.has_lists()) {
+    // Later reads address the positions, so that each has a bounded size.
+    source.positions = chunk.positions;
+    source.request.clear_lists();
+  }
   co_return absl::OkStatus();
 }
 
@@ -199,6 +256,11 @@ Task<absl::Status> RowStream::ReadChunk(const PlannedRead& read,
                            co_await ReadSelection(source, read.selection));
   chunk = {std::move(rows), read.source_index};
   if (!model_) co_return absl::OkStatus();
+  if (!source.tail_list_ids.empty() && sample_fraction_ == 1) {
+    const auto list_ids = std::span(source.tail_list_ids)
+                              .subspan(read.selection.begin(), chunk.row_count);
+    chunk.list_ids.assign(list_ids.begin(), list_ids.end());
+  }
   const bool has_list_ids =
       source.fingerprint == model_->GetFingerprint() &&
       chunk.list_ids.size() == chunk.row_count &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -27,6 +28,11 @@ class RowStream {
   // Yields the number of live rows of `sources`. Rows that die later may be
   // skipped.
   Task<absl::StatusOr<uint64_t>> AddSources(const RowSources& sources);
+
+  // Adds the live tail rows that were inserted at or before `max_index` and
+  // whose ID satisfies `is_selected`, which runs on another thread.
+  Task<> AddTailRows(LogIndex max_index,
+                     std::function<bool(RowId)> is_selected);
 
   // Requires SelectOnlyIds.
   void AddUnpublishedSegment(const proto::SegmentInfo& segment);
@@ -59,6 +65,7 @@ class RowStream {
     std::vector<NodeId> holder_ids;
     Fingerprint fingerprint;  // Of a segment.
     std::vector<TailRowView> tail_rows;
+    std::vector<ListId> tail_list_ids;  // Empty, or one per tail row.
   };
 
   struct PlannedRead {
@@ -66,10 +73,12 @@ class RowStream {
     proto::RowSelection selection;
   };
 
+  static Source MakeAssignedTailSource(const TailSnapshot& tail,
+                                       const proto::AssignedTailRows& assigned);
   static Source MakeSegmentSource(const proto::SegmentInfo& segment);
   Task<absl::StatusOr<Source>> ResolveSource(const proto::RowSource& source,
                                              const proto::Manifest& manifest);
-  Task<absl::Status> AddLiveRowCount(const Source& source, uint64_t& row_count);
+  Task<absl::Status> AddLiveRowCount(Source& source, uint64_t& row_count);
   PlannedRead PlanNextRead();
   Task<absl::StatusOr<RowChunk>> ReadSelection(const Source& source,
                                                proto::RowSelection selection);

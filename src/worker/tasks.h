@@ -19,6 +19,12 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
 Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildSegments(
     const TaskContext& task, const proto::BuildSegmentsRequest& request);
 
+// In list_tasks.cc.
+Task<absl::StatusOr<proto::AssignedTailRows>> AssignTailRows(
+    const TaskContext& task, const proto::AssignTailRowsRequest& request);
+Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
+    const TaskContext& task, const proto::CountListRowsRequest& request);
+
 // In bitmap_task.cc.
 Task<absl::StatusOr<proto::BuildBitmapsResponse>> BuildBitmaps(
     const TaskContext& task, const proto::BuildBitmapsRequest& request);

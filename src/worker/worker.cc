@@ -72,6 +72,8 @@ class WorkerImpl final : public Worker {
     ServeTask(kInstallFiles, InstallFiles);
     ServeTask(kSampleRows, SampleRows, &short_task_slots_);
     ServeTask(kBuildBitmaps, BuildBitmaps, &short_task_slots_);
+    ServeTask(kAssignTailRows, AssignTailRows, &short_task_slots_);
+    ServeTask(kCountListRows, CountListRows, &short_task_slots_);
     ServeTask(kBuildModel, BuildModel, &build_slots_);
     ServeTask(kBuildSegments, BuildSegments, &build_slots_);
   }

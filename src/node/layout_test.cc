@@ -1,0 +1,199 @@
+// The list-range layout, on whole nodes in a simulation.
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "controller/compaction_policy.h"
+#include "controller/shards.h"
+#include "metadata/manifest.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+constexpr const char* kName = MaintainedCollection::kName;
+
+// Makes 8 shards on 4 nodes.
+constexpr size_t kRowCount = 17'000;
+
+void ImportTestRows(MaintainedCollection& collection) {
+  EXPECT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(0, kRowCount)})));
+}
+
+// Returns whether every segment is in a shard, on that shard's holders.
+bool IsSharded(const proto::Manifest& manifest) {
+  const ShardLayout layout(manifest);
+  for (const PlacementGroup& shard : layout.GetShards()) {
+    for (const proto::SegmentInfo* segment : shard.segments) {
+      if (!std::ranges::is_permutation(segment->node_ids(),
+                                       shard.GetHolders())) {
+        return false;
+      }
+    }
+  }
+  return !layout.GetShards().empty() && layout.GetUnshardedSegments().empty();
+}
+
+void UpdateSettings(MaintainedCollection& collection, SettingsUpdate update) {
+  EXPECT_OK(collection.Call(&Service::UpdateCollection, kName, update));
+}
+
+TEST(LayoutTest, FullCompactionMakesBalancedShardsAndIsIdempotent) {
+  MaintainedCollection collection({});
+  ImportTestRows(collection);
+  collection.DeleteRows(100, 500);
+  collection.UpsertRows(900, 300);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  const proto::Manifest manifest = collection.GetManifest();
+  EXPECT_TRUE(IsSharded(manifest));
+  EXPECT_EQ(ShardLayout(manifest).GetShards().size(), 8);
+  const Placement placement(manifest);
+  for (size_t i = 0; i < 4; ++i) {
+    EXPECT_NEAR(placement.GetRowCount(collection.GetNodes().GetNodeId(i)), 8250,
+                400);
+  }
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    EXPECT_LE(segment.row_count(), 1000);
+  }
+  collection.VerifyRows();
+
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_EQ(collection.GetManifest().last_segment_id(),
+            manifest.last_segment_id());
+
+  collection.DeleteRows(7, 1);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_LE(collection.GetManifest().last_segment_id(),
+            manifest.last_segment_id() + 4);
+  EXPECT_EQ(CountUnmarkedRows(collection.GetManifest()), kRowCount - 501);
+}
+
+TEST(LayoutTest, RowRangeSettingPreventsTheShuffleUntilItChanges) {
+  MaintainedCollection collection({.auto_compaction = true});
+  UpdateSettings(collection, {.layout = proto::LAYOUT_ROW_RANGE});
+  ImportTestRows(collection);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  collection.GetNodes().RunFor(1min);
+  EXPECT_EQ(collection.GetManifest().last_segment_id(), kRowCount / 1000);
+  UpdateSettings(collection, {.layout = proto::LAYOUT_LIST_RANGE});
+  EXPECT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  collection.VerifyRows();
+}
+
+TEST(LayoutTest, LaterImportsAndModelsEndUpInShards) {
+  MaintainedCollection collection({.auto_compaction = true});
+  ImportTestRows(collection);
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  const SegmentId first_id = collection.GetManifest().segments(0).segment_id();
+  ASSERT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(16'500, 2000)})));
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  EXPECT_NE(FindSegment(collection.GetManifest(), first_id), nullptr);
+  collection.VerifyRows();
+
+  ASSERT_OK(collection.WaitForJob(
+      collection.Call(&Service::StartTraining, kName, 200)));
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  collection.VerifyRows();
+
+  ASSERT_OK(collection.WaitForJob(collection.StartImport(
+      {collection.GenerateRows(0, 900)}, collection.GenerateRows(0, 5))));
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_EQ(ShardLayout(collection.GetManifest()).GetUnshardedSegments().size(),
+            1);
+  collection.VerifyRows();
+}
+
+TEST(LayoutTest, ShardsFollowSkewedGrowthAndDisappearWithTheRows) {
+  MaintainedCollection collection({});
+  ImportTestRows(collection);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  RowBatch crowd = collection.GenerateRows(kRowCount, 6000);
+  for (float& value : crowd.values) value = 1 + (value / 1000);
+  collection.UpsertRows(crowd);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_TRUE(collection.WaitForManifest(IsSharded, 10s));
+  EXPECT_GT(ShardLayout(collection.GetManifest()).GetShards().size(), 8);
+  collection.VerifyRows();
+
+  for (const RowId first_id : {500, 8000, 15'500}) {
+    collection.DeleteRows(first_id, 7500);
+  }
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_EQ(collection.GetManifest().segments_size(), 1);
+  collection.VerifyRows();
+}
+
+TEST(LayoutTest, FlushesAndMergesStayWithinShards) {
+  MaintainedCollection collection(
+      {.segment_rows = 4000, .auto_compaction = true});
+  ASSERT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(0, 66'000)})));
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  const int base_count = collection.GetManifest().segments_size();
+  for (RowId id = 0; id < 12'000; id += 200) {
+    collection.UpsertRows(66'000 + id, 150);
+    collection.UpsertRows(id * 5, 30);
+    collection.DeleteRows((id * 5) + 500, 30);
+    collection.GetNodes().RunFor(10s);
+    ASSERT_TRUE(IsSharded(collection.GetManifest()));
+    ASSERT_LE(collection.GetManifest().segments_size(), 3 * base_count);
+  }
+  collection.VerifyRows();
+}
+
+TEST(LayoutTest, RepairAndReplicationFactorMoveWholeShards) {
+  MaintainedCollection collection({});
+  ImportTestRows(collection);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t victim = (collection.GetClientIndex() + 1) % 4;
+  nodes.CrashNode(victim);
+  collection.UpsertRows(0, 800);
+  ASSERT_OK(collection.Compact());
+  nodes.StartNode(victim);
+  EXPECT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+
+  nodes.CrashNode(victim);
+  nodes.RunFor(75s);
+  EXPECT_EQ(
+      Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(victim)),
+      0);
+  EXPECT_TRUE(IsSharded(collection.GetManifest()));
+  for (const uint32_t replication_factor : {3, 2}) {
+    UpdateSettings(collection, {.replication_factor = replication_factor});
+    nodes.RunFor(5s);
+    EXPECT_TRUE(IsSharded(collection.GetManifest()));
+    EXPECT_EQ(collection.GetManifest().segments(0).node_ids_size(),
+              replication_factor);
+  }
+  collection.VerifyRows();
+}
+
+TEST(LayoutTest, ShuffleFinishesAfterACrashAtAnyStep) {
+  for (int step = 0; step < 16 && !HasFailure(); ++step) {
+    SCOPED_TRACE(step);
+    MaintainedCollection collection({.seed = static_cast<uint64_t>(step)});
+    ImportTestRows(collection);
+    SimulatedNodes& nodes = collection.GetNodes();
+    nodes.GetExecutorDelays().background = {10ms, 30ms};
+    const size_t victim = step % 2 == 0 ? collection.FindController().value()
+                                        : (collection.GetClientIndex() + 1) % 4;
+    const auto job_id = collection.Call(&Service::StartCompaction, kName, true);
+    nodes.RunFor(step * 60ms);
+    nodes.CrashNode(victim);
+    collection.DeleteRows(0, 50);
+    collection.UpsertRows(40, 20);
+    nodes.RunFor(step % 4 < 2 ? 1s : 20s);
+    nodes.StartNode(victim);
+    EXPECT_OK(collection.WaitForJob(job_id));
+    EXPECT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+    collection.VerifyRows();
+  }
+}
+
+}  // namespace
+}  // namespace sivf
