@@ -10,6 +10,16 @@
 #include "base/status.h"
 
 namespace sivf {
+namespace {
+
+void LowerThreadPriority(int niceness) {
+  // A batch thread does not preempt the thread that wakes it.
+  const sched_param parameters{};
+  sched_setscheduler(0, SCHED_BATCH, &parameters);
+  setpriority(PRIO_PROCESS, gettid(), niceness);
+}
+
+}  // namespace
 
 ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
                        int niceness)
@@ -17,7 +27,7 @@ ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
   for (size_t i = 0; i < thread_count; ++i) {
     threads_.emplace_back([this, name, niceness] {
       pthread_setname_np(pthread_self(), name.c_str());
-      if (niceness != 0) setpriority(PRIO_PROCESS, gettid(), niceness);
+      if (niceness != 0) LowerThreadPriority(niceness);
       RunClosures();
     });
   }

@@ -15,7 +15,8 @@ namespace sivf {
 // queue by admission control.
 class ThreadPool final : public Executor {
  public:
-  // `name` appears in profilers. Threads run at the Unix nice value `niceness`.
+  // `name` appears in profilers. Unless `niceness` is 0, the threads run as
+  // batch threads with that Unix nice value.
   ThreadPool(const std::string& name, size_t thread_count, int niceness = 0);
 
   // Runs the queued closures, then joins the threads.

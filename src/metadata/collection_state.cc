@@ -158,9 +158,6 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       break;
     case proto::Command::kCommitTransactions:
       return Commit(command.commit_transactions(), manifest);
-    case proto::Command::kSetCalibration:
-      *manifest.mutable_calibration() = command.set_calibration();
-      break;
     case proto::Command::kSubmitJob:
       return SubmitJob(command.submit_job(), index_, manifest);
     case proto::Command::kAddImportPart:

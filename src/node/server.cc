@@ -23,8 +23,11 @@
 namespace sivf {
 namespace {
 
-// Background work gets about a tenth of a contended core.
-constexpr int kBackgroundNiceness = 10;
+// Every query passes the event loop several times, so scans yield to it.
+constexpr int kQueryNiceness = 5;
+
+// Background work gets about a tenth of a core that a scan also needs.
+constexpr int kBackgroundNiceness = 15;
 
 // Disk threads mostly wait, and a log sync must not queue behind file copies.
 constexpr size_t kDiskThreadCount = 16;
@@ -93,7 +96,7 @@ absl::Status RunServer(ServerOptions options) {
       TcpTransport::Listen(loop, node_id, options.rpc_address));
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
                         CreateEtcdStore(loop, options.etcd_endpoints));
-  ThreadPool query_pool("sivf-query", options.thread_count);
+  ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);
   ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
