@@ -120,6 +120,23 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> FileCache::LoadModel(
       [&info](const File& file) { return ParseModel(file, info); });
 }
 
+Task<absl::Status> FileCache::LoadModelWithoutStoring(
+    const proto::ModelInfo& info, Throttle& throttle) {
+  const FileKey key = GetFileKey(info.file());
+  const FileStore::FileLock lock = co_await store_.LockFile(key);
+  if (models_.contains(key)) co_return absl::OkStatus();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string contents,
+      co_await transfer_.FetchContents(info.file(), transfer_.GetMemberIds(),
+                                       throttle));
+  SIVF_CO_ASSIGN_OR_RETURN(auto model, co_await store_.RunOnDisk([&] {
+    return RoutingModel::Parse(contents, info.fingerprint());
+  }));
+  models_[key] = std::move(model);
+  corrupt_files_.insert(key);
+  co_return absl::OkStatus();
+}
+
 Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegment(
     const proto::SegmentInfo& info, const proto::Manifest& manifest,
     Throttle& throttle) {

@@ -40,6 +40,11 @@ class FileCache {
   Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> LoadModel(
       const proto::ModelInfo& info, Throttle& throttle);
 
+  // For a disk that refuses writes: fetches the model into memory alone. It is
+  // not intact until LoadModel has stored it.
+  Task<absl::Status> LoadModelWithoutStoring(const proto::ModelInfo& info,
+                                             Throttle& throttle);
+
   // Also loads the bitmap, and the model from `manifest` unless one with the
   // segment's fingerprint is loaded. Retains `info`.
   Task<absl::StatusOr<LiveSegment>> LoadSegment(const proto::SegmentInfo& info,
@@ -73,6 +78,7 @@ class FileCache {
   LoadedFiles<RoutingModel> models_;
   LoadedFiles<Segment> segments_;
   LoadedFiles<DeleteBitmap> bitmaps_;
+  // Files whose copy on disk is corrupt or missing.
   std::set<FileKey> corrupt_files_;
 };
 

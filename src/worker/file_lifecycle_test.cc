@@ -109,6 +109,21 @@ TEST_F(FileLifecycleTest, RefillsWipedDiskOnceAnotherHolderReturns) {
   ExpectExactlyAssignedFiles();
 }
 
+TEST_F(FileLifecycleTest, LoadsModelOnFullDiskAndStoresItOnceSpaceReturns) {
+  constexpr size_t kNodeWithoutSegments = 1;
+  MemoryFileSystem& disk = cluster_.GetFileSystem(kNodeWithoutSegments);
+  cluster_.CrashNode(kNodeWithoutSegments);
+  ASSERT_OK(disk.RemovePath(GetPath(GetManifest().models(0).file())));
+  disk.SetDiskFull(true);
+  cluster_.StartNode(kNodeWithoutSegments);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_OK(
+      GetNode(kNodeWithoutSegments).worker->CheckReadiness(collection_id_));
+  disk.SetDiskFull(false);
+  cluster_.RunFor(kCleanupTime);
+  ExpectExactlyAssignedFiles();
+}
+
 TEST_F(FileLifecycleTest, ConvergesAfterDiskRollback) {
   const MemoryFileSystem::Image image =
       cluster_.GetFileSystem(kReplica).SaveImage();

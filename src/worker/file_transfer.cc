@@ -63,15 +63,43 @@ std::vector<NodeId> FileTransfer::GetMemberIds() const {
 Task<absl::Status> FileTransfer::FetchFile(const proto::FileReference& file,
                                            std::vector<NodeId> holder_ids,
                                            Throttle& throttle) {
-  const FileKey key = GetFileKey(file);
+  co_return co_await TryHolders(
+      file, std::move(holder_ids), [&](const NodeId& holder_id) {
+        return store_.WriteFile(GetFileKey(file), [&](File& output) {
+          return CopyChunks(file, holder_id, throttle,
+                            [&](uint64_t offset, std::string_view chunk) {
+                              return output.WriteAt(offset, chunk);
+                            });
+        });
+      });
+}
+
+Task<absl::StatusOr<std::string>> FileTransfer::FetchContents(
+    const proto::FileReference& file, std::vector<NodeId> holder_ids,
+    Throttle& throttle) {
+  std::string contents;
+  const auto write_chunk = [&](uint64_t offset, std::string_view chunk) {
+    contents.resize(offset);
+    contents.append(chunk);
+    return absl::OkStatus();
+  };
+  SIVF_CO_RETURN_IF_ERROR(co_await TryHolders(
+      file, std::move(holder_ids), [&](const NodeId& holder_id) {
+        return CopyChunks(file, holder_id, throttle, write_chunk);
+      }));
+  co_return contents;
+}
+
+Task<absl::Status> FileTransfer::TryHolders(
+    const proto::FileReference& file, std::vector<NodeId> holder_ids,
+    std::function<Task<absl::Status>(const NodeId&)> fetch) {
   absl::Status status = absl::UnavailableError("no other node holds it");
   for (const NodeId& holder_id : OrderPeers(std::move(holder_ids))) {
-    status = co_await store_.WriteFile(key, [&](File& output) {
-      return CopyChunks(file, holder_id, throttle, output);
-    });
+    status = co_await fetch(holder_id);
     if (!absl::IsUnavailable(status)) break;
   }
-  co_return AddContext(status, "fetching file " + key.GetFileName());
+  co_return AddContext(status,
+                       "fetching file " + GetFileKey(file).GetFileName());
 }
 
 Task<absl::StatusOr<proto::ReadFileResponse>> FileTransfer::ReadChunk(
@@ -99,7 +127,8 @@ Task<absl::StatusOr<proto::ReadFileResponse>> FileTransfer::ReadChunk(
 
 Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
                                             const NodeId& holder_id,
-                                            Throttle& throttle, File& output) {
+                                            Throttle& throttle,
+                                            ChunkWriter write_chunk) {
   proto::ReadFileRequest request;
   request.set_collection_id(collection_id_);
   *request.mutable_file() = file;
@@ -123,7 +152,7 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
     if (!chunk.ok()) co_return MakeHolderError(holder_id, chunk.status());
     SIVF_CO_RETURN_IF_ERROR(co_await store_.RunOnDisk([&] {
       checksum = ComputeCrc32c(chunk->contents(), checksum);
-      return output.WriteAt(written_byte_count, chunk->contents());
+      return write_chunk(written_byte_count, chunk->contents());
     }));
     written_byte_count += chunk->contents().size();
   }

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <functional>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/cluster_directory.h"
@@ -27,14 +30,28 @@ class FileTransfer {
                                std::vector<NodeId> holder_ids,
                                Throttle& throttle);
 
+  // As FetchFile, but yields the contents and writes nothing.
+  Task<absl::StatusOr<std::string>> FetchContents(
+      const proto::FileReference& file, std::vector<NodeId> holder_ids,
+      Throttle& throttle);
+
   Task<absl::StatusOr<proto::ReadFileResponse>> ReadChunk(
       const proto::ReadFileRequest& request);
 
  private:
+  // Runs on the disk executor.
+  using ChunkWriter =
+      std::function<absl::Status(uint64_t offset, std::string_view chunk)>;
+
+  // Calls `fetch` for one holder after another while it yields Unavailable.
+  Task<absl::Status> TryHolders(
+      const proto::FileReference& file, std::vector<NodeId> holder_ids,
+      std::function<Task<absl::Status>(const NodeId&)> fetch);
+
   // Yields Unavailable if the holder or its copy is at fault.
   Task<absl::Status> CopyChunks(const proto::FileReference& file,
                                 const NodeId& holder_id, Throttle& throttle,
-                                File& output);
+                                ChunkWriter write_chunk);
 
   const NodeContext& node_;
   const ClusterDirectory& directory_;

@@ -114,7 +114,16 @@ void Reconciler::StartSegmentLoad(const proto::SegmentInfo& info) {
 
 Task<absl::Status> Reconciler::LoadModel(const proto::ModelInfo& info,
                                          Throttle& throttle) {
-  co_return (co_await context_->cache.LoadModel(info, throttle)).status();
+  FileCache& cache = context_->cache;
+  const absl::Status status =
+      (co_await cache.LoadModel(info, throttle)).status();
+  // Searches need the model even if this disk cannot store it. The error makes
+  // the caller try to store it again.
+  if (!status.ok() && !absl::IsUnavailable(status)) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await cache.LoadModelWithoutStoring(info, throttle));
+  }
+  co_return status;
 }
 
 Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id,
