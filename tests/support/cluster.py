@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -45,7 +46,13 @@ def get_thread_states(pid: int) -> set[str]:
 
 
 def is_running(pid: int) -> bool:
-    return bool(get_thread_states(pid))
+    """Uses a pidfd, because a listing of threads may skip live ones while others exit."""
+    try:
+        descriptor = os.pidfd_open(pid)
+    except OSError:
+        return False
+    with open(descriptor) as pidfd:
+        return not select.select([pidfd], [], [], 0)[0]
 
 
 class Cluster:
