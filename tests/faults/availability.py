@@ -1,0 +1,131 @@
+"""Checks statuses, deadlines and progress, and measures outages."""
+
+import bisect
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from record import NO_RESPONSE, NOT_SENT, ROW_COUNT, Call, Fault, Record
+from violation import Promise, Violation
+
+WRITE_OPERATIONS = ("upsert", "delete")
+READ_OPERATIONS = ("search", "search_batch", "get", "describe")
+JOB_OPERATIONS = ("import", "compact", "full_compact", "train")
+RETRYABLE_STATUSES = (429, 503, 504)
+# For scheduling on a loaded machine.
+DEADLINE_SLACK_S = 1.0
+# A node counts as running while its liveness probes succeed at most this far apart.
+MAX_PROBE_GAP_S = 0.5
+# Several election timeouts of the log and of etcd, with slack for a loaded machine.
+MAX_OUTAGE_S = 15.0
+
+
+@dataclass
+class Outage:
+    """The longest times without a success on any node, among the faults of one kind."""
+
+    fault_count: int = 0
+    write_s: float = 0.0
+    read_s: float = 0.0
+
+
+def check_statuses(calls: list[Call]) -> Iterator[Violation]:
+    for call in calls:
+        if call.status in (NOT_SENT, NO_RESPONSE) or call.operation in JOB_OPERATIONS:
+            continue
+        error = call.response.get("error", {})
+        is_retryable = call.status in RETRYABLE_STATUSES and error.get("retryable")
+        # A part or a commit of an import that a fault has failed is refused.
+        is_upload = call.operation == "job_request" and call.request["method"] != "GET"
+        is_refused_upload = is_upload and "/jobs/" in call.request["path"] and call.status != 404
+        expected_status = 400 if call.operation == "invalid_upsert" else 200
+        if call.status != expected_status and not is_retryable and not is_refused_upload:
+            yield Violation(Promise.STATUS, f"status {call.status}: {error}", call)
+
+
+def check_deadlines(calls: list[Call]) -> Iterator[Violation]:
+    probe_times = defaultdict(list)
+    for call in calls:
+        if call.operation == "livez" and call.status == 200:
+            probe_times[call.node_index].append(call.end)
+    for call in calls:
+        if "timeout_ms" not in call.request:
+            continue
+        latest_end = call.start + call.request["timeout_ms"] / 1000 + DEADLINE_SLACK_S
+        if call.end > latest_end and call.status != NOT_SENT:
+            times = probe_times[call.node_index]
+            times = times[bisect.bisect(times, call.start) : bisect.bisect(times, latest_end)]
+            gaps = itertools.pairwise([call.start, *times, latest_end])
+            if all(end - start <= MAX_PROBE_GAP_S for start, end in gaps):
+                message = f"status {call.status} after {call.end - call.start:.3f} s"
+                yield Violation(Promise.DEADLINE, message, call)
+
+
+def list_gaps(calls: list[Call], is_write: bool) -> list[tuple[float, float]]:
+    """Returns the intervals between successive new writes, or complete searches, of the load."""
+    probes = [call for call in calls if call.operation == "livez"]
+    start, end = min(call.start for call in probes), max(call.start for call in probes)
+    successes = [call for call in calls if call.status == 200]
+    if is_write:
+        writes = sorted(successes, key=lambda call: -call.end)
+        times = {c.write_id: c.end for c in writes if c.operation in WRITE_OPERATIONS}.values()
+    else:
+        times = [c.end for c in successes if c.operation == "search" and not c.response["partial"]]
+    return list(itertools.pairwise([start, *sorted(t for t in times if start < t < end), end]))
+
+
+def check_reads_on_full_disks(record: Record) -> Iterator[Violation]:
+    """A 503 means that a node considers itself unable to read, which a full disk must not cause."""
+    faults = [fault for fault in record.faults if fault.kind.startswith("fill_disk")]
+    for call in record.calls:
+        is_refused = call.operation in READ_OPERATIONS and call.status in (429, 503)
+        if is_refused and any(get_overlap(fault, call.start, call.end) for fault in faults):
+            yield Violation(Promise.PROGRESS, f"refused on a full disk: {call.response}", call)
+
+
+def get_overlap(fault: Fault, start: float, end: float) -> float:
+    return max(0.0, min(end, fault.end) - max(start, fault.start))
+
+
+def check_progress(record: Record) -> Iterator[Violation]:
+    """Requires bounded outages, and that each node wrote and finally returned all rows."""
+    calls = record.calls
+    node_indexes = {call.node_index for call in calls if call.operation == "livez"}
+    if not node_indexes:
+        yield Violation(Promise.PROGRESS, "the record holds no load")
+        return
+    for is_write, name in ((True, "write"), (False, "search")):
+        excuses = [
+            f for f in record.faults if not (f.allows_writes if is_write else f.allows_reads)
+        ]
+        for start, end in list_gaps(calls, is_write):
+            if end - start - sum(get_overlap(f, start, end) for f in excuses) > MAX_OUTAGE_S:
+                yield Violation(Promise.PROGRESS, f"no {name} from {start:.3f} to {end:.3f}")
+    successes = [call for call in calls if call.status == 200]
+    writers = {call.node_index for call in successes if call.operation in WRITE_OPERATIONS}
+    readers = {call.node_index for call in successes if call.request.get("k") == ROW_COUNT}
+    # Only the last fault may leave a node unreachable.
+    lost_node_count = sum(fault.kind == "lose_node" for fault in record.faults)
+    if node_indexes - writers or len(node_indexes - readers) > lost_node_count:
+        message = f"of nodes {node_indexes}, {writers} wrote and {readers} returned all rows"
+        yield Violation(Promise.PROGRESS, message)
+
+
+def measure_outages(record: Record) -> dict[str, Outage]:
+    """Attributes each gap to the last fault that began before its end, so recovery counts too."""
+    write_gaps, read_gaps = list_gaps(record.calls, True), list_gaps(record.calls, False)
+
+    outages = defaultdict(Outage)
+    faults = sorted(record.faults, key=lambda fault: fault.start)
+    for fault, end in zip(faults, [*(f.start for f in faults[1:]), math.inf], strict=True):
+        outage = outages[fault.kind]
+        outage.fault_count += 1
+        outage.write_s = max(
+            [outage.write_s, *(e - s for s, e in write_gaps if fault.start < e <= end)]
+        )
+        outage.read_s = max(
+            [outage.read_s, *(e - s for s, e in read_gaps if fault.start < e <= end)]
+        )
+    return dict(outages)

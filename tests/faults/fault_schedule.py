@@ -1,0 +1,155 @@
+"""Injects faults into a cluster under load, as a seed determines."""
+
+import contextlib
+import itertools
+import random
+import shutil
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import AbstractContextManager
+from pathlib import Path
+
+from loaded_cluster import LoadedCluster
+from partition_proxy import PartitionProxy
+
+ETCD_MEMBERS = ("etcd0", "etcd1", "etcd2")
+# The shortest ends before an election. The longest outlasts a client's timeout and a node's lease.
+FAULT_DURATIONS_S = (0.2, 1.0, 2.5, 4.5)
+ROLLBACK_AGE_S = 1.5
+# etcd preallocates its files, and only their beginning holds data.
+CORRUPTED_PREFIX_SIZE = 1 << 20
+
+# Faults during which the cluster may refuse requests.
+STOPS_READS = {"kill all", "kill nodes", "pause two_replicas", "pause non_replicas"}
+STOPS_WRITES = STOPS_READS - {"pause non_replicas"}
+
+
+def flip_byte(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 0xFF]))
+
+
+class FaultSchedule:
+    """A fault's kind is "ACTION TARGET", which selects `_ACTION` and a case of `_select_names`.
+
+    In "A + B", B begins and ends while A lasts.
+    """
+
+    def __init__(self, loaded: LoadedCluster, seed: int, proxy: PartitionProxy | None = None):
+        self._loaded = loaded
+        self._cluster = loaded.cluster
+        self._proxy = proxy
+        self._random = random.Random(seed)
+        self._restart_pool = ThreadPoolExecutor(max_workers=1)
+        self._restarts: list[Future] = []
+
+    def run_faults(self, kinds: Sequence[str], round_count: int) -> None:
+        """Injects each kind once per round, in the first round for the longest duration."""
+        for round_index in range(round_count):
+            durations_s = FAULT_DURATIONS_S if round_index > 0 else FAULT_DURATIONS_S[-1:]
+            for kind in self._random.sample(kinds, len(kinds)):
+                self._run_fault(kind, self._random.choice(durations_s))
+
+    def _run_fault(self, kind: str, duration_s: float) -> None:
+        parts = [part.split() for part in kind.split(" + ")]
+        faults = [(action, self._select_names(target)) for action, target in parts]
+        print(f"{time.monotonic():.3f} {kind} for {duration_s} s: {faults}")
+        allows_reads = len(faults) == 1 and kind not in STOPS_READS
+        allows_writes = len(faults) == 1 and kind not in STOPS_WRITES
+        with (
+            self._loaded.record_fault(kind, allows_reads, allows_writes),
+            contextlib.ExitStack() as stack,
+        ):
+            for action, names in faults:
+                if len(faults) > 1:
+                    stack.callback(time.sleep, duration_s / 2)
+                stack.enter_context(getattr(self, f"_{action}")(*names))
+                time.sleep(duration_s / len(faults))
+            if duration_s > min(FAULT_DURATIONS_S):
+                if allows_reads:
+                    self._loaded.wait_for_status("search")
+                if allows_writes:
+                    self._loaded.wait_for_status("write")
+        while self._restarts:
+            self._restarts.pop().result()
+        self._loaded.wait_for_recovery()
+
+    def _select_names(self, target: str) -> list[str]:
+        if target == "controller":
+            return [self._loaded.get_controller_id()]
+        node_ids = self._cluster.node_ids
+        replica_ids = self._loaded.get_description()["log_node_ids"]
+        return {
+            "node": [self._random.choice(node_ids)],
+            "nodes": node_ids,
+            "leader": replica_ids[:1],
+            "follower": replica_ids[1:2],
+            "last_follower": replica_ids[2:],
+            "two_replicas": replica_ids[:2],
+            "non_replicas": [node_id for node_id in node_ids if node_id not in replica_ids],
+            "other_replicas": replica_ids[1:],
+            "etcd_member": [self._random.choice(ETCD_MEMBERS)],
+            "etcd": list(ETCD_MEMBERS),
+            "all": [*node_ids, *ETCD_MEMBERS],
+        }[target]
+
+    def _pause(self, *names: str) -> AbstractContextManager:
+        return self._cluster.keep_paused(*names)
+
+    @contextlib.contextmanager
+    def _kill(self, *names: str) -> Iterator[None]:
+        self._cluster.kill(*names)
+        yield
+        # `sivf up` waits for readiness, which may require the end of an enclosing fault.
+        self._restarts.append(self._restart_pool.submit(self._cluster.start))
+
+    @contextlib.contextmanager
+    def _wipe(self, name: str) -> Iterator[None]:
+        with self._kill(name):
+            self._cluster.wipe(name)
+            yield
+
+    @contextlib.contextmanager
+    def _roll_back(self, name: str) -> Iterator[None]:
+        directory = self._cluster.get_data_directory(name)
+        old_directory = directory.with_suffix(".old")
+        with self._cluster.keep_paused(name):
+            shutil.copytree(directory, old_directory)
+        time.sleep(ROLLBACK_AGE_S)
+        with self._wipe(name):
+            old_directory.rename(directory)
+            yield
+
+    @contextlib.contextmanager
+    def _corrupt(self, name: str) -> Iterator[None]:
+        """Flips one byte of every file in the subdirectories."""
+        generator = random.Random(self._random.random())
+        with self._kill(name):
+            for path in sorted(self._cluster.get_data_directory(name).glob("*/**/*")):
+                if path.is_file():
+                    with path.open("rb") as file:
+                        size = len(file.read(CORRUPTED_PREFIX_SIZE).rstrip(b"\0"))
+                    if size > 0:
+                        flip_byte(path, generator.randrange(size))
+            yield
+
+    def _list_outgoing_links(self, name: str) -> list[tuple[str, str]]:
+        return [(name, other) for other in self._cluster.node_ids if other != name]
+
+    def _drop_outgoing(self, name: str) -> AbstractContextManager:
+        return self._proxy.block_links(self._list_outgoing_links(name))
+
+    def _drop_incoming(self, name: str) -> AbstractContextManager:
+        return self._proxy.block_links(link[::-1] for link in self._list_outgoing_links(name))
+
+    def _isolate(self, name: str) -> AbstractContextManager:
+        links = self._list_outgoing_links(name)
+        return self._proxy.block_links(links + [link[::-1] for link in links])
+
+    def _separate(self, *names: str) -> AbstractContextManager:
+        """Cuts only the links between `names`, which still reach all other nodes."""
+        return self._proxy.block_links(itertools.permutations(names, 2))

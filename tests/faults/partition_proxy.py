@@ -1,0 +1,102 @@
+"""A TCP proxy in front of each node's RPC port that can block any direction between two nodes.
+
+Nodes listen on 127.0.0.1 and advertise PROXY_HOST, where the proxy listens on the same ports.
+Blocked bytes are delivered when the partition ends, as TCP would retransmit them. Clients and
+etcd stay reachable, so a partitioned node keeps its lease and still gets requests.
+"""
+
+import asyncio
+import contextlib
+import os
+import threading
+from collections.abc import Iterable, Iterator
+from functools import partial
+from pathlib import Path
+
+from support.cluster import Cluster
+
+PROXY_HOST = "127.0.0.2"
+BUFFER_SIZE = 1 << 16
+BLOCKED_POLL_INTERVAL_S = 0.01
+
+
+def list_descriptor_targets(pid: int) -> set[str]:
+    targets = set()
+    with contextlib.suppress(OSError):
+        for path in Path(f"/proc/{pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                targets.add(os.readlink(path))
+    return targets
+
+
+class PartitionProxy:
+    """Serves `cluster`, whose nodes have `--advertised-host PROXY_HOST`, inside its context."""
+
+    def __init__(self, cluster: Cluster):
+        self._cluster = cluster
+        self._blocked_links: set[tuple[str, str]] = set()
+        self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
+        self._is_stopped = asyncio.Event()
+        self._thread = threading.Thread(target=lambda: self._runner.run(self._is_stopped.wait()))
+        self._servers = []
+
+    def __enter__(self) -> "PartitionProxy":
+        for index, node_id in enumerate(self._cluster.node_ids):
+            port = self._cluster.port + 10 * index + 1
+            handler = partial(self._forward_connection, node_id, port)
+            self._servers.append(self._runner.run(asyncio.start_server(handler, PROXY_HOST, port)))
+        self._thread.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self._runner.get_loop().call_soon_threadsafe(self._is_stopped.set)
+        self._thread.join()
+        for server in self._servers:
+            server.close()
+        self._runner.close()
+
+    @contextlib.contextmanager
+    def block_links(self, links: Iterable[tuple[str, str]]) -> Iterator[None]:
+        """Blocks the bytes from the first to the second node ID of each link."""
+        self._blocked_links = set(links)
+        try:
+            yield
+        finally:
+            self._blocked_links = set()
+
+    def _find_source_node(self, source_port: int, target_port: int) -> str | None:
+        """Returns the node that owns the connection, or None if it has been closed."""
+        sockets = set()
+        for line in Path("/proc/net/tcp").read_text().splitlines():
+            _, source, target, *_, inode = line.split()[:10]
+            if source.endswith(f":{source_port:04X}") and target.endswith(f":{target_port:04X}"):
+                sockets.add(f"socket:[{inode}]")
+        for node_id in self._cluster.node_ids:
+            if sockets & list_descriptor_targets(self._cluster.get_pid(node_id)):
+                return node_id
+        return None
+
+    async def _forward_connection(
+        self, target: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
+            source_port = writer.get_extra_info("peername")[1]
+            if source := await asyncio.to_thread(self._find_source_node, source_port, port):
+                target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
+                await asyncio.gather(
+                    self._copy_bytes((source, target), reader, target_writer),
+                    self._copy_bytes((target, source), target_reader, writer),
+                )
+
+    async def _copy_bytes(
+        self, link: tuple[str, str], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.closing(writer), contextlib.suppress(OSError):
+            while True:
+                data = await reader.read(BUFFER_SIZE)
+                while link in self._blocked_links:
+                    await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
+                if not data:
+                    return
+                writer.write(data)
+                await writer.drain()

@@ -1,0 +1,67 @@
+"""An HTTP client that records each request and never retries."""
+
+import http.client
+import json
+import time
+from urllib.parse import urlsplit
+
+from record import NO_RESPONSE, NOT_SENT, Call, RecordWriter
+
+# Shorter than most pauses, so that a write is retried while its original waits in a paused node.
+CLIENT_TIMEOUT_S = 2.0
+
+
+class RecordingClient:
+    """Keeps one connection per node. Not thread-safe."""
+
+    def __init__(self, endpoints: list[str], collection: str, writer: RecordWriter):
+        self.collection_path = f"/v1/collections/{collection}"
+        self._writer = writer
+        self._connections = [
+            http.client.HTTPConnection(urlsplit(endpoint).netloc, timeout=CLIENT_TIMEOUT_S)
+            for endpoint in endpoints
+        ]
+
+    def send_request(
+        self,
+        operation: str,
+        node_index: int,
+        body: dict | bytes | None = None,
+        *,
+        method: str = "POST",
+        path: str | None = None,
+        recorded_request: dict | None = None,
+        write_id: int | None = None,
+    ) -> Call:
+        """Sends `body` to `path`, by default the collection's `operation`."""
+        payload = json.dumps(body).encode() if isinstance(body, dict) else body
+        request = recorded_request or (body if isinstance(body, dict) else {})
+        start = time.monotonic()
+        status, response = self._exchange_messages(
+            node_index, method, path or f"{self.collection_path}/{operation}", payload
+        )
+        call = Call(
+            operation, node_index, start, time.monotonic(), status, request, response, write_id
+        )
+        self._writer.append_event(call)
+        return call
+
+    def close(self) -> None:
+        for connection in self._connections:
+            connection.close()
+
+    def _exchange_messages(
+        self, node_index: int, method: str, path: str, payload: bytes | None
+    ) -> tuple[int, dict]:
+        connection = self._connections[node_index]
+        status = NOT_SENT
+        try:
+            if connection.sock is None:
+                connection.connect()
+            status = NO_RESPONSE
+            connection.request(method, path, payload)
+            response = connection.getresponse()
+            return response.status, json.loads(response.read())
+        except (OSError, http.client.HTTPException) as error:
+            connection.close()
+            return status, {"transport_error": repr(error)}
