@@ -1,0 +1,119 @@
+// Searches of list-range segments on enough workers for a seed round.
+
+#include <algorithm>
+#include <set>
+#include <vector>
+
+#include "metadata/manifest.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kNodeCount = 8;
+constexpr size_t kRowCount = 30'000;
+
+class SeededSearchTest : public testing::Test {
+ protected:
+  SeededSearchTest() : collection_({.node_count = kNodeCount}) {
+    EXPECT_OK(collection_.WaitForJob(
+        collection_.StartImport({collection_.GenerateRows(0, kRowCount)})));
+    EXPECT_OK(collection_.Compact(/*is_full=*/true));
+    // Recent segments, deleted rows and a tail take part too.
+    collection_.UpsertRows(0, 2000);
+    EXPECT_OK(collection_.Compact());
+    collection_.DeleteRows(1000, 2000);
+    collection_.UpsertRows(kRowCount, 100);
+  }
+
+  std::vector<SearchResult> Search(const SearchOptions& options) {
+    auto results = collection_.GetNodes().Search(
+        collection_.GetClientIndex(), MaintainedCollection::kName,
+        queries_.GetVectors(), options);
+    EXPECT_OK(results);
+    return std::move(results).value_or(std::vector<SearchResult>());
+  }
+
+  // Returns a segment that neither the client's node nor two log replicas hold.
+  proto::SegmentInfo FindSegmentToCutOff() {
+    const std::vector<NodeId> replicas =
+        collection_.GetCollection().GetLog().GetStatus().replica_node_ids;
+    for (const auto& segment : collection_.GetManifest().segments()) {
+      if (!IsHolder(segment, GetClientNodeId()) &&
+          !std::ranges::all_of(segment.node_ids(), [&](const NodeId& id) {
+            return std::ranges::count(replicas, id) > 0;
+          })) {
+        return segment;
+      }
+    }
+    ADD_FAILURE() << "no such segment";
+    return {};
+  }
+
+  NodeId GetClientNodeId() const {
+    return SimulatedNodes::GetNodeId(collection_.GetClientIndex());
+  }
+
+  void PauseNode(const NodeId& node_id) {
+    collection_.GetNodes().PauseNode(std::stoul(node_id.substr(1)));
+  }
+
+  MaintainedCollection collection_;
+  const RowBatch queries_ = collection_.GenerateRows(0, 200);
+};
+
+// Per-segment routing has one round and no threshold.
+TEST_F(SeededSearchTest, EqualsPerSegmentRouting) {
+  for (const uint32_t k : {1, 50, 3000}) {
+    for (const bool is_exact : {false, true}) {
+      SearchOptions options{.k = k, .probe_count = 12, .is_exact = is_exact};
+      const std::vector<SearchResult> actual = Search(options);
+      options.force_per_segment_routing = true;
+      const std::vector<SearchResult> expected = Search(options);
+      ASSERT_EQ(actual.size(), queries_.ids.size());
+      for (size_t i = 0; i < actual.size(); ++i) {
+        ASSERT_EQ(actual[i].hits.size(), k);
+        ASSERT_EQ(actual[i].hits, expected[i].hits) << "k=" << k << " i=" << i;
+        ASSERT_EQ(actual[i].stats.probe_count, expected[i].stats.probe_count);
+      }
+    }
+  }
+}
+
+TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedLists) {
+  for (const SearchResult& result : Search({.k = 1, .probe_count = 1})) {
+    EXPECT_EQ(result.stats.worker_count, 1);
+    EXPECT_EQ(result.stats.routing_count, 1);
+  }
+}
+
+TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
+  const SearchOptions options{.k = 50, .probe_count = 8, .allow_partial = true};
+  const std::vector<SearchResult> expected = Search(options);
+  const proto::SegmentInfo cut_off = FindSegmentToCutOff();
+  PauseNode(cut_off.node_ids(0));
+  for (size_t i = 0; const SearchResult& result : Search(options)) {
+    ASSERT_THAT(result.missing_segment_ids, testing::IsEmpty());
+    ASSERT_EQ(result.hits, expected[i++].hits);
+  }
+
+  PauseNode(cut_off.node_ids(1));
+  size_t partial_count = 0;
+  for (size_t i = 0; const SearchResult& result : Search(options)) {
+    const std::vector<SegmentId>& ids = result.missing_segment_ids;
+    EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), ids.size());
+    for (const SegmentId id : ids) {
+      EXPECT_TRUE(std::ranges::is_permutation(
+          FindSegment(collection_.GetManifest(), id)->node_ids(),
+          cut_off.node_ids()));
+    }
+    EXPECT_TRUE(!ids.empty() || result.hits == expected[i].hits) << "i=" << i;
+    partial_count += !ids.empty();
+    ++i;
+  }
+  EXPECT_GT(partial_count, 0);
+  EXPECT_LT(partial_count, queries_.ids.size());
+}
+
+}  // namespace
+}  // namespace sivf
