@@ -50,6 +50,10 @@ class MockService : public Service {
               (override));
   MOCK_METHOD(absl::StatusOr<ClusterDescription>, DescribeCluster, (),
               (override));
+  MOCK_METHOD(Result<std::vector<CollectionRecovery>>, RecoverCluster, (),
+              (override));
+  MOCK_METHOD(Result<RecallResult>, MeasureRecall, (std::string, RecallRequest),
+              (override));
   MOCK_METHOD(absl::Status, CheckReadiness, (), (override));
 };
 

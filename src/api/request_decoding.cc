@@ -340,6 +340,36 @@ absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body) {
   return options;
 }
 
+absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body) {
+  RecallRequest request{.queries = {.field_name = "vectors[#]"}};
+  std::optional<uint32_t> query_count;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{"vectors", MakeArrayDecoder(MakeVectorDecoder(request.queries),
+                                    kMaxQueriesPerRequest)},
+       {"query_count",
+        MakeIntegerDecoder(query_count, 1, kMaxQueriesPerRequest)},
+       {"k", MakeIntegerDecoder(request.k, 1, kMaxRecallK)},
+       {"nprobe", MakeIntegerDecoder(request.probe_count, 1, kMaxListCount)}}));
+  if (query_count.has_value() && !request.queries.sizes.empty()) {
+    return absl::InvalidArgumentError(
+        "the request body has 'vectors' and 'query_count', expected at most "
+        "one");
+  }
+  request.query_count = query_count.value_or(request.query_count);
+  return request;
+}
+
+absl::Status DecodeRecoverRequest(std::string_view body) {
+  bool accepts_data_loss = false;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"accept_data_loss", MakeBoolDecoder(accepts_data_loss)}}));
+  if (accepts_data_loss) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "accept_data_loss is false or absent, expected true, because recovery "
+      "may discard acknowledged writes");
+}
+
 absl::Status DecodeEmptyRequest(std::string_view body) {
   return DecodeObject(body, {});
 }

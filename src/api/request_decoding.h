@@ -40,6 +40,11 @@ absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body);
 absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body);
 absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body);
 
+absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body);
+
+// Returns InvalidArgument unless the body accepts data loss.
+absl::Status DecodeRecoverRequest(std::string_view body);
+
 // For the calls without parameters.
 absl::Status DecodeEmptyRequest(std::string_view body);
 

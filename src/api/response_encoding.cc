@@ -104,6 +104,10 @@ json::array ConvertStrings(const std::vector<std::string>& values) {
   return json::array(values.begin(), values.end());
 }
 
+json::array ConvertSegmentIds(const std::vector<SegmentId>& ids) {
+  return ConvertArray(ids, [](SegmentId id) { return std::to_string(id); });
+}
+
 // 0 stands for a value that is chosen later.
 json::value ConvertZeroToNull(uint32_t value) {
   return value == 0 ? json::value() : json::value(value);
@@ -115,8 +119,7 @@ json::object ConvertError(const absl::Status& error) {
                          {"message", json::string_view(GetMessage(error))}};
   const std::vector<SegmentId> missing_ids = GetMissingSegmentIds(error);
   if (!missing_ids.empty()) {
-    object["missing_segment_ids"] = ConvertArray(
-        missing_ids, [](SegmentId id) { return std::to_string(id); });
+    object["missing_segment_ids"] = ConvertSegmentIds(missing_ids);
   }
   return object;
 }
@@ -151,7 +154,32 @@ json::object ConvertHealth(const CollectionHealth& health) {
       {"log_node_ids", ConvertStrings(health.log_node_ids)},
       {"segment_count", health.segment_count},
       {"under_replicated_segment_count", health.under_replicated_segment_count},
+      {"unavailable_segment_ids",
+       ConvertSegmentIds(health.unavailable_segment_ids)},
+      {"awaited_node_ids", ConvertStrings(health.awaited_node_ids)},
       {"tail_row_count", health.tail_row_count}};
+}
+
+json::object ConvertDiscardedSegment(const proto::SegmentInfo& segment) {
+  return {{"segment_id", std::to_string(segment.segment_id())},
+          {"row_count", segment.row_count() - segment.deleted_row_count()},
+          {"min_row_id", std::to_string(segment.min_row_id())},
+          {"max_row_id", std::to_string(segment.max_row_id())},
+          {"node_ids",
+           json::array(segment.node_ids().begin(), segment.node_ids().end())}};
+}
+
+json::object ConvertRecovery(const CollectionRecovery& recovery) {
+  json::object object = {
+      {"name", recovery.name},
+      {"last_kept_version", nullptr},
+      {"discarded_segments",
+       ConvertArray(recovery.discarded_segments, ConvertDiscardedSegment)}};
+  if (recovery.last_kept_version.has_value()) {
+    object["last_kept_version"] = std::to_string(*recovery.last_kept_version);
+  }
+  if (!recovery.error.ok()) object["error"] = ConvertError(recovery.error);
+  return object;
 }
 
 }  // namespace
@@ -245,6 +273,7 @@ std::string EncodeCollection(const CollectionDescription& collection) {
       {"snapshot_version", std::to_string(collection.snapshot_version)},
       {"log_node_ids", ConvertStrings(collection.log_node_ids)},
       {"max_list_row_count", collection.max_list_row_count},
+      {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
       {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
       {"segments", ConvertArray(collection.segments, ConvertSegment)}});
 }
@@ -267,8 +296,28 @@ std::string EncodeCluster(const ClusterDescription& cluster) {
   return json::serialize(json::object{
       {"node_id", cluster.node_id},
       {"controller_node_id", cluster.controller_node_id},
+      {"available_disk_bytes", cluster.available_disk_bytes
+                                   ? json::value(*cluster.available_disk_bytes)
+                                   : json::value()},
       {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
       {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
+}
+
+std::string EncodeRecoveries(
+    const std::vector<CollectionRecovery>& recoveries) {
+  return json::serialize(
+      json::object{{"collections", ConvertArray(recoveries, ConvertRecovery)}});
+}
+
+std::string EncodeRecall(const RecallResult& result) {
+  std::string body;
+  Append(body, R"({"k":)", result.k, R"(,"query_count":)", result.query_count);
+  Append(body, R"(,"nprobe":)", result.max_probe_count, R"(,"mean_recall":)");
+  AppendFloat(body, result.mean_recall);
+  Append(body, R"(,"min_recall":)");
+  AppendFloat(body, result.min_recall);
+  Append(body, R"(,"snapshot_version":")", result.snapshot_version, R"("})");
+  return body;
 }
 
 std::string EncodeStringField(std::string_view name, std::string_view value) {

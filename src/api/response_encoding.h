@@ -32,6 +32,8 @@ std::string EncodeCollection(const CollectionDescription& collection);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);
 std::string EncodeJob(const JobDescription& job);
 std::string EncodeCluster(const ClusterDescription& cluster);
+std::string EncodeRecoveries(const std::vector<CollectionRecovery>& recoveries);
+std::string EncodeRecall(const RecallResult& result);
 
 // Returns an object with one field.
 std::string EncodeStringField(std::string_view name, std::string_view value);

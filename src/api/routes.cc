@@ -37,6 +37,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/collections/{name}/sessions", BindCreateSession},
     {"POST", "/v1/collections/{name}/compact", BindCompact},
     {"POST", "/v1/collections/{name}/train", BindTrain},
+    {"POST", "/v1/collections/{name}/recall", BindMeasureRecall},
     {"POST", "/v1/collections/{name}/imports", BindStartImport},
     {"GET", "/v1/collections/{name}", BindDescribeCollection},
     {"PUT", "/v1/collections/{name}", BindCreateCollection},
@@ -49,6 +50,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", BindAddCentroidPart},
     {"POST", "/v1/jobs/{job_id}/commit", BindCommitImport},
     {"GET", "/v1/cluster", BindDescribeCluster},
+    {"POST", "/v1/cluster/recover", BindRecoverCluster},
     {"GET", "/livez", BindLiveness},
     {"GET", "/readyz", BindReadiness},
 });

@@ -156,6 +156,12 @@ BoundCall BindDescribeCluster(CallArguments /*arguments*/) {
       EncodeCluster);
 }
 
+BoundCall BindRecoverCluster(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(DecodeRecoverRequest(arguments.body));
+  return MakeCall([](Service& service) { return service.RecoverCluster(); },
+                  EncodeRecoveries);
+}
+
 BoundCall BindListCollections(CallArguments /*arguments*/) {
   return MakeCall([](Service& service) { return service.ListCollections(); },
                   EncodeCollectionNames);
@@ -254,6 +260,17 @@ BoundCall BindSearch(CallArguments arguments) {
 BoundCall BindSearchBatch(CallArguments arguments) {
   return BindQueries(std::move(arguments), /*is_batch=*/true,
                      EncodeSearchResults);
+}
+
+BoundCall BindMeasureRecall(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(RecallRequest request,
+                        DecodeRecallRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       request = std::move(request)](Service& service) mutable {
+        return service.MeasureRecall(std::move(name), std::move(request));
+      },
+      EncodeRecall);
 }
 
 BoundCall BindCompact(CallArguments arguments) {

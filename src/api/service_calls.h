@@ -22,6 +22,7 @@ using BoundCall = absl::StatusOr<ServiceCall>;
 BoundCall BindLiveness(CallArguments arguments);
 BoundCall BindReadiness(CallArguments arguments);
 BoundCall BindDescribeCluster(CallArguments arguments);
+BoundCall BindRecoverCluster(CallArguments arguments);
 
 BoundCall BindListCollections(CallArguments arguments);
 BoundCall BindCreateCollection(CallArguments arguments);
@@ -35,6 +36,7 @@ BoundCall BindDelete(CallArguments arguments);
 BoundCall BindGet(CallArguments arguments);
 BoundCall BindSearch(CallArguments arguments);
 BoundCall BindSearchBatch(CallArguments arguments);
+BoundCall BindMeasureRecall(CallArguments arguments);
 
 BoundCall BindCompact(CallArguments arguments);
 BoundCall BindTrain(CallArguments arguments);

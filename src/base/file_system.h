@@ -86,6 +86,9 @@ class FileSystem {
 
   // Makes the creations, renames and removals in `directory` durable.
   virtual absl::Status SyncDirectory(const Path& directory) = 0;
+
+  // Returns the space that remains for new files in `directory`.
+  virtual absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) = 0;
 };
 
 // Returns the operating system's file system.

@@ -161,6 +161,14 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
+  absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) override {
+    std::error_code error;
+    const uint64_t byte_count =
+        std::filesystem::space(directory, error).available;
+    if (error) return MakeFileError("examine", directory, error);
+    return byte_count;
+  }
+
   absl::Status SyncDirectory(const Path& directory) override {
     const int descriptor =
         open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);

@@ -7,6 +7,9 @@
 #include "cli/command.h"
 #include "cli/etcd_command.h"
 #include "cli/import_command.h"
+#include "cli/node_command.h"
+#include "cli/recall_command.h"
+#include "cli/retrain_command.h"
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
@@ -42,6 +45,9 @@ int main(int argc, char** argv) {
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);
+  sivf::AddRecallCommand(app);
+  sivf::AddRetrainCommand(app);
+  sivf::AddNodeCommand(app);
   sivf::AddBenchCommand(app);
 
   try {

@@ -1,8 +1,10 @@
 #include "cli/status_command.h"
 
 #include <boost/json/serialize.hpp>
+#include <map>
 #include <memory>
 
+#include "absl/strings/str_join.h"
 #include "cli/terminal.h"
 #include "client/cluster_status.h"
 #include "client/json_fields.h"
@@ -14,37 +16,109 @@ namespace {
 namespace json = boost::json;
 using Table = std::vector<std::vector<std::string>>;
 
+// Less cannot hold another log file and a small flush.
+constexpr uint64_t kMinAvailableDiskBytes = uint64_t{32} << 20;
+
 std::string FormatCount(const json::value& object, std::string_view name) {
   return GetField(object, name).is_null()
              ? "-"
              : std::to_string(GetCountField(object, name));
 }
 
+std::string FormatNodeState(const json::value& node) {
+  std::string state = GetBoolField(node, "ready")
+                          ? "ready"
+                          : GetStringField(node, "waiting_reason");
+  if (!GetBoolField(node, "live")) return "down (" + state + ")";
+  if (GetBoolField(node, "ready") && !GetArrayField(node, "warnings").empty()) {
+    state = "serves reads; " + JoinStringsField(node, "warnings");
+  }
+  const bool is_disk_full =
+      GetField(node, "available_disk_bytes").is_number() &&
+      GetCountField(node, "available_disk_bytes") < kMinAvailableDiskBytes;
+  return is_disk_full ? "disk full; " + state : state;
+}
+
 std::string FormatNodes(const json::value& cluster) {
-  Table table = {{"NODE", "ENDPOINT", "ROLES", "STATE"}};
+  constexpr double kBytesPerGibibyte = 1 << 30;
+  Table table = {{"NODE", "ENDPOINT", "ROLES", "FREE DISK", "STATE"}};
   for (const json::value& node : GetArrayField(cluster, "nodes")) {
-    std::string state = GetBoolField(node, "ready")
-                            ? "ready"
-                            : GetStringField(node, "waiting_reason");
-    if (!GetBoolField(node, "live")) state = "down (" + state + ")";
-    table.push_back({GetStringField(node, "node_id"),
-                     GetStringField(node, "endpoint"),
-                     JoinStringsField(node, "roles"), state});
+    table.push_back(
+        {GetStringField(node, "node_id"), GetStringField(node, "endpoint"),
+         JoinStringsField(node, "roles"),
+         GetField(node, "available_disk_bytes").is_null()
+             ? "-"
+             : absl::StrFormat("%.1f GiB",
+                               GetNumberField(node, "available_disk_bytes") /
+                                   kBytesPerGibibyte),
+         FormatNodeState(node)});
   }
   return FormatTable(table);
 }
 
 std::string FormatCollectionState(const json::value& collection) {
-  if (!GetField(collection, "description").is_object()) {
-    return "unavailable: " +
-           GetStringField(collection, GetBoolField(collection, "ready")
-                                          ? "unavailable_reason"
-                                          : "waiting_reason");
+  std::vector<std::string> problems;
+  if (!GetBoolField(collection, "ready")) {
+    problems.push_back(GetStringField(collection, "waiting_reason"));
   }
-  const uint64_t count =
+  const size_t unavailable_count =
+      GetArrayField(collection, "unavailable_segment_ids").size();
+  const uint64_t under_replicated_count =
       GetCountField(collection, "under_replicated_segment_count");
-  return count == 0 ? "ready"
-                    : absl::StrFormat("%d segments under-replicated", count);
+  if (unavailable_count > 0) {
+    problems.push_back(absl::StrFormat(
+        "%d segments have no live holder; start %s, or run `sivf node recover`",
+        unavailable_count, JoinStringsField(collection, "awaited_node_ids")));
+  } else if (under_replicated_count > 0) {
+    problems.push_back(absl::StrFormat("%d segments under-replicated",
+                                       under_replicated_count));
+  }
+  if (GetField(collection, "description").is_object()) {
+    return problems.empty() ? "ready" : absl::StrJoin(problems, "; ");
+  }
+  if (GetBoolField(collection, "ready") && unavailable_count == 0) {
+    problems.push_back(GetStringField(collection, "unavailable_reason"));
+  }
+  return "unavailable: " + absl::StrJoin(problems, "; ");
+}
+
+// Returns the largest list's size as a multiple of the mean.
+std::string FormatListSkew(const json::value& description) {
+  const double segment_row_count =
+      GetNumberField(description, "row_count") -
+      GetNumberField(description, "tail_row_count");
+  if (segment_row_count == 0) return "-";
+  return absl::StrFormat("%.1f",
+                         GetNumberField(description, "max_list_row_count") *
+                             GetNumberField(description, "model_list_count") /
+                             segment_row_count);
+}
+
+std::string FormatFingerprints(const json::value& description) {
+  std::map<std::string, size_t> segment_counts;
+  for (const json::value& segment : GetArrayField(description, "segments")) {
+    ++segment_counts[GetStringField(segment, "fingerprint")];
+  }
+  return absl::StrJoin(
+      segment_counts, ", ", [](std::string* text, const auto& entry) {
+        absl::StrAppendFormat(text, "%.12s: %d", entry.first, entry.second);
+      });
+}
+
+std::string FormatModels(const json::value& cluster) {
+  Table table = {{"COLLECTION", "LISTS", "LARGEST LIST", "SKEW", "NPROBE",
+                  "SEGMENTS PER FINGERPRINT"}};
+  for (const json::value& collection : GetArrayField(cluster, "collections")) {
+    const json::value& description = GetField(collection, "description");
+    if (GetField(description, "model_list_count").is_null()) continue;
+    table.push_back({GetStringField(collection, "name"),
+                     FormatCount(description, "model_list_count"),
+                     FormatCount(description, "max_list_row_count"),
+                     FormatListSkew(description),
+                     FormatCount(description, "default_nprobe"),
+                     FormatFingerprints(description)});
+  }
+  return table.size() == 1 ? "" : "\n" + FormatTable(table);
 }
 
 std::string FormatCollections(const json::value& cluster) {
@@ -75,10 +149,10 @@ absl::Status RunStatus(const ClientOptions& options) {
     return absl::OkStatus();
   }
   const std::string controller = GetStringField(cluster, "controller_node_id");
-  absl::PrintF("Controller: %s (according to %s)\n\n%s\n%s",
+  absl::PrintF("Controller: %s (according to %s)\n\n%s\n%s%s",
                controller.empty() ? "none" : controller,
                GetStringField(cluster, "node_id"), FormatNodes(cluster),
-               FormatCollections(cluster));
+               FormatCollections(cluster), FormatModels(cluster));
   return absl::OkStatus();
 }
 

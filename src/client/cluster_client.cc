@@ -20,6 +20,12 @@ constexpr Duration kMaxBackoff = 1s;
 // An attempt with less time left could only time out.
 constexpr Duration kMinAttemptDuration = 50ms;
 
+// A wrong endpoint fails quickly; waiting for a job outlasts a failover.
+constexpr Duration kReachabilityTimeout = 10s;
+constexpr Duration kJobCallTimeout = 100s;
+constexpr Duration kJobPollInterval = 500ms;
+constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
@@ -71,6 +77,38 @@ Task<absl::StatusOr<boost::json::value>> ClusterClient::Call(
       const std::string body,
       co_await CallForText(std::move(request), deadline, options));
   co_return ParseResponseBody(body);
+}
+
+Task<absl::Status> ClusterClient::WaitForJob(
+    std::string job_path,
+    std::function<void(std::string_view)> report_progress) {
+  const std::string target =
+      absl::StrFormat("%s?wait_ms=%d", job_path, kJobPollInterval / 1ms);
+  while (true) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const boost::json::value job,
+        co_await Call({"GET", target}, loop_.GetTime() + kJobCallTimeout,
+                      kBoundedAttempts));
+    SIVF_CO_RETURN_IF_ERROR(GetErrorField(job));
+    if (GetStringField(job, "state") == "succeeded") co_return absl::OkStatus();
+    const std::string step = GetStringField(job, "progress");
+    report_progress(step.empty() ? "waiting for the controller" : step);
+  }
+}
+
+absl::StatusOr<boost::json::value> CallCluster(
+    const std::vector<std::string>& endpoints, HttpRequest request,
+    Duration timeout) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(const auto client,
+                        ClusterClient::Create(loop, endpoints));
+  SIVF_RETURN_IF_ERROR(
+      loop.RunTask(client->Call({"GET", "/v1/cluster"},
+                                loop.GetTime() + kReachabilityTimeout,
+                                kBoundedAttempts))
+          .status());
+  return loop.RunTask(
+      client->Call(std::move(request), loop.GetTime() + timeout));
 }
 
 absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -41,6 +42,12 @@ class ClusterClient {
                                                 MonotonicTime deadline,
                                                 CallOptions options = {});
 
+  // Polls the job at `job_path` and passes each step to `report_progress`.
+  // Yields the job's outcome.
+  Task<absl::Status> WaitForJob(
+      std::string job_path,
+      std::function<void(std::string_view)> report_progress);
+
   size_t GetEndpointCount() const { return clients_.size(); }
 
  private:
@@ -50,6 +57,12 @@ class ClusterClient {
   std::vector<std::unique_ptr<HttpClient>> clients_;
   size_t preferred_index_ = 0;
 };
+
+// Blocks for one ClusterClient::Call, after one of `endpoints` has proved to be
+// reachable within seconds.
+absl::StatusOr<boost::json::value> CallCluster(
+    const std::vector<std::string>& endpoints, HttpRequest request,
+    Duration timeout);
 
 // Returns one client per URL. Returns InvalidArgument if there is no URL, or if
 // one does not have the form "http://host:port".

@@ -66,7 +66,12 @@ TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
   ClusterDescription cluster{.nodes = {{}, {}}, .collections = {{.name = "c"}}};
   cluster.nodes[0].registration.set_http_endpoint(first_.GetEndpoint());
   cluster.nodes[1].registration.set_http_endpoint(second_.GetEndpoint());
-  EXPECT_CALL(first_.GetService(), DescribeCluster).WillOnce(Return(cluster));
+  EXPECT_CALL(first_.GetService(), DescribeCluster)
+      .WillRepeatedly(Return(cluster));
+  EXPECT_CALL(second_.GetService(), DescribeCluster)
+      .WillOnce(Return(ClusterDescription{
+          .collections = {{.name = "c", .waiting_reason = "no space"}},
+          .available_disk_bytes = 7}));
   EXPECT_CALL(first_.GetService(), CheckReadiness)
       .WillOnce(Return(absl::OkStatus()));
   EXPECT_CALL(second_.GetService(), CheckReadiness)
@@ -80,6 +85,9 @@ TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
   EXPECT_TRUE(GetBoolField(nodes.at(0), "ready"));
   EXPECT_EQ(GetStringField(nodes.at(1), "waiting_reason"),
             "waiting for the log");
+  EXPECT_EQ(JoinStringsField(nodes.at(1), "warnings"),
+            "collection 'c': no space");
+  EXPECT_EQ(GetCountField(nodes.at(1), "available_disk_bytes"), 7);
   EXPECT_NE(GetStringField(GetArrayField(status, "collections").at(0),
                            "unavailable_reason"),
             "");

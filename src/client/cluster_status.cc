@@ -14,21 +14,43 @@ namespace json = boost::json;
 
 constexpr Duration kRequestTimeout = 2s;
 
-Task<absl::Status> FetchReadiness(AsioEventLoop& loop, std::string endpoint) {
+Task<absl::StatusOr<std::string>> FetchBody(AsioEventLoop& loop,
+                                            std::string endpoint,
+                                            std::string target) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto client,
                            HttpClient::Create(loop, endpoint));
-  absl::StatusOr<HttpResponse> response = co_await client->Send(
-      {"GET", "/readyz"}, loop.GetTime() + kRequestTimeout);
+  absl::StatusOr<HttpResponse> response =
+      co_await client->Send({"GET", target}, loop.GetTime() + kRequestTimeout);
   SIVF_CO_RETURN_IF_ERROR(AddContext(response.status(), "unreachable"));
-  co_return ExtractBody(std::move(response)).status();
+  co_return ExtractBody(std::move(response));
 }
 
 Task<absl::Status> AddReadiness(AsioEventLoop& loop, json::value& node) {
   const absl::Status status =
-      co_await FetchReadiness(loop, GetStringField(node, "endpoint"));
+      (co_await FetchBody(loop, GetStringField(node, "endpoint"), "/readyz"))
+          .status();
   node.get_object()["ready"] = status.ok();
   node.get_object()["waiting_reason"] = GetMessage(status);
   co_return status;
+}
+
+Task<absl::Status> AddOwnView(AsioEventLoop& loop, json::value& node) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string body,
+      co_await FetchBody(loop, GetStringField(node, "endpoint"),
+                         "/v1/cluster"));
+  SIVF_CO_ASSIGN_OR_RETURN(const json::value view, ParseResponseBody(body));
+  json::array warnings;
+  for (const json::value& collection : GetArrayField(view, "collections")) {
+    if (GetBoolField(collection, "ready")) continue;
+    warnings.emplace_back(absl::StrFormat(
+        "collection '%s': %s", GetStringField(collection, "name"),
+        GetStringField(collection, "waiting_reason")));
+  }
+  node.get_object()["warnings"] = std::move(warnings);
+  node.get_object()["available_disk_bytes"] =
+      GetField(view, "available_disk_bytes");
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> AddDescription(AsioEventLoop& loop, ClusterClient& client,
@@ -74,6 +96,7 @@ Task<absl::StatusOr<json::value>> FetchClusterStatus(
   std::vector<Task<absl::Status>> tasks;
   for (json::value* node : SelectObjects(cluster, "nodes")) {
     tasks.push_back(AddReadiness(loop, *node));
+    tasks.push_back(AddOwnView(loop, *node));
   }
   for (json::value* collection : SelectObjects(cluster, "collections")) {
     tasks.push_back(AddDescription(loop, *client, *collection));

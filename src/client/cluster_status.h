@@ -13,6 +13,7 @@ class AsioEventLoop;
 
 // Yields the response to GET /v1/cluster with these fields added:
 //   nodes[].ready, nodes[].waiting_reason   From that node's own /readyz.
+//   nodes[].warnings, .available_disk_bytes From its own /v1/cluster.
 //   collections[].description               The response to GET, or else
 //   collections[].unavailable_reason        its error message.
 //

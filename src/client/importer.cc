@@ -37,7 +37,6 @@ constexpr Duration kCallTimeout = 100s;
 constexpr Duration kCancelTimeout = 15s;
 constexpr CallOptions kShortAttempts = {.attempt_timeout = 6s};
 constexpr Duration kUploadAttemptTimeout = 45s;
-constexpr Duration kJobPollInterval = 500ms;
 
 // What an import needs to know of its collection.
 struct TargetCollection {
@@ -288,17 +287,9 @@ class Importer {
   }
 
   Task<absl::Status> WaitForJob() {
-    const std::string target = absl::StrFormat(
-        "%s?wait_ms=%d", MakeJobPath(job_id_), kJobPollInterval / 1ms);
-    while (true) {
-      SIVF_CO_ASSIGN_OR_RETURN(const json::value job,
-                               co_await Call({"GET", target}));
-      SIVF_CO_RETURN_IF_ERROR(GetErrorField(job));
-      if (GetStringField(job, "state") == "succeeded")
-        co_return absl::OkStatus();
-      const std::string step = GetStringField(job, "progress");
-      ReportProgress(step.empty() ? "waiting for the controller" : step);
-    }
+    return client_->WaitForJob(
+        MakeJobPath(job_id_),
+        [this](std::string_view step) { ReportProgress(step); });
   }
 
   Task<absl::Status> SubmitJob(std::string_view call, std::string body) {

@@ -286,6 +286,11 @@ const proto::CatalogEntry* ClusterView::FindCollection(
   return nullptr;
 }
 
+bool ClusterView::IsLive(const NodeId& node_id) const {
+  const auto member = members.find(node_id);
+  return member != members.end() && member->second.is_live;
+}
+
 std::unique_ptr<ClusterDirectory> ClusterDirectory::Start(
     const NodeContext& context, proto::NodeRegistration registration) {
   return std::make_unique<StoreBackedDirectory>(context,

@@ -25,6 +25,8 @@ struct ClusterView {
   // Returns the collection called `name` that is not dropped, or nullptr.
   const proto::CatalogEntry* FindCollection(const std::string& name) const;
 
+  bool IsLive(const NodeId& node_id) const;
+
   std::map<NodeId, Member> members;  // Every node that has ever registered.
   // Includes dropped collections: only such a tombstone permits deleting data.
   std::map<CollectionId, proto::CatalogEntry> collections;

@@ -26,7 +26,7 @@ struct CoordinatorOptions {
 
 // Implements the public API on any node. Holds no state that another node
 // lacks. The methods are defined by topic, in
-// coordinator_{collections,rows,jobs}.cc.
+// coordinator_{collections,rows,jobs,operations}.cc.
 class Coordinator final : public Service {
  public:
   // Returns OK if the node has loaded its files of the collection.
@@ -66,6 +66,10 @@ class Coordinator final : public Service {
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
                                      Duration max_wait) override;
+
+  Result<std::vector<CollectionRecovery>> RecoverCluster() override;
+  Result<RecallResult> MeasureRecall(std::string name,
+                                     RecallRequest request) override;
 
   // Searches on behalf of the node itself. Requires valid queries.
   Result<std::vector<SearchResult>> SearchCollection(
@@ -122,6 +126,8 @@ class Coordinator final : public Service {
   // Returns what this node waits for before it can serve `collection`, if any.
   absl::Status CheckCollectionReadiness(const Collection& collection) const;
 
+  Task<> MonitorDiskSpace();
+
   const NodeContext& context_;
   ClusterDirectory& directory_;
   CollectionRegistry& registry_;
@@ -129,6 +135,8 @@ class Coordinator final : public Service {
   FanoutDriver fanout_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
+  bool is_measuring_recall_ = false;
+  std::optional<uint64_t> available_disk_bytes_;
 };
 
 }  // namespace sivf

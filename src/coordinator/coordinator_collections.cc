@@ -3,6 +3,7 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "coordinator/coordinator.h"
@@ -20,17 +21,23 @@ absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
 }
 
-size_t CountUnderReplicatedSegments(const proto::Manifest& manifest,
-                                    const ClusterView& view) {
-  const auto is_live = [&](const NodeId& node_id) {
-    const auto member = view.members.find(node_id);
-    return member != view.members.end() && member->second.is_live;
-  };
-  return std::ranges::count_if(
-      manifest.segments(), [&](const proto::SegmentInfo& segment) {
-        return std::ranges::count_if(segment.node_ids(), is_live) <
-               manifest.settings().replication_factor();
-      });
+void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
+                      CollectionHealth& health) {
+  std::set<NodeId> awaited_node_ids;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    const auto live_count = std::ranges::count_if(
+        segment.node_ids(), [&](const NodeId& id) { return view.IsLive(id); });
+    ++health.segment_count;
+    if (live_count < manifest.settings().replication_factor()) {
+      ++health.under_replicated_segment_count;
+    }
+    if (live_count > 0) continue;
+    health.unavailable_segment_ids.push_back(segment.segment_id());
+    awaited_node_ids.insert(segment.node_ids().begin(),
+                            segment.node_ids().end());
+  }
+  health.awaited_node_ids.assign(awaited_node_ids.begin(),
+                                 awaited_node_ids.end());
 }
 
 }  // namespace
@@ -47,7 +54,9 @@ Coordinator::Coordinator(const NodeContext& context,
       search_context_{context.loop, context.query_executor, fanout_, models,
                       options.seeds_thresholds},
       batcher_(search_context_, options.max_batch_delay,
-               options.target_latency) {}
+               options.target_latency) {
+  Spawn(context.loop, MonitorDiskSpace());
+}
 
 Service::Result<CollectionDescription> Coordinator::CreateCollection(
     std::string name, proto::CollectionSettings settings) {
@@ -148,14 +157,12 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     cluster.collections.push_back(
         {.name = collection->GetName(),
          .log_node_ids = log.replica_node_ids,
-         .segment_count =
-             static_cast<uint64_t>(snapshot.manifest->segments_size()),
-         .under_replicated_segment_count =
-             CountUnderReplicatedSegments(*snapshot.manifest, *view),
          .tail_row_count = snapshot.tail.GetRowCount(),
          .waiting_reason = readiness.ok() ? log.waiting_reason
                                           : std::string(readiness.message())});
+    AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());
   }
+  cluster.available_disk_bytes = available_disk_bytes_;
   std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
   return cluster;
 }

@@ -12,11 +12,13 @@
 #include "base/types.h"
 #include "kernels/matrix.h"
 #include "sivf/cluster.pb.h"
+#include "sivf/manifest.pb.h"
 
 namespace sivf {
 
 inline constexpr size_t kMaxDimension = 4096;
 inline constexpr size_t kMaxK = 10'000;
+inline constexpr size_t kMaxRecallK = 1000;
 inline constexpr size_t kMaxRowsPerRequest = 10'000;
 inline constexpr size_t kMaxQueriesPerRequest = 1024;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
@@ -107,6 +109,7 @@ struct CollectionDescription {
   std::vector<NodeId> log_node_ids;  // The leader first.
   uint64_t max_list_row_count = 0;
   uint32_t default_probe_count = 0;  // 0 before the first model.
+  uint32_t model_list_count = 0;     // Likewise.
   std::vector<SegmentDescription> segments;
 };
 
@@ -152,6 +155,8 @@ struct CollectionHealth {
   std::vector<NodeId> log_node_ids;
   uint64_t segment_count = 0;
   uint64_t under_replicated_segment_count = 0;
+  std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
+  std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
   uint64_t tail_row_count = 0;
   std::string waiting_reason;  // Empty if the node is ready for it.
 };
@@ -161,6 +166,32 @@ struct ClusterDescription {
   NodeId controller_node_id;
   std::vector<NodeDescription> nodes;
   std::vector<CollectionHealth> collections;
+  std::optional<uint64_t> available_disk_bytes;  // Of the answering node.
+};
+
+// What a forced recovery gave up in one collection.
+struct CollectionRecovery {
+  std::string name;
+  // Set if the log was restarted. Writes with a later version are lost.
+  std::optional<LogIndex> last_kept_version;
+  std::vector<proto::SegmentInfo> discarded_segments;
+  absl::Status error;  // Not OK if the recovery is incomplete.
+};
+
+struct RecallRequest {
+  RequestVectors queries;
+  uint32_t query_count = 100;  // Of stored rows, if `queries` is empty.
+  uint32_t k = 50;
+  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+};
+
+struct RecallResult {
+  uint32_t k = 0;
+  uint32_t query_count = 0;
+  uint32_t max_probe_count = 0;
+  double mean_recall = 0;
+  double min_recall = 0;
+  LogIndex snapshot_version = 0;
 };
 
 // Call and await every method on the node's event loop.
@@ -227,6 +258,14 @@ class Service {
                                              Duration max_wait) = 0;
 
   virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
+
+  // Makes every collection available again without the writes and segments that
+  // only unreachable nodes have. For an operator who accepts that loss.
+  virtual Result<std::vector<CollectionRecovery>> RecoverCluster() = 0;
+
+  // Compares searches with brute force, all on one snapshot.
+  virtual Result<RecallResult> MeasureRecall(std::string name,
+                                             RecallRequest request) = 0;
 
   // Returns OK once this node has caught up, or else what it waits for.
   virtual absl::Status CheckReadiness() = 0;

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/async.h"
 #include "base/bytes.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -139,6 +140,9 @@ Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
       .snapshot_version = scope.snapshot.index,
       .max_list_row_count = std::ranges::max(list_row_counts),
       .default_probe_count = manifest.calibration().probe_count()};
+  if (const auto* model = FindModel(manifest, manifest.current_fingerprint())) {
+    description.model_list_count = model->list_count();
+  }
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     const uint64_t row_count = live_row_counts[segment.segment_id()];
     description.row_count += row_count;

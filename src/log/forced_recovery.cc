@@ -17,8 +17,8 @@ constexpr Duration kForceTimeout = 30s;
 // new history starts at a far higher index, so such a node restores a
 // checkpoint and does not continue from its own state.
 LogIndex GetForcedIndex(Epoch epoch, LogIndex last_index) {
-  constexpr LogIndex kIndexGap = LogIndex{1} << 32;
-  return std::max(epoch * kIndexGap, last_index + kIndexGap);
+  return std::max(epoch * kForcedRecoveryIndexGap,
+                  last_index + kForcedRecoveryIndexGap);
 }
 
 // Returns the node with the most recent log; of equal ones, a replica.
@@ -46,9 +46,9 @@ bool CanRecoverSafely(const Replica& replica, const StatusMap& statuses,
 
 }  // namespace
 
-Task<absl::Status> RequestForcedRecovery(LogContext& context,
-                                         std::vector<NodeId> live_node_ids,
-                                         std::vector<NodeId> spare_node_ids) {
+Result<std::optional<LogIndex>> RequestForcedRecovery(
+    LogContext& context, std::vector<NodeId> live_node_ids,
+    std::vector<NodeId> spare_node_ids) {
   SIVF_CO_RETURN_IF_ERROR(AddContext(
       (co_await ReadStoredEpoch(context)).status(), "cannot read etcd"));
   std::ranges::copy(GetMembers(context.replica.GetConfiguration()),
@@ -62,7 +62,7 @@ Task<absl::Status> RequestForcedRecovery(LogContext& context,
   const Configuration configuration =
       statuses.at(leader_node_id).configuration();
   if (CanRecoverSafely(context.replica, statuses, configuration)) {
-    co_return absl::OkStatus();
+    co_return std::nullopt;
   }
 
   proto::LogForceRequest request;
@@ -90,9 +90,11 @@ Task<absl::Status> RequestForcedRecovery(LogContext& context,
     request.set_highest_promised_epoch(
         std::max(request.highest_promised_epoch(), status.promised_epoch()));
   }
-  co_return (co_await context.Call(leader_node_id, kForceLeadership, request,
-                                   kForceTimeout))
-      .status();
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await context.Call(leader_node_id, kForceLeadership, request,
+                             kForceTimeout))
+          .status());
+  co_return statuses.at(leader_node_id).last().index();
 }
 
 Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,

@@ -92,13 +92,16 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
       absl::StrFormat("%s to replace %s", new_node_id, old_node_id));
 }
 
-Task<absl::Status> LogNode::ForceRecovery(std::vector<NodeId> spare_node_ids,
-                                          MonotonicTime deadline) {
+Result<std::optional<LogIndex>> LogNode::ForceRecovery(
+    std::vector<NodeId> spare_node_ids, MonotonicTime deadline) {
   const auto retained = shared_from_this();
   if (context_.is_dropped) co_return context_.MakeWaitError("a recovery");
-  SIVF_CO_RETURN_IF_ERROR(co_await RequestForcedRecovery(
-      context_, get_live_node_ids_(), std::move(spare_node_ids)));
-  co_return co_await ApplyReadIndex(deadline);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::optional<LogIndex> last_kept_index,
+      co_await RequestForcedRecovery(context_, get_live_node_ids_(),
+                                     std::move(spare_node_ids)));
+  SIVF_CO_RETURN_IF_ERROR(co_await ApplyReadIndex(deadline));
+  co_return last_kept_index;
 }
 
 LogStatus LogNode::GetStatus() const {

@@ -36,8 +36,8 @@ class LogNode final : public ReplicatedLog,
                                       MonotonicTime deadline) override;
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
                                     MonotonicTime deadline) override;
-  Task<absl::Status> ForceRecovery(std::vector<NodeId> spare_node_ids,
-                                   MonotonicTime deadline) override;
+  Result<std::optional<LogIndex>> ForceRecovery(
+      std::vector<NodeId> spare_node_ids, MonotonicTime deadline) override;
   LogStatus GetStatus() const override;
   void Drop() override;
 

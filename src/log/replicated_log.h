@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,6 +18,9 @@
 namespace sivf {
 
 inline constexpr size_t kLogReplicaCount = 3;
+
+// The least jump of the log index at a forced recovery.
+inline constexpr LogIndex kForcedRecoveryIndexGap = LogIndex{1} << 32;
 
 // The deterministic state that a log drives. Called on the event loop.
 class StateMachine {
@@ -86,13 +90,13 @@ class ReplicatedLog {
                                             MonotonicTime deadline) = 0;
 
   // Restarts a log that has lost its quorum from the live node with the most
-  // recent entries, which may lose acknowledged ones; indexes then jump by at
-  // least 2^32. Reachable nodes of `spare_node_ids` replace the unreachable
-  // replicas. Changes nothing if the log can recover safely. Yields OK once
-  // this node has applied a read index. Call it on one node, for an operator
-  // only.
-  virtual Task<absl::Status> ForceRecovery(std::vector<NodeId> spare_node_ids,
-                                           MonotonicTime deadline) = 0;
+  // recent entries, which may lose acknowledged ones, and yields the last index
+  // that it kept. Reachable nodes of `spare_node_ids` replace the unreachable
+  // replicas. Yields nullopt and changes nothing if the log can recover safely.
+  // Finishes once this node has applied a read index. Call it on one node, for
+  // an operator only.
+  virtual Task<absl::StatusOr<std::optional<LogIndex>>> ForceRecovery(
+      std::vector<NodeId> spare_node_ids, MonotonicTime deadline) = 0;
 
   virtual LogStatus GetStatus() const = 0;
 

@@ -84,9 +84,11 @@ class ReplicatedLogTest : public ::testing::TestWithParam<uint64_t> {
   }
 
   absl::Status ForceRecovery(size_t node, std::vector<NodeId> spare_node_ids) {
-    return cluster_->RunTask(
-        node, cluster_->GetLog(node).ForceRecovery(
-                  std::move(spare_node_ids), cluster_->GetDeadline(node)));
+    return cluster_
+        ->RunTask(node,
+                  cluster_->GetLog(node).ForceRecovery(
+                      std::move(spare_node_ids), cluster_->GetDeadline(node)))
+        .status();
   }
 
   void WipeNode(size_t node) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "log/replicated_log.h"
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
@@ -158,6 +159,8 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       break;
     case proto::Command::kCommitTransactions:
       return Commit(command.commit_transactions(), manifest);
+    case proto::Command::kDiscardSegments:
+      return DiscardSegments(command.discard_segments(), manifest);
     case proto::Command::kSubmitJob:
       return SubmitJob(command.submit_job(), index_, manifest);
     case proto::Command::kAddImportPart:
@@ -178,6 +181,10 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
 
 absl::Status CollectionState::Commit(const proto::CommitTransactions& command,
                                      proto::Manifest& manifest) {
+  // A returning node may know other segments under the IDs that follow those of
+  // the history that survived a forced recovery.
+  manifest.set_last_segment_id(std::max(
+      manifest.last_segment_id(), index_ - (index_ % kForcedRecoveryIndexGap)));
   if (command.job_id() != 0) {
     SIVF_RETURN_IF_ERROR(PublishJob(command.job_id(), index_, manifest));
   }

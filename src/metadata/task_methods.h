@@ -1,4 +1,4 @@
-// The worker RPCs that the controller calls.
+// The worker RPCs of maintenance tasks.
 
 #pragma once
 
@@ -29,5 +29,9 @@ inline constexpr Method<proto::AssignTailRowsRequest, proto::AssignedTailRows>
 inline constexpr Method<proto::CountListRowsRequest,
                         proto::CountListRowsResponse>
     kCountListRows{{116, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::FindIntactFilesRequest,
+                        proto::FindIntactFilesResponse>
+    kFindIntactFiles{{119, TrafficClass::kBulk}};
 
 }  // namespace sivf

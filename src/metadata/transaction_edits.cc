@@ -1,5 +1,7 @@
 #include "metadata/transaction_edits.h"
 
+#include <google/protobuf/util/message_differencer.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -208,6 +210,32 @@ absl::StatusOr<LogIndex> CommitTransactions(
     *manifest.mutable_calibration() = command.calibration();
   }
   return locks.tail_transaction_id;
+}
+
+absl::Status DiscardSegments(const proto::DiscardSegments& command,
+                             proto::Manifest& manifest) {
+  std::set<SegmentId> ids;
+  for (const proto::SegmentInfo& expected : command.segments()) {
+    const proto::SegmentInfo* segment =
+        FindSegment(manifest, expected.segment_id());
+    if (segment == nullptr ||
+        !google::protobuf::util::MessageDifferencer::Equals(*segment,
+                                                            expected)) {
+      return absl::AbortedError(absl::StrFormat(
+          "segment %d has changed since its holders were examined",
+          expected.segment_id()));
+    }
+    ids.insert(expected.segment_id());
+  }
+  const auto is_discarded = [&](SegmentId id) { return ids.contains(id); };
+  EraseIf(*manifest.mutable_transactions(),
+          [&](const proto::Transaction& transaction) {
+            return std::ranges::any_of(transaction.segment_ids(), is_discarded);
+          });
+  EraseIf(*manifest.mutable_segments(), [&](const proto::SegmentInfo& segment) {
+    return is_discarded(segment.segment_id());
+  });
+  return UpdateModels({}, manifest);
 }
 
 }  // namespace sivf

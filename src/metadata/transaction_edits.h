@@ -21,4 +21,7 @@ void EndTransaction(LogIndex transaction_id, proto::Manifest& manifest);
 absl::StatusOr<LogIndex> CommitTransactions(
     const proto::CommitTransactions& command, proto::Manifest& manifest);
 
+absl::Status DiscardSegments(const proto::DiscardSegments& command,
+                             proto::Manifest& manifest);
+
 }  // namespace sivf

@@ -236,6 +236,12 @@ absl::StatusOr<std::vector<std::string>> MemoryFileSystem::ListDirectory(
   return names;
 }
 
+absl::StatusOr<uint64_t> MemoryFileSystem::GetAvailableBytes(
+    const Path& /*directory*/) {
+  const std::lock_guard lock(mutex_);
+  return is_disk_full_ ? 0 : UINT64_MAX;
+}
+
 absl::Status MemoryFileSystem::SyncDirectory(const Path& directory) {
   const std::lock_guard lock(mutex_);
   SIVF_RETURN_IF_ERROR(CheckDirectory(directory));

@@ -40,6 +40,7 @@ class MemoryFileSystem final : public FileSystem {
   absl::StatusOr<std::vector<std::string>> ListDirectory(
       const Path& directory) override;
   absl::Status SyncDirectory(const Path& directory) override;
+  absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) override;
 
   void LosePower(UnsyncedChanges changes = UnsyncedChanges::kKeepRandomSubset);
 

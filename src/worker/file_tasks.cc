@@ -47,4 +47,24 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
   co_return response;
 }
 
+Task<absl::StatusOr<proto::FindIntactFilesResponse>> FindIntactFiles(
+    const TaskContext& task, const proto::FindIntactFilesRequest& request) {
+  CollectionContext& context = task.context;
+  Throttle throttle = context.MakeThrottle(/*bytes_per_second=*/0);
+  proto::FindIntactFilesResponse response;
+  for (const proto::FileReference& file : request.files()) {
+    SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+    const absl::Status status =
+        context.cache.IsIntact(file)
+            ? absl::OkStatus()
+            : co_await context.store.VerifyFile(file, throttle);
+    if (status.ok()) {
+      response.add_nonces(file.nonce());
+    } else if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) {
+      co_return status;  // The file may be intact.
+    }
+  }
+  co_return response;
+}
+
 }  // namespace sivf

@@ -6,7 +6,8 @@ namespace sivf {
 
 absl::Status TaskContext::CheckCancellation() const {
   SIVF_RETURN_IF_ERROR(context.CheckOpen());
-  if (!IsOwnerActive(*context.GetLatestManifest(), scope.owner_id())) {
+  if (!scope.is_read_only() &&
+      !IsOwnerActive(*context.GetLatestManifest(), scope.owner_id())) {
     return absl::AbortedError(absl::StrFormat(
         "owner_id %d is no open transaction or unfinished job of collection %s",
         scope.owner_id(), context.collection->GetName()));

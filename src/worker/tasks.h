@@ -39,4 +39,7 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
 // round trips of small files overlap.
 inline constexpr size_t kMaxConcurrentFileCount = 16;
 
+Task<absl::StatusOr<proto::FindIntactFilesResponse>> FindIntactFiles(
+    const TaskContext& task, const proto::FindIntactFilesRequest& request);
+
 }  // namespace sivf

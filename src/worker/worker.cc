@@ -70,6 +70,7 @@ class WorkerImpl final : public Worker {
     ServeTask(kReadRows, ServeRows);
     ServeTask(kStageImportPart, StageImportPart);
     ServeTask(kInstallFiles, InstallFiles);
+    ServeTask(kFindIntactFiles, FindIntactFiles);
     ServeTask(kSampleRows, SampleRows, &short_task_slots_);
     ServeTask(kBuildBitmaps, BuildBitmaps, &short_task_slots_);
     ServeTask(kAssignTailRows, AssignTailRows, &short_task_slots_);

@@ -1,0 +1,196 @@
+// Forced recovery, full disks and recall measurement on simulated nodes.
+
+#include <set>
+
+#include "base/logging.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr const char* kName = MaintainedCollection::kName;
+
+class OperationsTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr size_t kNodeCount = 5;
+  static constexpr size_t kRowCount = 8000;
+
+  OperationsTest() {
+    SetMinimumSeverity(Severity::kError);
+    collection_.UpsertRows(0, kRowCount);
+    EXPECT_OK(collection_.Compact());
+  }
+
+  CollectionRecovery Recover(size_t node_index) {
+    return nodes_.Call(node_index, &Service::RecoverCluster).value().at(0);
+  }
+
+  uint64_t GetRowCount(size_t node_index) {
+    const auto description =
+        nodes_.Call(node_index, &Service::DescribeCollection, kName);
+    EXPECT_OK(description);
+    return description.ok() ? description->row_count : 0;
+  }
+
+  static size_t GetNodeIndex(const NodeId& node_id) {
+    return std::stoul(node_id.substr(1));
+  }
+
+  // Returns the lowest node index outside `excluded`.
+  static size_t FindOtherNode(const std::set<size_t>& excluded) {
+    size_t index = 0;
+    while (excluded.contains(index)) ++index;
+    return index;
+  }
+
+  static uint64_t CountDiscardedRows(const CollectionRecovery& recovery) {
+    uint64_t row_count = 0;
+    for (const proto::SegmentInfo& segment : recovery.discarded_segments) {
+      row_count += segment.row_count();
+    }
+    return row_count;
+  }
+
+  MaintainedCollection collection_{{GetParam(), kNodeCount}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+  const size_t client_ = collection_.GetClientIndex();
+};
+
+TEST_P(OperationsTest, RecoveryChangesNothingAfterOneFailure) {
+  nodes_.CrashNode(FindOtherNode({client_}));
+  nodes_.RunFor(5s);
+  const CollectionRecovery recovery = Recover(client_);
+  EXPECT_OK(recovery.error);
+  EXPECT_EQ(recovery.last_kept_version, std::nullopt);
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+  collection_.VerifyRows();
+}
+
+TEST_P(OperationsTest, RecoveryDiscardsExactlyTheSegmentsOfTwoLostHolders) {
+  const proto::Manifest manifest = collection_.GetManifest();
+  const auto& holders = manifest.segments(0).node_ids();
+  const std::set lost = {GetNodeIndex(holders[0]), GetNodeIndex(holders[1])};
+  std::vector<SegmentId> expected_ids;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    if (std::ranges::is_permutation(segment.node_ids(), holders)) {
+      expected_ids.push_back(segment.segment_id());
+    }
+  }
+  const size_t survivor = FindOtherNode(lost);
+  for (const size_t index : lost) nodes_.CrashNode(index);
+  nodes_.RunFor(5s);
+  EXPECT_EQ(nodes_.GetService(survivor)
+                .DescribeCluster()
+                ->collections[0]
+                .unavailable_segment_ids,
+            expected_ids);
+  // One holder stays absent, and the other returns without its files.
+  nodes_.GetFileSystem(*lost.begin()).Wipe();
+  nodes_.StartNode(*lost.begin());
+  nodes_.RunFor(5s);
+
+  const CollectionRecovery recovery = Recover(survivor);
+  ASSERT_OK(recovery.error);
+  std::vector<SegmentId> discarded_ids;
+  for (const proto::SegmentInfo& segment : recovery.discarded_segments) {
+    discarded_ids.push_back(segment.segment_id());
+  }
+  EXPECT_EQ(discarded_ids, expected_ids);
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  EXPECT_EQ(GetRowCount(survivor), kRowCount - CountDiscardedRows(recovery));
+  EXPECT_OK(nodes_.Compact(survivor, kName, /*is_full=*/true));
+}
+
+TEST_P(OperationsTest, NodeThatAppliedLostWritesAgreesAfterRecovery) {
+  // Nodes 0 to 2 are the log's replicas, and node 3 applies what is lost.
+  ASSERT_EQ(GetRowCount(2), kRowCount);
+  ASSERT_EQ(GetRowCount(4), kRowCount);
+  nodes_.CrashNode(2);
+  nodes_.CrashNode(4);
+  const RowBatch lost_rows = collection_.GenerateRows(kRowCount, 10);
+  ASSERT_OK(nodes_.UpsertRows(3, kName, lost_rows));
+  ASSERT_OK(nodes_.Compact(3, kName));
+  nodes_.PauseNode(3);
+  nodes_.CrashNode(0);
+  nodes_.CrashNode(1);
+  nodes_.StartNode(2);
+  nodes_.StartNode(4);
+  nodes_.RunFor(10s);
+  EXPECT_THAT(nodes_.GetService(2).CheckReadiness().ToString(),
+              HasSubstr("no leader"));
+
+  const CollectionRecovery recovery = Recover(4);
+  ASSERT_OK(recovery.error);
+  EXPECT_TRUE(recovery.last_kept_version.has_value());
+  ASSERT_OK(nodes_.UpsertRows(4, kName, collection_.GenerateRows(1 << 20, 3)));
+  ASSERT_OK(nodes_.Compact(4, kName));
+  nodes_.ResumeNode(3);
+  nodes_.StartNode(0);
+  nodes_.StartNode(1);
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    EXPECT_EQ(GetRowCount(node), kRowCount + 3 - CountDiscardedRows(recovery));
+    ASSERT_OK_AND_ASSIGN(
+        const RowBatch rows,
+        nodes_.Call(node, &Service::GetRows, kName, lost_rows.ids));
+    EXPECT_THAT(rows.ids, IsEmpty());
+    EXPECT_GT(nodes_.Call(node, &Service::DescribeCollection, kName)
+                  ->segments.back()
+                  .segment_id,
+              kForcedRecoveryIndexGap);
+  }
+}
+
+TEST_P(OperationsTest, NodeStartsAndServesReadsWhileAllDisksAreFull) {
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    nodes_.GetFileSystem(node).SetDiskFull(true);
+  }
+  const size_t restarted = GetParam() % kNodeCount;
+  nodes_.RestartNode(restarted);
+  nodes_.RunFor(10s);
+  EXPECT_EQ(GetRowCount(restarted), kRowCount);
+  EXPECT_EQ(
+      nodes_.GetService(restarted).DescribeCluster()->available_disk_bytes, 0);
+
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    nodes_.GetFileSystem(node).SetDiskFull(false);
+  }
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  nodes_.RunFor(5s);
+  collection_.UpsertRows(kRowCount, 1);
+  collection_.VerifyRows();
+}
+
+TEST_P(OperationsTest, RecallEqualsTheOverlapWithBruteForce) {
+  constexpr uint32_t kNeighborCount = 20;
+  collection_.UpsertRows(kRowCount, 100);
+  const RowBatch queries = collection_.GenerateRows(0, 10);
+  ASSERT_OK_AND_ASSIGN(const auto results,
+                       nodes_.Search(client_, kName, queries.GetVectors(),
+                                     {.k = kNeighborCount, .probe_count = 1}));
+  double found_count = 0;
+  for (size_t query = 0; query < results.size(); ++query) {
+    for (const Hit& hit : collection_.FindNearestRows(
+             queries.GetVectors().GetRow(query), kNeighborCount)) {
+      found_count +=
+          static_cast<double>(std::ranges::count(results[query].hits, hit));
+    }
+  }
+  ASSERT_OK_AND_ASSIGN(
+      const RecallResult result,
+      collection_.Call(
+          &Service::MeasureRecall, kName,
+          RecallRequest{.queries = MakeRequestVectors(queries.GetVectors()),
+                        .k = kNeighborCount,
+                        .probe_count = 1}));
+  EXPECT_NEAR(result.mean_recall, found_count / kNeighborCount / 10, 1e-9);
+  EXPECT_LT(result.mean_recall, 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OperationsTest, testing::Range<uint64_t>(1, 6));
+
+}  // namespace
+}  // namespace sivf
