@@ -120,3 +120,39 @@ def test_recall_refuses_an_empty_collection(collection):
     response = collection.send("recall")
     assert response.status == 400
     assert "too few rows" in response.body["error"]["message"]
+
+
+def test_node_id_file_refuses_another_node_but_not_corruption(start_cluster):
+    cluster = start_cluster()
+    fill_collection(cluster.get_collection("items"))
+    cluster.kill("n1")
+    directory = cluster.get_data_directory("n1")
+    etcd_endpoint = cluster.get_processes()["etcd0"]["endpoint"]
+    arguments = ["serve", "--data-dir", directory, "--etcd-endpoints", etcd_endpoint]
+    arguments += ["--http-address", f"127.0.0.1:{cluster.port + 10}"]
+    arguments += ["--rpc-address", f"127.0.0.1:{cluster.port + 11}"]
+    result = run_sivf(*arguments, "--node-id", "other", check=False)
+    assert "names node 'n1', expected 'other'" in result.stderr
+
+    path = directory / "node_id"
+    contents = path.read_text()
+    path.write_text(contents.replace("n1", "n2"))
+    cluster.start()
+    assert "is corrupt; rewriting it" in cluster.read_log("n1")
+    assert path.read_text() == contents
+    assert cluster.get_collection("items", "n1").describe()["row_count"] == ROW_COUNT
+
+
+def test_scrub_rewrites_corrupt_log_files_of_all_replicas(start_cluster):
+    cluster = start_cluster(serve_arguments=["--scrub-period-s", 1])
+    collection = cluster.get_collection("items")
+    collection.create(DIMENSION, auto_compaction=False)
+    collection.upsert(range(100), generate_vectors(100, DIMENSION, seed=1))
+    paths = list(cluster.directory.glob("n*/logs/*/log-*"))
+    assert paths
+    for path in paths:
+        with path.open("r+b") as file:
+            file.write(b"corrupt")
+    wait_until(lambda: not any(path.exists() for path in paths), "the files are replaced")
+    cluster.restart(*cluster.node_ids)
+    assert collection.describe()["row_count"] == 100

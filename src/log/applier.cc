@@ -66,12 +66,23 @@ Task<Checkpoint> Applier::CaptureCheckpoint() {
                            std::move(serialize));
 }
 
-absl::Status Applier::InstallCheckpoint(const Checkpoint& checkpoint) {
+Result<ParsedCheckpoint> Applier::ParseCheckpoint(Checkpoint checkpoint) {
+  if (context_.is_dropped) co_return context_.MakeWaitError("a checkpoint");
+  StateMachine::CheckpointParser parse = state_machine_.MakeCheckpointParser();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      StateMachine::RestoreFunction restore,
+      co_await RunOn(context_.node.loop, context_.node.disk_executor, [&] {
+        const std::string data = std::move(checkpoint.data);
+        return parse(checkpoint.header.position().index(), data);
+      }));
+  co_return ParsedCheckpoint{std::move(checkpoint.header), std::move(restore)};
+}
+
+absl::Status Applier::InstallCheckpoint(ParsedCheckpoint checkpoint) {
   if (context_.is_dropped) return context_.MakeWaitError("a checkpoint");
   const Position position = Position::FromProto(checkpoint.header.position());
   if (context_.replica.LearnStablePosition(position)) {
-    SIVF_RETURN_IF_ERROR(
-        state_machine_.RestoreCheckpoint(position.index, checkpoint.data));
+    checkpoint.restore();
     context_.replica.ResetToCheckpoint(checkpoint.header);
     applied_index_ = boundary_index_ = position.index;
     std::string().swap(fragments_);

@@ -10,6 +10,11 @@
 
 namespace sivf::replication {
 
+struct ParsedCheckpoint {
+  proto::LogCheckpointHeader header;
+  StateMachine::RestoreFunction restore;
+};
+
 // The only caller of the state machine: applies the stable entries in order,
 // captures and restores checkpoints, and trims the entries in memory.
 class Applier {
@@ -40,8 +45,11 @@ class Applier {
   // Requires that the log is not dropped.
   Task<Checkpoint> CaptureCheckpoint();
 
+  // Builds the checkpoint's state off the loop, and frees its data there.
+  Result<ParsedCheckpoint> ParseCheckpoint(Checkpoint checkpoint);
+
   // Brings the state machine and the log at least to the checkpoint's position.
-  absl::Status InstallCheckpoint(const Checkpoint& checkpoint);
+  absl::Status InstallCheckpoint(ParsedCheckpoint checkpoint);
 
  private:
   void ApplyBatch();

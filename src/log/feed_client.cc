@@ -189,7 +189,11 @@ Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
   absl::Status status =
       co_await RunOn(context_.node.loop, context_.node.disk_executor,
                      [&] { return checkpoint.Verify(); });
-  if (status.ok()) status = applier_.InstallCheckpoint(checkpoint);
+  if (status.ok()) {
+    auto parsed = co_await applier_.ParseCheckpoint(std::move(checkpoint));
+    status = parsed.ok() ? applier_.InstallCheckpoint(*std::move(parsed))
+                         : parsed.status();
+  }
   if (!status.ok()) {
     LogWarning("log %d: cannot restore the checkpoint of %s: %s",
                context_.collection_id, node_id, GetMessage(status));

@@ -115,10 +115,6 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
       last_index, context.GetTime() + kForceTimeout));
 
   Checkpoint checkpoint = co_await applier.CaptureCheckpoint();
-  if (replica.GetPromisedEpoch() != epoch) {
-    co_return absl::AbortedError(absl::StrFormat(
-        "epoch %d has superseded epoch %d", replica.GetPromisedEpoch(), epoch));
-  }
   Configuration configuration;
   *configuration.mutable_position() =
       Position{epoch, GetForcedIndex(epoch, last_index)}.ToProto();
@@ -126,7 +122,14 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   *configuration.mutable_replica_node_ids() = request.replica_node_ids();
   *checkpoint.header.mutable_position() = configuration.position();
   *checkpoint.header.mutable_configuration() = configuration;
-  SIVF_CO_RETURN_IF_ERROR(applier.InstallCheckpoint(checkpoint));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      ParsedCheckpoint parsed,
+      co_await applier.ParseCheckpoint(std::move(checkpoint)));
+  if (replica.GetPromisedEpoch() != epoch) {
+    co_return absl::AbortedError(absl::StrFormat(
+        "epoch %d has superseded epoch %d", replica.GetPromisedEpoch(), epoch));
+  }
+  SIVF_CO_RETURN_IF_ERROR(applier.InstallCheckpoint(std::move(parsed)));
   LogWarning("log %d: forced recovery discards all entries after index %d",
              context.collection_id, last_index);
   replica.BecomeLeader(std::move(configuration));

@@ -34,10 +34,10 @@ class EmptyStateMachine final : public StateMachine {
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
     return [] { return std::string(); };
   }
-  absl::Status RestoreCheckpoint(LogIndex /*index*/,
-                                 const std::string& /*checkpoint*/) override {
-    ++restore_count;
-    return absl::OkStatus();
+  CheckpointParser MakeCheckpointParser() override {
+    return [this](LogIndex /*index*/, const std::string& /*checkpoint*/) {
+      return RestoreFunction([this] { ++restore_count; });
+    };
   }
 
   size_t restore_count = 0;

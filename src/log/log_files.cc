@@ -19,6 +19,9 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr std::string_view kCheckpointName = "checkpoint";
 constexpr std::string_view kLogFilePrefix = "log-";
 
+// Bounds the memory of a verification, and exceeds a checkpoint's header.
+constexpr uint64_t kVerificationChunkBytes = uint64_t{1} << 20;
+
 struct FrameHeader {
   uint32_t byte_count;
   uint32_t body_checksum;
@@ -139,7 +142,7 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
     // After a failed sync, only rewriting the bytes makes them durable.
     SIVF_RETURN_IF_ERROR(open_file_->Truncate(synced_byte_count_));
   }
-  if (!open_file_ || synced_byte_count_ >= file_bytes_) {
+  if (!open_file_ || is_sealed_ || synced_byte_count_ >= file_bytes_) {
     SIVF_RETURN_IF_ERROR(CreateLogFile());
   }
   record.set_format_version(kFormatVersion);
@@ -148,6 +151,7 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
   SIVF_RETURN_IF_ERROR(open_file_->Sync());
   has_failed_write_ = false;
   synced_byte_count_ += frame.size();
+  files_.back().byte_count = synced_byte_count_;
   files_.back().max_index =
       std::max(files_.back().max_index, GetEndPosition(record.batch()).index);
   return absl::OkStatus();
@@ -158,6 +162,48 @@ absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) const {
   return WriteFileAtomically(
       file_system_, directory_ / kCheckpointName,
       EncodeFrame(checkpoint.header, /*offset=*/0) + checkpoint.data);
+}
+
+absl::Status LogFiles::VerifyCheckpoint() const {
+  const Path path = directory_ / kCheckpointName;
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> file,
+      file_system_.OpenFile(path, FileSystem::OpenMode::kRead));
+  SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, file->GetByteCount());
+  std::string chunk(std::min(byte_count, kVerificationChunkBytes), '\0');
+  SIVF_RETURN_IF_ERROR(file->ReadAt(0, chunk));
+  proto::LogCheckpointHeader header;
+  const std::optional<size_t> header_end =
+      DecodeFrame(chunk, /*offset=*/0, header);
+  uint32_t checksum = 0;
+  for (uint64_t offset = header_end.value_or(byte_count); offset < byte_count;
+       offset += chunk.size()) {
+    chunk.resize(std::min(byte_count - offset, kVerificationChunkBytes));
+    SIVF_RETURN_IF_ERROR(file->ReadAt(offset, chunk));
+    checksum = ComputeCrc32c(chunk, checksum);
+  }
+  if (header_end && checksum == header.checksum()) return absl::OkStatus();
+  return absl::DataLossError(path.string() + " has a wrong checksum");
+}
+
+absl::StatusOr<std::optional<uint64_t>> LogFiles::VerifyFileAfter(
+    uint64_t number) const {
+  const auto file =
+      std::ranges::upper_bound(files_, number, {}, &FileInfo::number);
+  if (file == files_.end()) return std::nullopt;
+  const Path path = GetLogFilePath(file->number);
+  SIVF_ASSIGN_OR_RETURN(const std::string bytes,
+                        ReadWholeFile(file_system_, path));
+  proto::LogFileRecord record;
+  for (size_t offset = 0; offset < file->byte_count;) {
+    const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
+    if (!end) {
+      return absl::DataLossError(absl::StrFormat(
+          "%s has no intact record at offset %d", path.string(), offset));
+    }
+    offset = *end;
+  }
+  return file->number;
 }
 
 absl::Status LogFiles::RemoveFilesUpTo(LogIndex index) {
@@ -239,6 +285,7 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
                    std::min(record.stable_index(), synced_position.index));
     }
   }
+  file.byte_count = intact_end;
   // The last record may be only in the page cache, and after a failed sync even
   // count as clean there.
   SIVF_ASSIGN_OR_RETURN(
@@ -258,6 +305,7 @@ absl::Status LogFiles::CreateLogFile() {
                                               FileSystem::OpenMode::kCreate));
   SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
   open_file_ = std::move(file);
+  is_sealed_ = false;
   synced_byte_count_ = 0;
   files_.push_back({.number = number});
   return absl::OkStatus();

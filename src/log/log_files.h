@@ -34,8 +34,9 @@ struct StoredLog {
   LogIndex stable_index = 0;
 };
 
-// All calls block. WriteCheckpoint may run concurrently with AppendRecord and
-// RemoveFilesUpTo; no other calls may overlap.
+// All calls block. One of WriteCheckpoint and VerifyCheckpoint may run
+// concurrently with the calls that concern log files only; no other calls may
+// overlap.
 class LogFiles {
  public:
   // Starts another log file when one exceeds `file_bytes`.
@@ -51,6 +52,17 @@ class LogFiles {
 
   absl::Status WriteCheckpoint(const Checkpoint& checkpoint) const;
 
+  // Both return an error unless all synced bytes match their checksums. The
+  // second verifies the first log file whose number exceeds `number`, and
+  // returns its number, or nullopt if there is none.
+  absl::Status VerifyCheckpoint() const;
+  absl::StatusOr<std::optional<uint64_t>> VerifyFileAfter(
+      uint64_t number) const;
+
+  // Makes the next record start a file, so that all present ones can be
+  // removed.
+  void SealFile() { is_sealed_ = true; }
+
   // Removes the log files that a synced checkpoint of `index` makes redundant.
   absl::Status RemoveFilesUpTo(LogIndex index);
 
@@ -63,6 +75,7 @@ class LogFiles {
   struct FileInfo {
     uint64_t number = 0;
     LogIndex max_index = 0;
+    uint64_t byte_count = 0;  // Up to the end of the last synced record.
   };
 
   Path GetLogFilePath(uint64_t number) const;
@@ -78,6 +91,7 @@ class LogFiles {
   std::unique_ptr<File> open_file_;  // The last of `files_`, or nullptr.
   uint64_t synced_byte_count_ = 0;   // Of `open_file_`.
   bool has_failed_write_ = false;
+  bool is_sealed_ = false;
 };
 
 }  // namespace sivf::replication

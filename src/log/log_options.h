@@ -2,9 +2,11 @@
 
 #include <cstddef>
 
+#include "base/types.h"
+
 namespace sivf {
 
-// The size limits of each log on a node. Tests lower them to reach the
+// The limits of each log on a node. Tests lower them to reach the
 // checkpoint and overload paths with little data.
 struct LogOptions {
   // Applied entries kept in memory for nodes that return from a pause: some
@@ -20,6 +22,8 @@ struct LogOptions {
   // The size at which a log file ends, and the least growth of the log between
   // two checkpoints.
   size_t file_bytes = size_t{16} << 20;
+  // The interval between two verifications of a replica's files.
+  Duration scrub_period = 1h;
 };
 
 }  // namespace sivf

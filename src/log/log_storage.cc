@@ -30,14 +30,15 @@ LogStorage::LogStorage(LogContext& context, Applier& applier)
       applier_(applier),
       files_(context.node.file_system,
              GetLogDirectory(context.node, context.collection_id),
-             context.options.file_bytes) {}
+             context.options.file_bytes),
+      next_scrub_time_(context.GetTime() + context.options.scrub_period) {}
 
 Task<> LogStorage::Load() {
   const Configuration initial = context_.replica.GetLog().GetConfigurationAt(0);
   while (!context_.is_dropped) {
     absl::StatusOr<StoredLog> stored =
         co_await RunOnDisk([&] { return files_.Load(initial); });
-    SetStorageStatus(stored.ok() ? Restore(*std::move(stored))
+    SetStorageStatus(stored.ok() ? co_await Restore(*std::move(stored))
                                  : stored.status());
     if (context_.storage_status.ok()) {
       context_.is_loaded = true;
@@ -53,6 +54,10 @@ Task<> LogStorage::Run() {
     if (IsCheckpointDue()) context_.SpawnTask(WriteCheckpoint());
     if (has_obsolete_entries_ || ShouldStopStoring()) {
       SetStorageStatus(co_await RemoveEntries());
+    } else if (std::exchange(needs_new_log_file_, false)) {
+      files_.SealFile();
+      SetStorageStatus(co_await WriteRecord());
+      needs_new_checkpoint_ = true;
     } else if (!context_.storage_status.ok() || HasUnsyncedEntries() ||
                (replica.IsStoring() && replica.HasUnsyncedState())) {
       SetStorageStatus(co_await WriteRecord());
@@ -60,6 +65,8 @@ Task<> LogStorage::Run() {
       removed_index_ = checkpoint_index_;
       SetStorageStatus(co_await RunOnDisk(
           [this] { return files_.RemoveFilesUpTo(removed_index_); }));
+    } else if (replica.IsStoring() && context_.GetTime() >= next_scrub_time_) {
+      co_await ScrubNextLogFile();
     } else {
       co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
     }
@@ -67,23 +74,26 @@ Task<> LogStorage::Run() {
       co_await SleepFor(context_.node.loop, kWriteRetryDelay);
     }
   }
-  while (is_writing_checkpoint_) {
+  while (is_checkpoint_in_use_) {
     co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
   }
   SetStorageStatus(
       co_await RunOnDisk([this] { return files_.RemoveDirectory(); }));
 }
 
-absl::Status LogStorage::Restore(StoredLog stored) {
+Task<absl::Status> LogStorage::Restore(StoredLog stored) {
   if (stored.checkpoint) {
-    SIVF_RETURN_IF_ERROR(applier_.InstallCheckpoint(*stored.checkpoint));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        ParsedCheckpoint parsed,
+        co_await applier_.ParseCheckpoint(*std::move(stored.checkpoint)));
     checkpoint_index_ = stored.log.GetBase().index;
-    checkpoint_byte_count_ = stored.checkpoint->data.size();
+    checkpoint_byte_count_ = parsed.header.byte_count();
+    SIVF_CO_RETURN_IF_ERROR(applier_.InstallCheckpoint(std::move(parsed)));
   }
   bytes_since_checkpoint_ = stored.log.GetByteCountAfter(checkpoint_index_);
   context_.replica.Restore(std::move(stored.log), stored.state,
                            stored.stable_index);
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
 bool LogStorage::HasUnsyncedEntries() const {
@@ -95,10 +105,11 @@ bool LogStorage::HasUnsyncedEntries() const {
 
 bool LogStorage::IsCheckpointDue() const {
   const Replica& replica = context_.replica;
-  if (is_writing_checkpoint_ || has_obsolete_entries_ || !replica.IsStoring()) {
+  if (is_checkpoint_in_use_ || has_obsolete_entries_ || !replica.IsStoring()) {
     return false;
   }
   if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
+  if (needs_new_checkpoint_ && applier_.GetBoundaryIndex() > 0) return true;
   // Checkpoints then at most double the bytes written.
   return applier_.GetBoundaryIndex() > checkpoint_index_ &&
          bytes_since_checkpoint_ >
@@ -106,7 +117,7 @@ bool LogStorage::IsCheckpointDue() const {
 }
 
 bool LogStorage::ShouldStopStoring() const {
-  return context_.replica.IsReplaced() && !is_writing_checkpoint_ &&
+  return context_.replica.IsReplaced() && !is_checkpoint_in_use_ &&
          context_.GetTime() > context_.replica_contact_time + kLearnerTimeout;
 }
 
@@ -141,6 +152,7 @@ Task<absl::Status> LogStorage::RemoveEntries() {
     LogInfo("log %d: removing the files of this replaced replica",
             context_.collection_id);
     context_.replica.StopStoring();
+    needs_new_checkpoint_ = needs_new_log_file_ = false;
     checkpoint_index_ = removed_index_ = 0;
     checkpoint_byte_count_ = bytes_since_checkpoint_ = 0;
   }
@@ -153,23 +165,62 @@ Task<absl::Status> LogStorage::RemoveEntries() {
 }
 
 Task<> LogStorage::WriteCheckpoint() {
-  is_writing_checkpoint_ = true;
+  is_checkpoint_in_use_ = true;
+  const bool is_rewrite = std::exchange(needs_new_checkpoint_, false);
   const size_t covered_byte_count = bytes_since_checkpoint_;
   const Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
   const absl::Status status =
       co_await RunOnDisk([&] { return files_.WriteCheckpoint(checkpoint); });
   if (status.ok()) {
     checkpoint_index_ = checkpoint.header.position().index();
+    // The index may be unchanged while more files have become redundant.
+    if (is_rewrite) removed_index_ = 0;
     checkpoint_byte_count_ = checkpoint.data.size();
     bytes_since_checkpoint_ -= covered_byte_count;
     context_.replica.MarkCheckpointSynced(checkpoint_index_);
   } else {
     LogWarning("log %d: cannot write a checkpoint: %s", context_.collection_id,
                GetMessage(status));
+    needs_new_checkpoint_ |= is_rewrite;
     co_await SleepFor(context_.node.loop, kCheckpointRetryDelay);
   }
-  is_writing_checkpoint_ = false;
+  is_checkpoint_in_use_ = false;
   context_.changed.NotifyAll();
+}
+
+// One file per call, so that a write waits for at most one file's read.
+Task<> LogStorage::ScrubNextLogFile() {
+  const auto number = co_await RunOnDisk(
+      [this] { return files_.VerifyFileAfter(scrubbed_file_number_); });
+  if (number.ok() && number->has_value()) {
+    scrubbed_file_number_ = **number;
+    co_return;
+  }
+  scrubbed_file_number_ = 0;
+  next_scrub_time_ = context_.GetTime() +
+                     std::max(context_.options.scrub_period, kCallTimeout);
+  if (!number.ok()) {
+    RequestRewrite(number.status());
+  } else if (checkpoint_index_ > 0 && !is_checkpoint_in_use_) {
+    is_checkpoint_in_use_ = true;
+    context_.SpawnTask(ScrubCheckpoint());
+  }
+}
+
+Task<> LogStorage::ScrubCheckpoint() {
+  const absl::Status status =
+      co_await RunOnDisk([this] { return files_.VerifyCheckpoint(); });
+  if (!status.ok()) RequestRewrite(status);
+  is_checkpoint_in_use_ = false;
+  context_.changed.NotifyAll();
+}
+
+// A corrupt file with entries that are not applied yet outlives the new
+// checkpoint; the next scrub removes it.
+void LogStorage::RequestRewrite(const absl::Status& cause) {
+  LogError("log %d: rewriting the files from memory: %s",
+           context_.collection_id, GetMessage(cause));
+  needs_new_log_file_ = true;
 }
 
 void LogStorage::SetStorageStatus(absl::Status status) {

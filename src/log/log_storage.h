@@ -10,7 +10,8 @@ Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
 
 // Keeps the files up to date with the replica in memory. Each write syncs all
 // that has accumulated during the previous one; a failed write is repeated. The
-// files are read only at the start.
+// files are loaded only at the start. Periodically verifies them, and replaces
+// corrupt ones by a new checkpoint and a new log file.
 class LogStorage {
  public:
   LogStorage(LogContext& context, Applier& applier);
@@ -29,24 +30,31 @@ class LogStorage {
                  std::move(function));
   }
 
-  absl::Status Restore(StoredLog stored);
+  Task<absl::Status> Restore(StoredLog stored);
   bool HasUnsyncedEntries() const;
   bool IsCheckpointDue() const;
   bool ShouldStopStoring() const;
   Task<absl::Status> WriteRecord();
   Task<absl::Status> RemoveEntries();
   Task<> WriteCheckpoint();
+  Task<> ScrubNextLogFile();
+  Task<> ScrubCheckpoint();
+  void RequestRewrite(const absl::Status& cause);
   void SetStorageStatus(absl::Status status);
 
   LogContext& context_;
   Applier& applier_;
   LogFiles files_;
-  bool is_writing_checkpoint_ = false;
+  bool is_checkpoint_in_use_ = false;  // It is being written or verified.
+  bool needs_new_checkpoint_ = false;
+  bool needs_new_log_file_ = false;
   bool has_obsolete_entries_ = false;
   LogIndex checkpoint_index_ = 0;
   LogIndex removed_index_ = 0;  // The log files up to it are removed.
   size_t checkpoint_byte_count_ = 0;
   size_t bytes_since_checkpoint_ = 0;
+  MonotonicTime next_scrub_time_;
+  uint64_t scrubbed_file_number_ = 0;
 };
 
 }  // namespace sivf::replication

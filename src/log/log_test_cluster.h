@@ -57,14 +57,16 @@ class CheckingStateMachine final : public StateMachine {
         [checksum = checksum_] { return absl::StrFormat("%100d", checksum); };
   }
 
-  absl::Status RestoreCheckpoint(LogIndex index,
-                                 const std::string& checkpoint) override {
-    EXPECT_GT(index, index_);
-    uint32_t checksum = 0;
-    EXPECT_TRUE(absl::SimpleAtoi(checkpoint, &checksum));
-    SetState(index, checksum);
-    ++history_.restore_count;
-    return absl::OkStatus();
+  CheckpointParser MakeCheckpointParser() override {
+    return [this](LogIndex index, const std::string& checkpoint) {
+      uint32_t checksum = 0;
+      EXPECT_TRUE(absl::SimpleAtoi(checkpoint, &checksum));
+      return RestoreFunction([this, index, checksum] {
+        EXPECT_GT(index, index_);
+        SetState(index, checksum);
+        ++history_.restore_count;
+      });
+    };
   }
 
   LogIndex GetAppliedIndex() const { return index_; }
@@ -89,7 +91,8 @@ inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
                                              .max_pending_bytes = 4000,
                                              .batch_bytes = 500,
                                              .checkpoint_chunk_bytes = 40,
-                                             .file_bytes = 2000};
+                                             .file_bytes = 2000,
+                                             .scrub_period = 1s};
 
 // The initial replicas are the nodes 0, 1 and 2.
 class LogTestCluster : private AppliedHistory, public SimulatedCluster {

@@ -25,6 +25,12 @@ inline constexpr LogIndex kForcedRecoveryIndexGap = LogIndex{1} << 32;
 // The deterministic state that a log drives. Called on the event loop.
 class StateMachine {
  public:
+  // Replaces the state by a parsed one, whose index is greater than every index
+  // applied so far.
+  using RestoreFunction = absl::AnyInvocable<void()>;
+  using CheckpointParser = absl::AnyInvocable<absl::StatusOr<RestoreFunction>(
+      LogIndex, const std::string&)>;
+
   virtual ~StateMachine() = default;
 
   // Applies the committed entry that follows the previous entry or checkpoint.
@@ -38,10 +44,9 @@ class StateMachine {
   // returned function serializes it, and may run later on any thread.
   virtual absl::AnyInvocable<std::string()> CaptureCheckpoint() = 0;
 
-  // Replaces the state by a checkpoint captured at `index`, which is greater
-  // than every index applied so far. Changes nothing if it returns an error.
-  virtual absl::Status RestoreCheckpoint(LogIndex index,
-                                         const std::string& checkpoint) = 0;
+  // Returns a function that builds the state of a checkpoint captured at an
+  // index. That may run on any thread, also after the log is dropped.
+  virtual CheckpointParser MakeCheckpointParser() = 0;
 };
 
 struct LogStatus {

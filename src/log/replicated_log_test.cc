@@ -311,6 +311,29 @@ TEST_P(ReplicatedLogTest, RetainsEntriesWhenAllRestartAndOneDiskIsRolledBack) {
   ExpectFreshRead(leader_);
 }
 
+TEST_P(ReplicatedLogTest, ScrubRepairsEveryFileOfAllReplicas) {
+  StartCluster(3, kSmallLogOptions);
+  AppendEntries(leader_, 100);
+  for (const std::string_view name : {"/checkpoint", "/log-"}) {
+    cluster_->RunFor(1s);
+    for (size_t node = 0; node < 3; ++node) {
+      MemoryFileSystem& file_system = cluster_->GetFileSystem(node);
+      size_t corrupted_count = 0;
+      for (const auto& [path, bytes] : file_system.SaveImage()) {
+        if (path.find(name) == std::string::npos) continue;
+        ASSERT_OK(file_system.CorruptByte(path, bytes.value().size() / 2));
+        ++corrupted_count;
+      }
+      ASSERT_GT(corrupted_count, 0) << name;
+    }
+    cluster_->RunFor(5s);
+    for (size_t node = 0; node < 3; ++node) cluster_->CrashNode(node);
+    for (size_t node = 0; node < 3; ++node) cluster_->StartNode(node);
+    ExpectFreshRead(leader_);
+    AppendEntries(leader_, 3);
+  }
+}
+
 TEST_P(ReplicatedLogTest, WaitsWhenTwoDisksAreEmpty) {
   StartCluster(3);
   cluster_->RestartNode(other_follower_);

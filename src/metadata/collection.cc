@@ -120,12 +120,18 @@ absl::AnyInvocable<std::string()> Collection::CaptureCheckpoint() {
   return state_->CaptureCheckpoint();
 }
 
-absl::Status Collection::RestoreCheckpoint(LogIndex index,
-                                           const std::string& checkpoint) {
-  SIVF_ASSIGN_OR_RETURN(state_,
-                        CollectionState::RestoreCheckpoint(index, checkpoint));
-  PublishSnapshot();
-  return absl::OkStatus();
+StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
+  return
+      [this](LogIndex index,
+             const std::string& checkpoint) -> absl::StatusOr<RestoreFunction> {
+        SIVF_ASSIGN_OR_RETURN(
+            std::unique_ptr<CollectionState> state,
+            CollectionState::RestoreCheckpoint(index, checkpoint));
+        return RestoreFunction([this, state = std::move(state)]() mutable {
+          state_ = std::move(state);
+          PublishSnapshot();
+        });
+      };
 }
 
 void Collection::PublishSnapshot() {

@@ -72,8 +72,7 @@ class Collection final : private StateMachine {
 
   absl::Status ApplyEntry(LogIndex index, const std::string& payload) override;
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override;
-  absl::Status RestoreCheckpoint(LogIndex index,
-                                 const std::string& checkpoint) override;
+  CheckpointParser MakeCheckpointParser() override;
 
   void PublishSnapshot();
   void ExpireSnapshots();

@@ -24,11 +24,13 @@ std::vector<NodeId> GetLiveNodeIds(const ClusterDirectory& directory) {
 }  // namespace
 
 CollectionRegistry::CollectionRegistry(const NodeContext& context,
-                                       ClusterDirectory& directory)
+                                       ClusterDirectory& directory,
+                                       const LogOptions& log_options)
     : loop_(context.loop),
       directory_(directory),
       log_service_(LogService::Start(
-          context, [&directory] { return GetLiveNodeIds(directory); })) {
+          context, [&directory] { return GetLiveNodeIds(directory); },
+          log_options)) {
   directory_.Subscribe([this] { ApplyCatalog(); });
 }
 

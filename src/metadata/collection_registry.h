@@ -24,7 +24,8 @@ class CollectionRegistry {
     std::function<void(CollectionId)> on_drop;
   };
 
-  CollectionRegistry(const NodeContext& context, ClusterDirectory& directory);
+  CollectionRegistry(const NodeContext& context, ClusterDirectory& directory,
+                     const LogOptions& log_options = {});
 
   // Requires that the loop has not run since construction.
   void AddListener(Listener listener);

@@ -30,7 +30,8 @@ Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>> FindNeighbors(
 
 Node::Node(const NodeContext& context, const NodeOptions& options)
     : directory_(ClusterDirectory::Start(context, options.registration)),
-      registry_(context, *directory_),
+      registry_(context, *directory_,
+                {.scrub_period = options.worker.scrub_period}),
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
       coordinator_(context, *directory_, registry_, *worker_,
                    std::bind_front(&Worker::CheckReadiness, worker_.get()),

@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "api/http_server.h"
+#include "base/crc32c.h"
 #include "base/logging.h"
 #include "base/thread_pool.h"
 #include "cluster/etcd_store.h"
@@ -35,6 +36,10 @@ constexpr size_t kDiskThreadCount = 16;
 // A request costs its HTTP thread a fraction of what its scan costs.
 constexpr size_t kQueryThreadsPerHttpThread = 4;
 
+std::string FormatNodeIdFile(const NodeId& node_id) {
+  return absl::StrFormat("%s %08x\n", node_id, ComputeCrc32c(node_id));
+}
+
 // Reserves `directory` for `node_id`: against other processes until this one
 // exits, and against other node IDs for good.
 absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
@@ -48,13 +53,25 @@ absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
                                              : std::strerror(errno)));
   }
   const Path path = directory / "node_id";
-  const absl::StatusOr<std::string> owner = ReadWholeFile(file_system, path);
-  if (absl::IsNotFound(owner.status())) {
-    return WriteFileAtomically(file_system, path, node_id);
+  const absl::StatusOr<std::string> contents = ReadWholeFile(file_system, path);
+  if (contents.ok()) {
+    const std::string owner = contents->substr(0, contents->rfind(' '));
+    if (*contents == FormatNodeIdFile(node_id)) return absl::OkStatus();
+    if (*contents == FormatNodeIdFile(owner)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "%s names node '%s', expected '%s'", path.string(), owner, node_id));
+    }
   }
-  if (!owner.ok() || *owner == node_id) return owner.status();
-  return absl::FailedPreconditionError(absl::StrFormat(
-      "%s names node '%s', expected '%s'", path.string(), *owner, node_id));
+  // The file only guards against a mistyped option: a node verifies all others.
+  if (!absl::IsNotFound(contents.status())) {
+    LogWarning("%s is corrupt; rewriting it for node '%s'", path.string(),
+               node_id);
+  }
+  const absl::Status status =
+      WriteFileAtomically(file_system, path, FormatNodeIdFile(node_id));
+  if (!absl::IsResourceExhausted(status)) return status;
+  LogWarning("starting on a full disk: %s", status.message());
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::string> GetAdvertisedAddress(
