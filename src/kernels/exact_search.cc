@@ -1,7 +1,9 @@
 #include "kernels/exact_search.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cmath>
 #include <limits>
 
 namespace sivf {
@@ -11,8 +13,23 @@ namespace {
 // tile fit in the L1 cache.
 constexpr size_t kPassQueries = 128;
 
+// journal/row-filter.md has the measurements behind the next constants.
+
+// Queries that share one pass over a filter.
+constexpr size_t kFilterPassQueries = 16;
+// Screening a single row costs as much as this many rows of a complete pass:
+// per query of the pass, and at most.
+constexpr size_t kRowCostPerQuery = 3;
+constexpr size_t kMaxRowCost = 10;
+// The first threshold comes from this many rows per unit of k.
+constexpr size_t kSeedRowsPerResult = 2;
+// With many equal levels, seeding would cost more than it saves.
+constexpr size_t kMaxSeedRowsPerResult = 256;
+
+}  // namespace
+
 // Passes the survivors of one tile to the selection of one query.
-struct SurvivorConsumer {
+struct ExactSearch::SurvivorConsumer {
   void ConsumeSurvivors(const ScreenSurvivors& survivors) const {
     uint64_t row_mask = survivors.row_mask;
     if (selection.GetK() == 1 && !std::has_single_bit(row_mask)) {
@@ -28,10 +45,10 @@ struct SurvivorConsumer {
     selection.ReserveRows(std::popcount(row_mask));
     for (; row_mask != 0; row_mask &= row_mask - 1) {
       const size_t row = std::countr_zero(row_mask);
-      const std::optional<RowId> id = resolve_row(first_row + row);
+      const std::optional<RowId> id = row_set.resolve_row(first_row + row);
       if (!id) continue;
       selection.DeferRow(
-          *id, rows.GetRow(first_row + row).data(),
+          *id, row_set.rows.GetRow(first_row + row).data(),
           bounds.BoundSeparation(survivors.scores[row], tile.GetRadius(row)));
     }
     if (!selection.IsUpdateDue()) return;
@@ -41,14 +58,11 @@ struct SurvivorConsumer {
 
   const ScreenTile& tile;
   size_t first_row;
-  MatrixView rows;
-  ExactSearch::RowResolver resolve_row;
+  const RowSet& row_set;
   const ScreenQueryBounds& bounds;
   ScreenQuery& query;
   ExactSelection& selection;
 };
-
-}  // namespace
 
 ExactSearch::ExactSearch(Metric metric, size_t dimension)
     : metric_(metric),
@@ -61,7 +75,7 @@ void ExactSearch::StartSearch(MatrixView queries, std::span<TopK> results) {
   const size_t pass_size = std::min(results.size(), kPassQueries);
   query_codes_.resize(pass_size * encoder_.GetCodeCount());
   screen_queries_.resize(pass_size);
-  query_bounds_.resize(pass_size);
+  pass_queries_.resize(pass_size);
   survivors_.resize(pass_size);
   selections_.resize(results.size());
   for (size_t i = 0; i < results.size(); ++i) {
@@ -70,14 +84,14 @@ void ExactSearch::StartSearch(MatrixView queries, std::span<TopK> results) {
 }
 
 void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
-                           RowResolver resolve_row) {
+                           RowResolver resolve_row, const RowFilter* filter) {
   SIVF_CHECK(rows.dimension == queries_.dimension);
   const size_t row_count = rows.GetRowCount();
   const size_t encoded_count = row_count - row_count % kScreenBlockRows;
   for (size_t first = 0; encoded_count > 0 && first < selections_.size();
        first += kPassQueries) {
-    ScreenBlocks(first, std::min(kPassQueries, selections_.size() - first),
-                 rows, codes, resolve_row);
+    RunPass({rows, codes, resolve_row, filter}, first,
+            std::min(kPassQueries, selections_.size() - first));
   }
   // The rows of an incomplete block have no codes.
   constexpr double kInfinity = std::numeric_limits<double>::infinity();
@@ -92,31 +106,112 @@ void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
   }
 }
 
-void ExactSearch::ScreenBlocks(size_t first_query, size_t query_count,
-                               MatrixView rows, const ScreenRowCodes& codes,
-                               RowResolver resolve_row) {
+void ExactSearch::RunPass(const RowSet& row_set, size_t first_query,
+                          size_t query_count) {
+  const MatrixView queries = queries_.GetRows(first_query, query_count);
   for (size_t i = 0; i < query_count; ++i) {
-    query_bounds_[i] = encoder_.EncodeQuery(
-        queries_.GetRow(first_query + i), codes.GetCenter(),
-        kernel_.max_query_code, &query_codes_[i * encoder_.GetCodeCount()],
-        screen_queries_[i]);
-    query_bounds_[i].ApplyThreshold(selections_[first_query + i].GetThreshold(),
-                                    screen_queries_[i]);
+    PassQuery& query = pass_queries_[i];
+    query.selection = &selections_[first_query + i];
+    query.bounds = encoder_.EncodeQuery(
+        queries.GetRow(i), row_set.codes.GetCenter(), kernel_.max_query_code,
+        &query_codes_[i * encoder_.GetCodeCount()], screen_queries_[i]);
+    query.bounds.ApplyThreshold(query.selection->GetThreshold(),
+                                screen_queries_[i]);
   }
-  const size_t block_count = rows.GetRowCount() / kScreenBlockRows;
+  if (row_set.filter != nullptr) query_count = FilterRows(row_set, queries);
+  if (query_count > 0) ScreenBlocks(row_set, query_count);
+}
+
+size_t ExactSearch::FilterRows(const RowSet& row_set, MatrixView queries) {
+  const RowFilter& filter = *row_set.filter;
+  const size_t query_count = queries.GetRowCount();
+  const size_t level_count = filter.GetLevelCount();
+  const size_t max_row_count =
+      level_count / std::min(query_count * kRowCostPerQuery, kMaxRowCost);
+  if (const size_t capacity =
+          level_count * std::min(query_count, kFilterPassQueries);
+      capacity > level_capacity_) {
+    levels_ = std::make_unique_for_overwrite<uint8_t[]>(capacity);
+    level_capacity_ = capacity;
+  }
+  std::array<double, kFilterPassQueries> errors{};
+  size_t remaining_count = 0;
+  for (size_t i = 0; i < query_count; ++i) {
+    const size_t slot = i % kFilterPassQueries;
+    if (slot == 0) {
+      filter.ComputeLevels(
+          kernel_,
+          queries.GetRows(i, std::min(kFilterPassQueries, query_count - i)),
+          levels_.get(), errors.data());
+    }
+    level_selection_.SetLevels({&levels_[slot * level_count], level_count});
+    const ExactSelection& selection = *pass_queries_[i].selection;
+    if (std::isinf(selection.GetThreshold())) SeedThreshold(row_set, i);
+    if (const auto rows = level_selection_.CollectRows(
+            filter.GetLevelLimit(errors[slot], selection.GetThreshold()),
+            max_row_count)) {
+      DeferRows(row_set, i, *rows);
+    } else {
+      pass_queries_[remaining_count] = pass_queries_[i];
+      screen_queries_[remaining_count++] = screen_queries_[i];
+    }
+  }
+  return remaining_count;
+}
+
+std::span<const ScreenedRow> ExactSearch::ScreenRows(
+    const RowSet& row_set, size_t index, std::span<const uint32_t> rows) {
+  if (rows.empty()) return {};
+  screened_rows_.resize(std::max(screened_rows_.size(), rows.size()));
+  return std::span(screened_rows_)
+      .first(row_set.filter->ScreenRows(screen_queries_[index], rows,
+                                        screened_rows_.data()));
+}
+
+void ExactSearch::SeedThreshold(const RowSet& row_set, size_t index) {
+  const auto& [selection, bounds] = pass_queries_[index];
+  const size_t k = selection->GetK();
+  const auto rows = level_selection_.CollectRows(
+      level_selection_.FindLimit(k * kSeedRowsPerResult),
+      k * kMaxSeedRowsPerResult);
+  if (!rows) return;
+  upper_bounds_.clear();
+  for (const ScreenedRow& row : ScreenRows(row_set, index, *rows)) {
+    if (!row_set.resolve_row(row.index)) continue;
+    upper_bounds_.push_back(
+        bounds.BoundSeparation(row.score, row.radius).upper);
+  }
+  selection->SeedThreshold(upper_bounds_);
+  bounds.ApplyThreshold(selection->GetThreshold(), screen_queries_[index]);
+}
+
+void ExactSearch::DeferRows(const RowSet& row_set, size_t index,
+                            std::span<const uint32_t> rows) {
+  const auto& [selection, bounds] = pass_queries_[index];
+  for (const ScreenedRow& row : ScreenRows(row_set, index, rows)) {
+    const std::optional<RowId> id = row_set.resolve_row(row.index);
+    if (!id) continue;
+    selection->ReserveRows(1);
+    selection->DeferRow(*id, row_set.rows.GetRow(row.index).data(),
+                        bounds.BoundSeparation(row.score, row.radius));
+    if (selection->IsUpdateDue()) selection->UpdateThreshold();
+  }
+}
+
+void ExactSearch::ScreenBlocks(const RowSet& row_set, size_t query_count) {
+  const size_t block_count = row_set.rows.GetRowCount() / kScreenBlockRows;
   for (size_t block = 0; block < block_count; block += kScreenTileBlocks) {
-    const ScreenTile tile = codes.GetTile(block, block_count);
+    const ScreenTile tile = row_set.codes.GetTile(block, block_count);
     const size_t survivor_count = kernel_.screen_tile(
         tile, {screen_queries_.data(), query_count}, survivors_.data());
     for (const auto& survivors : std::span(survivors_).first(survivor_count)) {
       const size_t i = survivors.query_index;
       SurvivorConsumer{.tile = tile,
                        .first_row = block * kScreenBlockRows,
-                       .rows = rows,
-                       .resolve_row = resolve_row,
-                       .bounds = query_bounds_[i],
+                       .row_set = row_set,
+                       .bounds = pass_queries_[i].bounds,
                        .query = screen_queries_[i],
-                       .selection = selections_[first_query + i]}
+                       .selection = *pass_queries_[i].selection}
           .ConsumeSurvivors(survivors);
     }
   }
@@ -136,6 +231,7 @@ ExactIndex::ExactIndex(Metric metric, MatrixView rows)
       rows_(rows),
       codes_(metric, rows.dimension, rows.GetRowCount()) {
   codes_.EncodeNewBlocks(rows);
+  filter_ = RowFilter::Create(metric, rows, codes_);
 }
 
 std::vector<uint32_t> ExactIndex::FindNearestRows(MatrixView queries,
@@ -149,8 +245,9 @@ std::vector<uint32_t> ExactIndex::FindNearestRows(MatrixView queries,
     std::vector<TopK> results(std::min(kPassQueries, query_count - first),
                               TopK(k));
     search.StartSearch(queries.GetRows(first, results.size()), results);
-    search.ScanRows(rows_, codes_,
-                    [](size_t row) { return std::optional<RowId>(row); });
+    search.ScanRows(
+        rows_, codes_, [](size_t row) { return std::optional<RowId>(row); },
+        filter_.get());
     search.FinishSearch();
     for (TopK& result : results) {
       for (const Candidate& candidate : std::move(result).TakeSorted()) {

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -12,14 +13,17 @@
 #include "absl/functional/function_ref.h"
 #include "kernels/distance.h"
 #include "kernels/exact_selection.h"
+#include "kernels/level_selection.h"
 #include "kernels/matrix.h"
+#include "kernels/row_filter.h"
 #include "kernels/screen_codes.h"
 #include "kernels/top_k.h"
 
 namespace sivf {
 
 // Searches any number of row sets for one batch of queries at a time. Scratch
-// memory depends on the queries and their k, not on the rows. Not thread-safe.
+// memory depends on the queries and their k, plus about 20 bytes per row of the
+// largest set with a filter. Not thread-safe.
 class ExactSearch {
  public:
   // Returns the ID of the row with this index, or nothing to skip the row.
@@ -32,17 +36,44 @@ class ExactSearch {
   void StartSearch(MatrixView queries, std::span<TopK> results);
 
   // Scans `rows`, which must stay valid until FinishSearch. Requires that
-  // `codes` has this metric and has encoded `rows`.
+  // `codes` has this metric and has encoded `rows`, and that `filter` is null
+  // or was created from both.
   void ScanRows(MatrixView rows, const ScreenRowCodes& codes,
-                RowResolver resolve_row);
+                RowResolver resolve_row, const RowFilter* filter = nullptr);
 
   // Leaves each result as if every resolved row had been offered to it, with
   // key = canonical distance. Returns how many distances the search computed.
   size_t FinishSearch();
 
  private:
-  void ScreenBlocks(size_t first_query, size_t query_count, MatrixView rows,
-                    const ScreenRowCodes& codes, RowResolver resolve_row);
+  // The arguments of ScanRows.
+  struct RowSet {
+    MatrixView rows;
+    const ScreenRowCodes& codes;
+    RowResolver resolve_row;
+    const RowFilter* filter;
+  };
+
+  // One query of a pass over a row set.
+  struct PassQuery {
+    ExactSelection* selection = nullptr;
+    ScreenQueryBounds bounds;
+  };
+
+  struct SurvivorConsumer;
+
+  void RunPass(const RowSet& row_set, size_t first_query, size_t query_count);
+  // Screens the rows that pass the filter, for each query where they are few.
+  // Moves the other queries to the front of the pass and returns their count.
+  size_t FilterRows(const RowSet& row_set, MatrixView queries);
+  // These three work on the query at `index` in the pass.
+  std::span<const ScreenedRow> ScreenRows(const RowSet& row_set, size_t index,
+                                          std::span<const uint32_t> rows);
+  void SeedThreshold(const RowSet& row_set, size_t index);
+  void DeferRows(const RowSet& row_set, size_t index,
+                 std::span<const uint32_t> rows);
+  // Screens all blocks for the first `query_count` queries of the pass.
+  void ScreenBlocks(const RowSet& row_set, size_t query_count);
 
   const Metric metric_;
   MatrixView queries_;
@@ -52,8 +83,14 @@ class ExactSearch {
   // One element, or one vector of codes, per query of a pass.
   std::vector<int8_t> query_codes_;
   std::vector<ScreenQuery> screen_queries_;
-  std::vector<ScreenQueryBounds> query_bounds_;
+  std::vector<PassQuery> pass_queries_;
   std::vector<ScreenSurvivors> survivors_;
+  // Scratch of FilterRows. Not a vector, which would initialize the levels.
+  std::unique_ptr<uint8_t[]> levels_;
+  size_t level_capacity_ = 0;
+  LevelSelection level_selection_;
+  std::vector<ScreenedRow> screened_rows_;
+  std::vector<double> upper_bounds_;
 };
 
 // Exact search over fixed rows, which are identified by index. Thread-safe.
@@ -71,6 +108,7 @@ class ExactIndex {
   const Metric metric_;
   const MatrixView rows_;
   ScreenRowCodes codes_;
+  std::unique_ptr<const RowFilter> filter_;
 };
 
 }  // namespace sivf

@@ -24,7 +24,7 @@ constexpr size_t kRankToleranceDivisor = 16;
 constexpr size_t kUpperBoundsPerResult = 4;
 
 // Rescoring prefetches this many rows ahead.
-constexpr size_t kPrefetchRows = 4;
+constexpr size_t kPrefetchRows = 6;
 
 // Like std::partition, but without a branch that depends on the elements.
 template <typename T, typename Predicate>
@@ -81,8 +81,12 @@ void ExactSelection::StartQuery(Metric metric, std::span<const float> query,
   max_row_count_ = kDeferredRowsPerResult * GetK() + kMinDeferredRows;
   rescored_row_count_ = upper_bound_count_ = 0;
   rows_.clear();
-  rows_.reserve(std::min(max_row_count_, kMaxReservedRows) +
-                kScreenTileBlocks * kScreenBlockRows);
+  rows_.reserve(std::min(max_row_count_, kMaxReservedRows) + kScreenTileRows);
+}
+
+void ExactSelection::SeedThreshold(std::span<const double> upper_bounds) {
+  if (upper_bounds.size() < GetK()) return;
+  threshold_ = std::min(threshold_, FindRankLimit(upper_bounds, GetK()));
 }
 
 void ExactSelection::UpdateThreshold() {

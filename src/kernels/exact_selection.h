@@ -45,6 +45,10 @@ class ExactSelection {
            rows_.size() >= max_row_count_;
   }
 
+  // Lowers the threshold to the k-th lowest of `upper_bounds`, which belong to
+  // distinct rows that are not deferred yet.
+  void SeedThreshold(std::span<const double> upper_bounds);
+
   // Lowers the threshold, and keeps the number of deferred rows bounded.
   void UpdateThreshold();
 

@@ -105,6 +105,45 @@ double ComputeRadius(Metric metric, const Quantization& quantization) {
 
 }  // namespace
 
+std::vector<float> ChooseCenter(Metric metric, MatrixView rows) {
+  const size_t sample_count =
+      std::clamp(rows.GetRowCount() / kRowsPerCenterSample, kScreenBlockRows,
+                 kMaxCenterSampleRows);
+  std::vector<float> columns(rows.dimension * sample_count);
+  for (size_t sample = 0; sample < sample_count; ++sample) {
+    const auto row = rows.GetRow(sample * rows.GetRowCount() / sample_count);
+    const double factor = metric == Metric::kCosine ? 1 / ComputeNorm(row) : 1;
+    for (size_t i = 0; i < row.size(); ++i) {
+      columns[i * sample_count + sample] = static_cast<float>(row[i] * factor);
+    }
+  }
+  std::vector<float> center(rows.dimension);
+  for (size_t i = 0; i < center.size(); ++i) {
+    float* const column = &columns[i * sample_count];
+    std::nth_element(column, column + sample_count / 2, column + sample_count);
+    center[i] = column[sample_count / 2];
+  }
+  return center;
+}
+
+void ComputeResidual(Metric metric, std::span<const float> vector,
+                     std::span<const float> center, float* residual) {
+  if (metric != Metric::kCosine) {
+    RunVectorized([=] {
+      for (size_t i = 0; i < vector.size(); ++i) {
+        residual[i] = vector[i] - center[i];
+      }
+    });
+    return;
+  }
+  const double factor = 1 / ComputeNorm(vector);
+  RunVectorized([=] {
+    for (size_t i = 0; i < vector.size(); ++i) {
+      residual[i] = static_cast<float>(vector[i] * factor - center[i]);
+    }
+  });
+}
+
 ScreenRowCodes::ScreenRowCodes(Metric metric, size_t dimension,
                                size_t row_capacity)
     : metric_(metric),
@@ -120,34 +159,13 @@ ScreenRowCodes::ScreenRowCodes(Metric metric, size_t dimension,
 void ScreenRowCodes::EncodeNewBlocks(MatrixView rows) {
   const size_t end = rows.GetRowCount() / kScreenBlockRows * kScreenBlockRows;
   if (end == encoded_row_count_) return;
-  if (encoded_row_count_ == 0) ChooseCenter(rows);
+  if (encoded_row_count_ == 0) center_ = ChooseCenter(metric_, rows);
   ScreenEncoder encoder(metric_, rows.dimension);
   for (; encoded_row_count_ < end; encoded_row_count_ += kScreenBlockRows) {
     const size_t block = encoded_row_count_ / kScreenBlockRows;
     encoder.EncodeBlock(rows.GetRows(encoded_row_count_, kScreenBlockRows),
                         center_, {&groups_[block * group_count_], group_count_},
                         factors_[block]);
-  }
-}
-
-// Takes the componentwise median, because one huge row would move a mean far
-// from all the others.
-void ScreenRowCodes::ChooseCenter(MatrixView rows) {
-  const size_t sample_count =
-      std::clamp(rows.GetRowCount() / kRowsPerCenterSample, kScreenBlockRows,
-                 kMaxCenterSampleRows);
-  std::vector<float> columns(rows.dimension * sample_count);
-  for (size_t sample = 0; sample < sample_count; ++sample) {
-    const auto row = rows.GetRow(sample * rows.GetRowCount() / sample_count);
-    const double factor = metric_ == Metric::kCosine ? 1 / ComputeNorm(row) : 1;
-    for (size_t i = 0; i < row.size(); ++i) {
-      columns[i * sample_count + sample] = static_cast<float>(row[i] * factor);
-    }
-  }
-  for (size_t i = 0; i < center_.size(); ++i) {
-    float* const column = &columns[i * sample_count];
-    std::nth_element(column, column + sample_count / 2, column + sample_count);
-    center_[i] = column[sample_count / 2];
   }
 }
 
@@ -171,25 +189,6 @@ ScreenEncoder::ScreenEncoder(Metric metric, size_t dimension)
     : metric_(metric),
       residual_((dimension + kLaneCount - 1) / kLaneCount * kLaneCount) {}
 
-void ScreenEncoder::ComputeResidual(std::span<const float> vector,
-                                    std::span<const float> center) {
-  float* const residual = residual_.data();
-  if (metric_ != Metric::kCosine) {
-    RunVectorized([=] {
-      for (size_t i = 0; i < vector.size(); ++i) {
-        residual[i] = vector[i] - center[i];
-      }
-    });
-    return;
-  }
-  const double factor = 1 / ComputeNorm(vector);
-  RunVectorized([=] {
-    for (size_t i = 0; i < vector.size(); ++i) {
-      residual[i] = static_cast<float>(vector[i] * factor - center[i]);
-    }
-  });
-}
-
 ScreenQueryBounds ScreenEncoder::EncodeQuery(std::span<const float> vector,
                                              std::span<const float> center,
                                              int max_code, int8_t* codes,
@@ -199,7 +198,7 @@ ScreenQueryBounds ScreenEncoder::EncodeQuery(std::span<const float> vector,
   if (bounds.is_dot_) {
     std::ranges::copy(vector, residual_.begin());
   } else {
-    ComputeResidual(vector, center);
+    ComputeResidual(metric_, vector, center, residual_.data());
   }
   const Quantization quantization = Quantize(residual_, max_code, codes);
   const double radius = ComputeRadius(metric_, quantization);
@@ -225,15 +224,10 @@ void ScreenEncoder::EncodeBlock(MatrixView rows, std::span<const float> center,
   const double center_margin = is_dot ? kCenterMargin * ComputeNorm(center) : 0;
   std::vector<int8_t> codes(GetCodeCount());
   for (size_t row = 0; row < kScreenBlockRows; ++row) {
-    ComputeResidual(rows.GetRow(row), center);
+    ComputeResidual(metric_, rows.GetRow(row), center, residual_.data());
     const Quantization quantization =
         Quantize(residual_, INT8_MAX, codes.data());
-    for (size_t group = 0; group < groups.size(); ++group) {
-      uint32_t word = 0;
-      std::memcpy(&word, &codes[group * sizeof(word)], sizeof(word));
-      word ^= 0x01010101U * kScreenRowCodeOffset;  // Adds it to each byte.
-      std::memcpy(groups[group].rows[row].data(), &word, sizeof(word));
-    }
+    StoreRowCodes(codes.data(), row, groups);
     const double norm = quantization.norm;
     double radius = ComputeRadius(metric_, quantization);
     if (is_dot) {

@@ -20,6 +20,14 @@ namespace sivf {
 // The largest dimension for which the proof holds and int32 sums suffice.
 inline constexpr size_t kMaxScreenDimension = 32768;
 
+// Returns the componentwise median of some `rows`, which under kCosine are
+// normalized first. One huge row would move a mean far from all the others.
+std::vector<float> ChooseCenter(Metric metric, MatrixView rows);
+
+// Writes `vector` - `center`, after normalizing `vector` under kCosine.
+void ComputeResidual(Metric metric, std::span<const float> vector,
+                     std::span<const float> center, float* residual);
+
 // The codes of a growing sequence of rows, in complete blocks. Encoded blocks
 // never change, so other threads may read them during EncodeNewBlocks.
 class ScreenRowCodes {
@@ -46,8 +54,6 @@ class ScreenRowCodes {
   std::span<const float> GetCenter() const { return center_; }
 
  private:
-  void ChooseCenter(MatrixView rows);
-
   const Metric metric_;
   const size_t group_count_;
   size_t encoded_row_count_ = 0;
@@ -113,9 +119,6 @@ class ScreenEncoder {
                    ScreenBlockFactors& factors);
 
  private:
-  void ComputeResidual(std::span<const float> vector,
-                       std::span<const float> center);
-
   const Metric metric_;
   std::vector<float> residual_;
 };

@@ -2,6 +2,8 @@
 
 #include <immintrin.h>
 
+#include <algorithm>
+#include <bit>
 #include <cstring>
 #include <limits>
 
@@ -16,6 +18,27 @@ using IntLanes = int32_t __attribute__((ext_vector_type(kScreenBlockRows)));
 using FloatLanes = float __attribute__((ext_vector_type(kScreenBlockRows)));
 using BoolLanes = bool __attribute__((ext_vector_type(kScreenBlockRows)));
 
+// A type of its own gives each instance of Multiply one caller, which inlines
+// it. Otherwise its sums would be in memory, at five times the cost.
+struct FilterTile {
+  const ScreenCodeGroup* groups;
+  size_t group_count;
+};
+
+template <typename Tile>
+int32_t MultiplyRow(const Tile& tile, size_t row, const ScreenQuery& query) {
+  int32_t product = query.initial_sum;
+  const int8_t* query_code = query.codes;
+  const ScreenCodeGroup* groups =
+      &tile.groups[row / kScreenBlockRows * tile.group_count];
+  for (const ScreenCodeGroup& group : std::span(groups, tile.group_count)) {
+    for (const uint8_t row_code : group.rows[row % kScreenBlockRows]) {
+      product += row_code * *query_code++;
+    }
+  }
+  return product;
+}
+
 size_t ScreenTileScalar(const ScreenTile& tile,
                         std::span<const ScreenQuery> queries,
                         ScreenSurvivors* survivors) {
@@ -28,14 +51,7 @@ size_t ScreenTileScalar(const ScreenTile& tile,
     for (size_t row = 0; row < tile.block_count * kScreenBlockRows; ++row) {
       const size_t block = row / kScreenBlockRows;
       const size_t lane = row % kScreenBlockRows;
-      int32_t product = query.initial_sum;
-      const int8_t* query_code = query.codes;
-      for (size_t group = 0; group < tile.group_count; ++group) {
-        for (const uint8_t row_code :
-             tile.groups[block * tile.group_count + group].rows[lane]) {
-          product += row_code * *query_code++;
-        }
-      }
+      const int32_t product = MultiplyRow(tile, row, query);
       const ScreenBlockFactors& factors = tile.factors[block];
       output.scores[row] = static_cast<float>(product) * factors.scales[lane] *
                                query.multiplier +
@@ -102,14 +118,43 @@ template <typename Visit>
   return FilterBlock(scores, tile, block, query);
 }
 
-// Each variant computes the products of kQueries queries with kBlocks blocks.
+using TileLanes = std::array<IntLanes, kScreenTileBlocks>;
+constexpr int kLevelShift = std::countr_zero(unsigned{kFilterLevelWidth});
+
+// In each variant, Multiply computes the products of kQueries queries with
+// kBlocks blocks, and StoreLevels converts halves of squared distances.
+struct ScalarVariant {
+  static constexpr int kMaxQueryCode = INT8_MAX;
+
+  template <size_t kQueries, size_t kBlocks>
+  static void Multiply(
+      const FilterTile& tile, const ScreenQuery* queries,
+      const ScreenCodeGroup* /*prefetch_groups*/,
+      std::array<std::array<IntLanes, kBlocks>, kQueries>& products) {
+    for (size_t i = 0; i < kQueries; ++i) {
+      for (size_t row = 0; row < kBlocks * kScreenBlockRows; ++row) {
+        products[i][row / kScreenBlockRows][row % kScreenBlockRows] =
+            MultiplyRow(tile, row, queries[i]);
+      }
+    }
+  }
+
+  static void StoreLevels(const TileLanes& halves, uint8_t* levels) {
+    for (size_t row = 0; row < kScreenTileRows; ++row) {
+      levels[row] = std::clamp<int32_t>(
+          halves[row / kScreenBlockRows][row % kScreenBlockRows] >> kLevelShift,
+          0, kMaxFilterLevel);
+    }
+  }
+};
+
 struct Avx2Variant {
   // vpmaddubsw adds two products in int16: 2 * 255 * 64 = 32,640 fits.
   static constexpr int kMaxQueryCode = 64;
 
-  template <size_t kQueries, size_t kBlocks>
+  template <size_t kQueries, size_t kBlocks, typename Tile>
   SIVF_TARGET_AVX2 static void Multiply(
-      const ScreenTile& tile, const ScreenQuery* queries,
+      const Tile& tile, const ScreenQuery* queries,
       const ScreenCodeGroup* prefetch_groups,
       std::array<std::array<IntLanes, kBlocks>, kQueries>& products) {
     using HalfLanes = int32_t __attribute__((ext_vector_type(8)));
@@ -143,14 +188,32 @@ struct Avx2Variant {
       }
     }
   }
+
+  SIVF_TARGET_AVX2 static void StoreLevels(const TileLanes& halves,
+                                           uint8_t* levels) {
+    const auto* input = reinterpret_cast<const __m256i*>(halves.data());
+    auto* output = reinterpret_cast<__m256i*>(levels);
+#pragma unroll
+    for (size_t i = 0; i < 2; ++i, input += 4) {
+      const __m256i bytes = _mm256_packus_epi16(
+          _mm256_srai_epi16(_mm256_packs_epi32(input[0], input[1]),
+                            kLevelShift),
+          _mm256_srai_epi16(_mm256_packs_epi32(input[2], input[3]),
+                            kLevelShift));
+      // Packing interleaves the 128-bit lanes of its inputs.
+      _mm256_storeu_si256(
+          output + i, _mm256_permutevar8x32_epi32(
+                          bytes, _mm256_setr_epi32(0, 4, 1, 5, 2, 6, 3, 7)));
+    }
+  }
 };
 
 struct Avx512Variant {
   static constexpr int kMaxQueryCode = INT8_MAX;
 
-  template <size_t kQueries, size_t kBlocks>
+  template <size_t kQueries, size_t kBlocks, typename Tile>
   SIVF_TARGET_AVX512 static void Multiply(
-      const ScreenTile& tile, const ScreenQuery* queries,
+      const Tile& tile, const ScreenQuery* queries,
       const ScreenCodeGroup* prefetch_groups,
       std::array<std::array<IntLanes, kBlocks>, kQueries>& products) {
 #pragma unroll
@@ -173,6 +236,17 @@ struct Avx512Variant {
         }
       }
     }
+  }
+
+  SIVF_TARGET_AVX512 static void StoreLevels(const TileLanes& halves,
+                                             uint8_t* levels) {
+    const auto* input = reinterpret_cast<const __m512i*>(halves.data());
+    const __m512i bytes = _mm512_packus_epi16(
+        _mm512_srai_epi16(_mm512_packs_epi32(input[0], input[1]), kLevelShift),
+        _mm512_srai_epi16(_mm512_packs_epi32(input[2], input[3]), kLevelShift));
+    const __m512i order =
+        _mm512_setr_epi32(0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15);
+    _mm512_storeu_si512(levels, _mm512_permutexvar_epi32(order, bytes));
   }
 };
 
@@ -226,6 +300,72 @@ template <typename Variant, size_t kBlocks = kScreenTileBlocks>
          survivors;
 }
 
+// Computes the levels of the tile at `first_block` for the queries from index
+// `first` on, kQueries at a time and then fewer.
+template <typename Variant, size_t kQueries>
+[[gnu::always_inline]] inline void ComputeTileLevels(
+    const FilterRows& rows, size_t group_count, size_t first_block,
+    std::span<const ScreenQuery> queries, size_t first, uint8_t* levels) {
+  constexpr size_t kPrefetchBlocks = 4 * kScreenTileBlocks;
+  constexpr int kStep = GetFilterQueryStep(Variant::kMaxQueryCode);
+  const size_t block_count = rows.half_norms.size();
+  for (; first + kQueries <= queries.size(); first += kQueries) {
+    const size_t prefetch_block = std::min(
+        first_block + kPrefetchBlocks + first / kQueries % kScreenTileBlocks,
+        block_count - 1);
+    std::array<std::array<IntLanes, kScreenTileBlocks>, kQueries> products;
+    Variant::Multiply(
+        FilterTile{&rows.groups[first_block * group_count], group_count},
+        &queries[first], &rows.groups[prefetch_block * group_count], products);
+#pragma unroll
+    for (size_t i = 0; i < kQueries; ++i) {
+#pragma unroll
+      for (size_t block = 0; block < kScreenTileBlocks; ++block) {
+        products[i][block] =
+            __builtin_bit_cast(IntLanes, rows.half_norms[first_block + block]) -
+            kStep * products[i][block];
+      }
+      Variant::StoreLevels(products[i],
+                           &levels[((first + i) * block_count + first_block) *
+                                   kScreenBlockRows]);
+    }
+  }
+  if constexpr (kQueries > 1) {
+    ComputeTileLevels<Variant, kQueries / 2>(rows, group_count, first_block,
+                                             queries, first, levels);
+  }
+}
+
+template <typename Variant>
+[[gnu::always_inline]] inline void ComputeLevels(
+    const FilterRows rows, std::span<const ScreenQuery> queries,
+    uint8_t* levels) {
+  const size_t group_count = rows.groups.size() / rows.half_norms.size();
+  for (size_t block = 0; block < rows.half_norms.size();
+       block += kScreenTileBlocks) {
+    ComputeTileLevels<Variant, kRegisterQueries>(rows, group_count, block,
+                                                 queries, 0, levels);
+  }
+}
+
+void ComputeLevelsScalar(const FilterRows& rows,
+                         std::span<const ScreenQuery> queries,
+                         uint8_t* levels) {
+  ComputeLevels<ScalarVariant>(rows, queries, levels);
+}
+
+SIVF_TARGET_AVX2 void ComputeLevelsAvx2(const FilterRows& rows,
+                                        std::span<const ScreenQuery> queries,
+                                        uint8_t* levels) {
+  ComputeLevels<Avx2Variant>(rows, queries, levels);
+}
+
+SIVF_TARGET_AVX512 void ComputeLevelsAvx512(
+    const FilterRows& rows, std::span<const ScreenQuery> queries,
+    uint8_t* levels) {
+  ComputeLevels<Avx512Variant>(rows, queries, levels);
+}
+
 SIVF_TARGET_AVX2 size_t ScreenTileAvx2(const ScreenTile& tile,
                                        std::span<const ScreenQuery> queries,
                                        ScreenSurvivors* survivors) {
@@ -242,12 +382,13 @@ SIVF_TARGET_AVX512 size_t ScreenTileAvx512(const ScreenTile& tile,
 
 ScreenKernel GetScreenKernel(InstructionSet instruction_set) {
   if (instruction_set == InstructionSet::kAvx512) {
-    return {ScreenTileAvx512, Avx512Variant::kMaxQueryCode};
+    return {ScreenTileAvx512, ComputeLevelsAvx512,
+            Avx512Variant::kMaxQueryCode};
   }
   if (instruction_set == InstructionSet::kAvx2) {
-    return {ScreenTileAvx2, Avx2Variant::kMaxQueryCode};
+    return {ScreenTileAvx2, ComputeLevelsAvx2, Avx2Variant::kMaxQueryCode};
   }
-  return {ScreenTileScalar, INT8_MAX};
+  return {ScreenTileScalar, ComputeLevelsScalar, ScalarVariant::kMaxQueryCode};
 }
 
 uint64_t FindLowestScores(const ScreenTile& tile,

@@ -3,8 +3,10 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 #include <span>
 
 #include "kernels/instruction_set.h"
@@ -16,6 +18,7 @@ inline constexpr size_t kScreenBlockRows = 16;
 // A group is the components that one VNNI instruction adds to each sum.
 inline constexpr size_t kScreenGroupComponents = 4;
 inline constexpr size_t kScreenTileBlocks = 4;
+inline constexpr size_t kScreenTileRows = kScreenTileBlocks * kScreenBlockRows;
 // Makes row codes unsigned, as the multiply-add instructions require.
 inline constexpr int kScreenRowCodeOffset = 128;
 
@@ -24,6 +27,33 @@ struct alignas(64) ScreenCodeGroup {
   std::array<std::array<uint8_t, kScreenGroupComponents>, kScreenBlockRows>
       rows;
 };
+
+// As an exclusive or, adds or subtracts kScreenRowCodeOffset in each byte.
+inline constexpr uint32_t kScreenGroupOffset =
+    0x01010101U * kScreenRowCodeOffset;
+
+// Stores the `codes` of one row in that `lane` of each of the `groups`.
+inline void StoreRowCodes(const int8_t* codes, size_t lane,
+                          std::span<ScreenCodeGroup> groups) {
+  for (ScreenCodeGroup& group : groups) {
+    uint32_t word = 0;
+    std::memcpy(&word, codes, sizeof(word));
+    word ^= kScreenGroupOffset;
+    std::memcpy(group.rows[lane].data(), &word, sizeof(word));
+    codes += sizeof(word);
+  }
+}
+
+// The inverse of StoreRowCodes.
+inline void LoadRowCodes(std::span<const ScreenCodeGroup> groups, size_t lane,
+                         int8_t* codes) {
+  for (const ScreenCodeGroup& group : groups) {
+    const uint32_t word =
+        std::bit_cast<uint32_t>(group.rows[lane]) ^ kScreenGroupOffset;
+    std::memcpy(codes, &word, sizeof(word));
+    codes += sizeof(word);
+  }
+}
 
 struct alignas(64) ScreenBlockFactors {
   std::array<float, kScreenBlockRows> scales;
@@ -62,10 +92,31 @@ struct ScreenQuery {
 
 // The rows of a tile that one query did not discard.
 struct alignas(64) ScreenSurvivors {
-  std::array<float, kScreenTileBlocks * kScreenBlockRows> scores;
+  std::array<float, kScreenTileRows> scores;
   uint64_t row_mask;
   size_t query_index;
 };
+
+// The level of a row in a RowFilter is half its squared distance from the
+// query, in code units, divided by this and clamped to [0, kMaxFilterLevel].
+inline constexpr int kFilterLevelWidth = 64;
+inline constexpr uint8_t kMaxFilterLevel = UINT8_MAX;
+
+// Half the squared norms of the codes of one block, rounded down.
+struct alignas(64) FilterNorms {
+  std::array<int32_t, kScreenBlockRows> values;
+};
+
+// Complete tiles of a RowFilter.
+struct FilterRows {
+  std::span<const ScreenCodeGroup> groups;  // Equally many per block.
+  std::span<const FilterNorms> half_norms;  // One per block.
+};
+
+// Returns how many units of the rows' codes one unit of a query's codes is.
+constexpr int GetFilterQueryStep(int max_query_code) {
+  return max_query_code == INT8_MAX ? 1 : 2;
+}
 
 struct ScreenKernel {
   // Writes one element for each query with survivors, in query order, and
@@ -73,11 +124,15 @@ struct ScreenKernel {
   size_t (*screen_tile)(const ScreenTile& tile,
                         std::span<const ScreenQuery> queries,
                         ScreenSurvivors* survivors);
+  // Writes one level per row, query after query. Half the squared distance is
+  // the row's half norm minus the query step times `product`.
+  void (*compute_levels)(const FilterRows& rows,
+                         std::span<const ScreenQuery> queries, uint8_t* levels);
   // The largest magnitude of a query code that cannot saturate a sum.
   int max_query_code;
 };
 
-// Given equal inputs, all kernels have equal outputs.
+// Given equal inputs and query steps, all kernels have equal outputs.
 ScreenKernel GetScreenKernel(InstructionSet instruction_set);
 
 // Returns the mask of the survivors that have the lowest score of the tile.

@@ -22,7 +22,9 @@ struct SearchProblem {
 
 // Returns rows and queries of one distribution, with outliers of another. The
 // last query equals a row. Must be called inside a property.
-inline SearchProblem GenerateSearchProblem(size_t max_row_count) {
+inline SearchProblem GenerateSearchProblem(
+    size_t max_row_count, size_t min_row_count = 1,
+    const std::vector<size_t>& dimensions = {1, 2, 3, 4, 5, 16, 17, 67, 128}) {
   // Without the resize, early test cases would draw only the lowest values.
   const auto draw = [](size_t min, size_t max) {
     return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange(min, max + 1));
@@ -33,7 +35,7 @@ inline SearchProblem GenerateSearchProblem(size_t max_row_count) {
   };
   const Distribution distribution = draw_distribution();
   const Distribution outlier_distribution = draw_distribution();
-  const size_t dimension = *rc::gen::element(1, 2, 3, 4, 5, 16, 17, 67, 128);
+  const size_t dimension = *rc::gen::elementOf(dimensions);
   const auto generate_rows = [&](size_t row_count) {
     std::mt19937_64 random(draw(0, UINT32_MAX));
     std::vector<float> values =
@@ -50,7 +52,7 @@ inline SearchProblem GenerateSearchProblem(size_t max_row_count) {
   SearchProblem problem = {.metric = *rc::gen::elementOf(kAllMetrics),
                            .k = *rc::gen::element<size_t>(1, 2, 10, 50, 700),
                            .rows = {.dimension = dimension}};
-  problem.rows.ids.resize(draw(1, max_row_count));
+  problem.rows.ids.resize(draw(min_row_count, max_row_count));
   std::iota(problem.rows.ids.begin(), problem.rows.ids.end(), 0);
   problem.rows.values = generate_rows(problem.rows.ids.size());
   problem.query_values = generate_rows(draw(0, 8));

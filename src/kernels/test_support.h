@@ -78,6 +78,23 @@ inline std::vector<float> GenerateTestRows(Distribution distribution,
   return values;
 }
 
+// Returns rows of `distribution` in 6 dimensions, each repeated and scaled to
+// fill `dimension`. A RowFilter discards most of such rows.
+inline std::vector<float> GenerateLowRankRows(Distribution distribution,
+                                              size_t row_count,
+                                              size_t dimension, uint64_t seed) {
+  constexpr size_t kRank = 6;
+  const std::vector<float> latent =
+      GenerateTestRows(distribution, row_count, kRank, seed);
+  std::vector<float> values(row_count * dimension);
+  for (size_t i = 0; i < values.size(); ++i) {
+    const size_t component = i % dimension;
+    values[i] = latent[i / dimension * kRank + component % kRank] /
+                static_cast<float>(1 + component % 5);
+  }
+  return values;
+}
+
 // Returns the first `k` of `rows` by (canonical distance, ID).
 inline std::vector<Candidate> SearchByBruteForce(Metric metric,
                                                  std::span<const float> query,

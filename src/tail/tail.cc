@@ -37,15 +37,21 @@ void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
   if (live_row_count_ == 0) return;
   ExactSearch search(metric_, queries.dimension);
   search.StartSearch(queries, results);
+  // A filter takes milliseconds to build, so a scan builds at most one.
+  bool has_built_filter = false;
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
-    search.ScanRows(chunk.GetVectors(end), chunk.GetCodes(),
-                    [&](size_t row_index) -> std::optional<RowId> {
-                      const TailRow& row = chunk.GetRow(row_index);
-                      if (row_index < begin || !row.IsLiveAt(index_)) {
-                        return std::nullopt;
-                      }
-                      return row.id;
-                    });
+    const bool is_full = end == chunk.GetCapacity();
+    if (is_full && !has_built_filter) has_built_filter = chunk.BuildFilter();
+    search.ScanRows(
+        chunk.GetVectors(end), chunk.GetCodes(),
+        [&](size_t row_index) -> std::optional<RowId> {
+          const TailRow& row = chunk.GetRow(row_index);
+          if (row_index < begin || !row.IsLiveAt(index_)) {
+            return std::nullopt;
+          }
+          return row.id;
+        },
+        is_full ? chunk.GetFilter() : nullptr);
   });
   search.FinishSearch();
 }

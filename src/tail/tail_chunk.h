@@ -9,6 +9,7 @@
 
 #include "base/types.h"
 #include "kernels/matrix.h"
+#include "kernels/row_filter.h"
 #include "kernels/screen_codes.h"
 
 namespace sivf {
@@ -39,7 +40,8 @@ struct TailRow {
 class TailChunk {
  public:
   TailChunk(Metric metric, size_t dimension, size_t capacity)
-      : dimension_(dimension),
+      : metric_(metric),
+        dimension_(dimension),
         rows_(capacity),
         values_(new float[capacity * dimension]),
         codes_(metric, dimension, capacity) {}
@@ -65,12 +67,31 @@ class TailChunk {
     return {{values_.get(), row_count * dimension_}, dimension_};
   }
 
+  // Builds the row filter unless another call has begun to, and returns
+  // whether this call did. Requires a snapshot in which the chunk is full.
+  bool BuildFilter() const {
+    if (is_filter_claimed_.test() || is_filter_claimed_.test_and_set()) {
+      return false;
+    }
+    filter_ = RowFilter::Create(metric_, GetVectors(GetCapacity()), codes_);
+    published_filter_.store(filter_.get());
+    return true;
+  }
+
+  // Returns null until BuildFilter has finished, and if the chunk needs none.
+  const RowFilter* GetFilter() const { return published_filter_.load(); }
+
  private:
+  const Metric metric_;
   const size_t dimension_;
   size_t row_count_ = 0;
   std::vector<TailRow> rows_;
   std::unique_ptr<float[]> values_;  // Unused capacity stays untouched.
   ScreenRowCodes codes_;
+  // A cache that readers fill, so the appending thread never pauses for it.
+  mutable std::atomic_flag is_filter_claimed_;
+  mutable std::unique_ptr<const RowFilter> filter_;
+  mutable std::atomic<const RowFilter*> published_filter_ = nullptr;
 };
 
 }  // namespace sivf

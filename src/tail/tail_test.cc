@@ -154,6 +154,33 @@ TEST(TailTest, DropsRowsInTheMiddleOfAChunk) {
   EXPECT_TRUE(ScanOne(tail.GetSnapshot(61), Vector{0}, 1).empty());
 }
 
+TEST(TailTest, ConcurrentScansOfFilteredChunksSkipRemovedAndDroppedRows) {
+  constexpr size_t kDimension = 64;
+  constexpr size_t kRowCount = 16'000;  // Two full chunks can have a filter.
+  const Vector values =
+      GenerateLowRankRows(Distribution::kNormal, kRowCount, kDimension, 1);
+  const MatrixView vectors = {values, kDimension};
+  Tail tail(Metric::kL2, kDimension);
+  for (RowId id = 0; id < kRowCount; ++id) {
+    tail.UpsertRow(id, vectors.GetRow(id), id + 1);
+  }
+  for (RowId id = 0; id < kRowCount; id += 2) {
+    tail.RemoveRow(id, kRowCount, kRowCount + 1);
+  }
+  tail.DropRows(3000);
+  const TailSnapshot snapshot = tail.GetSnapshot(kRowCount + 1);
+  const RowBatch live_rows = CollectRows(snapshot, kDimension);
+  const auto scan_repeatedly = [&] {
+    for (size_t row = 0; row < kRowCount; row += 499) {
+      EXPECT_EQ(
+          ScanOne(snapshot, vectors.GetRow(row), 5),
+          SearchByBruteForce(Metric::kL2, vectors.GetRow(row), live_rows, 5));
+    }
+  };
+  const std::array readers = {std::jthread(scan_repeatedly),
+                              std::jthread(scan_repeatedly)};
+}
+
 TEST(TailTest, ReadersSeeTheirSnapshotWhileTheWriterContinues) {
   constexpr size_t kDimension = 5;
   const Vector values =

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "kernels/distance.h"
+#include "kernels/matrix.h"
+
+namespace sivf {
+
+// The output dimension is a multiple of this, and at most the maximum.
+inline constexpr size_t kProjectionDimensionStep = 32;
+inline constexpr size_t kMaxProjectionDimension = 128;
+
+// Maps vectors to the principal components of a set of rows. The distance of
+// two outputs bounds the separation of their inputs from below, whatever the
+// rows are. Thread-safe.
+class Projection {
+ public:
+  // Requires kL2 or kCosine, and at least `output_dimension` valid `rows`.
+  Projection(Metric metric, MatrixView rows, size_t output_dimension);
+
+  size_t GetOutputDimension() const { return output_dimension_; }
+
+  // Writes the projection of a valid `vector` to `output` and returns a bound
+  // of its rounding error. If that is infinite, `output` is zero. `residual` is
+  // scratch memory of the size of `vector`.
+  double ProjectVector(std::span<const float> vector, std::span<float> residual,
+                       std::span<float> output) const;
+
+  // Returns the largest distance that the unrounded projections of two vectors
+  // with at most this `separation` can have.
+  double BoundDistance(double separation) const;
+
+ private:
+  std::vector<float> SampleResiduals(MatrixView rows);
+
+  const Metric metric_;
+  const size_t output_dimension_;
+  std::vector<float> center_;
+  std::vector<float> basis_;  // [input component][output component]
+  double stretch_ = 0;        // At least the spectral norm of `basis_`.
+};
+
+}  // namespace sivf

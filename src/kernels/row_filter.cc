@@ -1,0 +1,226 @@
+#include "kernels/row_filter.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstring>
+#include <numeric>
+
+#include "kernels/instruction_set.h"
+
+namespace sivf {
+namespace {
+
+// journal/row-filter.md has the measurements behind these constants.
+constexpr size_t kMinRowCount = 2048;
+constexpr size_t kMinDimension = 2 * kProjectionDimensionStep;
+constexpr size_t kDimensionsPerCode = 4;
+
+// The scale covers this many rows; the components of others are clamped.
+constexpr size_t kScaleSampleRows = 256;
+// Keeps the inverse of the scale a finite float32 number.
+constexpr float kMinMagnitude = 0x1p-60F;
+// In code units: covers the float32 rounding of scaling and of the error.
+constexpr double kQuantizationMargin = 0x1p-8;
+
+// Exceeds every product of codes by more than the highest level.
+constexpr int32_t kPaddingHalfNorm = 1 << 29;
+
+constexpr size_t kPrefetchRows = 16;
+
+// Memory for the projection of one vector at a time.
+struct ProjectionBuffers {
+  ProjectionBuffers(const Projection& projection, size_t dimension)
+      : projection(projection),
+        residual(dimension),
+        output(projection.GetOutputDimension()) {}
+
+  double ProjectVector(std::span<const float> vector) {
+    return projection.ProjectVector(vector, residual, output);
+  }
+
+  const Projection& projection;
+  std::vector<float> residual;
+  std::vector<float> output;
+};
+
+}  // namespace
+
+std::unique_ptr<const RowFilter> RowFilter::Create(
+    Metric metric, MatrixView rows, const ScreenRowCodes& codes) {
+  if (metric == Metric::kDot || rows.GetRowCount() < kMinRowCount ||
+      rows.dimension < kMinDimension) {
+    return nullptr;
+  }
+  const size_t code_count =
+      std::clamp(rows.dimension / kDimensionsPerCode /
+                     kProjectionDimensionStep * kProjectionDimensionStep,
+                 kProjectionDimensionStep, kMaxProjectionDimension);
+  std::unique_ptr<RowFilter> filter(new RowFilter(metric, rows, code_count));
+  filter->CopyScreenCodes(codes, rows.GetRowCount() / kScreenBlockRows);
+  return filter;
+}
+
+RowFilter::RowFilter(Metric metric, MatrixView rows, size_t code_count)
+    : projection_(metric, rows, code_count) {
+  ProjectionBuffers buffers(projection_, rows.dimension);
+  float magnitude = kMinMagnitude;
+  for (size_t i = 0; i < kScaleSampleRows; ++i) {
+    buffers.ProjectVector(
+        rows.GetRow(i * rows.GetRowCount() / kScaleSampleRows));
+    for (const float value : buffers.output) {
+      magnitude = std::max(magnitude, std::abs(value));
+    }
+  }
+  inverse_scale_ = INT8_MAX / magnitude;
+
+  const size_t block_count = rows.GetRowCount() / kScreenBlockRows;
+  const size_t group_count = code_count / kScreenGroupComponents;
+  FilterNorms padding;
+  padding.values.fill(kPaddingHalfNorm);
+  half_norms_.assign((block_count + kScreenTileBlocks - 1) / kScreenTileBlocks *
+                         kScreenTileBlocks,
+                     padding);
+  groups_.resize(half_norms_.size() * group_count);
+  std::array<int8_t, kMaxProjectionDimension> codes{};
+  for (size_t row = 0; row < block_count * kScreenBlockRows; ++row) {
+    const double rounding_error = buffers.ProjectVector(rows.GetRow(row));
+    const auto [error, squared_norm] =
+        QuantizeProjection(buffers.output, /*step=*/1, codes.data());
+    row_error_ = std::max(row_error_, error + rounding_error * inverse_scale_);
+    const size_t block = row / kScreenBlockRows;
+    const size_t lane = row % kScreenBlockRows;
+    half_norms_[block].values[lane] = squared_norm / 2;
+    StoreRowCodes(codes.data(), lane,
+                  {&groups_[block * group_count], group_count});
+  }
+}
+
+void RowFilter::CopyScreenCodes(const ScreenRowCodes& codes,
+                                size_t block_count) {
+  screen_code_count_ = codes.GetTile(0, 1).group_count * kScreenGroupComponents;
+  lines_per_row_ =
+      (screen_code_count_ + sizeof(CodeLine) - 1) / sizeof(CodeLine);
+  row_codes_.resize(block_count * kScreenBlockRows * lines_per_row_);
+  row_factors_.reserve(block_count * kScreenBlockRows);
+  for (size_t block = 0; block < block_count; ++block) {
+    const ScreenTile tile = codes.GetTile(block, block + 1);
+    for (size_t lane = 0; lane < kScreenBlockRows; ++lane) {
+      LoadRowCodes({tile.groups, tile.group_count}, lane,
+                   reinterpret_cast<int8_t*>(
+                       &row_codes_[row_factors_.size() * lines_per_row_]));
+      row_factors_.push_back({tile.factors->scales[lane],
+                              tile.factors->biases[lane],
+                              tile.factors->radii[lane]});
+    }
+  }
+}
+
+RowFilter::QuantizedProjection RowFilter::QuantizeProjection(
+    std::span<const float> values, int step, int8_t* codes) const {
+  constexpr size_t kLaneCount = kProjectionDimensionStep;
+  using FloatLanes = float __attribute__((ext_vector_type(kLaneCount)));
+  using IntLanes = int32_t __attribute__((ext_vector_type(kLaneCount)));
+  using CodeLanes = int8_t __attribute__((ext_vector_type(kLaneCount)));
+  // Squared errors are summed as integers of this unit, rounded up.
+  constexpr float kErrorUnits = 0x1p16F;
+  return RunVectorized([=, inverse_scale = inverse_scale_] {
+    const auto step_size = static_cast<float>(step);
+    IntLanes squares = 0;
+    IntLanes error_squares = 0;
+    for (size_t i = 0; i < values.size(); i += kLaneCount) {
+      FloatLanes scaled;
+      std::memcpy(&scaled, &values[i], sizeof(scaled));
+      // Clamping to a box brings no two points farther apart.
+      scaled = __builtin_elementwise_min(
+          __builtin_elementwise_max(scaled * inverse_scale,
+                                    FloatLanes(-INT8_MAX)),
+          FloatLanes(INT8_MAX));
+      const FloatLanes rounded =
+          __builtin_elementwise_roundeven(scaled * (1 / step_size));
+      const FloatLanes errors = scaled - rounded * step_size;
+      const auto integers = __builtin_convertvector(rounded, IntLanes);
+      const auto bytes = __builtin_convertvector(integers, CodeLanes);
+      std::memcpy(codes + i, &bytes, sizeof(bytes));
+      squares += integers * integers;
+      error_squares +=
+          __builtin_convertvector(errors * errors * kErrorUnits, IntLanes) + 1;
+    }
+    return QuantizedProjection{
+        .error = std::sqrt(__builtin_reduce_add(error_squares) /
+                           double{kErrorUnits}) +
+                 kQuantizationMargin,
+        .squared_norm = __builtin_reduce_add(squares) * step * step};
+  });
+}
+
+void RowFilter::ComputeLevels(const ScreenKernel& kernel, MatrixView queries,
+                              uint8_t* levels, double* errors) const {
+  const size_t code_count = projection_.GetOutputDimension();
+  const int step = GetFilterQueryStep(kernel.max_query_code);
+  ProjectionBuffers buffers(projection_, queries.dimension);
+  std::vector<int8_t> codes(queries.GetRowCount() * code_count);
+  std::vector<ScreenQuery> encoded_queries(queries.GetRowCount());
+  for (size_t i = 0; i < encoded_queries.size(); ++i) {
+    const std::span query_codes(&codes[i * code_count], code_count);
+    const double rounding_error = buffers.ProjectVector(queries.GetRow(i));
+    const auto [error, squared_norm] =
+        QuantizeProjection(buffers.output, step, query_codes.data());
+    errors[i] = error + rounding_error * inverse_scale_ + row_error_;
+    encoded_queries[i] = {
+        .codes = query_codes.data(),
+        .initial_sum =
+            -squared_norm / (2 * step) -
+            kScreenRowCodeOffset *
+                std::accumulate(query_codes.begin(), query_codes.end(), 0)};
+  }
+  kernel.compute_levels({groups_, half_norms_}, encoded_queries, levels);
+}
+
+uint8_t RowFilter::GetLevelLimit(double error, double threshold) const {
+  const double reach =
+      projection_.BoundDistance(threshold) * inverse_scale_ + error;
+  return static_cast<uint8_t>(std::min<double>(
+      reach * reach / (2 * kFilterLevelWidth), kMaxFilterLevel));
+}
+
+size_t RowFilter::ScreenRows(const ScreenQuery& query,
+                             std::span<const uint32_t> rows,
+                             ScreenedRow* survivors) const {
+  const size_t byte_count = lines_per_row_ * sizeof(CodeLine);
+  std::vector<int16_t> wide_codes(byte_count);
+  std::copy_n(query.codes, screen_code_count_, wide_codes.begin());
+  return RunVectorized([=, query_codes = wide_codes.data(),
+                        line_count = lines_per_row_, lines = row_codes_.data(),
+                        row_factors = row_factors_.data()] {
+    size_t survivor_count = 0;
+    const auto prefetch_row = [&](size_t row) {
+#pragma nounroll
+      for (size_t line = 0; line < line_count; ++line) {
+        __builtin_prefetch(&lines[row * line_count + line]);
+      }
+      __builtin_prefetch(&row_factors[row]);
+    };
+    for (size_t i = 0; i < std::min(kPrefetchRows, rows.size()); ++i) {
+      prefetch_row(rows[i]);
+    }
+    for (size_t i = 0; i < rows.size(); ++i) {
+      prefetch_row(rows[std::min(i + kPrefetchRows, rows.size() - 1)]);
+      const auto* codes =
+          reinterpret_cast<const int8_t*>(&lines[rows[i] * line_count]);
+      int32_t product = 0;
+#pragma clang loop vectorize_width(32) interleave_count(2)
+      for (size_t j = 0; j < byte_count; ++j)
+        product += codes[j] * query_codes[j];
+      const RowFactors& factors = row_factors[rows[i]];
+      const float score =
+          static_cast<float>(product) * factors.scale * query.multiplier +
+          factors.bias;
+      survivors[survivor_count] = {rows[i], score, factors.radius};
+      survivor_count += query.Discards(score, factors.radius) ? 0 : 1;
+    }
+    return survivor_count;
+  });
+}
+
+}  // namespace sivf

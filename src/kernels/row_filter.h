@@ -1,0 +1,88 @@
+// A lower bound of each row's separation, from a quarter of the dimensions.
+// docs/exact-search.md proves the bound.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "kernels/distance.h"
+#include "kernels/matrix.h"
+#include "kernels/projection.h"
+#include "kernels/screen_codes.h"
+#include "kernels/screen_tile.h"
+
+namespace sivf {
+
+struct ScreenedRow {
+  uint32_t index;
+  float score;
+  float radius;
+};
+
+// The projections of fixed rows in int8 with one scale, and their screen codes
+// in row-major order. Covers the complete blocks. Thread-safe.
+class RowFilter {
+ public:
+  // Returns null if a filter cannot repay its cost: under kDot, for few rows or
+  // for a low dimension. Requires that `codes` has encoded `rows`.
+  static std::unique_ptr<const RowFilter> Create(Metric metric, MatrixView rows,
+                                                 const ScreenRowCodes& codes);
+
+  // Returns the number of levels per query: one per row, then padding of
+  // kMaxFilterLevel up to a multiple of kScreenTileRows.
+  size_t GetLevelCount() const { return half_norms_.size() * kScreenBlockRows; }
+
+  // Writes GetLevelCount() `levels` and one element of `errors` per query.
+  void ComputeLevels(const ScreenKernel& kernel, MatrixView queries,
+                     uint8_t* levels, double* errors) const;
+
+  // Returns a limit such that, for the query with this `error`, the separation
+  // of a row with a greater level exceeds `threshold`.
+  uint8_t GetLevelLimit(double error, double threshold) const;
+
+  // Writes those of `rows` that the screen keeps, and returns their number.
+  size_t ScreenRows(const ScreenQuery& query, std::span<const uint32_t> rows,
+                    ScreenedRow* survivors) const;
+
+ private:
+  struct alignas(64) CodeLine {
+    std::array<int8_t, 64> codes;
+  };
+
+  struct RowFactors {
+    float scale;
+    float bias;
+    float radius;
+  };
+
+  struct QuantizedProjection {
+    double error = 0;  // In code units.
+    int32_t squared_norm = 0;
+  };
+
+  RowFilter(Metric metric, MatrixView rows, size_t code_count);
+
+  void CopyScreenCodes(const ScreenRowCodes& codes, size_t block_count);
+
+  // Writes the codes of a projection in steps of `step` code units.
+  QuantizedProjection QuantizeProjection(std::span<const float> values,
+                                         int step, int8_t* codes) const;
+
+  const Projection projection_;
+  float inverse_scale_ = 1;  // Code units per unit of distance.
+  double row_error_ = 0;     // The maximum over the rows, in code units.
+  std::vector<ScreenCodeGroup> groups_;
+  std::vector<FilterNorms> half_norms_;
+
+  size_t screen_code_count_ = 0;
+  size_t lines_per_row_ = 0;
+  std::vector<CodeLine> row_codes_;
+  std::vector<RowFactors> row_factors_;
+};
+
+}  // namespace sivf
