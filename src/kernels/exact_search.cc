@@ -84,7 +84,8 @@ void ExactSearch::StartSearch(MatrixView queries, std::span<TopK> results) {
 }
 
 void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
-                           RowResolver resolve_row, const RowFilter* filter) {
+                           RowResolver resolve_row,
+                           const ProjectionFilter* filter) {
   SIVF_CHECK(rows.dimension == queries_.dimension);
   const size_t row_count = rows.GetRowCount();
   const size_t encoded_count = row_count - row_count % kScreenBlockRows;
@@ -123,7 +124,7 @@ void ExactSearch::RunPass(const RowSet& row_set, size_t first_query,
 }
 
 size_t ExactSearch::FilterRows(const RowSet& row_set, MatrixView queries) {
-  const RowFilter& filter = *row_set.filter;
+  const ProjectionFilter& filter = *row_set.filter;
   const size_t query_count = queries.GetRowCount();
   const size_t level_count = filter.GetLevelCount();
   const size_t max_row_count =
@@ -231,7 +232,7 @@ ExactIndex::ExactIndex(Metric metric, MatrixView rows)
       rows_(rows),
       codes_(metric, rows.dimension, rows.GetRowCount()) {
   codes_.EncodeNewBlocks(rows);
-  filter_ = RowFilter::Create(metric, rows, codes_);
+  filter_ = ProjectionFilter::Create(metric, rows, codes_);
 }
 
 std::vector<uint32_t> ExactIndex::FindNearestRows(MatrixView queries,

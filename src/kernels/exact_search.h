@@ -39,7 +39,8 @@ class ExactSearch {
   // `codes` has this metric and has encoded `rows`, and that `filter` is null
   // or was created from both.
   void ScanRows(MatrixView rows, const ScreenRowCodes& codes,
-                RowResolver resolve_row, const RowFilter* filter = nullptr);
+                RowResolver resolve_row,
+                const ProjectionFilter* filter = nullptr);
 
   // Leaves each result as if every resolved row had been offered to it, with
   // key = canonical distance. Returns how many distances the search computed.
@@ -51,7 +52,7 @@ class ExactSearch {
     MatrixView rows;
     const ScreenRowCodes& codes;
     RowResolver resolve_row;
-    const RowFilter* filter;
+    const ProjectionFilter* filter;
   };
 
   // One query of a pass over a row set.
@@ -108,7 +109,7 @@ class ExactIndex {
   const Metric metric_;
   const MatrixView rows_;
   ScreenRowCodes codes_;
-  std::unique_ptr<const RowFilter> filter_;
+  std::unique_ptr<const ProjectionFilter> filter_;
 };
 
 }  // namespace sivf

@@ -1,4 +1,4 @@
-// Selects rows by their levels in a RowFilter.
+// Selects rows by their levels in a ProjectionFilter.
 
 #pragma once
 

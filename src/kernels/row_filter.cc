@@ -46,7 +46,7 @@ struct ProjectionBuffers {
 
 }  // namespace
 
-std::unique_ptr<const RowFilter> RowFilter::Create(
+std::unique_ptr<const ProjectionFilter> ProjectionFilter::Create(
     Metric metric, MatrixView rows, const ScreenRowCodes& codes) {
   if (metric == Metric::kDot || rows.GetRowCount() < kMinRowCount ||
       rows.dimension < kMinDimension) {
@@ -56,12 +56,14 @@ std::unique_ptr<const RowFilter> RowFilter::Create(
       std::clamp(rows.dimension / kDimensionsPerCode /
                      kProjectionDimensionStep * kProjectionDimensionStep,
                  kProjectionDimensionStep, kMaxProjectionDimension);
-  std::unique_ptr<RowFilter> filter(new RowFilter(metric, rows, code_count));
+  std::unique_ptr<ProjectionFilter> filter(
+      new ProjectionFilter(metric, rows, code_count));
   filter->CopyScreenCodes(codes, rows.GetRowCount() / kScreenBlockRows);
   return filter;
 }
 
-RowFilter::RowFilter(Metric metric, MatrixView rows, size_t code_count)
+ProjectionFilter::ProjectionFilter(Metric metric, MatrixView rows,
+                                   size_t code_count)
     : projection_(metric, rows, code_count) {
   ProjectionBuffers buffers(projection_, rows.dimension);
   float magnitude = kMinMagnitude;
@@ -96,8 +98,8 @@ RowFilter::RowFilter(Metric metric, MatrixView rows, size_t code_count)
   }
 }
 
-void RowFilter::CopyScreenCodes(const ScreenRowCodes& codes,
-                                size_t block_count) {
+void ProjectionFilter::CopyScreenCodes(const ScreenRowCodes& codes,
+                                       size_t block_count) {
   screen_code_count_ = codes.GetTile(0, 1).group_count * kScreenGroupComponents;
   lines_per_row_ =
       (screen_code_count_ + sizeof(CodeLine) - 1) / sizeof(CodeLine);
@@ -116,7 +118,7 @@ void RowFilter::CopyScreenCodes(const ScreenRowCodes& codes,
   }
 }
 
-RowFilter::QuantizedProjection RowFilter::QuantizeProjection(
+ProjectionFilter::QuantizedProjection ProjectionFilter::QuantizeProjection(
     std::span<const float> values, int step, int8_t* codes) const {
   constexpr size_t kLaneCount = kProjectionDimensionStep;
   using FloatLanes = float __attribute__((ext_vector_type(kLaneCount)));
@@ -154,8 +156,9 @@ RowFilter::QuantizedProjection RowFilter::QuantizeProjection(
   });
 }
 
-void RowFilter::ComputeLevels(const ScreenKernel& kernel, MatrixView queries,
-                              uint8_t* levels, double* errors) const {
+void ProjectionFilter::ComputeLevels(const ScreenKernel& kernel,
+                                     MatrixView queries, uint8_t* levels,
+                                     double* errors) const {
   const size_t code_count = projection_.GetOutputDimension();
   const int step = GetFilterQueryStep(kernel.max_query_code);
   ProjectionBuffers buffers(projection_, queries.dimension);
@@ -177,16 +180,16 @@ void RowFilter::ComputeLevels(const ScreenKernel& kernel, MatrixView queries,
   kernel.compute_levels({groups_, half_norms_}, encoded_queries, levels);
 }
 
-uint8_t RowFilter::GetLevelLimit(double error, double threshold) const {
+uint8_t ProjectionFilter::GetLevelLimit(double error, double threshold) const {
   const double reach =
       projection_.BoundDistance(threshold) * inverse_scale_ + error;
   return static_cast<uint8_t>(std::min<double>(
       reach * reach / (2 * kFilterLevelWidth), kMaxFilterLevel));
 }
 
-size_t RowFilter::ScreenRows(const ScreenQuery& query,
-                             std::span<const uint32_t> rows,
-                             ScreenedRow* survivors) const {
+size_t ProjectionFilter::ScreenRows(const ScreenQuery& query,
+                                    std::span<const uint32_t> rows,
+                                    ScreenedRow* survivors) const {
   const size_t byte_count = lines_per_row_ * sizeof(CodeLine);
   std::vector<int16_t> wide_codes(byte_count);
   std::copy_n(query.codes, screen_code_count_, wide_codes.begin());

@@ -26,12 +26,12 @@ struct ScreenedRow {
 
 // The projections of fixed rows in int8 with one scale, and their screen codes
 // in row-major order. Covers the complete blocks. Thread-safe.
-class RowFilter {
+class ProjectionFilter {
  public:
   // Returns null if a filter cannot repay its cost: under kDot, for few rows or
   // for a low dimension. Requires that `codes` has encoded `rows`.
-  static std::unique_ptr<const RowFilter> Create(Metric metric, MatrixView rows,
-                                                 const ScreenRowCodes& codes);
+  static std::unique_ptr<const ProjectionFilter> Create(
+      Metric metric, MatrixView rows, const ScreenRowCodes& codes);
 
   // Returns the number of levels per query: one per row, then padding of
   // kMaxFilterLevel up to a multiple of kScreenTileRows.
@@ -65,7 +65,7 @@ class RowFilter {
     int32_t squared_norm = 0;
   };
 
-  RowFilter(Metric metric, MatrixView rows, size_t code_count);
+  ProjectionFilter(Metric metric, MatrixView rows, size_t code_count);
 
   void CopyScreenCodes(const ScreenRowCodes& codes, size_t block_count);
 

@@ -24,7 +24,7 @@ struct FilterCounts {
 FilterCounts CheckFilter(Metric metric, MatrixView rows, MatrixView queries) {
   ScreenRowCodes codes(metric, rows.dimension, rows.GetRowCount());
   codes.EncodeNewBlocks(rows);
-  const auto filter = RowFilter::Create(metric, rows, codes);
+  const auto filter = ProjectionFilter::Create(metric, rows, codes);
   const size_t query_count = queries.GetRowCount();
   std::vector<uint8_t> levels(query_count * filter->GetLevelCount());
   std::vector<double> errors(query_count);

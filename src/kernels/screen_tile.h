@@ -97,8 +97,9 @@ struct alignas(64) ScreenSurvivors {
   size_t query_index;
 };
 
-// The level of a row in a RowFilter is half its squared distance from the
-// query, in code units, divided by this and clamped to [0, kMaxFilterLevel].
+// The level of a row in a ProjectionFilter is half its squared distance from
+// the query, in code units, divided by this and clamped to [0,
+// kMaxFilterLevel].
 inline constexpr int kFilterLevelWidth = 64;
 inline constexpr uint8_t kMaxFilterLevel = UINT8_MAX;
 
@@ -107,7 +108,7 @@ struct alignas(64) FilterNorms {
   std::array<int32_t, kScreenBlockRows> values;
 };
 
-// Complete tiles of a RowFilter.
+// Complete tiles of a ProjectionFilter.
 struct FilterRows {
   std::span<const ScreenCodeGroup> groups;  // Equally many per block.
   std::span<const FilterNorms> half_norms;  // One per block.

@@ -79,7 +79,7 @@ inline std::vector<float> GenerateTestRows(Distribution distribution,
 }
 
 // Returns rows of `distribution` in 6 dimensions, each repeated and scaled to
-// fill `dimension`. A RowFilter discards most of such rows.
+// fill `dimension`. A ProjectionFilter discards most of such rows.
 inline std::vector<float> GenerateLowRankRows(Distribution distribution,
                                               size_t row_count,
                                               size_t dimension, uint64_t seed) {

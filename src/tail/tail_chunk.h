@@ -73,13 +73,14 @@ class TailChunk {
     if (is_filter_claimed_.test() || is_filter_claimed_.test_and_set()) {
       return false;
     }
-    filter_ = RowFilter::Create(metric_, GetVectors(GetCapacity()), codes_);
+    filter_ =
+        ProjectionFilter::Create(metric_, GetVectors(GetCapacity()), codes_);
     published_filter_.store(filter_.get());
     return true;
   }
 
   // Returns null until BuildFilter has finished, and if the chunk needs none.
-  const RowFilter* GetFilter() const { return published_filter_.load(); }
+  const ProjectionFilter* GetFilter() const { return published_filter_.load(); }
 
  private:
   const Metric metric_;
@@ -90,8 +91,8 @@ class TailChunk {
   ScreenRowCodes codes_;
   // A cache that readers fill, so the appending thread never pauses for it.
   mutable std::atomic_flag is_filter_claimed_;
-  mutable std::unique_ptr<const RowFilter> filter_;
-  mutable std::atomic<const RowFilter*> published_filter_ = nullptr;
+  mutable std::unique_ptr<const ProjectionFilter> filter_;
+  mutable std::atomic<const ProjectionFilter*> published_filter_ = nullptr;
 };
 
 }  // namespace sivf
