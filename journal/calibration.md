@@ -54,3 +54,11 @@ The expected shortfall did not appear. Gaussian noise of 0.06 on the queries cha
 Under one model of 141 lists, the result fell from 28 to 25 to 22 as the rows grew from 20,000 to 50,000 to 112,000.
 Growth therefore only wastes lists, and doubling is soon enough. Shrinking costs recall: by these figures, waiting until
 the rows halve would leave about 12% too few lists, nearly the whole margin. So a fall of 25% triggers it.
+
+## A smaller margin for large collections
+
+The margin above costs 14% more lists, which matters most where a scan is expensive and more queries are affordable. So
+the sample grows to one row in 2,500, up to 4,096 queries, and above 2M rows the rule is mean − 2 standard errors ≥
+0.952. On 3M × 64 rows with 8,192 lists (1,200 queries) it chose `nprobe` 68; unseen queries under writes then had a
+recall of 0.954 (567 queries) and 0.957 (200 queries). The full 4,096 queries are not measured; the estimate is 0.954.
+A smaller margin would fail checks that use only 1,000 queries, whose own standard error is about 0.002.

@@ -45,6 +45,8 @@ class MockService : public Service {
   MOCK_METHOD(Task<absl::Status>, AddImportPart, (ImportPart), (override));
   MOCK_METHOD(Task<absl::Status>, CommitImport, (std::string, ImportOptions),
               (override));
+  MOCK_METHOD(Result<NodeAssignments>, SetNodeState, (proto::NodeIntent),
+              (override));
   MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));
   MOCK_METHOD(Result<JobDescription>, DescribeJob, (std::string, Duration),
               (override));

@@ -10,6 +10,7 @@
 #include <string>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
 #include "api/json_decoder.h"
 #include "formats/quoted_text.h"
@@ -255,6 +256,34 @@ absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
              {"layout", MakeLayoutDecoder(update.layout)},
              MakeReplicationFactorField(update.replication_factor)}));
   return update;
+}
+
+absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(
+    std::string_view body) {
+  proto::NodeIntent intent;
+  const auto decode_node_id = [&](std::string_view text) {
+    intent.set_node_id(std::string(text));
+    return absl::OkStatus();
+  };
+  const auto decode_state = [&](std::string_view text) {
+    proto::NodeIntent::State state{};
+    if (!proto::NodeIntent::State_Parse(
+            absl::AsciiStrToUpper(std::string(text)), &state)) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("is %s, expected 'active', 'draining' or 'removed'",
+                          QuoteText(text)));
+    }
+    intent.set_state(state);
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"node_id",
+              {.expected_type = "a string", .decode_string = decode_node_id},
+              kRequired},
+             {"state",
+              {.expected_type = "a string", .decode_string = decode_state},
+              kRequired}}));
+  return intent;
 }
 
 absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body) {

@@ -28,6 +28,8 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
     std::string_view body);
 absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body);
 
+absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(std::string_view body);
+
 absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body);
 absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body);
 absl::StatusOr<std::vector<RowId>> DecodeGetRequest(std::string_view body);

@@ -9,6 +9,7 @@
 #include <cmath>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "kernels/distance.h"
 
 namespace sivf {
@@ -133,6 +134,10 @@ json::object ConvertSegment(const SegmentDescription& segment) {
           {"node_ids", ConvertStrings(segment.node_ids)}};
 }
 
+std::string GetStateName(proto::NodeIntent::State state) {
+  return absl::AsciiStrToLower(proto::NodeIntent::State_Name(state));
+}
+
 json::object ConvertNode(const NodeDescription& node) {
   const proto::NodeRegistration& registration = node.registration;
   json::array roles;
@@ -140,6 +145,7 @@ json::object ConvertNode(const NodeDescription& node) {
   if (registration.is_log_replica()) roles.emplace_back("log_replica");
   if (registration.is_controller()) roles.emplace_back("controller");
   return {{"node_id", registration.node_id()},
+          {"state", GetStateName(node.state)},
           {"endpoint", registration.http_endpoint()},
           {"rpc_address", registration.rpc_address()},
           {"roles", std::move(roles)},
@@ -276,6 +282,14 @@ std::string EncodeCollection(const CollectionDescription& collection) {
       {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
       {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
       {"segments", ConvertArray(collection.segments, ConvertSegment)}});
+}
+
+std::string EncodeNodeAssignments(const NodeAssignments& assignments) {
+  return json::serialize(
+      json::object{{"node_id", assignments.intent.node_id()},
+                   {"state", GetStateName(assignments.intent.state())},
+                   {"segment_count", assignments.segment_count},
+                   {"log_count", assignments.log_count}});
 }
 
 std::string EncodeCollectionNames(const std::vector<std::string>& names) {

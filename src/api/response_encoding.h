@@ -29,6 +29,7 @@ std::string EncodeRows(const RowBatch& rows);
 
 std::string EncodeSnapshotVersion(LogIndex version);
 std::string EncodeCollection(const CollectionDescription& collection);
+std::string EncodeNodeAssignments(const NodeAssignments& assignments);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);
 std::string EncodeJob(const JobDescription& job);
 std::string EncodeCluster(const ClusterDescription& cluster);

@@ -49,6 +49,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"PUT", "/v1/jobs/{job_id}/parts/{index}", BindAddRowPart},
     {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", BindAddCentroidPart},
     {"POST", "/v1/jobs/{job_id}/commit", BindCommitImport},
+    {"POST", "/v1/cluster/node_state", BindSetNodeState},
     {"GET", "/v1/cluster", BindDescribeCluster},
     {"POST", "/v1/cluster/recover", BindRecoverCluster},
     {"GET", "/livez", BindLiveness},

@@ -326,6 +326,14 @@ BoundCall BindDescribeJob(CallArguments arguments) {
       EncodeJob);
 }
 
+BoundCall BindSetNodeState(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const proto::NodeIntent intent,
+                        DecodeNodeStateRequest(arguments.body));
+  return MakeCall(
+      [intent](Service& service) { return service.SetNodeState(intent); },
+      EncodeNodeAssignments);
+}
+
 BoundCall BindCancelJob(CallArguments arguments) {
   SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
   return MakeStatusCall([job_id = arguments.name](Service& service) {

@@ -19,6 +19,7 @@ struct CallArguments {
 
 using BoundCall = absl::StatusOr<ServiceCall>;
 
+BoundCall BindSetNodeState(CallArguments arguments);
 BoundCall BindLiveness(CallArguments arguments);
 BoundCall BindReadiness(CallArguments arguments);
 BoundCall BindDescribeCluster(CallArguments arguments);

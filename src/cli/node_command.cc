@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "cli/drain_command.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
@@ -81,6 +82,7 @@ absl::Status RunRecover(const RecoverArguments& arguments) {
 void AddNodeCommand(CLI::App& app) {
   CLI::App& node = *app.add_subcommand("node", "Manage the cluster's nodes");
   node.require_subcommand(1);
+  AddDrainCommands(node);
   const auto arguments = std::make_shared<RecoverArguments>();
   CLI::App& command = *node.add_subcommand(
       "recover", "Continue without the data that only lost nodes had");

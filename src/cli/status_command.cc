@@ -29,6 +29,10 @@ std::string FormatNodeState(const json::value& node) {
   std::string state = GetBoolField(node, "ready")
                           ? "ready"
                           : GetStringField(node, "waiting_reason");
+  if (const std::string intent = GetStringField(node, "state");
+      intent == "draining" || intent == "removed") {
+    state += ", " + intent;
+  }
   if (!GetBoolField(node, "live")) return "down (" + state + ")";
   if (GetBoolField(node, "ready") && !GetArrayField(node, "warnings").empty()) {
     state = "serves reads; " + JoinStringsField(node, "warnings");

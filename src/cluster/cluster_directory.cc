@@ -78,6 +78,20 @@ class StoreBackedDirectory final : public ClusterDirectory {
     }
   }
 
+  Task<absl::Status> SetIntent(proto::NodeIntent intent,
+                               MonotonicTime deadline) override {
+    const Write write{MakeClusterKey(KeyKind::kIntent, intent.node_id()),
+                      intent.SerializeAsString()};
+    while (true) {
+      SIVF_CO_RETURN_IF_ERROR(co_await RefreshView(deadline));
+      const KeyValue* stored = FindStoredKey(write.key);
+      if (stored != nullptr && stored->value == write.value) {
+        co_return absl::OkStatus();
+      }
+      co_await AttemptWrite(write, deadline);
+    }
+  }
+
   Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
                                            MonotonicTime deadline) override {
     while (true) {

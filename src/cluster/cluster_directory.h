@@ -18,6 +18,15 @@ struct Member {
   // Whether the node's lease is unexpired. A hint for placement, never a
   // condition of safety.
   bool is_live = false;
+  proto::NodeIntent::State state = proto::NodeIntent::ACTIVE;
+
+  // Return whether the node may receive segments or log replicas.
+  bool AcceptsSegments() const {
+    return state == proto::NodeIntent::ACTIVE && registration.is_worker();
+  }
+  bool AcceptsLogs() const {
+    return state == proto::NodeIntent::ACTIVE && registration.is_log_replica();
+  }
 };
 
 // The cluster's membership and catalog at one revision of the store.
@@ -59,6 +68,10 @@ class ClusterDirectory {
   // has its name. Yields the entry that then has the name. GetView includes it.
   virtual Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline) = 0;
+
+  // Stores the state of a member. GetView includes it. Idempotent.
+  virtual Task<absl::Status> SetIntent(proto::NodeIntent intent,
+                                       MonotonicTime deadline) = 0;
 
   // Replaces the entry by a tombstone, which frees its name. Idempotent.
   virtual Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,

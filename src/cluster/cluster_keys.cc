@@ -1,6 +1,7 @@
 #include "cluster/cluster_keys.h"
 
 #include <array>
+#include <map>
 #include <optional>
 #include <set>
 
@@ -11,8 +12,9 @@ namespace sivf {
 namespace {
 
 // Indexed by KeyKind.
-constexpr std::array<std::string_view, 5> kKindPrefixes = {
-    "members/", "liveness/", "controller", "names/", "collections/"};
+constexpr std::array<std::string_view, 6> kKindPrefixes = {
+    "members/", "liveness/",    "controller",
+    "names/",   "collections/", "intents/"};
 
 bool HasKind(const KeyValue& entry, KeyKind kind) {
   return std::string_view(entry.key)
@@ -58,6 +60,7 @@ std::string EncodeLeaseHolder(const NodeId& node_id,
 ClusterView ParseClusterView(const std::vector<KeyValue>& entries) {
   ClusterView view;
   std::set<NodeId> live_node_ids;
+  std::map<NodeId, proto::NodeIntent::State> states;
   for (const KeyValue& entry : entries) {
     if (HasKind(entry, KeyKind::kMember)) {
       if (const auto parsed = ParseValue<proto::NodeRegistration>(entry)) {
@@ -65,6 +68,10 @@ ClusterView ParseClusterView(const std::vector<KeyValue>& entries) {
       }
     } else if (HasKind(entry, KeyKind::kLiveness)) {
       live_node_ids.insert(ParseLeaseHolder(entry.value));
+    } else if (HasKind(entry, KeyKind::kIntent)) {
+      if (const auto parsed = ParseValue<proto::NodeIntent>(entry)) {
+        states[parsed->node_id()] = parsed->state();
+      }
     } else if (HasKind(entry, KeyKind::kController)) {
       view.controller_node_id = ParseLeaseHolder(entry.value);
     } else if (HasKind(entry, KeyKind::kName) ||
@@ -76,6 +83,7 @@ ClusterView ParseClusterView(const std::vector<KeyValue>& entries) {
   }
   for (auto& [node_id, member] : view.members) {
     member.is_live = live_node_ids.contains(node_id);
+    member.state = states[node_id];
   }
   return view;
 }
@@ -84,7 +92,7 @@ std::vector<CollectionId> RetainLostEntries(const ClusterView& previous,
                                             ClusterView& view) {
   for (const auto& [node_id, member] : previous.members) {
     if (!view.members.contains(node_id)) {
-      view.members[node_id].registration = member.registration;
+      view.members[node_id] = {member.registration, false, member.state};
     }
   }
   std::vector<CollectionId> lost_ids;

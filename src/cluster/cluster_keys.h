@@ -23,6 +23,7 @@ enum class KeyKind : uint8_t {
   // By collection ID: a tombstone, which overrides the kName entry, or an entry
   // that was restored after the store lost it.
   kCollection,
+  kIntent,  // By node ID: a NodeIntent. Absent means ACTIVE.
 };
 
 std::string MakeClusterKey(KeyKind kind, std::string_view suffix);

@@ -1,6 +1,7 @@
 #include "controller/background_work.h"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/logging.h"
@@ -26,6 +27,9 @@ constexpr Duration kShuffleDelay = 10s;
 // After a shuffle that failed or left work that it cannot do, such as balancing
 // very large lists. Each attempt may rewrite the whole collection.
 constexpr Duration kShuffleRetryDelay = 2min;
+
+// Between two checks that find the workers' rows even.
+constexpr Duration kRebalancingInterval = 5s;
 
 // The new replica receives a checkpoint, which contains the tail.
 constexpr Duration kReplicaReplacementTimeout = 30s;
@@ -112,12 +116,19 @@ Task<absl::Status> FoldNextSegments(Term& term) {
   co_return co_await FoldChanges(term, GetSegmentIds(inputs));
 }
 
-Task<absl::Status> RepairSegments(Term& term) {
+Task<absl::Status> SegmentMover::operator()(Term& term) {
   const NodeTracker& nodes = term.GetNodes();
-  const NodeIds workers = nodes.GetLiveWorkers();
-  std::vector<SegmentMove> moves = PlanRepairs(
-      *term.GetManifest(),
-      {workers, nodes.SelectResponsive(workers, 0), nodes.GetLostNodes()});
+  const auto manifest = term.GetManifest();
+  const WorkerAvailability workers{
+      nodes.GetLiveNodes(), nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),
+      nodes.GetLostNodes(), nodes.GetDrainingNodes()};
+  std::vector<SegmentMove> moves = PlanRepairs(*manifest, workers);
+  const MonotonicTime now = term.GetLoop().GetTime();
+  if (moves.empty() && now >= next_rebalancing_time_ &&
+      FindNextJob(*manifest) == nullptr) {
+    moves = PlanRebalancing(*manifest, workers);
+    if (moves.empty()) next_rebalancing_time_ = now + kRebalancingInterval;
+  }
   if (moves.empty()) co_return absl::OkStatus();
   LogInfo("collection %s: changing the holders of %d segments",
           term.GetCollection()->GetName(), moves.size());
@@ -125,15 +136,18 @@ Task<absl::Status> RepairSegments(Term& term) {
 }
 
 Task<absl::Status> RepairLog(Term& term) {
-  const NodeIds lost_nodes = term.GetNodes().GetLostNodes();
+  NodeIds lost_nodes = term.GetNodes().GetLostNodes();
+  std::ranges::copy(term.GetNodes().GetDrainingNodes(),
+                    std::back_inserter(lost_nodes));
   if (lost_nodes.empty()) co_return absl::OkStatus();
   ReplicatedLog& log = term.GetCollection()->GetLog();
   const NodeIds replicas = log.GetStatus().replica_node_ids;
-  const auto lost_replica = std::ranges::find_first_of(replicas, lost_nodes);
+  // A lost replica goes first: replacing a live one beside it risks the quorum.
+  const auto lost_replica = std::ranges::find_first_of(lost_nodes, replicas);
   NodeIds candidates = term.GetNodes().GetLiveLogHosts();
   std::erase_if(candidates,
                 [&](const NodeId& id) { return ContainsNode(replicas, id); });
-  if (lost_replica == replicas.end() || candidates.empty()) {
+  if (lost_replica == lost_nodes.end() || candidates.empty()) {
     co_return absl::OkStatus();
   }
   LogInfo("collection %s: replacing log replica %s by %s",

@@ -44,10 +44,17 @@ class SegmentMerger {
 
 Task<absl::Status> FoldNextSegments(Term& term);
 
-// Restores `replication_factor` copies of segments.
-Task<absl::Status> RepairSegments(Term& term);
+// Restores `replication_factor` copies of segments on nodes that are neither
+// lost nor draining, or else evens out the workers' rows.
+class SegmentMover {
+ public:
+  Task<absl::Status> operator()(Term& term);
 
-// Replaces a log replica on a lost node.
+ private:
+  MonotonicTime next_rebalancing_time_;
+};
+
+// Replaces a log replica on a lost or draining node.
 Task<absl::Status> RepairLog(Term& term);
 
 }  // namespace sivf

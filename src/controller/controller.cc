@@ -59,7 +59,7 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("import expiry", UploadExpirer());
   add_activity("transaction abort", AbortOrphanedTransactions);
   add_activity("log repair", RepairLog);
-  add_activity("segment repair", RepairSegments);
+  add_activity("segment repair", SegmentMover());
   add_activity("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
   add_activity("merge", SegmentMerger());

@@ -34,6 +34,15 @@ NodeIds NodeTracker::GetLostNodes() const {
   return node_ids;
 }
 
+NodeIds NodeTracker::GetDrainingNodes() const {
+  NodeIds node_ids;
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  for (const auto& [node_id, member] : view->members) {
+    if (member.state != proto::NodeIntent::ACTIVE) node_ids.push_back(node_id);
+  }
+  return node_ids;
+}
+
 NodeIds NodeTracker::GetLiveNodes() const {
   NodeIds node_ids;
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
@@ -49,7 +58,7 @@ NodeIds NodeTracker::GetLiveNodes() const {
 NodeIds NodeTracker::GetLiveWorkers() const {
   NodeIds node_ids = GetLiveNodes();
   std::erase_if(node_ids, [&](const NodeId& node_id) {
-    return !directory_.GetView()->members.at(node_id).registration.is_worker();
+    return !directory_.GetView()->members.at(node_id).AcceptsSegments();
   });
   return node_ids;
 }
@@ -57,7 +66,7 @@ NodeIds NodeTracker::GetLiveWorkers() const {
 NodeIds NodeTracker::GetLiveLogHosts() const {
   NodeIds node_ids = GetLiveNodes();
   std::erase_if(node_ids, [view = directory_.GetView()](const NodeId& node_id) {
-    return !view->members.at(node_id).registration.is_log_replica();
+    return !view->members.at(node_id).AcceptsLogs();
   });
   return node_ids;
 }

@@ -21,8 +21,11 @@ class NodeTracker {
   // Returns the nodes that have been absent for the repair delay.
   NodeIds GetLostNodes() const;
 
+  // Returns the nodes that are draining or removed, whether live or not.
+  NodeIds GetDrainingNodes() const;
+
   // These return live nodes in a random order, so that ties in placement favor
-  // no node across collections.
+  // no node across collections. The last two omit draining nodes.
   NodeIds GetLiveNodes() const;
   NodeIds GetLiveWorkers() const;
   NodeIds GetLiveLogHosts() const;

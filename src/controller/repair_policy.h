@@ -22,6 +22,8 @@ struct WorkerAvailability {
   NodeIds destination_node_ids;
   // Absent for so long that their copies no longer count.
   NodeIds lost_node_ids;
+  // Their copies move away, and serve as sources if they are live.
+  NodeIds draining_node_ids;
 };
 
 // Returns the next batch of moves toward `replication_factor` copies of each
@@ -30,5 +32,11 @@ struct WorkerAvailability {
 // segments of a shard move together, to the holders of its largest one.
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
                                      const WorkerAvailability& workers);
+
+// Returns the next batch of moves of whole shards or segments from the workers
+// with the most rows to those with the fewest, or none if the rows are about
+// even.
+std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
+                                         const WorkerAvailability& workers);
 
 }  // namespace sivf

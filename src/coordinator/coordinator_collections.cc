@@ -148,7 +148,9 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
   if (view == nullptr) return MakeNoViewError();
   ClusterDescription cluster{context_.node_id, view->controller_node_id};
   for (const auto& [node_id, member] : view->members) {
-    cluster.nodes.push_back({member.registration, member.is_live});
+    if (member.state == proto::NodeIntent::REMOVED && !member.is_live) continue;
+    cluster.nodes.push_back(
+        {member.registration, member.is_live, member.state});
   }
   for (const auto& [id, collection] : registry_.GetCollections()) {
     const Snapshot& snapshot = collection->GetLatestSnapshot();

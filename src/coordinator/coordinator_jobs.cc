@@ -31,7 +31,7 @@ absl::StatusOr<NodeId> ChooseStagingNode(const ClusterView& view,
                                          uint64_t random_bits) {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, member] : view.members) {
-    if (!member.registration.is_worker()) continue;
+    if (!member.AcceptsSegments()) continue;
     if (node_id == local_node_id) return node_id;
     if (member.is_live) node_ids.push_back(node_id);
   }

@@ -31,7 +31,7 @@ absl::StatusOr<std::vector<NodeId>> ChooseLogNodes(const ClusterView& view) {
   }
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, member] : view.members) {
-    if (member.registration.is_log_replica()) node_ids.push_back(node_id);
+    if (member.AcceptsLogs()) node_ids.push_back(node_id);
   }
   if (node_ids.size() < kLogReplicaCount) {
     return absl::UnavailableError(absl::StrFormat(
@@ -86,7 +86,7 @@ absl::Status CheckReplicationFactor(uint32_t replication_factor,
                                     const ClusterView& view) {
   const auto worker_count = std::ranges::count_if(
       view.members,
-      [](const auto& entry) { return entry.second.registration.is_worker(); });
+      [](const auto& entry) { return entry.second.AcceptsSegments(); });
   if (replication_factor >= kMinReplicationFactor &&
       replication_factor <= worker_count) {
     return absl::OkStatus();

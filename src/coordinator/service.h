@@ -147,6 +147,14 @@ struct JobDescription {
 struct NodeDescription {
   proto::NodeRegistration registration;
   bool is_live = false;
+  proto::NodeIntent::State state = proto::NodeIntent::ACTIVE;
+};
+
+// A node's state, and what all collections still assign to it.
+struct NodeAssignments {
+  proto::NodeIntent intent;
+  uint64_t segment_count = 0;
+  uint64_t log_count = 0;
 };
 
 // What the answering node knows of a collection, without contacting others.
@@ -249,6 +257,11 @@ class Service {
   // in part order wins. Idempotent.
   virtual Task<absl::Status> CommitImport(std::string job_id,
                                           ImportOptions options) = 0;
+
+  // Sets a node's state. A node becomes DRAINING in place of REMOVED while it
+  // has a segment or log replica, so callers repeat the call. Refuses to leave
+  // a collection too few nodes.
+  virtual Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) = 0;
 
   // Fails the job unless it has finished. A failed job publishes nothing more.
   virtual Task<absl::Status> CancelJob(std::string job_id) = 0;

@@ -173,6 +173,66 @@ TEST(LayoutTest, RepairAndReplicationFactorMoveWholeShards) {
   collection.VerifyRows();
 }
 
+absl::StatusOr<NodeAssignments> SetNodeState(MaintainedCollection& collection,
+                                             size_t node_index,
+                                             proto::NodeIntent::State state) {
+  proto::NodeIntent intent;
+  intent.set_node_id(collection.GetNodes().GetNodeId(node_index));
+  intent.set_state(state);
+  return collection.Call(&Service::SetNodeState, intent);
+}
+
+TEST(DrainTest, EmptiesEachNodeUnderWritesAndRefillsItWhenActive) {
+  MaintainedCollection collection({.auto_compaction = true});
+  ImportTestRows(collection);
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  SimulatedNodes& nodes = collection.GetNodes();
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    SCOPED_TRACE(node);
+    for (int attempt = 0;; ++attempt) {
+      ASSERT_OK_AND_ASSIGN(
+          const NodeAssignments assignments,
+          SetNodeState(collection, node, proto::NodeIntent::REMOVED));
+      if (assignments.intent.state() == proto::NodeIntent::REMOVED) break;
+      ASSERT_LT(attempt, 100);
+      collection.UpsertRows(attempt * 10, 10);
+      collection.VerifyRows();
+      nodes.RunFor(20ms);
+    }
+    EXPECT_EQ(
+        Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(node)),
+        0);
+    EXPECT_THAT(
+        SetNodeState(collection, (node + 1) % 4, proto::NodeIntent::DRAINING),
+        IsError(absl::StatusCode::kInvalidArgument, "2 log hosts"));
+
+    ASSERT_OK(SetNodeState(collection, node, proto::NodeIntent::ACTIVE));
+    nodes.RunFor(45s);
+    EXPECT_GT(
+        Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(node)),
+        kRowCount / 3);
+    EXPECT_TRUE(IsSharded(collection.GetManifest()));
+    collection.VerifyRows();
+  }
+}
+
+TEST(DrainTest, ReplacesADeadNodeWithoutTheRepairDelayAndForgetsIt) {
+  MaintainedCollection collection({});
+  ImportTestRows(collection);
+  const size_t victim = (collection.GetClientIndex() + 1) % 4;
+  collection.GetNodes().CrashNode(victim);
+  ASSERT_OK(SetNodeState(collection, victim, proto::NodeIntent::REMOVED));
+  collection.GetNodes().RunFor(15s);
+  ASSERT_OK(SetNodeState(collection, victim, proto::NodeIntent::REMOVED));
+  ASSERT_OK_AND_ASSIGN(const ClusterDescription cluster,
+                       collection.GetNodes()
+                           .GetService(collection.GetClientIndex())
+                           .DescribeCluster());
+  EXPECT_EQ(cluster.nodes.size(), 3);
+  EXPECT_EQ(cluster.collections[0].under_replicated_segment_count, 0);
+  collection.VerifyRows();
+}
+
 TEST(LayoutTest, ShuffleFinishesAfterACrashAtAnyStep) {
   for (int step = 0; step < 16 && !HasFailure(); ++step) {
     SCOPED_TRACE(step);
