@@ -13,7 +13,7 @@ namespace {
 // tile fit in the L1 cache.
 constexpr size_t kPassQueries = 128;
 
-// journal/row-filter.md has the measurements behind the next constants.
+// journal/projection-filter.md has the measurements behind the next constants.
 
 // Queries that share one pass over a filter.
 constexpr size_t kFilterPassQueries = 16;
@@ -235,20 +235,22 @@ ExactIndex::ExactIndex(Metric metric, MatrixView rows)
   filter_ = ProjectionFilter::Create(metric, rows, codes_);
 }
 
-std::vector<uint32_t> ExactIndex::FindNearestRows(MatrixView queries,
-                                                  size_t k) const {
-  SIVF_CHECK(k >= 1 && k <= rows_.GetRowCount());
+std::vector<uint32_t> FindNearestRows(Metric metric, MatrixView rows,
+                                      const ScreenRowCodes& codes,
+                                      const ProjectionFilter* filter,
+                                      MatrixView queries, size_t k) {
+  SIVF_CHECK(k >= 1 && k <= rows.GetRowCount());
   const size_t query_count = queries.GetRowCount();
   std::vector<uint32_t> row_indexes;
   row_indexes.reserve(query_count * k);
-  ExactSearch search(metric_, rows_.dimension);
+  ExactSearch search(metric, rows.dimension);
   for (size_t first = 0; first < query_count; first += kPassQueries) {
     std::vector<TopK> results(std::min(kPassQueries, query_count - first),
                               TopK(k));
     search.StartSearch(queries.GetRows(first, results.size()), results);
     search.ScanRows(
-        rows_, codes_, [](size_t row) { return std::optional<RowId>(row); },
-        filter_.get());
+        rows, codes, [](size_t row) { return std::optional<RowId>(row); },
+        filter);
     search.FinishSearch();
     for (TopK& result : results) {
       for (const Candidate& candidate : std::move(result).TakeSorted()) {

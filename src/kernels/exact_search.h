@@ -15,7 +15,7 @@
 #include "kernels/exact_selection.h"
 #include "kernels/level_selection.h"
 #include "kernels/matrix.h"
-#include "kernels/row_filter.h"
+#include "kernels/projection_filter.h"
 #include "kernels/screen_codes.h"
 #include "kernels/top_k.h"
 
@@ -94,16 +94,24 @@ class ExactSearch {
   std::vector<double> upper_bounds_;
 };
 
+// Returns `k` indexes of `rows` per query, query after query: the first by
+// (canonical distance, index), in that order. Requires `k` in [1, row count],
+// and what StartSearch and ScanRows require.
+std::vector<uint32_t> FindNearestRows(Metric metric, MatrixView rows,
+                                      const ScreenRowCodes& codes,
+                                      const ProjectionFilter* filter,
+                                      MatrixView queries, size_t k);
+
 // Exact search over fixed rows, which are identified by index. Thread-safe.
 class ExactIndex {
  public:
   // Requires valid `rows` that outlive the index.
   ExactIndex(Metric metric, MatrixView rows);
 
-  // Returns `k` row indexes per query, query after query: the first by
-  // (canonical distance, index), in that order. Requires valid queries and `k`
-  // in [1, row count].
-  std::vector<uint32_t> FindNearestRows(MatrixView queries, size_t k) const;
+  std::vector<uint32_t> FindNearestRows(MatrixView queries, size_t k) const {
+    return sivf::FindNearestRows(metric_, rows_, codes_, filter_.get(), queries,
+                                 k);
+  }
 
  private:
   const Metric metric_;

@@ -18,12 +18,13 @@ using IntLanes = int32_t __attribute__((ext_vector_type(kScreenBlockRows)));
 using FloatLanes = float __attribute__((ext_vector_type(kScreenBlockRows)));
 using BoolLanes = bool __attribute__((ext_vector_type(kScreenBlockRows)));
 
-// A type of its own gives each instance of Multiply one caller, which inlines
+// A type per kernel gives each instance of Multiply one caller, which inlines
 // it. Otherwise its sums would be in memory, at five times the cost.
 struct FilterTile {
   const ScreenCodeGroup* groups;
   size_t group_count;
 };
+struct ArgminTile : FilterTile {};
 
 template <typename Tile>
 int32_t MultiplyRow(const Tile& tile, size_t row, const ScreenQuery& query) {
@@ -102,17 +103,23 @@ template <typename Visit>
   return row_mask;
 }
 
+[[gnu::always_inline]] inline void ComputeScores(
+    const IntLanes& products, const ScreenBlockFactors& factors,
+    const ScreenQuery& query, FloatLanes& scores) {
+  scores = __builtin_convertvector(products, FloatLanes) *
+               __builtin_bit_cast(FloatLanes, factors.scales) *
+               query.multiplier +
+           __builtin_bit_cast(FloatLanes, factors.biases);
+}
+
 // Stores the scores of one block and returns its bits of the row mask.
 [[gnu::always_inline]] inline uint64_t ScoreBlock(const IntLanes& products,
                                                   const ScreenTile& tile,
                                                   size_t block,
                                                   const ScreenQuery& query,
                                                   ScreenSurvivors& output) {
-  const ScreenBlockFactors& factors = tile.factors[block];
-  const FloatLanes scores = __builtin_convertvector(products, FloatLanes) *
-                                __builtin_bit_cast(FloatLanes, factors.scales) *
-                                query.multiplier +
-                            __builtin_bit_cast(FloatLanes, factors.biases);
+  FloatLanes scores;
+  ComputeScores(products, tile.factors[block], query, scores);
   std::memcpy(&output.scores[block * kScreenBlockRows], &scores,
               sizeof(scores));
   return FilterBlock(scores, tile, block, query);
@@ -300,6 +307,62 @@ template <typename Variant, size_t kBlocks = kScreenTileBlocks>
          survivors;
 }
 
+// For each lane, the lowest score so far and the first block that has it.
+struct LaneMinima {
+  FloatLanes scores = std::numeric_limits<float>::infinity();
+  IntLanes blocks = 0;
+};
+
+// Visits the blocks from `first` on, kBlocks at a time and then fewer.
+template <typename Variant, size_t kBlocks, size_t kQueries>
+[[gnu::always_inline]] inline void UpdateMinima(
+    const ScreenTile& blocks, size_t first, const ScreenQuery* queries,
+    std::array<LaneMinima, kQueries>& minima) {
+  for (; first + kBlocks <= blocks.block_count; first += kBlocks) {
+    const ScreenCodeGroup* groups = &blocks.groups[first * blocks.group_count];
+    std::array<std::array<IntLanes, kBlocks>, kQueries> products;
+    Variant::Multiply(ArgminTile{{groups, blocks.group_count}}, queries, groups,
+                      products);
+#pragma unroll
+    for (size_t i = 0; i < kQueries * kBlocks; ++i) {
+      const size_t block = first + i % kBlocks;
+      LaneMinima& lowest = minima[i / kBlocks];
+      FloatLanes scores;
+      ComputeScores(products[i / kBlocks][i % kBlocks], blocks.factors[block],
+                    queries[i / kBlocks], scores);
+      const IntLanes is_lower = scores < lowest.scores;
+      lowest.blocks =
+          is_lower ? IntLanes(static_cast<int32_t>(block)) : lowest.blocks;
+      lowest.scores = is_lower ? scores : lowest.scores;
+    }
+  }
+  if constexpr (kBlocks > 1) {
+    UpdateMinima<Variant, 1>(blocks, first, queries, minima);
+  }
+}
+
+template <typename Variant, size_t kQueries = kRegisterQueries>
+[[gnu::always_inline]] inline void FindBestRows(
+    const ScreenTile blocks, std::span<const ScreenQuery> queries,
+    ScreenedRow* output) {
+  constexpr IntLanes kLanes = {0, 1, 2,  3,  4,  5,  6,  7,
+                               8, 9, 10, 11, 12, 13, 14, 15};
+  for (; queries.size() >= kQueries; queries = queries.subspan(kQueries)) {
+    std::array<LaneMinima, kQueries> minima;
+    UpdateMinima<Variant, kScreenTileBlocks>(blocks, 0, queries.data(), minima);
+#pragma unroll
+    for (const LaneMinima& lowest : minima) {
+      const float score = __builtin_reduce_min(lowest.scores);
+      const auto row = static_cast<uint32_t>(__builtin_reduce_min(
+          lowest.scores == score
+              ? lowest.blocks * int32_t{kScreenBlockRows} + kLanes
+              : IntLanes(INT32_MAX)));
+      *output++ = {row, score, blocks.GetRadius(row)};
+    }
+  }
+  if constexpr (kQueries > 1) FindBestRows<Variant, 1>(blocks, queries, output);
+}
+
 // Computes the levels of the tile at `first_block` for the queries from index
 // `first` on, kQueries at a time and then fewer.
 template <typename Variant, size_t kQueries>
@@ -348,6 +411,24 @@ template <typename Variant>
   }
 }
 
+void FindBestRowsScalar(const ScreenTile& blocks,
+                        std::span<const ScreenQuery> queries,
+                        ScreenedRow* best_rows) {
+  FindBestRows<ScalarVariant>(blocks, queries, best_rows);
+}
+
+SIVF_TARGET_AVX2 void FindBestRowsAvx2(const ScreenTile& blocks,
+                                       std::span<const ScreenQuery> queries,
+                                       ScreenedRow* best_rows) {
+  FindBestRows<Avx2Variant>(blocks, queries, best_rows);
+}
+
+SIVF_TARGET_AVX512 void FindBestRowsAvx512(const ScreenTile& blocks,
+                                           std::span<const ScreenQuery> queries,
+                                           ScreenedRow* best_rows) {
+  FindBestRows<Avx512Variant>(blocks, queries, best_rows);
+}
+
 void ComputeLevelsScalar(const FilterRows& rows,
                          std::span<const ScreenQuery> queries,
                          uint8_t* levels) {
@@ -382,13 +463,15 @@ SIVF_TARGET_AVX512 size_t ScreenTileAvx512(const ScreenTile& tile,
 
 ScreenKernel GetScreenKernel(InstructionSet instruction_set) {
   if (instruction_set == InstructionSet::kAvx512) {
-    return {ScreenTileAvx512, ComputeLevelsAvx512,
+    return {ScreenTileAvx512, FindBestRowsAvx512, ComputeLevelsAvx512,
             Avx512Variant::kMaxQueryCode};
   }
   if (instruction_set == InstructionSet::kAvx2) {
-    return {ScreenTileAvx2, ComputeLevelsAvx2, Avx2Variant::kMaxQueryCode};
+    return {ScreenTileAvx2, FindBestRowsAvx2, ComputeLevelsAvx2,
+            Avx2Variant::kMaxQueryCode};
   }
-  return {ScreenTileScalar, ComputeLevelsScalar, ScalarVariant::kMaxQueryCode};
+  return {ScreenTileScalar, FindBestRowsScalar, ComputeLevelsScalar,
+          ScalarVariant::kMaxQueryCode};
 }
 
 uint64_t FindLowestScores(const ScreenTile& tile,

@@ -97,6 +97,12 @@ struct alignas(64) ScreenSurvivors {
   size_t query_index;
 };
 
+struct ScreenedRow {
+  uint32_t index;
+  float score;
+  float radius;
+};
+
 // The level of a row in a ProjectionFilter is half its squared distance from
 // the query, in code units, divided by this and clamped to [0,
 // kMaxFilterLevel].
@@ -125,6 +131,11 @@ struct ScreenKernel {
   size_t (*screen_tile)(const ScreenTile& tile,
                         std::span<const ScreenQuery> queries,
                         ScreenSurvivors* survivors);
+  // Writes for each query the first row with the lowest score. Here `blocks`
+  // may have any positive block count.
+  void (*find_best_rows)(const ScreenTile& blocks,
+                         std::span<const ScreenQuery> queries,
+                         ScreenedRow* best_rows);
   // Writes one level per row, query after query. Half the squared distance is
   // the row's half norm minus the query step times `product`.
   void (*compute_levels)(const FilterRows& rows,

@@ -5,14 +5,14 @@
 #include <numeric>
 #include <random>
 
-#include "kernels/exact_search.h"
+#include "kernels/approximate_index.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {
 namespace {
 
-// The gathered rows of one parallel task stay in the L2 cache.
-constexpr size_t kRowsPerTask = 512;
+// Enough to amortize the scratch memory of a task.
+constexpr size_t kRowsPerTask = 1024;
 
 // FitCentroids only seeds later iterations, so a coarse fit suffices.
 constexpr size_t kFitRowsPerCluster = 32;
@@ -41,16 +41,15 @@ ClusterPartition::ClusterPartition(RowIndexes rows,
 
 std::vector<uint32_t> Clustering::AssignRows(RowIndexes rows,
                                              MatrixView centroids) const {
-  const ExactIndex index(metric_, centroids);
+  const ApproximateIndex index(metric_, centroids);
   std::vector<uint32_t> cluster_ids(rows.size());
   const size_t task_count = (rows.size() + kRowsPerTask - 1) / kRowsPerTask;
   ParallelFor(executor_, task_count, [&](size_t task) {
     const size_t first = task * kRowsPerTask;
-    const std::vector<float> values = GatherRows(
+    index.FindNearRows(
         vectors_,
-        rows.subspan(first, std::min(kRowsPerTask, rows.size() - first)));
-    std::ranges::copy(index.FindNearestRows({values, vectors_.dimension}, 1),
-                      &cluster_ids[first]);
+        rows.subspan(first, std::min(kRowsPerTask, rows.size() - first)),
+        &cluster_ids[first]);
   });
   return cluster_ids;
 }

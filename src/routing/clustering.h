@@ -39,7 +39,8 @@ class Clustering {
   Clustering(Metric metric, MatrixView vectors, Executor& executor)
       : metric_(metric), vectors_(vectors), executor_(executor) {}
 
-  // Returns the index of the nearest centroid for each of `rows`.
+  // Returns the index of the nearest centroid for each of `rows`, or of one
+  // that is nearly as near.
   std::vector<uint32_t> AssignRows(RowIndexes rows, MatrixView centroids) const;
 
   // Sets `centroid` to the mean of `rows`, or under kCosine to the direction of

@@ -14,18 +14,19 @@ namespace {
 
 // The fan-out of the initial tree: one block of the screen.
 constexpr size_t kBranchCount = kScreenBlockRows;
-constexpr size_t kRefinementIterations = 12;
+constexpr size_t kRefinementIterations = 16;
 // A centroid moves this multiple of the way to its mean, which halves the
 // iterations that a given quality needs. Convergence requires less than 2.
 constexpr double kOverRelaxation = 1.8;
 // The rows of this many consecutive lists share their candidate centroids: the
 // kNeighborCount nearest of each of these lists.
 constexpr size_t kGroupLists = 16;
-constexpr size_t kNeighborCount = 64;
+constexpr size_t kNeighborCount = 96;
 // A list with under 1 / this of the mean row count is moved to a large list.
 constexpr size_t kSmallListDivisor = 4;
-// Moved lists need this many iterations to converge.
-constexpr size_t kIterationsWithoutRepair = 2;
+// Small lists are moved, and candidates chosen, once in this many iterations.
+constexpr size_t kIterationsPerRound = 4;
+static_assert(kRefinementIterations % kIterationsPerRound == 0);
 
 // Initializes by a tree of small k-means problems, then runs Lloyd iterations
 // in which a row considers only the centroids around its current one.
@@ -41,7 +42,8 @@ class Trainer {
         clustering_(metric, sample, executor),
         all_rows_(ListAllRows(sample.GetRowCount())),
         list_ids_(sample.GetRowCount()),
-        centroids_(list_count * sample.dimension) {}
+        centroids_(list_count * sample.dimension),
+        candidates_((list_count + kGroupLists - 1) / kGroupLists) {}
 
   std::vector<float> TrainCentroids() {
     InitializeLists(all_rows_, 0, list_count_);
@@ -55,7 +57,10 @@ class Trainer {
                      GetCentroid(list));
       });
       if (remaining == 0) break;
-      if (remaining > kIterationsWithoutRepair) RepairSmallLists(lists);
+      if (remaining % kIterationsPerRound == 0) {
+        RepairSmallLists(lists);
+        ChooseCandidates();
+      }
       ReassignRows(lists);
     }
     return GatherRows(GetCentroids(),
@@ -151,18 +156,32 @@ class Trainer {
     }
   }
 
-  void ReassignRows(const ClusterPartition& lists) {
-    const ExactIndex index(metric_, GetCentroids());
-    const size_t group_count = (list_count_ + kGroupLists - 1) / kGroupLists;
-    ParallelFor(executor_, group_count, [&](size_t group) {
+  // Calls `body(first list, list count, candidates)` for each group.
+  template <typename Body>
+  void VisitGroups(const Body& body) {
+    ParallelFor(executor_, candidates_.size(), [&](size_t group) {
       const size_t first = group * kGroupLists;
-      const size_t count = std::min(kGroupLists, list_count_ - first);
-      std::vector<ListId> candidates =
-          index.FindNearestRows(GetCentroids().GetRows(first, count),
-                                std::min(kNeighborCount, list_count_));
-      std::ranges::sort(candidates);
-      candidates.erase(std::ranges::unique(candidates).begin(),
-                       candidates.end());
+      body(first, std::min(kGroupLists, list_count_ - first),
+           candidates_[group]);
+    });
+  }
+
+  void ChooseCandidates() {
+    const ExactIndex index(metric_, GetCentroids());
+    VisitGroups(
+        [&](size_t first, size_t count, std::vector<ListId>& candidates) {
+          std::vector<ListId> neighbors =
+              index.FindNearestRows(GetCentroids().GetRows(first, count),
+                                    std::min(kNeighborCount, list_count_));
+          std::ranges::sort(neighbors);
+          candidates.assign(neighbors.begin(),
+                            std::ranges::unique(neighbors).begin());
+        });
+  }
+
+  void ReassignRows(const ClusterPartition& lists) {
+    VisitGroups([&](size_t first, size_t count,
+                    const std::vector<ListId>& candidates) {
       const std::vector<float> values = GatherRows(GetCentroids(), candidates);
       const RowIndexes rows = lists.GetRows(first, count);
       const std::vector<uint32_t> nearest =
@@ -182,6 +201,7 @@ class Trainer {
   const std::vector<uint32_t> all_rows_;
   std::vector<ListId> list_ids_;  // Per sample row.
   std::vector<float> centroids_;
+  std::vector<std::vector<ListId>> candidates_;  // Per group of lists.
 };
 
 }  // namespace

@@ -9,7 +9,7 @@
 
 #include "base/types.h"
 #include "kernels/matrix.h"
-#include "kernels/row_filter.h"
+#include "kernels/projection_filter.h"
 #include "kernels/screen_codes.h"
 
 namespace sivf {
@@ -67,7 +67,7 @@ class TailChunk {
     return {{values_.get(), row_count * dimension_}, dimension_};
   }
 
-  // Builds the row filter unless another call has begun to, and returns
+  // Builds the projection filter unless another call has begun to, and returns
   // whether this call did. Requires a snapshot in which the chunk is full.
   bool BuildFilter() const {
     if (is_filter_claimed_.test() || is_filter_claimed_.test_and_set()) {

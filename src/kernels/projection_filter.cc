@@ -1,4 +1,4 @@
-#include "kernels/row_filter.h"
+#include "kernels/projection_filter.h"
 
 #include <algorithm>
 #include <array>
@@ -11,7 +11,7 @@
 namespace sivf {
 namespace {
 
-// journal/row-filter.md has the measurements behind these constants.
+// journal/projection-filter.md has the measurements behind these constants.
 constexpr size_t kMinRowCount = 2048;
 constexpr size_t kMinDimension = 2 * kProjectionDimensionStep;
 constexpr size_t kDimensionsPerCode = 4;

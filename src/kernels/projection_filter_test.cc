@@ -1,4 +1,4 @@
-#include "kernels/row_filter.h"
+#include "kernels/projection_filter.h"
 
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
@@ -53,7 +53,7 @@ FilterCounts CheckFilter(Metric metric, MatrixView rows, MatrixView queries) {
 
 // The projection keeps the whole distance of low-rank rows, so only the margins
 // separate the bound from the separation.
-TEST(RowFilterTest, KeepsEveryRowAtItsOwnSeparation) {
+TEST(ProjectionFilterTest, KeepsEveryRowAtItsOwnSeparation) {
   for (int i = 0; i < static_cast<int>(Distribution::kCount); ++i) {
     for (const size_t dimension : {67, 256}) {
       const std::vector<float> values = GenerateLowRankRows(
@@ -71,7 +71,7 @@ TEST(RowFilterTest, KeepsEveryRowAtItsOwnSeparation) {
   }
 }
 
-TEST(RowFilterTest, DiscardsMostRowsDespiteLargeOffset) {
+TEST(ProjectionFilterTest, DiscardsMostRowsDespiteLargeOffset) {
   constexpr size_t kDimension = 64;
   const std::vector<float> values = GenerateLowRankRows(
       Distribution::kLargeOffset, kRowCount, kDimension, /*seed=*/1);
@@ -96,7 +96,8 @@ void ExpectBruteForceResults(Metric metric, const RowBatch& rows,
   });
 }
 
-TEST(RowFilterTest, IndexMatchesBruteForceWhenOnlySomeQueriesKeepFewRows) {
+TEST(ProjectionFilterTest,
+     IndexMatchesBruteForceWhenOnlySomeQueriesKeepFewRows) {
   constexpr size_t kDimension = 64;
   constexpr size_t kQueryCount = 147;  // More than one pass.
   RowBatch rows = {
@@ -116,7 +117,7 @@ TEST(RowFilterTest, IndexMatchesBruteForceWhenOnlySomeQueriesKeepFewRows) {
   }
 }
 
-RC_GTEST_PROP(RowFilterTest, IndexMatchesBruteForceWithOutliers, ()) {
+RC_GTEST_PROP(ProjectionFilterTest, IndexMatchesBruteForceWithOutliers, ()) {
   const SearchProblem problem =
       GenerateSearchProblem(kRowCount + 64, kRowCount, {64, 67});
   ExpectBruteForceResults(problem.metric, problem.rows, problem.GetQueries(),

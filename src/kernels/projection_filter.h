@@ -18,12 +18,6 @@
 
 namespace sivf {
 
-struct ScreenedRow {
-  uint32_t index;
-  float score;
-  float radius;
-};
-
 // The projections of fixed rows in int8 with one scale, and their screen codes
 // in row-major order. Covers the complete blocks. Thread-safe.
 class ProjectionFilter {
