@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cstdlib>
 #include <iostream>
 #include <optional>
 #include <set>
@@ -11,6 +10,7 @@
 #include "base/test_support.h"
 #include "log/configuration.h"
 #include "log/log_test_cluster.h"
+#include "simulation/seed_range.h"
 
 namespace sivf {
 namespace {
@@ -39,7 +39,7 @@ class FaultRun {
         cluster_(seed, /*node_count=*/3 + seed % 3, kSmallLogOptions),
         random_(cluster_.GetRandom()),
         disk_images_(cluster_.GetNodeCount()) {
-    if (is_verbose) SetMinimumSeverity(Severity::kInfo);
+    SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
   }
 
   // Returns the number of simulated events.
@@ -373,24 +373,12 @@ class FaultRun {
   proto::LogEpochRecord lost_record_;  // By the last regression of the store.
 };
 
-uint64_t GetEnvironmentNumber(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
-  uint64_t value = default_value;
-  EXPECT_TRUE(text == nullptr || absl::SimpleAtoi(text, &value))
-      << name << " is \"" << text << "\", expected a number";
-  return value;
-}
-
 TEST(LogSimulationTest, UpholdsInvariantsUnderRandomFaults) {
-  const uint64_t first_seed = GetEnvironmentNumber("SIVF_FIRST_SEED", 0);
-  const uint64_t seed_count =
-      GetEnvironmentNumber("SIVF_SEED_COUNT", kDefaultSeedCount);
   Coverage coverage;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    FaultRun(seed, /*is_verbose=*/seed_count == 1, coverage).Run();
-    ASSERT_FALSE(HasFailure())
-        << "replay with SIVF_FIRST_SEED=" << seed << " SIVF_SEED_COUNT=1";
-  }
+  const uint64_t seed_count =
+      RunSeeds(kDefaultSeedCount, [&](uint64_t seed, bool is_verbose) {
+        FaultRun(seed, is_verbose, coverage).Run();
+      });
   for (const auto& [name, count] : std::map<std::string_view, size_t>{
            {"acknowledged appends", coverage.acknowledged_count},
            {"refused appends", coverage.refused_count},

@@ -3,8 +3,8 @@
 // prints its faults and the nodes' messages.
 
 #include <iostream>
+#include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +12,7 @@
 #include "base/test_support.h"
 #include "metadata/manifest.h"
 #include "node/simulated_clients.h"
+#include "node/simulated_files.h"
 #include "simulation/seed_range.h"
 
 namespace sivf {
@@ -22,19 +23,38 @@ constexpr int kFaultCount = 10;
 constexpr Duration kRepairDelay = 3s;
 constexpr Duration kRecoveryTimeout = 10min;
 
-NodeOptions MakeNodeOptions() {
+// A few dozen writes cause checkpoints and trimming.
+constexpr LogOptions kSmallLogOptions{.retained_bytes = 2000,
+                                      .max_retained_bytes = 50'000,
+                                      .batch_bytes = 1000,
+                                      .checkpoint_chunk_bytes = 1000,
+                                      .file_bytes = 4000};
+
+NodeOptions MakeNodeOptions(uint64_t seed) {
   NodeOptions options;
+  if (seed % 2 == 1) options.log = kSmallLogOptions;
   options.controller.repair_delay = kRepairDelay;
   options.worker.scrub_period = 5s;
   return options;
 }
 
+// How often the runs reached the states that the checks depend on.
+struct Coverage {
+  SimulatedClients::Counts clients;
+  size_t replaced_node_count = 0;
+  size_t corrupt_file_count = 0;
+  size_t checkpoint_count = 0;
+  size_t automatic_flush_count = 0;
+};
+
 class ClusterFaultRun {
  public:
-  ClusterFaultRun(uint64_t seed, SimulatedClients::Counts& counts)
-      : nodes_(seed, 3 + (seed % 3), MakeNodeOptions()),
+  ClusterFaultRun(uint64_t seed, Coverage& coverage)
+      : coverage_(coverage),
+        has_operator_(seed % 7 != 0),
+        nodes_(seed, 3 + (seed % 3), MakeNodeOptions(seed)),
         random_(nodes_.GetRandom()),
-        clients_(nodes_, counts),
+        clients_(nodes_, coverage.clients),
         disk_images_(nodes_.GetNodeCount()) {}
 
   // Destroys the clients' tasks before the clients.
@@ -43,16 +63,19 @@ class ClusterFaultRun {
   // Returns the number of events, which identifies the execution.
   uint64_t Run() {
     CreateCollection();
-    clients_.StartClients();
+    clients_.StartClients(has_operator_);
+    // The faults then surround the first automatic flush.
+    if (!has_operator_) nodes_.RunFor(25s);
     for (int i = 0; i < kFaultCount; ++i) {
       nodes_.RunFor(random_.GenerateDuration({10ms, 2500ms}));
       InjectFault(random_.GenerateIndex(nodes_.GetNodeCount()));
     }
     nodes_.RunFor(1s);
-    HealFaults();
+    AwaitRepair();
     CheckProgress();
     clients_.CheckHistory();
     if (!testing::Test::HasFailure()) CheckFiles();
+    RecordCoverage();
     return nodes_.GetEventCount();
   }
 
@@ -79,7 +102,8 @@ class ClusterFaultRun {
   }
 
   void InjectFault(size_t node) {
-    switch (random_.GenerateIndex(14)) {
+    if (node == lost_node_) return;
+    switch (random_.GenerateIndex(16)) {
       case 0:
         ReportFault("crash", node);
         nodes_.CrashNode(node, ChooseCrashMode());
@@ -92,7 +116,7 @@ class ClusterFaultRun {
       case 2:
         ReportFault("restart all", node);
         for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
-          nodes_.RestartNode(i, ChooseCrashMode());
+          if (i != lost_node_) nodes_.RestartNode(i, ChooseCrashMode());
         }
         break;
       case 3:
@@ -112,6 +136,7 @@ class ClusterFaultRun {
       case 6:
         ReportFault("degrade the network", node);
         nodes_.GetNetwork().GetConditions() = {.delay = {50us, 20ms},
+                                               .loss_probability = 0.02,
                                                .duplication_probability = 0.05,
                                                .long_delay_probability = 0.02};
         break;
@@ -127,6 +152,12 @@ class ClusterFaultRun {
       case 9:
         DamageDisk(node);
         break;
+      case 10:
+        CorruptFiles(node);
+        break;
+      case 11:
+        LoseNode(node);
+        break;
       default:
         ReportFault("heal", node);
         HealFaults();
@@ -134,12 +165,75 @@ class ClusterFaultRun {
   }
 
   // Two copies survive one damaged disk, so each damage awaits the last repair.
-  void DamageDisk(size_t node) {
-    if (has_damaged_disk_) {
-      HealFaults();
-      ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout)) << DescribeNodes();
+  void BeginDamage() {
+    if (std::exchange(has_damaged_disk_, true)) AwaitRepair();
+  }
+
+  void AwaitRepair() {
+    HealFaults();
+    if (lost_node_.has_value()) ReplaceLostNode();
+    ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout)) << DescribeNodes();
+    // Readiness does not cover a corruption that only scrubbing finds.
+    if (const auto node = std::exchange(corrupt_node_, std::nullopt)) {
+      WaitUntil("the corrupt files are repaired", [&] {
+        return AuditFiles(nodes_, *node, GetManifest(*node)).missing_count == 0;
+      });
     }
+  }
+
+  // Inverts a byte in about half of the files. The log reads its files only at
+  // a start, so they are corrupted only together with a restart.
+  void CorruptFiles(size_t node) {
+    BeginDamage();
+    const bool restarts = random_.GenerateBool();
+    ReportFault(restarts ? "corrupt and restart" : "corrupt", node);
+    corrupt_node_ = node;
+    if (restarts) nodes_.CrashNode(node);
+    MemoryFileSystem& disk = nodes_.GetFileSystem(node);
+    for (const auto& [path, bytes] : disk.SaveImage()) {
+      const bool is_eligible = path.starts_with("/data/files/") ||
+                               (restarts && path.starts_with("/data/logs/"));
+      if (!is_eligible || !bytes || bytes->empty() || random_.GenerateBool()) {
+        continue;
+      }
+      EXPECT_OK(disk.CorruptByte(path, random_.GenerateIndex(bytes->size())));
+      ++coverage_.corrupt_file_count;
+    }
+    if (restarts) nodes_.StartNode(node);
+  }
+
+  // The node stays down until the others have taken over all of its data.
+  void LoseNode(size_t node) {
+    if (nodes_.GetNodeCount() <= kLogReplicaCount) return;
+    // A lost replica cannot vote, so the others must have recovered.
+    AwaitRepair();
     has_damaged_disk_ = true;
+    ReportFault("lose", node);
+    lost_node_ = node;
+    nodes_.CrashNode(node);
+    nodes_.GetFileSystem(node).Wipe();
+  }
+
+  void ReplaceLostNode() {
+    const NodeId lost_id = SimulatedNodes::GetNodeId(*lost_node_);
+    const size_t observer = (*lost_node_ + 1) % nodes_.GetNodeCount();
+    WaitUntil("the data of " + lost_id + " has moved", [&] {
+      if (!nodes_.GetService(observer).CheckReadiness().ok()) return false;
+      const LogStatus log =
+          GetOnlyCollection(nodes_, observer).GetLog().GetStatus();
+      return log.is_stable &&
+             std::ranges::count(log.replica_node_ids, lost_id) == 0 &&
+             std::ranges::none_of(GetManifest(observer).segments(),
+                                  [&](const auto& segment) {
+                                    return IsHolder(segment, lost_id);
+                                  });
+    });
+    ++coverage_.replaced_node_count;
+    nodes_.StartNode(*std::exchange(lost_node_, std::nullopt));
+  }
+
+  void DamageDisk(size_t node) {
+    BeginDamage();
     const bool is_wipe = random_.GenerateBool();
     ReportFault(is_wipe ? "wipe" : "roll back", node);
     nodes_.CrashNode(node);
@@ -156,7 +250,7 @@ class ClusterFaultRun {
       nodes_.GetFileSystem(i).SetDiskFull(false);
       nodes_.GetFileSystem(i).SetSyncFailing(false);
       nodes_.ResumeNode(i);
-      if (!nodes_.IsRunning(i)) nodes_.StartNode(i);
+      if (!nodes_.IsRunning(i) && i != lost_node_) nodes_.StartNode(i);
     }
   }
 
@@ -174,71 +268,79 @@ class ClusterFaultRun {
   std::string DescribeNodes() {
     std::string text;
     for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+      if (!nodes_.IsRunning(i)) continue;
       absl::StrAppendFormat(&text, "n%d: %s\n", i,
                             nodes_.GetService(i).CheckReadiness().ToString());
     }
-    return text + GetManifest().ShortDebugString();
+    return text + GetManifest(lost_node_ == 0 ? 1 : 0).ShortDebugString();
   }
 
-  const proto::Manifest& GetManifest() {
-    return *nodes_.GetNode(0)
-                .GetRegistry()
-                .GetCollections()
-                .begin()
-                ->second->GetLatestSnapshot()
-                .manifest;
+  const proto::Manifest& GetManifest(size_t node) {
+    return *GetOnlyCollection(nodes_, node).GetLatestSnapshot().manifest;
   }
 
-  // Returns whether the node stores as many files as the manifest assigns to
-  // it.
-  bool HasExactlyAssignedFiles(size_t node) {
-    size_t expected_count = GetManifest().models_size();
-    for (const proto::SegmentInfo& segment : GetManifest().segments()) {
-      if (IsHolder(segment, SimulatedNodes::GetNodeId(node))) {
-        expected_count += segment.has_delete_bitmap() ? 2 : 1;
-      }
+  // For conditions that are too expensive to evaluate after every event.
+  void WaitUntil(std::string_view description,
+                 absl::FunctionRef<bool()> condition) {
+    const MonotonicTime deadline = nodes_.GetTime() + kRecoveryTimeout;
+    while (!condition()) {
+      ASSERT_LT(nodes_.GetTime(), deadline)
+          << "timed out until " << description << '\n'
+          << DescribeNodes();
+      nodes_.RunFor(500ms);
     }
-    size_t file_count = 0;
-    for (const auto& [path, bytes] : nodes_.GetFileSystem(node).SaveImage()) {
-      if (bytes.has_value() && path.starts_with("/data/files/")) ++file_count;
-    }
-    return file_count == expected_count;
   }
 
   // A lost reply leaves an import without a client, which takes minutes to
   // expire.
   void CheckFiles() {
-    const MonotonicTime deadline = nodes_.GetTime() + kRecoveryTimeout;
     for (size_t node = 0; node < nodes_.GetNodeCount(); ++node) {
-      while (!HasExactlyAssignedFiles(node)) {
-        ASSERT_LT(nodes_.GetTime(), deadline)
-            << "n" << node << " has missing or orphan files\n"
-            << GetManifest().DebugString();
-        nodes_.RunFor(2s);
-      }
+      WaitUntil(absl::StrFormat("n%d has exactly its files", node), [&] {
+        const FileAudit audit = AuditFiles(nodes_, node, GetManifest(node));
+        return audit.missing_count == 0 && audit.unassigned_count == 0;
+      });
     }
   }
 
+  void RecordCoverage() {
+    if (!has_operator_ && GetManifest(0).flushed_index() > 0) {
+      ++coverage_.automatic_flush_count;
+    }
+    for (const auto& [path, bytes] : nodes_.GetFileSystem(0).SaveImage()) {
+      if (path.ends_with("/checkpoint")) ++coverage_.checkpoint_count;
+    }
+  }
+
+  Coverage& coverage_;
+  const bool has_operator_;
   SimulatedNodes nodes_;
   Random& random_;
   SimulatedClients clients_;
   std::vector<MemoryFileSystem::Image> disk_images_;
   bool has_damaged_disk_ = false;
+  std::optional<size_t> corrupt_node_;
+  std::optional<size_t> lost_node_;
 };
 
 TEST(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
-  SimulatedClients::Counts counts;
+  Coverage coverage;
   const uint64_t seed_count =
       RunSeeds(kDefaultSeedCount, [&](uint64_t seed, bool is_verbose) {
         SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
-        ClusterFaultRun(seed, counts).Run();
+        ClusterFaultRun(seed, coverage).Run();
       });
-  for (const auto& [name, count] :
-       {std::pair("writes", counts.write_count),
-        std::pair("imports", counts.import_count),
-        std::pair("complete reads", counts.read_count),
-        std::pair("partial reads", counts.partial_read_count),
-        std::pair("jobs", counts.job_count)}) {
+  const SimulatedClients::Counts& counts = coverage.clients;
+  for (const auto& [name, count] : std::map<std::string_view, size_t>{
+           {"writes", counts.write_count},
+           {"imports", counts.import_count},
+           {"complete reads", counts.read_count},
+           {"partial reads", counts.partial_read_count},
+           {"audited partial reads", counts.audited_partial_read_count},
+           {"jobs", counts.job_count},
+           {"replaced nodes", coverage.replaced_node_count},
+           {"corrupt files", coverage.corrupt_file_count},
+           {"checkpoints", coverage.checkpoint_count},
+           {"automatic flushes", coverage.automatic_flush_count}}) {
     std::cout << name << ": " << count << '\n';
     EXPECT_TRUE(count > 0 || seed_count < kDefaultSeedCount) << "no " << name;
   }
@@ -246,10 +348,10 @@ TEST(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
 
 TEST(ClusterSimulationTest, ReplaysSeedIdentically) {
   SetMinimumSeverity(Severity::kFatal);
-  SimulatedClients::Counts counts;
+  Coverage coverage;
   for (uint64_t seed = 0; seed < 10; ++seed) {
-    EXPECT_EQ(ClusterFaultRun(seed, counts).Run(),
-              ClusterFaultRun(seed, counts).Run())
+    EXPECT_EQ(ClusterFaultRun(seed, coverage).Run(),
+              ClusterFaultRun(seed, coverage).Run())
         << "seed=" << seed;
   }
 }

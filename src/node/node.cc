@@ -26,12 +26,17 @@ Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>> FindNeighbors(
   co_return neighbors;
 }
 
+LogOptions MakeLogOptions(const NodeOptions& options) {
+  LogOptions log_options = options.log;
+  log_options.scrub_period = options.worker.scrub_period;
+  return log_options;
+}
+
 }  // namespace
 
 Node::Node(const NodeContext& context, const NodeOptions& options)
     : directory_(ClusterDirectory::Start(context, options.registration)),
-      registry_(context, *directory_,
-                {.scrub_period = options.worker.scrub_period}),
+      registry_(context, *directory_, MakeLogOptions(options)),
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
       coordinator_(context, *directory_, registry_, *worker_,
                    std::bind_front(&Worker::CheckReadiness, worker_.get()),

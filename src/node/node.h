@@ -13,6 +13,7 @@ namespace sivf {
 
 struct NodeOptions {
   proto::NodeRegistration registration;
+  LogOptions log;  // Except `scrub_period`, which is the worker's.
   CoordinatorOptions coordinator;
   WorkerOptions worker;
   ControllerOptions controller;

@@ -15,10 +15,12 @@
 #include <map>
 #include <numeric>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "base/async.h"
+#include "node/simulated_files.h"
 #include "node/simulated_nodes.h"
 
 namespace sivf {
@@ -38,18 +40,20 @@ class SimulatedClients {
     size_t import_count = 0;
     size_t read_count = 0;
     size_t partial_read_count = 0;
+    size_t audited_partial_read_count = 0;
     size_t job_count = 0;
   };
 
   SimulatedClients(SimulatedNodes& nodes, Counts& counts)
       : nodes_(nodes), loop_(nodes.GetLoop()), counts_(counts) {}
 
-  void StartClients() {
+  // Without an operator, only the controller schedules maintenance.
+  void StartClients(bool has_operator) {
     for (size_t writer = 0; writer < kWriterCount; ++writer) {
       StartClient(RunWriter(writer));
       StartClient(RunReader());
     }
-    StartClient(RunOperator());
+    if (has_operator) StartClient(RunOperator());
   }
 
   // Each client ends once its current write or job has a definite outcome.
@@ -74,6 +78,10 @@ class SimulatedClients {
     }
     read.is_partial = !result.missing_segment_ids.empty();
     EXPECT_TRUE(options.allow_partial || !read.is_partial);
+    if (read.is_partial && options.probe_count == kMaxListCount) {
+      read.missing_rows = FindRows(node_index, result.missing_segment_ids);
+      counts_.audited_partial_read_count += read.missing_rows ? 1 : 0;
+    }
     if (!read.is_partial) {
       EXPECT_EQ(
           snapshots_.emplace(result.snapshot_version, read.rows).first->second,
@@ -98,6 +106,10 @@ class SimulatedClients {
 
  private:
   static constexpr Duration kClientTimeout = 1500ms;
+  // Enough changes to make the controller fold them into delete bitmaps.
+  static constexpr RowId kBulkDeleteRowCount = 1000;
+
+  using RowSet = std::set<std::pair<const RowId, size_t>>;
 
   struct Write {
     MonotonicTime start_time;
@@ -110,6 +122,8 @@ class SimulatedClients {
     MonotonicTime end_time;
     bool is_partial = false;
     RowVersions rows;
+    // Of a partial read of all lists: the rows of the segments that it names.
+    std::optional<RowSet> missing_rows;
   };
 
   template <typename T>
@@ -131,6 +145,31 @@ class SimulatedClients {
     reads_.push_back(std::move(read));
   }
 
+  std::optional<RowSet> FindRows(size_t node_index,
+                                 const std::vector<SegmentId>& segment_ids) {
+    if (!nodes_.IsRunning(node_index)) return std::nullopt;
+    RowSet found;
+    for (const SegmentId segment_id : segment_ids) {
+      const auto rows = FindStoredRows(nodes_, node_index, segment_id);
+      if (!rows.has_value()) return std::nullopt;
+      for (size_t i = 0; i < rows->ids.size(); ++i) {
+        found.emplace(rows->ids[i], rows->GetVectors().GetRow(i)[1]);
+      }
+    }
+    return found;
+  }
+
+  // Returns whether `read` may see `seen` of a writer whose rows are `state`.
+  static bool IsConsistent(const Read& read, const RowVersions& seen,
+                           const RowVersions& state) {
+    if (!read.is_partial) return state == seen;
+    return std::ranges::includes(state, seen) &&
+           std::ranges::all_of(state, [&](const auto& row) {
+             return seen.contains(row.first) || !read.missing_rows ||
+                    read.missing_rows->contains(row);
+           });
+  }
+
   bool IsExplained(const Read& read, size_t writer) const {
     const RowVersions seen(
         read.rows.lower_bound(writer * kRowsPerWriter),
@@ -140,10 +179,7 @@ class SimulatedClients {
       const bool is_outdated =
           i + 1 < writes.size() && writes[i + 1].end_time < read.start_time;
       if (is_outdated || writes[i].start_time > read.end_time) continue;
-      if (read.is_partial ? std::ranges::includes(writes[i].rows, seen)
-                          : writes[i].rows == seen) {
-        return true;
-      }
+      if (IsConsistent(read, seen, writes[i].rows)) return true;
     }
     return false;
   }
@@ -240,6 +276,11 @@ class SimulatedClients {
         write.rows[id] = version;
         if (is_delete) write.rows.erase(id);
       }
+      if (is_delete && random.GenerateBool(0.03)) {
+        for (RowId i = 0; i < kBulkDeleteRowCount; ++i) {
+          rows.ids.push_back((kWriterCount * kRowsPerWriter) + i);
+        }
+      }
       writes.push_back(write);
 
       if (is_import && !co_await ImportRows(rows)) {
@@ -289,11 +330,12 @@ class SimulatedClients {
         co_await GetAllRows(ChooseNode());
       } else {
         co_await SearchAllRows(
-            ChooseNode(), {.probe_count = 1,
-                           .timeout = 300ms,
-                           .allow_partial = random.GenerateBool(),
-                           .force_per_segment_routing = random.GenerateBool(),
-                           .is_exact = random.GenerateBool()});
+            ChooseNode(),
+            {.probe_count = random.GenerateBool() ? 1 : uint32_t{kMaxListCount},
+             .timeout = 300ms,
+             .allow_partial = random.GenerateBool(),
+             .force_per_segment_routing = random.GenerateBool(),
+             .is_exact = random.GenerateBool()});
       }
       co_await SleepUpTo(500ms);
     }

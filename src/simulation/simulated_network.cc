@@ -1,6 +1,14 @@
 #include "simulation/simulated_network.h"
 
 namespace sivf {
+namespace {
+
+// The defaults of TcpTransportOptions.
+Duration GetSilenceTimeout(TrafficClass traffic_class) {
+  return traffic_class == TrafficClass::kBulk ? 10s : 3s;
+}
+
+}  // namespace
 
 std::vector<Duration> SimulatedNetwork::DrawDelays(const NodeId& source,
                                                    const NodeId& target) {
@@ -23,6 +31,17 @@ std::vector<Duration> SimulatedNetwork::DrawDelays(const NodeId& source,
 }
 
 struct SimulatedTransport::Request {
+  // Runs when no message, handler or callback can complete the call any more.
+  ~Request() {
+    if (has_response) return;
+    caller_loop.StartTimer(
+        caller_loop.GetTime() + silence_timeout,
+        [calls = caller_calls, id = call_id, node_id = target] {
+          calls->CompleteCall(id, absl::UnavailableError(absl::StrFormat(
+                                      "node %s is silent", node_id)));
+        });
+  }
+
   SimulatedNetwork& network;
   NodeId source;
   NodeId target;
@@ -32,6 +51,8 @@ struct SimulatedTransport::Request {
   SimulatedEventLoop& caller_loop;
   PendingCalls* caller_calls;  // Valid until `caller_loop` is terminated.
   PendingCalls::CallId call_id;
+  Duration silence_timeout;
+  mutable bool has_response = false;
 };
 
 SimulatedTransport::SimulatedTransport(SimulatedNetwork& network,
@@ -51,16 +72,17 @@ void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
   ++network_.call_count_;
   PendingCalls& calls =
       pending_calls_.try_emplace(node_id, loop_, node_id).first->second;
-  const auto message = std::make_shared<const Request>(
-      Request{.network = network_,
-              .source = node_id_,
-              .target = node_id,
-              .method_id = method.id,
-              .bytes = std::move(request),
-              .timeout = ComputeCallTimeout(loop_.GetTime(), deadline),
-              .caller_loop = loop_,
-              .caller_calls = &calls,
-              .call_id = calls.AddCall(deadline, std::move(callback))});
+  const std::shared_ptr<const Request> message(
+      new Request{.network = network_,
+                  .source = node_id_,
+                  .target = node_id,
+                  .method_id = method.id,
+                  .bytes = std::move(request),
+                  .timeout = ComputeCallTimeout(loop_.GetTime(), deadline),
+                  .caller_loop = loop_,
+                  .caller_calls = &calls,
+                  .call_id = calls.AddCall(deadline, std::move(callback)),
+                  .silence_timeout = GetSilenceTimeout(method.traffic_class)});
   for (const Duration delay : network_.DrawDelays(node_id_, node_id)) {
     network_.simulator_.ScheduleAfter(delay,
                                       [message] { DeliverRequest(message); });
@@ -94,6 +116,7 @@ void SimulatedTransport::SendResponse(
     const Request& request, const absl::StatusOr<std::string>& response) {
   for (const Duration delay :
        request.network.DrawDelays(request.target, request.source)) {
+    request.has_response = true;
     request.caller_loop.StartTimer(
         request.caller_loop.GetTime() + delay,
         [calls = request.caller_calls, call_id = request.call_id,

@@ -54,8 +54,9 @@ class SimulatedNetwork {
 };
 
 // The transport of one process. Reaches every node without SetAddress. A call
-// to a node that is down either fails with Unavailable or times out. A delayed
-// request may reach a later process of its target.
+// whose request, response or target process is lost fails with Unavailable
+// after the silence timeout of TcpTransport, unless it times out first. A
+// delayed request may reach a later process of its target.
 class SimulatedTransport final : public Transport {
  public:
   // Terminate `loop` before destroying the transport.

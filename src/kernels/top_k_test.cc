@@ -1,0 +1,39 @@
+#include "kernels/top_k.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <utility>
+
+namespace sivf {
+namespace {
+
+// The keys have few values, so that most of the order depends on the IDs.
+RC_GTEST_PROP(TopKTest, MergeOfAnyPartitionEqualsTheGlobalSelection,
+              (const std::vector<std::vector<uint8_t>>& partition_keys)) {
+  const size_t k = *rc::gen::inRange<size_t>(1, 40);
+  std::vector<Candidate> expected;
+  TopK merged(k);
+  for (const std::vector<uint8_t>& keys : partition_keys) {
+    TopK partition(k);
+    for (const uint8_t key : keys) {
+      // An odd multiplier permutes the IDs.
+      const RowId id = expected.size() * 0x9e3779b97f4a7c15;
+      expected.push_back({.key = static_cast<double>(key % 8), .id = id});
+      if (expected.back().key <= merged.GetThreshold()) {
+        partition.Offer(expected.back());
+      }
+    }
+    for (const Candidate& kept : std::move(partition).TakeSorted()) {
+      merged.Offer(kept);
+    }
+  }
+  std::ranges::sort(expected, {}, [](const Candidate& candidate) {
+    return std::pair(candidate.key, candidate.id);
+  });
+  expected.resize(std::min(k, expected.size()));
+  RC_ASSERT(std::move(merged).TakeSorted() == expected);
+}
+
+}  // namespace
+}  // namespace sivf

@@ -1,0 +1,61 @@
+// See journal/restart-fence.md.
+
+#include "node/maintained_collection.h"
+#include "node/simulated_files.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kNodeCount = 5;
+
+// Wipes a node `delay` after the start of a flush, while the controller is
+// paused with the confirmations that it has received. Returns whether the node
+// became ready before the commit, and the commit names it as a holder.
+bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
+  MaintainedCollection collection({.node_count = kNodeCount});
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t controller_index = collection.FindController().value();
+  if (node_index == controller_index) return false;
+  collection.UpsertRows(0, 20);
+  EXPECT_OK(collection.Call(&Service::StartCompaction,
+                            MaintainedCollection::kName, false));
+  nodes.RunFor(delay);
+
+  nodes.PauseNode(controller_index);
+  nodes.CrashNode(node_index);
+  nodes.GetFileSystem(node_index).Wipe();
+  nodes.StartNode(node_index);
+  const auto get_manifest = [&]() -> const proto::Manifest& {
+    return *GetOnlyCollection(nodes, node_index).GetLatestSnapshot().manifest;
+  };
+  const auto is_ready = [&] {
+    return nodes.GetService(node_index).CheckReadiness().ok();
+  };
+  const auto is_committed = [&] { return get_manifest().segments_size() > 0; };
+  if (!nodes.RunUntil(is_ready, 1s) || is_committed()) return false;
+
+  nodes.ResumeNode(controller_index);
+  EXPECT_TRUE(nodes.RunUntil(is_committed, 5min));
+  const auto files = ReadWorkerFiles(nodes, node_index);
+  return std::ranges::any_of(
+      get_manifest().segments(), [&](const proto::SegmentInfo& segment) {
+        if (!IsHolder(segment, nodes.GetNodeId(node_index))) return false;
+        EXPECT_TRUE(files.contains(GetFileKey(segment.file()).GetFileName()))
+            << "n" << node_index << " was wiped after " << delay / 1ms
+            << " ms, and lacks the file that the commit assigns to it";
+        return true;
+      });
+}
+
+TEST(RestartFenceTest, CommitCountsNoFileThatAReadyNodeHasLost) {
+  size_t checked_count = 0;
+  for (size_t node_index = 0; node_index < kNodeCount; ++node_index) {
+    for (Duration delay = 0ms; delay < 300ms && !HasFailure(); delay += 3ms) {
+      checked_count += WipeNodeDuringFlush(node_index, delay) ? 1 : 0;
+    }
+  }
+  EXPECT_GT(checked_count, 0);
+}
+
+}  // namespace
+}  // namespace sivf

@@ -1,0 +1,111 @@
+// Test support: compares the disks of simulated nodes with a manifest.
+
+#pragma once
+
+#include <cstring>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "base/crc32c.h"
+#include "metadata/manifest.h"
+#include "node/simulated_nodes.h"
+#include "segment/section_table.h"
+#include "worker/file_key.h"
+
+namespace sivf {
+
+// Requires a running node with exactly one collection.
+inline Collection& GetOnlyCollection(SimulatedNodes& nodes, size_t node_index) {
+  const auto& collections =
+      nodes.GetNode(node_index).GetRegistry().GetCollections();
+  SIVF_CHECK(collections.size() == 1);
+  return *collections.begin()->second;
+}
+
+// Returns the contents of the worker's files by name.
+inline std::map<std::string, std::string> ReadWorkerFiles(SimulatedNodes& nodes,
+                                                          size_t node_index) {
+  std::map<std::string, std::string> files;
+  for (auto& [path, bytes] : nodes.GetFileSystem(node_index).SaveImage()) {
+    if (bytes.has_value() && path.starts_with("/data/files/")) {
+      files[Path(path).filename()] = *std::move(bytes);
+    }
+  }
+  return files;
+}
+
+// Removes `file` from `files`, and returns its contents if they are intact.
+inline std::optional<std::string> TakeIntactFile(
+    std::map<std::string, std::string>& files,
+    const proto::FileReference& file) {
+  auto entry = files.extract(GetFileKey(file).GetFileName());
+  if (!entry || ComputeCrc32c(entry.mapped()) != file.checksum()) {
+    return std::nullopt;
+  }
+  return std::move(entry.mapped());
+}
+
+struct FileAudit {
+  size_t missing_count = 0;  // Assigned files that are absent or corrupt.
+  size_t unassigned_count = 0;
+};
+
+inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
+                            const proto::Manifest& manifest) {
+  auto files = ReadWorkerFiles(nodes, node_index);
+  size_t missing_count = 0;
+  const auto expect_file = [&](const proto::FileReference& file) {
+    if (!TakeIntactFile(files, file)) ++missing_count;
+  };
+  for (const auto& model : manifest.models()) expect_file(model.file());
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    if (!IsHolder(segment, SimulatedNodes::GetNodeId(node_index))) continue;
+    expect_file(segment.file());
+    if (segment.has_delete_bitmap()) expect_file(segment.delete_bitmap());
+  }
+  return {missing_count, files.size()};
+}
+
+// Returns all rows of an intact segment file, including the deleted ones.
+inline RowBatch ParseStoredRows(const std::string& bytes) {
+  MemoryFileSystem file_system;
+  const auto file = *file_system.OpenFile("s", FileSystem::OpenMode::kCreate);
+  SIVF_CHECK(file->WriteAt(0, bytes).ok());
+  const SectionTable table = *SectionTable::Parse(*file, bytes);
+  RowBatch rows{.dimension = table.GetHeader().dimension};
+  const size_t record_bytes = GetRecordByteCount(rows.dimension);
+  std::vector<float> vector(rows.dimension);
+  for (std::string_view records =
+           *table.GetSection(SectionKind::kRecords, record_bytes, std::nullopt);
+       !records.empty(); records.remove_prefix(record_bytes)) {
+    RowId id = 0;
+    std::memcpy(&id, records.data(), sizeof(id));
+    std::memcpy(vector.data(), &records[sizeof(id)],
+                vector.size() * sizeof(float));
+    rows.AppendRow(id, vector);
+  }
+  return rows;
+}
+
+// Returns the stored rows of a segment that the running node `node_index`
+// knows, or nothing if no disk has an intact copy.
+inline std::optional<RowBatch> FindStoredRows(SimulatedNodes& nodes,
+                                              size_t node_index,
+                                              SegmentId segment_id) {
+  for (const auto& manifest :
+       GetOnlyCollection(nodes, node_index).GetRetainedManifests()) {
+    const proto::SegmentInfo* segment = FindSegment(*manifest, segment_id);
+    for (size_t i = 0; segment != nullptr && i < nodes.GetNodeCount(); ++i) {
+      auto files = ReadWorkerFiles(nodes, i);
+      if (const auto bytes = TakeIntactFile(files, segment->file())) {
+        return ParseStoredRows(*bytes);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace sivf
