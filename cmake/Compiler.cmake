@@ -12,10 +12,18 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
 add_link_options(-fuse-ld=lld-19)
 
 set(SIVF_SANITIZERS "" CACHE STRING "Value of -fsanitize; empty for none")
+option(SIVF_FUZZERS "Build the libFuzzer targets; requires a sanitizer")
 if(SIVF_SANITIZERS)
   add_compile_options(-fsanitize=${SIVF_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${SIVF_SANITIZERS})
 else()
   add_link_options(-static-libstdc++ -static-libgcc)
+endif()
+
+# The fuzz targets share the objects of the AddressSanitizer build. Edge
+# counters are cheap enough for its other tests; comparison tracing is not.
+if(SIVF_FUZZERS)
+  add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
 endif()

@@ -1,8 +1,11 @@
 include(GoogleTest)
 
+add_custom_target(fuzzers)
+
 # Defines the targets of the current directory from its file names:
 #   *_test.cc       the GoogleTest program <name>_test
 #   *_benchmark.cc  one program each, linked with Google Benchmark
+#   *_fuzzer.cc     one program each, linked with libFuzzer if SIVF_FUZZERS is on
 #   main.cc         left to the caller
 #   other *.cc      the library sivf_<name>
 function(sivf_add_module name)
@@ -10,7 +13,8 @@ function(sivf_add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
   file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
-  list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|/main)\\.cc$")
+  file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+  list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|_fuzzer|/main)\\.cc$")
 
   add_library(sivf_${name} STATIC ${sources})
   set_target_properties(sivf_${name} PROPERTIES LINKER_LANGUAGE CXX)
@@ -30,5 +34,21 @@ function(sivf_add_module name)
     add_executable(${program} ${source})
     target_link_libraries(${program} PRIVATE sivf_${name}
       ${argument_TEST_DEPENDS} benchmark::benchmark)
+  endforeach()
+
+  foreach(source IN LISTS fuzzer_sources)
+    cmake_path(GET source STEM program)
+    if(SIVF_FUZZERS)
+      add_executable(${program} ${source})
+      set_target_properties(${program} PROPERTIES
+        RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzzers)
+      target_link_options(${program} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzzers ${program})
+    else()
+      # Compiled only for clang-tidy.
+      add_library(${program} OBJECT EXCLUDE_FROM_ALL ${source})
+    endif()
+    target_link_libraries(${program} PRIVATE sivf_${name}
+      ${argument_TEST_DEPENDS} GTest::gmock)
   endforeach()
 endfunction()
