@@ -102,8 +102,12 @@ class ClusterFaultRun {
   }
 
   void InjectFault(size_t node) {
-    if (node == lost_node_) return;
-    switch (random_.GenerateIndex(16)) {
+    const size_t fault = random_.GenerateIndex(16);
+    // While a log replica is lost, the restart of another one leaves no
+    // recovered majority. The log then waits for an operator, as specified.
+    const bool stops_process = fault <= 2;
+    if (lost_node_ && (stops_process || node == lost_node_)) AwaitRepair();
+    switch (fault) {
       case 0:
         ReportFault("crash", node);
         nodes_.CrashNode(node, ChooseCrashMode());
@@ -116,7 +120,7 @@ class ClusterFaultRun {
       case 2:
         ReportFault("restart all", node);
         for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
-          if (i != lost_node_) nodes_.RestartNode(i, ChooseCrashMode());
+          nodes_.RestartNode(i, ChooseCrashMode());
         }
         break;
       case 3:
@@ -173,10 +177,14 @@ class ClusterFaultRun {
     HealFaults();
     if (lost_node_.has_value()) ReplaceLostNode();
     ASSERT_TRUE(nodes_.WaitUntilReady(kRecoveryTimeout)) << DescribeNodes();
-    // Readiness does not cover a corruption that only scrubbing finds.
+    // Readiness does not cover a corruption that only scrubbing finds, which
+    // may also be in a file that is not published yet.
     if (const auto node = std::exchange(corrupt_node_, std::nullopt)) {
-      WaitUntil("the corrupt files are repaired", [&] {
-        return AuditFiles(nodes_, *node, GetManifest(*node)).missing_count == 0;
+      WaitUntil("the corrupt files are repaired or removed", [&] {
+        const auto files = ReadWorkerFiles(nodes_, *node);
+        return std::ranges::find_first_of(files, corrupt_files_) ==
+                   files.end() &&
+               AuditFiles(nodes_, *node, GetManifest(*node)).missing_count == 0;
       });
     }
   }
@@ -190,15 +198,21 @@ class ClusterFaultRun {
     corrupt_node_ = node;
     if (restarts) nodes_.CrashNode(node);
     MemoryFileSystem& disk = nodes_.GetFileSystem(node);
+    const auto intact_files = ReadWorkerFiles(nodes_, node);
     for (const auto& [path, bytes] : disk.SaveImage()) {
-      const bool is_eligible = path.starts_with("/data/files/") ||
-                               (restarts && path.starts_with("/data/logs/"));
+      const bool is_eligible =
+          (path.starts_with("/data/files/") && !path.ends_with(".tmp")) ||
+          (restarts && path.starts_with("/data/logs/"));
       if (!is_eligible || !bytes || bytes->empty() || random_.GenerateBool()) {
         continue;
       }
       EXPECT_OK(disk.CorruptByte(path, random_.GenerateIndex(bytes->size())));
       ++coverage_.corrupt_file_count;
     }
+    corrupt_files_ = ReadWorkerFiles(nodes_, node);
+    std::erase_if(corrupt_files_, [&](const auto& file) {
+      return file.second == intact_files.at(file.first);
+    });
     if (restarts) nodes_.StartNode(node);
   }
 
@@ -284,8 +298,8 @@ class ClusterFaultRun {
                  absl::FunctionRef<bool()> condition) {
     const MonotonicTime deadline = nodes_.GetTime() + kRecoveryTimeout;
     while (!condition()) {
-      ASSERT_LT(nodes_.GetTime(), deadline)
-          << "timed out until " << description << '\n'
+      ASSERT_TRUE(nodes_.GetTime() < deadline)
+          << "timed out waiting until " << description << '\n'
           << DescribeNodes();
       nodes_.RunFor(500ms);
     }
@@ -319,6 +333,7 @@ class ClusterFaultRun {
   std::vector<MemoryFileSystem::Image> disk_images_;
   bool has_damaged_disk_ = false;
   std::optional<size_t> corrupt_node_;
+  std::map<std::string, std::string> corrupt_files_;  // Of `corrupt_node_`.
   std::optional<size_t> lost_node_;
 };
 

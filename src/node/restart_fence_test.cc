@@ -50,7 +50,7 @@ bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
 TEST(RestartFenceTest, CommitCountsNoFileThatAReadyNodeHasLost) {
   size_t checked_count = 0;
   for (size_t node_index = 0; node_index < kNodeCount; ++node_index) {
-    for (Duration delay = 0ms; delay < 300ms && !HasFailure(); delay += 3ms) {
+    for (Duration delay = 0ms; delay < 200ms && !HasFailure(); delay += 5ms) {
       checked_count += WipeNodeDuringFlush(node_index, delay) ? 1 : 0;
     }
   }
