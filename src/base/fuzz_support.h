@@ -24,9 +24,8 @@ std::vector<std::string> GenerateFuzzSeeds();
 void RunFuzzInput(std::string_view input);
 
 // A mutation almost never preserves a checksum, so the targets recompute them.
-inline std::string AppendChecksum(std::string_view bytes) {
-  return std::string(bytes).append(
-      ViewAsBytes(std::vector{ComputeCrc32c(bytes)}));
+inline std::string AppendChecksum(std::string_view bytes, uint32_t checksum) {
+  return std::string(bytes).append(ViewAsBytes(std::vector{checksum}));
 }
 
 inline std::string RemoveChecksum(const std::string& bytes) {

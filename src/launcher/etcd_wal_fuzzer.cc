@@ -31,7 +31,7 @@ std::optional<RaftPosition> ReadPosition(std::string_view bytes) {
 std::vector<std::string> GenerateFuzzSeeds() {
   constexpr int64_t kEntryType = 2;
   proto::EtcdWalEntry entry;
-  entry.set_term(1);
+  entry.set_term(2);
   entry.set_index(2);
   const std::string file = EncodeRecord(kEntryType, entry.SerializeAsString());
   SIVF_CHECK(ReadPosition(file).has_value());

@@ -20,6 +20,10 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   if (epoch < replica.GetPromisedEpoch()) {
     co_return replica.MakeAppendResponse(/*is_accepted=*/false);
   }
+  if (replica.IsLeader() && epoch == replica.GetPromisedEpoch()) {
+    co_return absl::InvalidArgumentError(absl::StrFormat(
+        "epoch is %d, which the recipient itself leads", epoch));
+  }
   const NodeId leader_node_id = request.leader_node_id();
   const LogIndex base_index = request.base_index();
   const LogIndex awaited_index = request.batch().entries().empty()

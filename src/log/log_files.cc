@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "base/logging.h"
+#include "log/validation.h"
 
 namespace sivf::replication {
 namespace {
@@ -86,7 +87,7 @@ Checkpoint Checkpoint::Create(Position position, Configuration configuration,
 absl::Status Checkpoint::Verify() const {
   const uint32_t checksum = ComputeCrc32c(data);
   if (data.size() == header.byte_count() && checksum == header.checksum()) {
-    return absl::OkStatus();
+    return ValidateMessage(header);
   }
   return absl::DataLossError(absl::StrFormat(
       "checkpoint %d has %d bytes with checksum %08x, expected %d with %08x",
@@ -275,6 +276,8 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
     intact_start = offset;
     offset = intact_end = *end;
     SIVF_RETURN_IF_ERROR(CheckFormatVersion(path, record.format_version()));
+    SIVF_RETURN_IF_ERROR(
+        AddContext(ValidateMessage(record.batch()), path.string()));
     stored.state = record.state();
     synced_position = GetEndPosition(record.batch());
     file.max_index = std::max(file.max_index, synced_position.index);

@@ -20,7 +20,8 @@ struct Checkpoint {
   static Checkpoint Create(Position position, Configuration configuration,
                            std::string data);
 
-  // Returns DataLoss unless `data` has the header's size and checksum.
+  // Returns DataLoss unless `data` has the header's size and checksum, and
+  // InvalidArgument for a malformed header.
   absl::Status Verify() const;
 
   proto::LogCheckpointHeader header;

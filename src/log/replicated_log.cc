@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "log/log_methods.h"
 #include "log/log_node.h"
+#include "log/validation.h"
 
 namespace sivf {
 namespace replication {
@@ -61,6 +62,9 @@ class LogServiceImpl final : public LogService {
 
   template <typename Response, typename Request>
   Result<Response> Dispatch(Request request) {
+    if constexpr (requires { ValidateMessage(request); }) {
+      SIVF_CO_RETURN_IF_ERROR(ValidateMessage(request));
+    }
     const auto entry = logs_.find(request.collection_id());
     const std::shared_ptr<LogNode> log =
         entry == logs_.end() ? nullptr : entry->second.lock();

@@ -22,7 +22,8 @@ void RunFuzzInput(std::string_view input) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const uint8_t*>(input.data()), input.size(),
          digest.data());
-  const std::string bytes = AppendChecksum(input);
+  const std::string bytes =
+      AppendChecksum(input, ComputeTrailerChecksum(input));
   const auto model = RoutingModel::Parse(
       bytes, absl::BytesToHexString(std::string(ViewAsBytes(digest))));
   if (!model.ok()) return;

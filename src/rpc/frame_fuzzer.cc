@@ -16,7 +16,8 @@ std::vector<std::string> GenerateFuzzSeeds() {
 
 void RunFuzzInput(std::string_view input) {
   if (input.size() < kHeaderFieldBytes) return;
-  const std::string stream = AppendChecksum(input.substr(0, kHeaderFieldBytes))
+  const std::string_view fields = input.substr(0, kHeaderFieldBytes);
+  const std::string stream = AppendChecksum(fields, ComputeCrc32c(fields))
                                  .append(input.substr(kHeaderFieldBytes));
   const size_t read_bytes = 1 + static_cast<uint8_t>(input.back());
   FrameDecoder decoder;

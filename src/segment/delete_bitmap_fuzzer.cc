@@ -14,7 +14,8 @@ std::vector<std::string> GenerateFuzzSeeds() {
 
 void RunFuzzInput(std::string_view input) {
   if (input.empty()) return;
-  const std::string bytes = AppendChecksum(input.substr(1));
+  const std::string bytes =
+      AppendChecksum(input.substr(1), ComputeTrailerChecksum(input.substr(1)));
   const auto bitmap =
       DeleteBitmap::Parse(bytes, static_cast<uint8_t>(input[0]));
   if (!bitmap.ok()) return;

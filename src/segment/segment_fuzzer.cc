@@ -32,11 +32,9 @@ std::string RecomputeChecksums(std::string_view input) {
     entry.checksum = ComputeCrc32c(
         body.substr(std::min(entry.offset, body.size()), entry.byte_count));
   }
-  const std::vector checksum = {
-      ComputeCrc32c(ViewAsBytes(entries), ComputeCrc32c(header))};
-  return std::string(body)
-      .append(ViewAsBytes(entries))
-      .append(ViewAsBytes(checksum));
+  const std::string_view table = ViewAsBytes(entries);
+  return std::string(body) +
+         AppendChecksum(table, ComputeCrc32c(table, ComputeCrc32c(header)));
 }
 
 }  // namespace

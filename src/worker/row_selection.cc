@@ -90,16 +90,16 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
       SelectsEveryPosition(selection)) {
     segment.PrefetchRows(selection.begin(), selection.end());
   }
-  const auto list_ids =
-      std::views::iota(live.info->list_begin(), live.info->list_end());
+  // The list range of `live.info` may come from a request, so it is not used.
+  const auto list_ids = std::views::iota(
+      ListId{0}, static_cast<ListId>(segment.GetModel().GetListCount()));
   ListId list_id =
-      live.info->list_begin() +
-      (std::ranges::partition_point(list_ids,
-                                    [&](ListId id) {
-                                      return segment.GetListBegin(id + 1) <=
-                                             selection.begin();
-                                    }) -
-       list_ids.begin());
+      std::ranges::partition_point(list_ids,
+                                   [&](ListId id) {
+                                     return segment.GetListBegin(id + 1) <=
+                                            selection.begin();
+                                   }) -
+      list_ids.begin();
   SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](RowPosition position) {
     const RowId id = segment.GetRowId(position);
     // Verifies the ID too, before it can make a live row appear dead.
