@@ -66,7 +66,7 @@ class ClusterFaultRun {
     clients_.StartClients(has_operator_);
     // The faults then surround the first automatic flush.
     if (!has_operator_) nodes_.RunFor(25s);
-    for (int i = 0; i < kFaultCount; ++i) {
+    for (int i = 0; i < kFaultCount && !testing::Test::HasFailure(); ++i) {
       nodes_.RunFor(random_.GenerateDuration({10ms, 2500ms}));
       InjectFault(random_.GenerateIndex(nodes_.GetNodeCount()));
     }
@@ -297,7 +297,7 @@ class ClusterFaultRun {
   void WaitUntil(std::string_view description,
                  absl::FunctionRef<bool()> condition) {
     const MonotonicTime deadline = nodes_.GetTime() + kRecoveryTimeout;
-    while (!condition()) {
+    while (!testing::Test::HasFailure() && !condition()) {
       ASSERT_TRUE(nodes_.GetTime() < deadline)
           << "timed out waiting until " << description << '\n'
           << DescribeNodes();

@@ -1,5 +1,6 @@
 // See journal/restart-fence.md.
 
+#include "base/logging.h"
 #include "node/maintained_collection.h"
 #include "node/simulated_files.h"
 
@@ -12,7 +13,8 @@ constexpr size_t kNodeCount = 5;
 // paused with the confirmations that it has received. Returns whether the node
 // became ready before the commit, and the commit names it as a holder.
 bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
-  MaintainedCollection collection({.node_count = kNodeCount});
+  MaintainedCollection collection(
+      {.node_count = kNodeCount, .segment_rows = 4});
   SimulatedNodes& nodes = collection.GetNodes();
   const size_t controller_index = collection.FindController().value();
   if (node_index == controller_index) return false;
@@ -22,6 +24,7 @@ bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
   nodes.RunFor(delay);
 
   nodes.PauseNode(controller_index);
+  nodes.RunFor(100ms);  // The node confirms the files that it was asked for.
   nodes.CrashNode(node_index);
   nodes.GetFileSystem(node_index).Wipe();
   nodes.StartNode(node_index);
@@ -48,9 +51,10 @@ bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
 }
 
 TEST(RestartFenceTest, CommitCountsNoFileThatAReadyNodeHasLost) {
+  SetMinimumSeverity(Severity::kError);
   size_t checked_count = 0;
   for (size_t node_index = 0; node_index < kNodeCount; ++node_index) {
-    for (Duration delay = 0ms; delay < 200ms && !HasFailure(); delay += 5ms) {
+    for (Duration delay = 0ms; delay < 300ms && !HasFailure(); delay += 3ms) {
       checked_count += WipeNodeDuringFlush(node_index, delay) ? 1 : 0;
     }
   }
