@@ -44,6 +44,11 @@ Then 280 s of 2,000 writes/s and 200 queries/s, without a wrong answer:
 
 Write amplification grows by about 1 for each factor of 4 in a shard's recent rows, until they fill half a segment.
 
+With full-size inputs (5 nodes of 4 threads, 2M × 128, one run), the shuffle took 2.2 s. A row copy takes 581 bytes on
+disk, so 300M rows on 40 workers need a projected 8.7 GB each, and 17.4 GB during the shuffle. A 70 s run at 300 queries/s
+and 2,000 writes/s, in which one node was killed for 25 s and another was then drained (5 s), had a p99 of 33 ms, 52 ms
+in its worst window, and no wrong answer. After the drain, the four workers' rows differed by 0.3%.
+
 ## Wrong guesses
 
 - A fixed limit of 6 small segments per shard suited shards of 4 base segments. With 1 or 2, a test of continuous writes
