@@ -103,15 +103,31 @@ class RecallMeter {
     while (!search.IsFinished()) {
       SIVF_CO_ASSIGN_OR_RETURN(const auto results,
                                co_await Search(k, search.GetCandidate()));
-      search.RecordOutcome(IsRecallSufficient(
-          ComputeRecalls(SelectIds(results), SelectIds(truth)),
-          CountUnmarkedRows(*manifest_)));
+      search.RecordOutcome(IsRecallSufficient(MeasureRecalls(results, truth),
+                                              CountUnmarkedRows(*manifest_)));
     }
     co_return search.GetResult();
   }
 
  private:
-  using Results = std::vector<std::vector<Neighbor>>;
+  using Results = std::vector<NeighborList>;
+
+  // A widened search counts as a miss, because its recall is that of more
+  // lists. Searches widen when many rows are replaced during the measurement.
+  std::vector<double> MeasureRecalls(const Results& results,
+                                     const Results& truth) const {
+    IdLists ids = SelectIds(results);
+    size_t widened_count = 0;
+    for (size_t query = 0; query < results.size(); ++query) {
+      if (results[query].is_widened) {
+        ids[query].clear();
+        ++widened_count;
+      }
+    }
+    std::vector<double> recalls = ComputeRecalls(ids, SelectIds(truth));
+    recalls.insert(recalls.end(), widened_count, 0.0);
+    return recalls;
+  }
 
   // Returns the k that leaves kRecallDepth rows on average after the
   // exclusions.
@@ -119,11 +135,12 @@ class RecallMeter {
     size_t depth_sum = 0;
     for (size_t query = 0; query < truth.size(); ++query) {
       const std::vector<RowId>& ids = truth_ids[query];
+      const std::vector<Neighbor>& neighbors = truth[query].neighbors;
       depth_sum += ids.size() < kRecallDepth
                        ? kTruthK
-                       : std::ranges::find(truth[query], ids[kRecallDepth - 1],
+                       : std::ranges::find(neighbors, ids[kRecallDepth - 1],
                                            &Neighbor::id) -
-                             truth[query].begin() + 1;
+                             neighbors.begin() + 1;
     }
     return (depth_sum + truth.size() - 1) / truth.size();
   }
@@ -178,7 +195,7 @@ class RecallMeter {
       const std::span<const float> vector = queries_.GetVectors().GetRow(query);
       const double own_distance =
           ComputeDistance(GetMetric(manifest_->settings()), vector, vector);
-      for (const Neighbor& neighbor : results[query]) {
+      for (const Neighbor& neighbor : results[query].neighbors) {
         if (ids[query].size() == kRecallDepth) break;
         if (neighbor.distance != own_distance &&
             !changes.HasChanged(neighbor.id, manifest_->flushed_index())) {

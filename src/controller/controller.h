@@ -23,10 +23,16 @@ struct Neighbor {
   double distance = 0;
 };
 
-// Yields each query's `k` nearest rows in order, from an ordinary complete
-// search that probes `probe_count` lists.
+struct NeighborList {
+  std::vector<Neighbor> neighbors;  // Nearest first.
+  // Whether the search probed more lists than requested, to find k rows.
+  bool is_widened = false;
+};
+
+// Yields each query's `k` nearest rows, from an ordinary complete search that
+// starts with `probe_count` lists.
 using SearchFunction =
-    std::function<Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>>(
+    std::function<Task<absl::StatusOr<std::vector<NeighborList>>>(
         std::shared_ptr<Collection> collection, RowBatch queries, uint32_t k,
         uint32_t probe_count)>;
 

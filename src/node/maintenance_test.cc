@@ -293,6 +293,24 @@ TEST(CalibrationTest, UnseenQueriesReachTheTargetWithoutExcessLists) {
   }
 }
 
+// A fault can stall a calibration for long enough that this happens.
+TEST(CalibrationTest, KeepsRecallWhenMostRowsAreReplacedDuringMeasurement) {
+  constexpr size_t kRowCount = 8000;
+  for (const size_t replaced_count : {4000, 7000, 7800, 7980}) {
+    MaintainedCollection collection({.segment_rows = kRowCount});
+    const auto job_id =
+        collection.StartImport({collection.GenerateRows(0, kRowCount)});
+    ASSERT_TRUE(collection.WaitForManifest(
+        [](const auto& manifest) { return manifest.segments_size() > 0; },
+        1min));
+    collection.UpsertRows(0, replaced_count);
+    ASSERT_OK(collection.WaitForJob(job_id));
+    ASSERT_OK(collection.Compact(/*is_full=*/true));
+    EXPECT_GE(MeasureRecall(collection), 0.95)
+        << "replaced_count=" << replaced_count;
+  }
+}
+
 TEST(BackgroundWorkTest, BoundsTailSegmentsAndHistoryUnderContinuousWrites) {
   MaintainedCollection collection(
       {.segment_rows = 100'000, .auto_compaction = true});

@@ -7,7 +7,7 @@
 namespace sivf {
 namespace {
 
-Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>> FindNeighbors(
+Task<absl::StatusOr<std::vector<NeighborList>>> FindNeighbors(
     Coordinator* coordinator, std::shared_ptr<Collection> collection,
     RowBatch queries, uint32_t k, uint32_t probe_count) {
   const SearchOptions options{
@@ -16,14 +16,14 @@ Task<absl::StatusOr<std::vector<std::vector<Neighbor>>>> FindNeighbors(
       const std::vector<SearchResult> results,
       co_await coordinator->SearchCollection(std::move(collection),
                                              queries.GetVectors(), options));
-  std::vector<std::vector<Neighbor>> neighbors;
+  std::vector<NeighborList> lists;
   for (const SearchResult& result : results) {
-    neighbors.emplace_back();
+    lists.push_back({.is_widened = result.stats.probe_count > probe_count});
     for (const Hit& hit : result.hits) {
-      neighbors.back().push_back({hit.id, hit.distance});
+      lists.back().neighbors.push_back({hit.id, hit.distance});
     }
   }
-  co_return neighbors;
+  co_return lists;
 }
 
 LogOptions MakeLogOptions(const NodeOptions& options) {
