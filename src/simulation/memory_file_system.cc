@@ -39,17 +39,21 @@ struct FileChange {
 class MemoryMappedFile final : public MappedFile {
  public:
   explicit MemoryMappedFile(std::string_view contents)
-      : bytes_(static_cast<char*>(operator new(contents.size(), kAlignment))),
-        byte_count_(contents.copy(bytes_, contents.size())) {}
-  ~MemoryMappedFile() override { operator delete(bytes_, kAlignment); }
+      : bytes_(static_cast<char*>(operator new(contents.size(), kAlignment)),
+               [](char* bytes) { operator delete(bytes, kAlignment); }),
+        byte_count_(contents.copy(bytes_.get(), contents.size())) {}
 
-  std::string_view GetBytes() const override { return {bytes_, byte_count_}; }
+  std::weak_ptr<char> GetBuffer() const { return bytes_; }
+
+  std::string_view GetBytes() const override {
+    return {bytes_.get(), byte_count_};
+  }
   void Prefetch(std::string_view /*bytes*/) const override {}
 
  private:
   static constexpr std::align_val_t kAlignment{64};
 
-  char* const bytes_;
+  const std::shared_ptr<char> bytes_;
   const size_t byte_count_;
 };
 
@@ -74,6 +78,8 @@ struct MemoryFileSystem::Inode {
   std::string contents;
   std::string durable_contents;
   std::vector<FileChange> unsynced_changes;
+  // The buffer and the byte count of each mapping.
+  std::vector<std::pair<std::weak_ptr<char>, size_t>> mappings;
 };
 
 class MemoryFileSystem::MemoryFile final : public File {
@@ -136,7 +142,10 @@ class MemoryFileSystem::MemoryFile final : public File {
 
   absl::StatusOr<std::unique_ptr<MappedFile>> Map() const override {
     const std::lock_guard lock(owner_.mutex_);
-    return std::make_unique<MemoryMappedFile>(inode_->contents);
+    auto mapping = std::make_unique<MemoryMappedFile>(inode_->contents);
+    inode_->mappings.emplace_back(mapping->GetBuffer(),
+                                  inode_->contents.size());
+    return mapping;
   }
 
  private:
@@ -299,6 +308,11 @@ absl::Status MemoryFileSystem::CorruptByte(const Path& path, uint64_t offset) {
   inode->ApplyChange({offset, {inverted}});
   if (offset < inode->durable_contents.size()) {
     inode->durable_contents[offset] = inverted;
+  }
+  for (const auto& [buffer, byte_count] : inode->mappings) {
+    if (const auto bytes = buffer.lock(); bytes && offset < byte_count) {
+      bytes.get()[offset] = inverted;
+    }
   }
   return absl::OkStatus();
 }

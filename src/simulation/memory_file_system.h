@@ -51,7 +51,7 @@ class MemoryFileSystem final : public FileSystem {
   void RestoreImage(const Image& image);
   void Wipe() { RestoreImage({}); }
 
-  // Durably inverts one byte of a file. Existing mappings do not change.
+  // Durably inverts one byte of a file, and of its mappings.
   absl::Status CorruptByte(const Path& path, uint64_t offset);
 
   // While the disk is full, a write that extends a file stores a random prefix

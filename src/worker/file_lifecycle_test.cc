@@ -138,10 +138,16 @@ TEST_F(FileLifecycleTest, ConvergesAfterDiskRollback) {
   ExpectExactlyAssignedFiles();
 }
 
-TEST_F(FileLifecycleTest, RefusesAndRepairsSegmentThatFailsChecksumInRead) {
+TEST_F(FileLifecycleTest, RepairsCorruptRowAfterRestartBeforeItIsReady) {
   const proto::FileReference file = GetManifest().segments(0).file();
   CorruptMiddleByte(kReplica, file);
   RestartAndWaitUntilReady(kReplica);
+  EXPECT_TRUE(ReadFile(kReplica, file) == ReadFile(kBuilder, file));
+}
+
+TEST_F(FileLifecycleTest, RefusesAndRepairsSegmentThatFailsChecksumInRead) {
+  const proto::FileReference file = GetManifest().segments(0).file();
+  CorruptMiddleByte(kReplica, file);
   EXPECT_THAT(LookUpRows(kReplica, MakeRead()),
               IsError(StatusCode::kUnavailable, "corrupt"));
   cluster_.RunFor(1s);
@@ -151,7 +157,6 @@ TEST_F(FileLifecycleTest, RefusesAndRepairsSegmentThatFailsChecksumInRead) {
 
 TEST_F(FileLifecycleTest, MergesFromOtherHolderWhenLocalCopyIsCorrupt) {
   CorruptMiddleByte(kBuilder, GetManifest().segments(0).file());
-  RestartAndWaitUntilReady(kBuilder);
   MergeSegments(/*max_segment_rows=*/10'000);
   ExpectRowsOnNode(kReplica);
 }

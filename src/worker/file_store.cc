@@ -62,6 +62,7 @@ Task<absl::Status> FileStore::WriteFile(FileKey key,
   const absl::Status status = co_await WriteAndRename(key, write_contents);
   if (status.ok()) {
     ++rename_count_;
+    verified_files_.insert(key);
   } else {
     // Garbage collection repeats a failed removal.
     (co_await RemoveTemporaryFile(key)).IgnoreError();
@@ -122,7 +123,9 @@ Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
       return absl::OkStatus();
     }));
   }
-  co_return CheckFileChecksum(file, checksum);
+  SIVF_CO_RETURN_IF_ERROR(CheckFileChecksum(file, checksum));
+  verified_files_.insert(GetFileKey(file));
+  co_return absl::OkStatus();
 }
 
 Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
@@ -144,6 +147,7 @@ Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
 }
 
 Task<absl::Status> FileStore::RemoveFile(FileKey key) {
+  verified_files_.erase(key);
   return RunOnDisk(
       [this, key] { return node_.file_system.RemovePath(GetPath(key)); });
 }

@@ -76,6 +76,9 @@ class FileStore {
   Task<absl::Status> VerifyFile(const proto::FileReference& file,
                                 Throttle& throttle);
 
+  // Returns whether this process has written the file or verified all of it.
+  bool IsVerified(FileKey key) const { return verified_files_.contains(key); }
+
   // Ignores the entries that this class cannot have created.
   Task<absl::StatusOr<Listing>> ListFiles();
 
@@ -99,6 +102,7 @@ class FileStore {
   const Path directory_;
   Semaphore disk_slots_;
   std::map<FileKey, Semaphore> file_mutexes_;
+  std::set<FileKey> verified_files_;
   Semaphore sync_mutex_;
   // Starts at 1, because an earlier process may have left unsynced renames.
   uint64_t rename_count_ = 1;

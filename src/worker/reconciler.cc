@@ -1,6 +1,7 @@
 #include "worker/reconciler.h"
 
 #include <algorithm>
+#include <optional>
 #include <utility>
 
 #include "base/logging.h"
@@ -20,11 +21,15 @@ constexpr Duration kRetryDelayPerByte = 20ns;
 // Enough to overlap the syncs and round trips of small segments.
 constexpr size_t kMaxConcurrentSegmentLoads = 8;
 
+// Leaves most disk threads to the loads, which searches wait for.
+constexpr size_t kMaxConcurrentVerifications = 2;
+
 }  // namespace
 
 Reconciler::Reconciler(std::shared_ptr<CollectionContext> context)
     : context_(std::move(context)),
       segment_load_slots_(context_->node.loop, kMaxConcurrentSegmentLoads),
+      verification_slots_(context_->node.loop, kMaxConcurrentVerifications),
       load_finished_(context_->node.loop) {}
 
 void Reconciler::Start() { Spawn(context_->node.loop, FollowManifest()); }
@@ -38,7 +43,8 @@ absl::Status Reconciler::CheckReadiness() const {
   }
   for (const proto::SegmentInfo& segment : manifest->segments()) {
     if (IsHolder(segment, context_->node.node_id) &&
-        !context_->cache.GetLoadedSegment(segment).ok()) {
+        !(context_->cache.GetLoadedSegment(segment).ok() &&
+          context_->store.IsVerified(GetFileKey(segment.file())))) {
       return AddContext(MakeNotLoadedError(segment.file()),
                         absl::StrFormat("segment %d", segment.segment_id()));
     }
@@ -103,6 +109,7 @@ void Reconciler::StartModelLoad(const proto::ModelInfo& info) {
 void Reconciler::StartSegmentLoad(const proto::SegmentInfo& info) {
   const FileKey key = GetFileKey(info.file());
   const bool is_intact = context_->cache.IsIntact(info.file()) &&
+                         context_->store.IsVerified(key) &&
                          (!info.has_delete_bitmap() ||
                           context_->cache.IsIntact(info.delete_bitmap()));
   if (!is_intact && pending_files_.insert(key).second) {
@@ -128,14 +135,32 @@ Task<absl::Status> Reconciler::LoadModel(const proto::ModelInfo& info,
 
 Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id,
                                            Throttle& throttle) {
-  const Semaphore::Permit slot = co_await segment_load_slots_.Acquire();
+  std::optional<Semaphore::Permit> slot =
+      co_await segment_load_slots_.Acquire();
   const auto manifest = context_->GetLatestManifest();
   const proto::SegmentInfo* info = FindSegment(*manifest, segment_id);
   if (info == nullptr || !IsHolder(*info, context_->node.node_id)) {
     co_return absl::OkStatus();
   }
-  co_return (co_await context_->cache.LoadSegment(*info, *manifest, throttle))
-      .status();
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await context_->cache.LoadSegment(*info, *manifest, throttle))
+          .status());
+  slot.reset();
+  if (context_->store.IsVerified(GetFileKey(info->file()))) {
+    co_return absl::OkStatus();
+  }
+  co_return co_await VerifySegment(info->file(), throttle);
+}
+
+Task<absl::Status> Reconciler::VerifySegment(const proto::FileReference& file,
+                                             Throttle& throttle) {
+  const Semaphore::Permit slot = co_await verification_slots_.Acquire();
+  const absl::Status status =
+      co_await context_->store.VerifyFile(file, throttle);
+  SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
+  // The next poll of the manifest fetches the file.
+  if (!status.ok()) context_->cache.ReportCorruption(file, status);
+  co_return absl::OkStatus();
 }
 
 Task<> Reconciler::RunLoad(FileKey key,
@@ -167,8 +192,8 @@ absl::Status Reconciler::MakeNotLoadedError(
   if (error != load_errors_.end()) {
     return absl::UnavailableError(error->second.message());
   }
-  return absl::UnavailableError(
-      absl::StrFormat("file %s is loading", key.GetFileName()));
+  return absl::UnavailableError(absl::StrFormat(
+      "file %s is being loaded or verified", key.GetFileName()));
 }
 
 }  // namespace sivf

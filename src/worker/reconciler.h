@@ -32,6 +32,11 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
                                Throttle& throttle);
   Task<absl::Status> LoadSegment(SegmentId segment_id, Throttle& throttle);
 
+  // Reads all of a segment that an earlier process wrote. Loading skips its
+  // rows, and a node is ready only if it can replace the other copy.
+  Task<absl::Status> VerifySegment(const proto::FileReference& file,
+                                   Throttle& throttle);
+
   // Awaits `load` and records its result. Requires `key` in `pending_files_`.
   Task<> RunLoad(FileKey key,
                  std::function<Task<absl::Status>(Throttle&)> load);
@@ -41,6 +46,7 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
 
   const std::shared_ptr<CollectionContext> context_;
   Semaphore segment_load_slots_;
+  Semaphore verification_slots_;
   // The models and segments that are loading or waiting for a retry.
   std::set<FileKey> pending_files_;
   std::map<FileKey, absl::Status> load_errors_;

@@ -14,7 +14,7 @@ from partition_proxy import PROXY_HOST, PartitionProxy
 SEED = int(os.environ.get("SIVF_FAULT_SEED", "1"))
 ROUND_COUNT = int(os.environ.get("SIVF_FAULT_ROUNDS", "1"))
 # Three log replicas, and two other nodes that together hold some segments.
-NODE_COUNT = 5
+CLUSTER_SIZE = 5
 
 FAULT_KINDS = {
     "kills": ["kill node", "kill leader", "kill controller", "kill nodes", "kill all"],
@@ -60,7 +60,7 @@ FAULT_KINDS = {
 def test_keeps_promises_under_faults(start_cluster, name):
     has_proxy = name in ("partitions", "combinations")
     arguments = ["--advertised-host", PROXY_HOST] if has_proxy else []
-    cluster = start_cluster(node_count=NODE_COUNT, serve_arguments=arguments)
+    cluster = start_cluster(node_count=CLUSTER_SIZE, serve_arguments=arguments)
     with (
         PartitionProxy(cluster) if has_proxy else contextlib.nullcontext() as proxy,
         LoadedCluster(cluster) as loaded,

@@ -115,6 +115,21 @@ def test_scrub_repairs_flipped_byte_that_no_query_reads(start_cluster):
         assert search_all_rows(cluster, "n0") == expected_hits
 
 
+def test_ready_node_has_repaired_its_rows_before_another_disk_is_lost(start_cluster):
+    cluster = start_cluster()
+    create_static_collection(cluster)
+    expected_hits = search_all_rows(cluster, "n0")
+    cluster.kill("n0")
+    for path in cluster.get_data_directory("n0").glob("files/*/*.segment"):
+        flip_byte(path, path.stat().st_size // 2)
+    for node_id in ("n1", "n2"):
+        cluster.start()
+        cluster.kill(node_id)
+        cluster.wipe(node_id)
+    cluster.start()
+    assert search_all_rows(cluster, "n0") == expected_hits
+
+
 @pytest.fixture
 def small_disk_cluster(tmp_path: Path) -> Iterator[Cluster]:
     """A cluster with a tmpfs as the data directory of each node."""
