@@ -126,10 +126,10 @@ class FaultSchedule:
 
     @contextlib.contextmanager
     def _corrupt(self, name: str) -> Iterator[None]:
-        """Flips one byte of every file in the subdirectories."""
+        """Flips one byte of every file."""
         generator = random.Random(self._random.random())
         with self._kill(name):
-            for path in sorted(self._cluster.get_data_directory(name).glob("*/**/*")):
+            for path in sorted(self._cluster.get_data_directory(name).rglob("*")):
                 if path.is_file():
                     with path.open("rb") as file:
                         size = len(file.read(CORRUPTED_PREFIX_SIZE).rstrip(b"\0"))
