@@ -1,0 +1,77 @@
+# The black-box fault suite
+
+## Problem
+
+The simulations run the production classes, but they were written with them and share their assumptions. They also have no
+real sockets, etcd, page cache or full disk. The suite was derived from the documented promises before reading the source.
+
+## Checking a record
+
+| Option | Outcome |
+|---|---|
+| A general linearizability search | Not built. It is exponential in unacknowledged writes, and a top-k result is not a register read. |
+| Compare only the final state | Misses stale reads, mixed snapshots and dropped segments. |
+| Unique values per write, and intervals | Chosen. 76 s for a record of 13 minutes and 425 MB. |
+
+Rows are written in groups of 16, and a vector is a function of (write, group). A distance therefore identifies the write
+that a hit came from. For each group and write, the checker derives a time and a version by which it was certainly replaced.
+A read must be explained by one possible write per group, which for an exact search includes the rows that it did not
+return. This is sound but not complete: it does not search for one total order of concurrent, unacknowledged writes.
+
+Deletes have no value, so one unacknowledged delete would excuse every later absence of its group. Deletes without a session
+are therefore confined to an eighth of the groups; all others are retried until they are acknowledged.
+
+A late response is a violation only if the node's `/livez` answered throughout. This needs no log of the faults, so the
+checker works on any cluster. The price is that a stalled event loop looks like a pause, until `PROGRESS` catches it.
+
+Results can be compared only at equal `snapshot_version`. All readers send the same search for 200 ms, which gave 31,926
+comparisons between nodes in 13 minutes at 50 writes per second.
+
+## Partitions on one machine
+
+`sivf up` puts all processes on one address, so packet filters cannot tell the senders apart, and network namespaces would
+need root and a second launcher. A TCP proxy on 127.0.0.2 finds the sender through `/proc` instead. It can block one direction
+while the other still delivers, which dropping packets cannot do, since TCP then stalls both ways. It does not cut a node off from
+etcd; the runs on separate machines and the simulations do.
+
+## Defects found
+
+No record held a stale, mixed or wrongly ordered result.
+
+| Defect | How it showed | Fix |
+|---|---|---|
+| A node with a corrupt row reported ready. Loading skips the rows, and the scrub runs hourly. Wiping the next disk lost the segment. | `node_disks`, seed 2, at the 33rd fault: "corrupt node", then "wipe leader". Searches never resumed. | A restarted node verifies its segments whole before it is ready. It serves them as soon as they are loaded. |
+| A node with a full disk could not store a new model, and refused all searches. | 4 refusals in a passing test. The first version of the check asked only that some node answers. | The model is fetched into memory, and stored when space returns. |
+| Calibration chose `nprobe` 1. A partition stalled it for about 30 s, the load replaced most rows, its searches widened, and so every candidate looked sufficient. | A log line. The checker does not measure recall. In the simulation, replacing 7,000 of 8,000 rows gave recall 0.27. | A widened search counts as a miss. |
+
+The first defect needs the load not to touch the corrupt row between the two faults. One round of 6 faults missed it, and so
+did 30 faults of the same seed in an earlier run. It could have been called two damaged disks, but `/readyz` is the only
+signal that an operator has for a rolling replacement.
+
+For the third, the first guess was that few unchanged neighbors remain and bias the mean. The simulation also failed at
+87.5% replaced, where about 25 remain per query, so widening had to be the cause. A cutoff on the changed fraction would have left the range in which widening starts.
+
+## Mistakes in the suite
+
+- `kill` returned before the process had exited, once in a run of 10 rounds: a listing of `/proc/PID/task` skips live threads
+  while others exit. The harness now polls a pidfd.
+- The gap at the start of a fault was also attributed to the previous one, which showed 4.6 s for a paused controller
+  instead of 0.8 s.
+- Random durations made the only round in CI too weak: 0.2 s ends before any election. The first round now uses 4.5 s.
+- The repair tests observe a second collection, because the load's training rewrites all segments every few seconds and
+  would hide a missing repair.
+
+## Runs
+
+| Run | Code | Faults | Violations |
+|---|---|---|---|
+| One machine, seed 2 | Before the fixes | 271 | The harness's `kill` aborted one schedule |
+| One machine, seed 2 | With the full-disk fix | 333 | The lost segment |
+| One machine, seed 2, and `node_disks` with seed 3 | With all three fixes | 450 | None |
+| Five machines, one kind after another | Before the fixes | 90 | None |
+| Five machines, mixed | All three fixes for the last 33 | 123 | None |
+| Five machines, `sivf etcd` | With all three fixes | 7 | None |
+
+## Not covered
+
+Large collections, the cosine and dot metrics, recall, failing `fsync` on a real disk, and torn blocks.
