@@ -59,7 +59,8 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
   instead of 0.8 s.
 - Random durations made the only round in CI too weak: 0.2 s ends before any election. The first round now uses 4.5 s.
 - The repair tests observe a second collection, because the load's training rewrites all segments every few seconds and
-  would hide a missing repair.
+  would hide a missing repair. That collection needs `auto_compaction` off: a background shuffle once rewrote it during
+  the test that expects no data to move.
 
 ## Runs
 

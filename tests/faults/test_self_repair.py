@@ -34,6 +34,8 @@ REFILL_INTERVAL_S = 0.005
 def create_static_collection(cluster: Cluster) -> None:
     with contextlib.closing(RecordWriter(Path(os.devnull))) as writer:
         Recorder(list_endpoints(cluster), writer, 1, STATIC_COLLECTION).create_collection()
+    collection = cluster.get_collection(STATIC_COLLECTION)
+    collection.client.call("PATCH", collection.path, {"auto_compaction": False})
 
 
 def search_all_rows(cluster: Cluster, node_id: str) -> list[dict]:
