@@ -39,12 +39,13 @@ class DecodingHandler {
     const JsonDecoder* decoder = BeginValue(error);
     if (decoder == nullptr) return false;
     if (!decoder->accepts_object) return FailType("an object", *decoder, error);
+    if (!Notify(decoder->begin_object, error)) return false;
     containers_.push_back({.decoder = decoder, .is_object = true});
     return true;
   }
 
   bool on_object_end(size_t /*field_count*/, ErrorCode& error) {
-    const Container object = containers_.back();
+    const Container object = std::move(containers_.back());
     containers_.pop_back();
     const std::vector<JsonField>& fields = object.decoder->fields;
     for (size_t i = 0; i < fields.size(); ++i) {
@@ -54,7 +55,7 @@ class DecodingHandler {
             error);
       }
     }
-    return true;
+    return Notify(object.decoder->finish_object, error);
   }
 
   bool on_array_begin(ErrorCode& error) {
@@ -75,6 +76,7 @@ class DecodingHandler {
   bool on_key(JsonText suffix, size_t /*size*/, ErrorCode& error) {
     const std::string_view name = JoinParts(suffix);
     Container& object = containers_.back();
+    if (object.decoder->decode_key) return DecodeKey(name, object, error);
     const std::vector<JsonField>& fields = object.decoder->fields;
     const auto field = std::ranges::find(fields, name, &JsonField::name);
     if (field == fields.end()) {
@@ -131,19 +133,35 @@ class DecodingHandler {
     // The index of the current field, or the number of elements begun.
     size_t position = 0;
     std::bitset<64> decoded_fields;
+    // The current member of an object with `decode_key`.
+    std::string key;
+    const JsonDecoder* value_decoder = nullptr;
   };
 
   static std::string DescribeUnknownField(std::string_view name,
                                           const JsonDecoder& object) {
     std::string message = "has the unknown field " + QuoteText(name);
-    if (!object.unknown_field_reason.empty()) {
-      return message.append(": ").append(object.unknown_field_reason);
-    }
     std::string_view separator = ", expected one of: ";
     for (const JsonField& field : object.fields) {
       message.append(std::exchange(separator, ", ")).append(field.name);
     }
     return message;
+  }
+
+  bool DecodeKey(std::string_view key, Container& object, ErrorCode& error) {
+    const auto decoder = object.decoder->decode_key(key);
+    if (!decoder.ok())
+      return FailContainer(GetMessage(decoder.status()), error);
+    object.key = key;
+    object.value_decoder = *decoder;
+    parts_.clear();
+    return true;
+  }
+
+  bool Notify(const std::function<absl::Status()>& callback, ErrorCode& error) {
+    if (!callback) return true;
+    const absl::Status status = callback();
+    return status.ok() || Fail(GetMessage(status), error);
   }
 
   // Returns the whole token, which arrives in parts if it contains escapes.
@@ -155,6 +173,7 @@ class DecodingHandler {
   const JsonDecoder* BeginValue(ErrorCode& error) {
     if (containers_.empty()) return &root_;
     Container& parent = containers_.back();
+    if (parent.value_decoder != nullptr) return parent.value_decoder;
     if (parent.is_object) {
       return &parent.decoder->fields[parent.position].decoder;
     }
@@ -184,7 +203,9 @@ class DecodingHandler {
     for (const Container& container : containers_) {
       if (container.is_object) {
         if (!path.empty()) path += '.';
-        path += container.decoder->fields[container.position].name;
+        path += container.value_decoder != nullptr
+                    ? container.key
+                    : container.decoder->fields[container.position].name;
       } else {
         absl::StrAppendFormat(&path, "[%d]", container.position - 1);
       }
@@ -226,7 +247,9 @@ absl::Status DecodeJson(std::string_view text, const JsonDecoder& decoder) {
     text.remove_prefix(kByteOrderMark.size());
   if (text.empty()) text = "{}";
 
-  boost::json::basic_parser<DecodingHandler> parser({}, decoder);
+  boost::json::parse_options options;
+  options.max_depth = std::numeric_limits<size_t>::max();
+  boost::json::basic_parser<DecodingHandler> parser(options, decoder);
   ErrorCode error;
   const size_t offset =
       parser.write_some(/*more=*/false, text.data(), text.size(), error);

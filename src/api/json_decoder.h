@@ -30,8 +30,13 @@ struct JsonDecoder {
 
   bool accepts_object = false;
   std::vector<JsonField> fields;  // At most 64.
-  // If not empty, replaces the list of valid fields in the error message.
-  std::string_view unknown_field_reason;
+  // If set, replaces `fields`: receives each key, and returns the decoder of
+  // its value.
+  std::function<absl::StatusOr<const JsonDecoder*>(std::string_view)>
+      decode_key;
+  // If set, called before and after the members of the object.
+  std::function<absl::Status()> begin_object;
+  std::function<absl::Status()> finish_object;
 
   std::shared_ptr<const JsonDecoder> element;
   size_t max_element_count = 0;
@@ -48,7 +53,7 @@ struct JsonField {
 // Decodes the document `text`; an empty one counts as "{}". Returns
 // InvalidArgument, naming the value's path, for malformed JSON, a type that the
 // decoder does not accept, and an unknown, repeated or missing field. Stops at
-// the first error. Nesting is bounded by the depth of `decoder`.
+// the first error. A recursive `decoder` must bound the nesting.
 absl::Status DecodeJson(std::string_view text, const JsonDecoder& decoder);
 
 // Returns the value of the decimal `text` if it is in [`min`, `max`].

@@ -12,6 +12,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "api/attribute_decoding.h"
 #include "api/json_decoder.h"
 #include "formats/quoted_text.h"
 #include "kernels/distance.h"
@@ -147,32 +148,6 @@ JsonDecoder MakeMetricDecoder(Metric& metric) {
           }};
 }
 
-constexpr std::string_view kNoAttributes =
-    "attributes and filters are unsupported";
-
-// Accepts only {}, which `get` returns, so that its rows can be upserted.
-JsonField MakeAttributesField() {
-  return {"attributes",
-          {.expected_type = "{}",
-           .accepts_object = true,
-           .unknown_field_reason = kNoAttributes}};
-}
-
-JsonField MakeFilterField() {
-  return {
-      "filter",
-      {.expected_type = "no value: attributes and filters are unsupported"}};
-}
-
-JsonField MakeIncludeAttributesField() {
-  return {"include_attributes",
-          {.expected_type = "false", .decode_bool = [](bool value) {
-             return value ? absl::InvalidArgumentError(absl::StrFormat(
-                                "is true, but %s", kNoAttributes))
-                          : absl::OkStatus();
-           }}};
-}
-
 JsonField MakeListCountField(uint32_t& list_count) {
   return {"list_count", MakeIntegerDecoder(list_count, 1, kMaxListCount)};
 }
@@ -228,12 +203,13 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   uint32_t segment_rows = 0;
   bool auto_compaction = true;
   std::optional<proto::Layout> layout;
+  AttributeSchema attributes;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body, {{"dimension", MakeIntegerDecoder(dimension, 1, kMaxDimension),
               kRequired},
              {"metric", MakeMetricDecoder(metric)},
              MakeReplicationFactorField(replication_factor),
-             MakeAttributesField(),
+             {"attributes", MakeSchemaDecoder(attributes)},
              MakeListCountField(list_count),
              MakeSegmentRowsField(segment_rows),
              {"layout", MakeLayoutDecoder(layout)},
@@ -245,6 +221,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   settings.set_list_count(list_count);
   settings.set_segment_rows(segment_rows);
   settings.set_auto_compaction(auto_compaction);
+  *settings.mutable_attributes() = std::move(attributes);
   settings.set_layout(layout.value_or(proto::LAYOUT_LIST_RANGE));
   return settings;
 }
@@ -288,10 +265,19 @@ absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(
 
 absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body) {
   WriteRequest request{.vectors = {.field_name = "rows[#].vector"}};
+  size_t row_count = 0;
+  const auto get_attribute_record = [&]() -> std::string& {
+    request.vectors.attribute_records.resize(row_count);
+    return request.vectors.attribute_records.back();
+  };
   JsonDecoder row = MakeObjectDecoder(
       {{"id", MakeIdDecoder(request.ids), kRequired},
        {"vector", MakeVectorDecoder(request.vectors), kRequired},
-       MakeAttributesField()});
+       {"attributes", MakeAttributesDecoder(get_attribute_record)}});
+  row.begin_object = [&row_count] {
+    ++row_count;
+    return absl::OkStatus();
+  };
   SIVF_RETURN_IF_ERROR(DecodeWrite(
       body,
       {"rows", MakeArrayDecoder(std::move(row), kMaxRowsPerRequest), kRequired},
@@ -334,8 +320,15 @@ absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
        {"routing", MakeChoiceDecoder(options.force_per_segment_routing, "auto",
                                      "per_segment")},
        {"precision", MakeChoiceDecoder(options.is_exact, "quantized", "exact")},
-       MakeFilterField(),
-       MakeIncludeAttributesField()}));
+       {"filter", MakeFilterDecoder(request.filter)},
+       {"include_attributes", MakeBoolDecoder(options.includes_attributes)}}));
+  const size_t hit_count = request.queries.sizes.size() * options.k;
+  if (options.includes_attributes && hit_count > kMaxHitsWithAttributes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("include_attributes is true for %d hits (vectors times "
+                        "k), expected at most %d",
+                        hit_count, kMaxHitsWithAttributes));
+  }
   options.probe_count = std::min<uint64_t>(probe_count, kMaxListCount);
   options.timeout = std::chrono::milliseconds(timeout_ms);
   return request;

@@ -119,8 +119,14 @@ TEST(RequestDecodingTest, NamesTheCauseOfAnInvalidSearch) {
       {R"({"timeout_ms":60001})", "timeout_ms is '60001'"},
       {R"({"allow_partial":1})", "allow_partial is a number"},
       {R"({"routing":"shared"})", "expected 'auto' or 'per_segment'"},
-      {R"({"filter":{}})", "unsupported"},
-      {R"({"include_attributes":true})", "unsupported"}};
+      {R"({"filter":{}})", "filter has 0 of the fields 'field', 'and'"},
+      {R"({"filter":{"or":[],"or":[]}})", "filter has 2 of the fields"},
+      {R"({"filter":{"not":{"field":"a"}}})", "filter.not has no operator"},
+      {R"({"filter":{"and":[],"eq":1}})", "operator without 'field'"},
+      {R"({"filter":{"or":[{"ne":1}]}})", "filter.or[0] has the unknown field"},
+      {R"({"filter":{"lt":1,"lt":2}})", "filter repeats the field 'lt'"},
+      {R"({"filter":{"in":[1,null]}})", "filter.in[1] is null"},
+      {R"({"filter":{"eq":1e999}})", "outside the range of float64"}};
   for (const auto& [body, message] : cases) {
     EXPECT_THAT(DecodeSearch(body), IsError(kInvalid, message)) << body;
   }
@@ -178,10 +184,8 @@ TEST(RequestDecodingTest, NamesTheRowOfAnInvalidUpsert) {
   EXPECT_THAT(
       DecodeUpsertRequest(R"({"rows":[{"id":1,"vector":[1]},{"id":2}]})"),
       IsError(kInvalid, "rows[1] lacks the required field 'vector'"));
-  EXPECT_THAT(DecodeUpsertRequest(R"({"rows":[{"attributes":{"price":1}}]})"),
-              IsError(kInvalid,
-                      "rows[0].attributes has the unknown field "
-                      "'price': attributes and filters are unsupported"));
+  EXPECT_THAT(DecodeUpsertRequest(R"({"rows":[{"attributes":{"price":[]}}]})"),
+              IsError(kInvalid, "rows[0].attributes.price is an array"));
   EXPECT_THAT(DecodeUpsertRequest(R"({"rows":[],"session_id":"s"})"),
               IsError(kInvalid, "both or neither"));
 }

@@ -8,13 +8,15 @@ namespace sivf {
 
 std::vector<std::string> GenerateFuzzSeeds() {
   std::vector<std::string> seeds = {
-      R"(PUT /v1/collections/c {"dimension":2,"metric":"l2","segment_rows":1000})",
+      R"(PUT /v1/collections/c {"dimension":2,"attributes":{"a":"bool"},"metric":"l2","segment_rows":1000})",
       R"(PATCH /v1/collections/c {"auto_compaction":false})",
       "GET /v1/jobs/1-2?wait_ms=10 "};
   for (
       const char* action :
       {R"(upsert {"rows":[{"id":1,"vector":[1.5,-2e3]}],"session_id":"1-2","sequence_number":1})",
        R"(upsert {"rows":[{"id":"18446744073709551615","vector":"AACAPwAAAEA="}]})",
+       R"(upsert {"rows":[{"id":1,"vector":[1],"attributes":{"a":"x","b":1.5}}]})",
+       R"(search {"vector":[1],"filter":{"or":[{"not":{"field":"a","in":["x"]}}]}})",
        R"(delete {"ids":[1,"2"]})", R"(get {"ids":[3]})",
        R"(search {"vector":[0,1],"k":3,"nprobe":2,"timeout_ms":5,"allow_partial":true})",
        R"(search_batch {"vectors":[[0,1],"AACAPwAAAEA="],"routing":"per_segment"})",

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "attributes/schema.h"
 #include "kernels/distance.h"
 
 namespace sivf {
@@ -59,12 +60,40 @@ void AppendFloat(std::string& body, double number) {
   }
 }
 
+void AppendValue(std::string& body, std::string_view text) {
+  body += json::serialize(json::string_view(text));
+}
+void AppendValue(std::string& body, double number) {
+  AppendFloat(body, number);
+}
+void AppendValue(std::string& body, int64_t number) { Append(body, number); }
+void AppendValue(std::string& body, bool value) {
+  body += value ? "true" : "false";
+}
+
+// Appends the member "attributes" to an object that has others.
+void AppendAttributes(std::string& body, std::string_view record) {
+  body += R"(,"attributes":{)";
+  for (std::string_view separator;
+       const std::optional<Attribute> attribute = TakeAttribute(record);) {
+    body += std::exchange(separator, ",");
+    AppendValue(body, attribute->name);
+    body += ':';
+    std::visit([&](const auto& value) { AppendValue(body, value); },
+               attribute->DecodeValue());
+  }
+  body += '}';
+}
+
 void AppendSearchResult(std::string& body, const SearchResult& result,
                         Duration server_time) {
   Append(body, R"({"hits":)");
   AppendArray(body, result.hits.size(), [&](size_t i) {
     Append(body, R"({"id":")", result.hits[i].id, R"(","distance":)");
     AppendFloat(body, result.hits[i].distance);
+    if (!result.attribute_records.empty()) {
+      AppendAttributes(body, result.attribute_records[i]);
+    }
     body += '}';
   });
   const std::vector<SegmentId>& missing_ids = result.missing_segment_ids;
@@ -121,6 +150,14 @@ json::object ConvertError(const absl::Status& error) {
   const std::vector<SegmentId> missing_ids = GetMissingSegmentIds(error);
   if (!missing_ids.empty()) {
     object["missing_segment_ids"] = ConvertSegmentIds(missing_ids);
+  }
+  return object;
+}
+
+json::object ConvertSchema(const AttributeSchema& schema) {
+  json::object object;
+  for (const proto::AttributeField& field : schema) {
+    object[field.name()] = kAttributeTypeNames[field.type()];
   }
   return object;
 }
@@ -248,7 +285,9 @@ std::string EncodeRows(const RowBatch& rows) {
     Append(body, R"({"id":")", rows.ids[row_index], R"(","vector":)");
     AppendArray(body, vector.size(),
                 [&](size_t i) { AppendFloat(body, vector[i]); });
-    Append(body, R"(,"attributes":{}})");
+    AppendAttributes(body,
+                     GetAttributeRecord(rows.attribute_records, row_index));
+    body += '}';
   });
   body += '}';
   return body;
@@ -268,7 +307,7 @@ std::string EncodeCollection(const CollectionDescription& collection) {
       {"metric", json::string_view(
                      GetMetricName(static_cast<Metric>(settings.metric())))},
       {"replication_factor", settings.replication_factor()},
-      {"attributes", json::object()},
+      {"attributes", ConvertSchema(settings.attributes())},
       {"list_count", ConvertZeroToNull(settings.list_count())},
       {"segment_rows", settings.segment_rows()},
       {"auto_compaction", settings.auto_compaction()},

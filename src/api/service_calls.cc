@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "api/attribute_decoding.h"
 #include "api/request_decoding.h"
 #include "api/response_encoding.h"
 #include "formats/import_part.h"
@@ -14,13 +15,22 @@ namespace {
 // A result with more values takes over about 0.3 ms to encode.
 constexpr size_t kMaxSmallValueCount = 4096;
 constexpr size_t kValuesPerSegment = 16;
+constexpr size_t kAttributeBytesPerValue = 16;
 
 // Any duration is correct; it only sets how often a waiting call wakes.
 constexpr Duration kJobPollInterval = 10s;
 
 size_t CountValues(const auto& /*small_result*/) { return 1; }
 
-size_t CountValues(const RowBatch& rows) { return rows.values.size(); }
+size_t CountAttributeValues(const std::vector<std::string>& records) {
+  size_t byte_count = 0;
+  for (const std::string& record : records) byte_count += record.size();
+  return byte_count / kAttributeBytesPerValue;
+}
+
+size_t CountValues(const RowBatch& rows) {
+  return rows.values.size() + CountAttributeValues(rows.attribute_records);
+}
 
 size_t CountValues(const CollectionDescription& collection) {
   return collection.segments.size() * kValuesPerSegment;
@@ -28,7 +38,10 @@ size_t CountValues(const CollectionDescription& collection) {
 
 size_t CountValues(const std::vector<SearchResult>& results) {
   size_t count = 0;
-  for (const SearchResult& result : results) count += result.hits.size() + 1;
+  for (const SearchResult& result : results) {
+    count +=
+        result.hits.size() + 1 + CountAttributeValues(result.attribute_records);
+  }
   return count;
 }
 
@@ -131,8 +144,16 @@ BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
   ImportPart part{.job_id = std::move(arguments.name),
                   .part_index = arguments.part_index,
                   .has_centroids = has_centroids};
-  SIVF_ASSIGN_OR_RETURN(
-      part.rows, DecodeImportPart(arguments.body, /*has_ids=*/!has_centroids));
+  std::string_view body = arguments.body;
+  const std::string_view attributes =
+      has_centroids ? "" : TakeImportPartAttributes(body);
+  SIVF_ASSIGN_OR_RETURN(part.rows,
+                        DecodeImportPart(body, /*has_ids=*/!has_centroids));
+  if (!attributes.empty()) {
+    SIVF_ASSIGN_OR_RETURN(
+        part.rows.attribute_records,
+        DecodeAttributeArray(attributes, part.rows.ids.size()));
+  }
   return MakeStatusCall([part = std::move(part)](Service& service) mutable {
     return service.AddImportPart(std::move(part));
   });

@@ -1,5 +1,6 @@
 #include "cli/search_command.h"
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <chrono>
 #include <limits>
@@ -40,6 +41,8 @@ struct SearchArguments {
   bool allow_partial = false;
   std::string routing = "auto";
   std::string precision = "quantized";
+  std::optional<std::string> filter_text;
+  bool includes_attributes = false;
 };
 
 absl::StatusOr<Queries> ParseQuery(const std::string& text) {
@@ -75,8 +78,18 @@ absl::StatusOr<Queries> ReadQueries(const SearchArguments& arguments) {
   return queries;
 }
 
-std::string EncodeRequest(const SearchArguments& arguments,
-                          const Queries& queries) {
+absl::StatusOr<json::value> ParseFilter(const std::string& text) {
+  json::parse_options options;
+  options.max_depth = 2 * (kMaxFilterDepth + 1);
+  json::error_code error;
+  json::value filter = json::parse(text, error, {}, options);
+  if (!error) return filter;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "--filter is %s, expected JSON: %s", QuoteText(text), error.message()));
+}
+
+absl::StatusOr<std::string> EncodeRequest(const SearchArguments& arguments,
+                                          const Queries& queries) {
   json::array vectors;
   for (const std::vector<float>& query : queries) {
     vectors.emplace_back(absl::Base64Escape(std::string(ViewAsBytes(query))));
@@ -92,7 +105,12 @@ std::string EncodeRequest(const SearchArguments& arguments,
   if (arguments.k) body["k"] = *arguments.k;
   if (arguments.probe_count) body["nprobe"] = *arguments.probe_count;
   if (arguments.timeout_ms) body["timeout_ms"] = *arguments.timeout_ms;
-  return json::serialize(body);
+  if (arguments.includes_attributes) body["include_attributes"] = true;
+  std::string text = json::serialize(body);
+  if (!arguments.filter_text.has_value()) return text;
+  SIVF_RETURN_IF_ERROR(ParseFilter(*arguments.filter_text).status());
+  // Sent as written, because Boost.JSON does not round numbers correctly.
+  return text.insert(text.size() - 1, R"(,"filter":)" + *arguments.filter_text);
 }
 
 void PrintResult(const json::value& result) {
@@ -100,6 +118,10 @@ void PrintResult(const json::value& result) {
   for (const json::value& hit : GetArrayField(result, "hits")) {
     table.push_back({std::to_string(table.size()), GetStringField(hit, "id"),
                      absl::StrFormat("%.7g", GetNumberField(hit, "distance"))});
+    const json::value& attributes = GetField(hit, "attributes");
+    if (!attributes.is_object()) continue;
+    table.back().push_back(json::serialize(attributes));
+    table.front().resize(table.back().size(), "ATTRIBUTES");
   }
   const json::value& stats = GetField(result, "stats");
   absl::PrintF(
@@ -134,6 +156,8 @@ absl::Status RunSearch(const SearchArguments& arguments) {
                         MakeCollectionPath(arguments.collection_name));
   path += arguments.row_count.has_value() ? "/search_batch" : "/search";
   SIVF_ASSIGN_OR_RETURN(const Queries queries, ReadQueries(arguments));
+  SIVF_ASSIGN_OR_RETURN(const std::string request_body,
+                        EncodeRequest(arguments, queries));
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(
       const auto client,
@@ -145,10 +169,10 @@ absl::Status RunSearch(const SearchArguments& arguments) {
   const MonotonicTime deadline =
       loop.GetTime() + kRetryMargin +
       (attempt_timeout * static_cast<int>(client->GetEndpointCount()));
-  SIVF_ASSIGN_OR_RETURN(const std::string body,
-                        loop.RunTask(client->CallForText(
-                            {"POST", path, EncodeRequest(arguments, queries)},
-                            deadline, {.attempt_timeout = attempt_timeout})));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string body,
+      loop.RunTask(client->CallForText({"POST", path, request_body}, deadline,
+                                       {.attempt_timeout = attempt_timeout})));
   return PrintResponse(arguments, body);
 }
 
@@ -192,6 +216,10 @@ void AddSearchCommand(CLI::App& app) {
                      "auto (default) or per_segment");
   command.add_option("--precision", arguments->precision,
                      "quantized (default) or exact");
+  command.add_option("--filter", arguments->filter_text,
+                     R"(Filter in JSON, such as {"field": "price", "lt": 20})");
+  command.add_flag("--include-attributes", arguments->includes_attributes,
+                   "Print the attributes of each hit");
   SetCommandAction(command, [arguments] { return RunSearch(*arguments); });
 }
 

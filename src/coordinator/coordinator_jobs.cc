@@ -50,6 +50,9 @@ absl::StatusOr<proto::Rows> EncodePart(
   SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
   part.rows.ids.resize(row_count);
   proto::Rows rows;
+  SIVF_RETURN_IF_ERROR(NormalizeAttributes(
+      settings, part.rows.attribute_records,
+      vectors.field_name + ": attributes", *rows.mutable_attribute_records()));
   rows.mutable_ids()->Add(part.rows.ids.begin(), part.rows.ids.end());
   *rows.mutable_vectors() = ViewAsBytes(vectors.values);
   return rows;

@@ -21,6 +21,9 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
     MonotonicTime deadline) {
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(GetSettings(collection), vectors));
+  SIVF_CO_RETURN_IF_ERROR(NormalizeAttributes(
+      GetSettings(collection), vectors.attribute_records, "rows[#].attributes",
+      *command.mutable_write_rows()->mutable_upsert_attribute_records()));
   if (identity.has_value()) {
     const auto session = EntryHandle::Parse(identity->session_id);
     if (!session || session->collection_id != collection.GetId()) {
@@ -41,8 +44,15 @@ Task<SearchBatcher::Results> CheckAndSearch(
   const proto::CollectionSettings& settings = GetSettings(*collection);
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
   const MatrixView queries{request.queries.values, settings.dimension()};
-  co_return co_await batcher.Search(std::move(collection), queries,
-                                    request.options, deadline);
+  SearchOptions options = request.options;
+  if (request.filter.has_value()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const proto::Filter filter,
+        CompileFilter(settings.attributes(), *request.filter));
+    options.compiled_filter = filter.SerializeAsString();
+  }
+  co_return co_await batcher.Search(std::move(collection), queries, options,
+                                    deadline);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
+#include "attributes/schema.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
@@ -78,6 +79,25 @@ absl::Status CheckVectors(const proto::CollectionSettings& settings,
         "%s %s",
         absl::StrReplaceAll(vectors.field_name, {{"#", std::to_string(index)}}),
         status.message()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status NormalizeAttributes(
+    const proto::CollectionSettings& settings,
+    const std::vector<std::string>& records, const std::string& field_name,
+    google::protobuf::RepeatedPtrField<std::string>& normalized) {
+  normalized.Clear();
+  for (size_t index = 0; index < records.size(); ++index) {
+    std::string record = records[index];
+    const absl::Status status =
+        NormalizeAttributeRecord(settings.attributes(), record);
+    if (!status.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrReplaceAll(field_name, {{"#", std::to_string(index)}})
+              .append(GetMessage(status)));
+    }
+    SetAttributeRecord(normalized, index, record);
   }
   return absl::OkStatus();
 }

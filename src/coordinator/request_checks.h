@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "cluster/cluster_directory.h"
@@ -27,6 +28,14 @@ struct EntryHandle {
 // Returns InvalidArgument, naming the vector, if one does not suit `settings`.
 absl::Status CheckVectors(const proto::CollectionSettings& settings,
                           const RequestVectors& vectors);
+
+// Sets `normalized` to the rows' `records` in normal form. Returns
+// InvalidArgument if one does not suit `settings`; `field_name` names it, with
+// "#" for its index.
+absl::Status NormalizeAttributes(
+    const proto::CollectionSettings& settings,
+    const std::vector<std::string>& records, const std::string& field_name,
+    google::protobuf::RepeatedPtrField<std::string>& normalized);
 
 // Returns InvalidArgument unless the cluster has enough workers.
 absl::Status CheckReplicationFactor(uint32_t replication_factor,

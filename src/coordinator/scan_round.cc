@@ -70,6 +70,10 @@ std::vector<const RoundQuery*> FillScan(const SegmentLayout& layout,
   scan.set_probe_count(round.probe_count);
   scan.set_disable_memoization(round.options.force_per_segment_routing);
   scan.set_fingerprint(round.fingerprint);
+  scan.set_includes_attributes(round.options.includes_attributes);
+  if (!round.options.compiled_filter.empty()) {
+    scan.set_filter(round.options.compiled_filter);
+  }
 
   std::vector<uint8_t> is_interval_held(layout.GetIntervalCount());
   for (const ReadTarget& target : targets) {
@@ -100,6 +104,20 @@ std::vector<const RoundQuery*> FillScan(const SegmentLayout& layout,
   return added;
 }
 
+// Requires well-formed results.
+void RecordAttributes(const proto::ScanResults& results,
+                      const std::vector<const RoundQuery*>& queries) {
+  const auto candidates = CopyFromBytes<Candidate>(results.candidates());
+  for (size_t i = 0, index = 0; i < queries.size(); ++i) {
+    const size_t end = index + results.candidate_counts(static_cast<int>(i));
+    for (; index < end; ++index) {
+      queries[i]->matches->attribute_records.emplace_back(
+          candidates[index].id,
+          GetAttributeRecord(results.attribute_records(), index));
+    }
+  }
+}
+
 absl::Status RecordResults(const proto::ScanResults& results,
                            const std::vector<const RoundQuery*>& queries) {
   const auto& counts = results.candidate_counts();
@@ -120,7 +138,9 @@ absl::Status RecordResults(const proto::ScanResults& results,
     candidates.remove_prefix(byte_count);
     matches.result.stats.routing_count += results.routing_count();
     matches.result.stats.scanned_row_count += results.scanned_row_counts(i);
+    matches.probed_row_count += results.scanned_row_counts(i);
   }
+  if (!results.attribute_records().empty()) RecordAttributes(results, queries);
   return absl::OkStatus();
 }
 

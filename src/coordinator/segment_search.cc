@@ -2,11 +2,15 @@
 
 #include <algorithm>
 #include <cstring>
+#include <map>
 #include <numeric>
+#include <optional>
 #include <span>
 #include <utility>
 
+#include "attributes/schema.h"
 #include "base/async.h"
+#include "coordinator/filtered_probing.h"
 #include "coordinator/query_chunks.h"
 #include "coordinator/scan_round.h"
 
@@ -65,12 +69,26 @@ QueryPlan PlanQuery(const SegmentLayout& layout,
   return plan;
 }
 
+// A narrow filter leaves so few rows in all lists that ranking the lists would
+// take longer than scanning them. Their order does not affect the result.
+bool NeedsRanking(const Search& search, uint32_t probe_count) {
+  return search.model != nullptr &&
+         (search.options.compiled_filter.empty() ||
+          probe_count < search.model->GetListCount());
+}
+
 Task<absl::StatusOr<std::vector<QueryPlan>>> RouteQueries(
     const Search& search, std::span<const size_t> query_indexes,
     uint32_t probe_count) {
   std::vector<QueryPlan> plans(query_indexes.size());
   if (search.model == nullptr) co_return plans;
   const SegmentLayout& layout = *search.scope.layout;
+  if (!NeedsRanking(search, probe_count)) {
+    std::vector<ListId> list_ids(probe_count);
+    std::iota(list_ids.begin(), list_ids.end(), 0);
+    std::ranges::fill(plans, PlanQuery(layout, list_ids, /*may_seed=*/false));
+    co_return plans;
+  }
   // With a second round, a query for all lists could outlast its snapshot.
   const bool may_seed = search.context.seeds_thresholds &&
                         layout.GetWorkerCount() >= kMinSeededWorkerCount &&
@@ -96,6 +114,8 @@ Task<absl::StatusOr<std::vector<QueryPlan>>> RouteQueries(
 
 void DiscardCandidates(SegmentMatches& matches) {
   matches.candidate_arrays.clear();
+  matches.attribute_records.clear();
+  matches.probed_row_count = 0;
   matches.result.missing_segment_ids.clear();
 }
 
@@ -119,7 +139,7 @@ Task<absl::Status> ProbeLists(Search& search,
     SegmentMatches& matches = search.matches[query_indexes[i]];
     DiscardCandidates(matches);
     matches.result.stats.probe_count = probe_count;
-    if (search.model != nullptr) ++matches.result.stats.routing_count;
+    if (NeedsRanking(search, probe_count)) ++matches.result.stats.routing_count;
     RoundQuery query{.vector = search.queries.GetRow(query_indexes[i]),
                      .lists = plans[i].seed_lists,
                      .matches = &matches};
@@ -149,13 +169,19 @@ Task<absl::Status> ProbeLists(Search& search,
 Task<absl::Status> ProbeListsInChunks(Search& search,
                                       std::span<const size_t> query_indexes,
                                       uint32_t probe_count) {
-  const size_t query_bytes = (search.options.k * sizeof(Candidate)) +
-                             (probe_count * sizeof(ListId)) +
-                             (search.queries.dimension * sizeof(float));
+  const size_t record_bytes =
+      search.options.includes_attributes
+          ? GetMaxAttributeRecordBytes(
+                search.scope.snapshot.manifest->settings().attributes())
+          : 0;
+  const size_t query_bytes =
+      (search.options.k * (sizeof(Candidate) + record_bytes)) +
+      (probe_count * sizeof(ListId)) +
+      (search.queries.dimension * sizeof(float));
   std::vector<Task<absl::Status>> chunks;
   while (!query_indexes.empty()) {
-    const size_t count =
-        std::min(query_indexes.size(), kMaxFanoutBytes / query_bytes);
+    const size_t count = std::clamp<size_t>(kMaxFanoutBytes / query_bytes, 1,
+                                            query_indexes.size());
     chunks.push_back(
         ProbeLists(search, query_indexes.first(count), probe_count));
     query_indexes = query_indexes.subspan(count);
@@ -184,8 +210,45 @@ bool NeedsWidening(const SegmentMatches& matches, size_t k) {
   for (const std::string_view array : matches.candidate_arrays) {
     byte_count += array.size();
   }
-  return matches.result.missing_segment_ids.empty() &&
-         byte_count < k * sizeof(Candidate);
+  return byte_count < k * sizeof(Candidate);
+}
+
+// Probes more lists for each query until they suffice.
+Task<absl::Status> ProbeUntilSufficient(Search& search) {
+  const SegmentLayout& layout = *search.scope.layout;
+  const SearchOptions& options = search.options;
+  const uint32_t list_count = layout.GetMaxListCount();
+  uint32_t initial_count = GetInitialProbeCount(layout, options);
+  std::optional<FilteredProbing> filtered;
+  if (!options.compiled_filter.empty() && options.probe_count == 0) {
+    filtered.emplace(*layout.GetManifest(), list_count);
+    initial_count = std::max(initial_count, filtered->GetInitialProbeCount());
+  }
+  // Query indexes by their next probe count.
+  std::map<uint32_t, std::vector<size_t>> pending;
+  std::vector<size_t>& all_indexes = pending[initial_count];
+  all_indexes.resize(search.matches.size());
+  std::iota(all_indexes.begin(), all_indexes.end(), 0);
+  while (!pending.empty()) {
+    const auto round = pending.extract(pending.begin());
+    const uint32_t probe_count = round.key();
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await ProbeListsInChunks(search, round.mapped(), probe_count));
+    for (const size_t index : round.mapped()) {
+      const SegmentMatches& matches = search.matches[index];
+      if (!matches.result.missing_segment_ids.empty()) continue;
+      uint32_t next_count = filtered
+                                ? filtered->GetNextProbeCount(
+                                      probe_count, matches.probed_row_count)
+                                : probe_count;
+      if (NeedsWidening(matches, options.k)) {
+        next_count = std::max(
+            next_count, std::min(probe_count * kWideningFactor, list_count));
+      }
+      if (next_count > probe_count) pending[next_count].push_back(index);
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -224,19 +287,7 @@ Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
         co_await context.models.GetModel(scope.collection_id,
                                          search.fingerprint, scope.deadline));
   }
-  std::vector<size_t> pending(queries.GetRowCount());
-  std::iota(pending.begin(), pending.end(), 0);
-  const uint32_t list_count = layout.GetMaxListCount();
-  for (uint32_t probe_count = GetInitialProbeCount(layout, options);
-       !pending.empty();
-       probe_count = std::min(probe_count * kWideningFactor, list_count)) {
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await ProbeListsInChunks(search, pending, probe_count));
-    std::erase_if(pending, [&](size_t index) {
-      return probe_count == list_count ||
-             !NeedsWidening(search.matches[index], options.k);
-    });
-  }
+  SIVF_CO_RETURN_IF_ERROR(co_await ProbeUntilSufficient(search));
   co_return std::move(search.matches);
 }
 

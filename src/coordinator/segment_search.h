@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/status.h"
@@ -30,6 +31,10 @@ struct SegmentMatches {
   // Arrays of Candidate records without a common row, each ordered by (key,
   // ID). They point into `outcomes`.
   std::vector<std::string_view> candidate_arrays;
+  // The candidates' attribute records, if requested. They point there too.
+  std::vector<std::pair<RowId, std::string_view>> attribute_records;
+  // The rows that the workers compared to find the candidates.
+  uint64_t probed_row_count = 0;
   std::vector<std::shared_ptr<const SegmentReadOutcome>> outcomes;
   // Of the first attempts, possibly repeated. They point into `outcomes`.
   std::vector<std::string_view> asked_node_ids;
@@ -43,7 +48,8 @@ TopK MergeCandidates(const SegmentMatches& matches, size_t k);
 // Searches the segments of the scope's snapshot, and yields the matches of each
 // query. Routes once if all fingerprints are equal; otherwise the workers
 // route. While the segments yield fewer than k rows for a query, multiplies its
-// probe count by 4 and searches again, up to all lists.
+// probe count by 4 and searches again, up to all lists. With a filter, the
+// default probe count also grows as FilteredProbing decides.
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
     const SearchOptions& options);

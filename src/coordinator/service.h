@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "attributes/filter.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "base/types.h"
@@ -21,6 +22,8 @@ inline constexpr size_t kMaxK = 10'000;
 inline constexpr size_t kMaxRecallK = 1000;
 inline constexpr size_t kMaxRowsPerRequest = 10'000;
 inline constexpr size_t kMaxQueriesPerRequest = 1024;
+// Limits queries times k in a request that includes attributes.
+inline constexpr size_t kMaxHitsWithAttributes = 102'400;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
 inline constexpr Duration kMaxSearchTimeout = 60s;
 inline constexpr size_t kMaxListCount = size_t{1} << 20;
@@ -34,6 +37,9 @@ struct RequestVectors {
   // The request's name for a vector in error messages. "#" stands for its
   // index, as in "rows[#].vector".
   std::string field_name;
+  // Of upserted rows, not yet checked against the schema; see
+  // attributes/record.h.
+  std::vector<std::string> attribute_records;
 };
 
 struct SearchOptions {
@@ -45,12 +51,17 @@ struct SearchOptions {
   bool allow_partial = false;
   bool force_per_segment_routing = false;
   bool is_exact = false;
+  bool includes_attributes = false;
+  // A serialized proto::Filter, or empty. The service sets it from the
+  // request's `filter`.
+  std::string compiled_filter;
 };
 
 struct SearchRequest {
   RequestVectors queries;
   SearchOptions options;
   MonotonicTime arrival_time;  // The timeout counts from here.
+  std::optional<FilterExpression> filter;
 };
 
 struct Hit {
@@ -75,6 +86,7 @@ struct SearchResult {
   LogIndex snapshot_version = 0;
   bool is_routing_shared = true;
   SearchStats stats;
+  std::vector<std::string> attribute_records;  // Per hit, if requested.
 };
 
 // Returns the segments named by the status of a refused read, if any.

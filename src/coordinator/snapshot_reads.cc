@@ -50,18 +50,23 @@ absl::Status MakeMalformedResponseError() {
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           const ReadScope& scope,
                                           const std::vector<RowId>& ids) {
-  // The bytes of each requested row; empty while it is not found.
-  absl::flat_hash_map<RowId, std::string_view> vectors;
+  struct RowBytes {
+    std::string_view vector;  // Empty while the row is not found.
+    std::string_view attribute_record;
+  };
+  absl::flat_hash_map<RowId, RowBytes> requested_rows;
   std::vector<RowId> segment_row_ids;
   co_await RunOn(context.loop, context.executor, [&] {
-    for (const RowId id : ids) vectors[id];
-    scope.snapshot.tail.VisitRows(
-        [&](RowId id, LogIndex /*index*/, std::span<const float> vector) {
-          const auto found = vectors.find(id);
-          if (found != vectors.end()) found->second = ViewAsBytes(vector);
+    for (const RowId id : ids) requested_rows[id];
+    scope.snapshot.tail.VisitRowsWithAttributes(
+        [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
+            std::string_view attribute_record) {
+          const auto found = requested_rows.find(id);
+          if (found == requested_rows.end()) return;
+          found->second = {ViewAsBytes(vector), attribute_record};
         });
-    for (const auto& [id, vector] : vectors) {
-      if (vector.empty()) segment_row_ids.push_back(id);
+    for (const auto& [id, row] : requested_rows) {
+      if (row.vector.empty()) segment_row_ids.push_back(id);
     }
     std::ranges::sort(segment_row_ids);
   });
@@ -89,13 +94,17 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
       co_return MakeMalformedResponseError();
     }
     for (int i = 0; i < rows.ids_size(); ++i) {
-      vectors[rows.ids(i)] = bytes.substr(i * row_bytes, row_bytes);
+      requested_rows[rows.ids(i)] = {
+          bytes.substr(i * row_bytes, row_bytes),
+          GetAttributeRecord(rows.attribute_records(), i)};
     }
   }
   co_await RunOn(context.loop, context.executor, [&] {
     for (const RowId id : ids) {
-      const std::string_view bytes = vectors[id];
-      if (!bytes.empty()) found_rows.AppendRow(id, CopyFromBytes<float>(bytes));
+      const RowBytes& row = requested_rows[id];
+      if (row.vector.empty()) continue;
+      found_rows.AppendRow(id, CopyFromBytes<float>(row.vector),
+                           row.attribute_record);
     }
   });
   co_return found_rows;

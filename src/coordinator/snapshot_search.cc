@@ -5,6 +5,7 @@
 #include <tuple>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "coordinator/query_chunks.h"
 #include "kernels/top_k.h"
 
@@ -21,16 +22,47 @@ std::vector<Hit> OrderByDistance(TopK top_k) {
   return hits;
 }
 
+// An ID has one live row in a snapshot, so the queries can share one table.
+void AddHitAttributes(const TailSnapshot& tail,
+                      std::span<SegmentMatches> matches) {
+  absl::flat_hash_map<RowId, std::string_view> records;
+  for (const SegmentMatches& query_matches : matches) {
+    records.insert(query_matches.attribute_records.begin(),
+                   query_matches.attribute_records.end());
+  }
+  const size_t segment_row_count = records.size();
+  for (const SegmentMatches& query_matches : matches) {
+    for (const Hit& hit : query_matches.result.hits) records[hit.id];
+  }
+  if (records.size() > segment_row_count) {
+    tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
+                                     std::span<const float> /*vector*/,
+                                     std::string_view record) {
+      const auto found = records.find(id);
+      if (found != records.end()) found->second = record;
+    });
+  }
+  for (SegmentMatches& query_matches : matches) {
+    for (const Hit& hit : query_matches.result.hits) {
+      query_matches.result.attribute_records.emplace_back(records[hit.id]);
+    }
+  }
+}
+
 // The tail is scanned last, because the segments' threshold then spares nearly
 // all of its rescoring.
-void MergeWithTail(const TailSnapshot& tail, MatrixView queries, size_t k,
+void MergeWithTail(const TailSnapshot& tail, MatrixView queries,
+                   const SearchOptions& options,
                    std::span<SegmentMatches> matches) {
   std::vector<TopK> top_ks;
   top_ks.reserve(matches.size());
   for (const SegmentMatches& query_matches : matches) {
-    top_ks.push_back(MergeCandidates(query_matches, k));
+    top_ks.push_back(MergeCandidates(query_matches, options.k));
   }
-  tail.Scan(queries, top_ks);
+  proto::Filter filter;
+  SIVF_CHECK(filter.ParseFromString(options.compiled_filter));
+  tail.Scan(queries, top_ks,
+            options.compiled_filter.empty() ? nullptr : &filter);
   for (size_t i = 0; i < matches.size(); ++i) {
     SearchResult& result = matches[i].result;
     result.hits = OrderByDistance(std::move(top_ks[i]));
@@ -41,6 +73,7 @@ void MergeWithTail(const TailSnapshot& tail, MatrixView queries, size_t k,
     result.stats.tail_row_count = tail.GetRowCount();
     result.stats.scanned_row_count += tail.GetRowCount();
   }
+  if (options.includes_attributes) AddHitAttributes(tail, matches);
 }
 
 }  // namespace
@@ -61,7 +94,7 @@ Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
           context.loop, context.executor, matches.size(), tail_deadline,
           [&](size_t begin, size_t count) {
             MergeWithTail(scope.snapshot.tail, queries.GetRows(begin, count),
-                          options.k, std::span(matches).subspan(begin, count));
+                          options, std::span(matches).subspan(begin, count));
           })) {
     co_return absl::DeadlineExceededError(
         "the deadline passed during the tail scan");

@@ -23,6 +23,18 @@ std::string EncodeImportPart(const RowBatch& rows, bool has_ids) {
   return bytes;
 }
 
+std::string_view TakeImportPartAttributes(std::string_view& bytes) {
+  if (bytes.size() < kHeaderBytes) return {};
+  const auto header = CopyFromBytes<uint32_t>(bytes.substr(0, kHeaderBytes));
+  const size_t row_bytes = (header[1] * sizeof(float)) + sizeof(RowId);
+  if (header[0] > (bytes.size() - kHeaderBytes) / row_bytes) return {};
+  const std::string_view attributes =
+      bytes.substr(kHeaderBytes + (header[0] * row_bytes));
+  if (!attributes.starts_with('[')) return {};
+  bytes.remove_suffix(attributes.size());
+  return attributes;
+}
+
 absl::StatusOr<RowBatch> DecodeImportPart(std::string_view bytes,
                                           bool has_ids) {
   if (bytes.size() < kHeaderBytes) {

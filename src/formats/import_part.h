@@ -4,6 +4,8 @@
 //   uint32   dimension
 //   float32  values[row_count][dimension]
 //   uint64   ids[row_count]                 Absent from a centroid part.
+//   char     attributes[]                   Optional, after IDs: a JSON array
+//                                           of one object per row.
 //
 // All numbers are little-endian.
 
@@ -18,6 +20,9 @@
 namespace sivf {
 
 std::string EncodeImportPart(const RowBatch& rows, bool has_ids);
+
+// Removes and returns the attributes of a part with IDs; empty if it has none.
+std::string_view TakeImportPartAttributes(std::string_view& bytes);
 
 // Returns InvalidArgument if the part is empty or its size contradicts its
 // header. Without `has_ids`, all IDs of the result are 0.

@@ -2,6 +2,8 @@
 
 #include <cstddef>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.h"
@@ -37,7 +39,12 @@ inline void PrefetchVector(std::span<const float> vector) {
 struct RowBatch {
   MatrixView GetVectors() const { return {values, dimension}; }
 
-  void AppendRow(RowId id, std::span<const float> vector) {
+  void AppendRow(RowId id, std::span<const float> vector,
+                 std::string_view attribute_record = {}) {
+    if (!attribute_record.empty()) {
+      attribute_records.resize(ids.size());
+      attribute_records.emplace_back(attribute_record);
+    }
     ids.push_back(id);
     values.insert(values.end(), vector.begin(), vector.end());
   }
@@ -45,6 +52,8 @@ struct RowBatch {
   size_t dimension = 1;
   std::vector<RowId> ids;
   std::vector<float> values;
+  // One per row, without the empty ones at the end; see attributes/record.h.
+  std::vector<std::string> attribute_records;
 };
 
 }  // namespace sivf

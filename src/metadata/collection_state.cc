@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "attributes/record.h"
 #include "base/bytes.h"
 #include "log/replicated_log.h"
 #include "metadata/job_edits.h"
@@ -97,7 +98,9 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
   const bool is_history_needed =
       !manifest_->segments().empty() || !manifest_->transactions().empty();
   for (size_t row = 0; const RowId id : write.upsert_ids()) {
-    tail_->UpsertRow(id, vectors.GetRow(row++), index_);
+    tail_->UpsertRow(id, vectors.GetRow(row), index_,
+                     GetAttributeRecord(write.upsert_attribute_records(), row));
+    ++row;
     if (is_history_needed) changes_.RecordChange(id, index_);
   }
   for (const RowId id : write.delete_ids()) {
@@ -128,10 +131,16 @@ absl::Status CollectionState::ValidateRows(const proto::WriteRows& write,
   const size_t tail_row_count = tail_->GetSnapshot(index_ - 1).GetRowCount();
   const size_t row_bytes =
       (vectors.dimension * sizeof(float)) + kTailRowOverheadBytes;
-  if ((tail_row_count + row_count) * row_bytes > kMaxTailBytes) {
+  size_t attribute_bytes = tail_->GetAttributeByteCount();
+  for (const std::string& record : write.upsert_attribute_records()) {
+    attribute_bytes += record.size();
+  }
+  const size_t max_row_count =
+      (kMaxTailBytes - std::min(attribute_bytes, kMaxTailBytes)) / row_bytes;
+  if (tail_row_count + row_count > max_row_count) {
     return absl::ResourceExhaustedError(absl::StrFormat(
         "the tail has %d rows and its limit is %d; retry after compaction",
-        tail_row_count, kMaxTailBytes / row_bytes));
+        tail_row_count, max_row_count));
   }
   return absl::OkStatus();
 }
@@ -216,8 +225,10 @@ void CollectionState::CompactTail() {
     return;
   }
   tail_ = CreateTail();
-  rows.VisitRows([this](RowId id, LogIndex index, std::span<const float> row) {
-    tail_->UpsertRow(id, row, index);
+  rows.VisitRowsWithAttributes([this](RowId id, LogIndex index,
+                                      std::span<const float> row,
+                                      std::string_view attribute_record) {
+    tail_->UpsertRow(id, row, index, attribute_record);
   });
 }
 
@@ -237,8 +248,11 @@ absl::AnyInvocable<std::string()> CollectionState::CaptureCheckpoint() const {
           checkpoint.add_changed_ids(id);
           checkpoint.add_change_indexes(index);
         });
-        snapshot.tail.VisitRows(
-            [&](RowId id, LogIndex index, std::span<const float> row) {
+        snapshot.tail.VisitRowsWithAttributes(
+            [&](RowId id, LogIndex index, std::span<const float> row,
+                std::string_view attribute_record) {
+              SetAttributeRecord(*checkpoint.mutable_tail_attribute_records(),
+                                 checkpoint.tail_ids_size(), attribute_record);
               checkpoint.add_tail_ids(id);
               checkpoint.add_tail_indexes(index);
               checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
@@ -279,7 +293,8 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
     state->tail_->UpsertRow(
         checkpoint.tail_ids(i),
         CopyFromBytes<float>(vectors.substr(i * row_bytes, row_bytes)),
-        checkpoint.tail_indexes(i));
+        checkpoint.tail_indexes(i),
+        GetAttributeRecord(checkpoint.tail_attribute_records(), i));
   }
   return state;
 }

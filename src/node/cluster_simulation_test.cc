@@ -84,6 +84,7 @@ class ClusterFaultRun {
     ASSERT_TRUE(nodes_.WaitUntilReady());
     proto::CollectionSettings settings;
     settings.set_dimension(SimulatedClients::kDimension);
+    *settings.mutable_attributes() = SimulatedClients::GetSchema();
     settings.set_list_count(4);
     settings.set_segment_rows(8);
     settings.set_auto_compaction(true);

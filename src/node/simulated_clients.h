@@ -4,7 +4,7 @@
 // Each writer owns kRowsPerWriter IDs and performs one write at a time. A row's
 // vector encodes its ID and the number of the write that stored it, so a read
 // of all rows must equal, for each writer, the state after a prefix of its
-// writes.
+// writes. Most versions of a row also have attributes, which filters select by.
 
 #pragma once
 
@@ -19,6 +19,7 @@
 #include <string>
 #include <vector>
 
+#include "attributes/test_support.h"
 #include "base/async.h"
 #include "node/simulated_files.h"
 #include "node/simulated_nodes.h"
@@ -56,25 +57,39 @@ class SimulatedClients {
     if (has_operator) StartClient(RunOperator());
   }
 
+  static AttributeSchema GetSchema() {
+    return MakeSchema({{"name", "keyword"}, {"version", "integer"}});
+  }
+
   // Each client ends once its current write or job has a definite outcome.
   void StopClients() { is_stopping_ = true; }
   bool HaveClientsEnded() const { return running_client_count_ == 0; }
 
-  // Records a search for all rows. Yields whether it was complete.
-  Task<bool> SearchAllRows(size_t node_index, SearchOptions options) {
+  // Records a search for all rows, or for those whose attribute "version" is at
+  // least `min_version`. Yields whether it was complete.
+  Task<bool> SearchAllRows(size_t node_index, SearchOptions options,
+                           std::optional<int64_t> min_version = std::nullopt) {
     options.k = 2 * kWriterCount * kRowsPerWriter;
-    Read read{.start_time = loop_.GetTime()};
+    std::optional<FilterExpression> filter;
+    if (min_version.has_value()) {
+      filter = MakeComparison("version", FilterOperator::kGte, *min_version);
+    }
+    Read read{.start_time = loop_.GetTime(), .min_version = min_version};
     const auto results = co_await CallNode<std::vector<SearchResult>>(
-        node_index, [options](Service& service, MonotonicTime now) {
+        node_index, [options, filter](Service& service, MonotonicTime now) {
           const std::vector<float> origin(kDimension);
           return service.Search(
-              kName, {MakeRequestVectors({origin, kDimension}), options, now});
+              kName,
+              {MakeRequestVectors({origin, kDimension}), options, now, filter});
         });
     if (!results.ok()) co_return false;
     const SearchResult& result = results->front();
-    for (const Hit& hit : result.hits) {
+    for (size_t i = 0; const Hit& hit : result.hits) {
       const auto id = static_cast<double>(hit.id);
       AddRow(read, hit.id, std::sqrt(hit.distance - (id * id)));
+      if (!options.includes_attributes) continue;
+      EXPECT_EQ(result.attribute_records.at(i++),
+                MakeRowRecord(hit.id, read.rows[hit.id]));
     }
     read.is_partial = !result.missing_segment_ids.empty();
     EXPECT_TRUE(options.allow_partial || !read.is_partial);
@@ -82,7 +97,7 @@ class SimulatedClients {
       read.missing_rows = FindRows(node_index, result.missing_segment_ids);
       counts_.audited_partial_read_count += read.missing_rows ? 1 : 0;
     }
-    if (!read.is_partial) {
+    if (!read.is_partial && !filter.has_value()) {
       EXPECT_EQ(
           snapshots_.emplace(result.snapshot_version, read.rows).first->second,
           read.rows)
@@ -121,6 +136,7 @@ class SimulatedClients {
     MonotonicTime start_time;
     MonotonicTime end_time;
     bool is_partial = false;
+    std::optional<int64_t> min_version;
     RowVersions rows;
     // Of a partial read of all lists: the rows of the segments that it names.
     std::optional<RowSet> missing_rows;
@@ -132,6 +148,23 @@ class SimulatedClients {
   static Service::Result<bool> YieldTrueIfOk(Task<absl::Status> task) {
     SIVF_CO_RETURN_IF_ERROR(co_await task);
     co_return true;
+  }
+
+  static bool HasAttributes(size_t version) { return version % 3 != 0; }
+
+  static std::string MakeRowRecord(RowId id, size_t version) {
+    if (!HasAttributes(version)) return "";
+    return MakeRecord({{"name", std::to_string(id)},
+                       {"version", static_cast<int64_t>(version)}});
+  }
+
+  static RowVersions SelectMatches(const Read& read, RowVersions rows) {
+    std::erase_if(rows, [&](const auto& row) {
+      return read.min_version.has_value() &&
+             (!HasAttributes(row.second) ||
+              std::cmp_less(row.second, *read.min_version));
+    });
+    return rows;
   }
 
   static void AddRow(Read& read, RowId id, double version) {
@@ -179,7 +212,9 @@ class SimulatedClients {
       const bool is_outdated =
           i + 1 < writes.size() && writes[i + 1].end_time < read.start_time;
       if (is_outdated || writes[i].start_time > read.end_time) continue;
-      if (IsConsistent(read, seen, writes[i].rows)) return true;
+      if (IsConsistent(read, seen, SelectMatches(read, writes[i].rows))) {
+        return true;
+      }
     }
     return false;
   }
@@ -271,8 +306,10 @@ class SimulatedClients {
       for (size_t i = random.GenerateIndex(is_import ? 8 : 3) + 1; i > 0; --i) {
         const RowId id =
             (writer * kRowsPerWriter) + random.GenerateIndex(kRowsPerWriter);
-        rows.AppendRow(id, std::vector{static_cast<float>(id),
-                                       static_cast<float>(version)});
+        rows.AppendRow(
+            id,
+            std::vector{static_cast<float>(id), static_cast<float>(version)},
+            MakeRowRecord(id, version));
         write.rows[id] = version;
         if (is_delete) write.rows.erase(id);
       }
@@ -289,14 +326,13 @@ class SimulatedClients {
       }
       if (!is_import) {
         const WriteIdentity identity{session_id, version};
-        const auto index = co_await CallCluster<LogIndex>([=](Service& service,
-                                                              MonotonicTime) {
-          return is_delete
-                     ? service.DeleteRows(kName, rows.ids, identity)
-                     : service.UpsertRows(kName, rows.ids,
-                                          MakeRequestVectors(rows.GetVectors()),
-                                          identity);
-        });
+        const auto index = co_await CallCluster<LogIndex>(
+            [=](Service& service, MonotonicTime) {
+              return is_delete
+                         ? service.DeleteRows(kName, rows.ids, identity)
+                         : service.UpsertRows(kName, rows.ids,
+                                              MakeRequestRows(rows), identity);
+            });
         EXPECT_EQ(index.status(), absl::OkStatus());
       }
       writes.back().end_time = loop_.GetTime();
@@ -319,6 +355,8 @@ class SimulatedClients {
     if (!rows.ok()) co_return;
     for (size_t i = 0; i < rows->ids.size(); ++i) {
       AddRow(read, rows->ids[i], rows->GetVectors().GetRow(i)[1]);
+      EXPECT_EQ(GetAttributeRecord(rows->attribute_records, i),
+                MakeRowRecord(rows->ids[i], read.rows[rows->ids[i]]));
     }
     RecordRead(read);
   }
@@ -329,13 +367,19 @@ class SimulatedClients {
       if (random.GenerateBool(0.2)) {
         co_await GetAllRows(ChooseNode());
       } else {
+        std::optional<int64_t> min_version;
+        if (random.GenerateBool(0.4)) {
+          min_version = random.GenerateIndex(writes_[0].size());
+        }
         co_await SearchAllRows(
             ChooseNode(),
             {.probe_count = random.GenerateBool() ? 1 : uint32_t{kMaxListCount},
              .timeout = 300ms,
              .allow_partial = random.GenerateBool(),
              .force_per_segment_routing = random.GenerateBool(),
-             .is_exact = random.GenerateBool()});
+             .is_exact = random.GenerateBool(),
+             .includes_attributes = random.GenerateBool()},
+            min_version);
       }
       co_await SleepUpTo(500ms);
     }

@@ -19,6 +19,12 @@ inline RequestVectors MakeRequestVectors(MatrixView rows) {
           "vectors[#]"};
 }
 
+inline RequestVectors MakeRequestRows(const RowBatch& rows) {
+  RequestVectors vectors = MakeRequestVectors(rows.GetVectors());
+  vectors.attribute_records = rows.attribute_records;
+  return vectors;
+}
+
 // A SimulatedCluster whose nodes run all roles. The blocking methods advance
 // the simulation, and require that the node they call does not crash meanwhile.
 class SimulatedNodes : public SimulatedCluster {
@@ -61,7 +67,7 @@ class SimulatedNodes : public SimulatedCluster {
   absl::Status UpsertRows(size_t node_index, const std::string& name,
                           const RowBatch& rows) {
     return Call(node_index, &Service::UpsertRows, name, rows.ids,
-                MakeRequestVectors(rows.GetVectors()), std::nullopt)
+                MakeRequestRows(rows), std::nullopt)
         .status();
   }
 

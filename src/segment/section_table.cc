@@ -85,6 +85,10 @@ absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
   return table;
 }
 
+bool SectionTable::HasSection(SectionKind kind) const {
+  return std::ranges::count(entries_, kind, &SectionEntry::kind) > 0;
+}
+
 absl::StatusOr<std::string_view> SectionTable::GetSection(
     SectionKind kind, size_t element_byte_count,
     std::optional<uint64_t> element_count) const {

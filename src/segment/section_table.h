@@ -22,6 +22,8 @@ class SectionTable {
 
   const SegmentHeader& GetHeader() const { return header_; }
 
+  bool HasSection(SectionKind kind) const;
+
   // Returns a section that holds `element_count` elements, or any number if it
   // is absent. Verifies the checksum of every kind but kRecords.
   absl::StatusOr<std::string_view> GetSection(

@@ -74,6 +74,7 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
   SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
   return segment;
 }
@@ -136,6 +137,16 @@ absl::Status Segment::LoadCodes(const SectionTable& table) {
   std::ranges::copy(refinements, bytes + offset);
   codes_ = reinterpret_cast<const uint32_t*>(bytes);
   refinements_ = reinterpret_cast<const uint64_t*>(bytes + offset);
+  return absl::OkStatus();
+}
+
+absl::Status Segment::LoadAttributes(const SectionTable& table) {
+  if (!table.HasSection(SectionKind::kAttributes)) return absl::OkStatus();
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      table.GetSection(SectionKind::kAttributes, 1, std::nullopt));
+  SIVF_ASSIGN_OR_RETURN(attributes_,
+                        AttributeColumns::Parse(bytes, GetRowCount()));
   return absl::OkStatus();
 }
 

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "attributes/columns.h"
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
@@ -45,6 +46,9 @@ class Segment {
   }
 
   RowId GetRowId(RowPosition position) const { return row_ids_[position]; }
+
+  // Returns the attributes, by position.
+  const AttributeColumns& GetAttributes() const { return attributes_; }
 
   // Takes logarithmic time.
   std::optional<RowPosition> FindRow(RowId id) const;
@@ -102,6 +106,7 @@ class Segment {
   absl::Status LoadRows(const SectionTable& table);
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
+  absl::Status LoadAttributes(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
   size_t dimension_;
@@ -118,6 +123,7 @@ class Segment {
   // Copies, because the file can become corrupt after Open has verified it.
   std::vector<RowId> row_ids_;
   std::vector<RowPosition> id_index_;
+  AttributeColumns attributes_;
 };
 
 }  // namespace sivf

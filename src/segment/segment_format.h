@@ -44,6 +44,7 @@ enum class SectionKind : uint32_t {
   kRowIds = 4,   // Per position: RowId.
   kIdIndex = 5,  // Every RowPosition, by ascending row ID.
   kRefinements = 6,  // Per position: the words of segment/refinement.h.
+  kAttributes = 16,  // AttributeColumns; absent if no row has an attribute.
 };
 
 struct SectionEntry {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "attributes/columns.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "kernels/prefetch.h"
@@ -22,7 +23,7 @@ constexpr size_t kRowsPerEncodingTask = 256;
 constexpr size_t kWriteByteCount = size_t{8} << 20;
 // Rows are read in list order, which is random in the input.
 constexpr size_t kPrefetchRowCount = 8;
-constexpr uint32_t kSectionCount = 6;
+constexpr uint32_t kRequiredSectionCount = 6;
 
 // The order of the kept rows in the file: by (list ID, row ID).
 struct RowLayout {
@@ -59,8 +60,9 @@ class SectionWriter {
     return AppendBytes(bytes);
   }
 
-  absl::Status AppendTable(std::string_view header_bytes) {
-    SIVF_CHECK(entries_.size() == kSectionCount);
+  absl::Status AppendTable(const SegmentHeader& header) {
+    SIVF_CHECK(entries_.size() == header.section_count);
+    const std::string_view header_bytes = ViewAsBytes(std::span(&header, 1));
     std::string bytes(ViewAsBytes(entries_));
     bytes += ViewAsBytes(
         std::array{ComputeCrc32c(bytes, ComputeCrc32c(header_bytes))});
@@ -240,9 +242,20 @@ class RowEncoder {
   std::vector<uint64_t> refinements_;
 };
 
-SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout) {
+std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
+  if (rows.attribute_records.empty()) return {};
+  std::vector<std::string_view> records;
+  records.reserve(layout.input_indexes.size());
+  for (const uint32_t index : layout.input_indexes) {
+    records.push_back(GetAttributeRecord(rows.attribute_records, index));
+  }
+  return AttributeColumns::Serialize(records);
+}
+
+SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
+                         bool has_attributes) {
   SegmentHeader header = {
-      .section_count = kSectionCount,
+      .section_count = kRequiredSectionCount + (has_attributes ? 1 : 0),
       .row_count = layout.row_ids.size(),
       .dimension = static_cast<uint32_t>(model.GetDimension()),
       .centroid_checksum = ComputeCentroidChecksum(model, layout.lists),
@@ -271,7 +284,8 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const RowLayout layout =
       ComputeLayout(rows.ids, list_ids, model.GetListCount());
 
-  const std::array header = {MakeHeader(model, layout)};
+  const std::string attributes = SerializeAttributes(rows, layout);
+  const std::array header = {MakeHeader(model, layout, !attributes.empty())};
   SectionWriter writer(file);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
   RowEncoder encoder(model, rows.GetVectors(), layout);
@@ -284,7 +298,11 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
         std::pair(SectionKind::kRefinements, encoder.GetRefinements())}) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));
   }
-  SIVF_RETURN_IF_ERROR(writer.AppendTable(ViewAsBytes(header)));
+  if (!attributes.empty()) {
+    SIVF_RETURN_IF_ERROR(
+        writer.AppendSection(SectionKind::kAttributes, attributes));
+  }
+  SIVF_RETURN_IF_ERROR(writer.AppendTable(header.front()));
   return SegmentSummary{
       .byte_count = writer.GetByteCount(),
       .checksum = writer.GetChecksum(),

@@ -1,1 +1,1 @@
-sivf_add_module(tail DEPENDS sivf_kernels)
+sivf_add_module(tail DEPENDS sivf_attributes sivf_kernels)

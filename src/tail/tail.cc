@@ -4,6 +4,7 @@
 #include <bit>
 #include <optional>
 
+#include "attributes/filter.h"
 #include "kernels/exact_search.h"
 #include "tail/tail_chunk.h"
 
@@ -33,7 +34,8 @@ void TailSnapshot::VisitChunks(
   }
 }
 
-void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
+void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results,
+                        const proto::Filter* attribute_filter) const {
   if (live_row_count_ == 0) return;
   ExactSearch search(metric_, queries.dimension);
   search.StartSearch(queries, results);
@@ -46,7 +48,10 @@ void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
         chunk.GetVectors(end), chunk.GetCodes(),
         [&](size_t row_index) -> std::optional<RowId> {
           const TailRow& row = chunk.GetRow(row_index);
-          if (row_index < begin || !row.IsLiveAt(index_)) {
+          if (row_index < begin || !row.IsLiveAt(index_) ||
+              (attribute_filter != nullptr &&
+               !MatchesFilter(*attribute_filter,
+                              chunk.GetAttributeRecord(row_index)))) {
             return std::nullopt;
           }
           return row.id;
@@ -59,11 +64,21 @@ void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results) const {
 void TailSnapshot::VisitRows(
     absl::FunctionRef<void(RowId, LogIndex, std::span<const float>)> visit)
     const {
+  VisitRowsWithAttributes(
+      [&](RowId id, LogIndex index, std::span<const float> vector,
+          std::string_view /*attribute_record*/) { visit(id, index, vector); });
+}
+
+void TailSnapshot::VisitRowsWithAttributes(
+    absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
+                           std::string_view)>
+        visit) const {
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
     for (size_t i = begin; i < end; ++i) {
       const TailRow& row = chunk.GetRow(i);
       if (!row.IsLiveAt(index_)) continue;
-      visit(row.id, row.insert_index, chunk.GetVectors(end).GetRow(i));
+      visit(row.id, row.insert_index, chunk.GetVectors(end).GetRow(i),
+            chunk.GetAttributeRecord(i));
     }
   });
 }
@@ -72,7 +87,8 @@ Tail::Tail(Metric metric, size_t dimension) : dimension_(dimension) {
   contents_.metric_ = metric;
 }
 
-void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index) {
+void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
+                     std::string_view attribute_record) {
   SIVF_CHECK(vector.size() == dimension_);
   if (contents_.chunks_ == nullptr || contents_.chunks_->back()->IsFull()) {
     AppendChunk();
@@ -81,6 +97,18 @@ void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index) {
   if (live_row != nullptr) live_row->MarkRemoved(index);
   live_row = &contents_.chunks_->back()->AppendRow(id, vector, index);
   ++contents_.stored_row_count_;
+  UncountAttributes(id);
+  if (attribute_record.empty()) return;
+  contents_.chunks_->back()->SetLastAttributeRecord(attribute_record);
+  attribute_byte_counts_[id] = attribute_record.size();
+  attribute_byte_count_ += attribute_record.size();
+}
+
+void Tail::UncountAttributes(RowId id) {
+  if (attribute_byte_counts_.empty()) return;
+  if (const auto entry = attribute_byte_counts_.extract(id)) {
+    attribute_byte_count_ -= entry.mapped();
+  }
 }
 
 void Tail::RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index) {
@@ -89,6 +117,7 @@ void Tail::RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index) {
   if (entry->second->insert_index > max_insert_index) return;
   entry->second->MarkRemoved(index);
   live_rows_.erase(entry);
+  UncountAttributes(id);
 }
 
 void Tail::DropRows(LogIndex max_insert_index) {
@@ -100,7 +129,10 @@ void Tail::DropRows(LogIndex max_insert_index) {
     for (; begin < end; ++begin) {
       const TailRow& row = chunk.GetRow(begin);
       if (row.insert_index > max_insert_index) break;
-      if (!row.IsRemoved()) live_rows_.erase(row.id);
+      if (!row.IsRemoved()) {
+        live_rows_.erase(row.id);
+        UncountAttributes(row.id);
+      }
       ++dropped_row_count;
     }
     if (kept_chunks.empty()) first_chunk_begin = begin;
@@ -115,6 +147,7 @@ void Tail::DropRows(LogIndex max_insert_index) {
           : std::make_shared<TailSnapshot::ChunkList>(std::move(kept_chunks));
   if (live_rows_.capacity() > kMaxSlotsPerRow * live_rows_.size()) {
     live_rows_.rehash(0);
+    attribute_byte_counts_.rehash(0);
   }
 }
 

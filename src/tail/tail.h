@@ -4,6 +4,7 @@
 
 #include <memory>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -15,6 +16,10 @@
 
 namespace sivf {
 
+namespace proto {
+class Filter;
+}  // namespace proto
+
 class TailChunk;
 struct TailRow;
 
@@ -25,14 +30,22 @@ class TailSnapshot {
   // Offers the live rows to `results[i]` for query i, with key = canonical
   // distance, so that each result is as if every row had been offered. Only a
   // proven error bound discards a row. Scratch memory is independent of the row
-  // count. Requires valid queries and one result per query.
-  void Scan(MatrixView queries, std::span<TopK> results) const;
+  // count. Requires valid queries and one result per query. Skips the rows that
+  // do not match `attribute_filter`, unless it is null.
+  void Scan(MatrixView queries, std::span<TopK> results,
+            const proto::Filter* attribute_filter = nullptr) const;
 
   // Calls `visit` for each live row in insertion order, with the log index that
   // inserted it. The vector stays valid as long as this snapshot exists.
   void VisitRows(
       absl::FunctionRef<void(RowId, LogIndex, std::span<const float>)> visit)
       const;
+
+  // The same, with each row's attribute record, which stays valid as long.
+  void VisitRowsWithAttributes(
+      absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
+                             std::string_view)>
+          visit) const;
 
   // Returns the number of live rows, in constant time.
   size_t GetRowCount() const { return live_row_count_; }
@@ -69,7 +82,8 @@ class Tail {
   Tail& operator=(Tail&&) = default;
 
   // Inserts a valid vector and removes the live row of `id`, if any.
-  void UpsertRow(RowId id, std::span<const float> vector, LogIndex index);
+  void UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
+                 std::string_view attribute_record = {});
 
   // Removes the live row of `id` if it was inserted at or before
   // `max_insert_index`.
@@ -83,12 +97,19 @@ class Tail {
   // least that of every change so far.
   TailSnapshot GetSnapshot(LogIndex index) const;
 
+  // Returns the size of the live rows' attribute records.
+  size_t GetAttributeByteCount() const { return attribute_byte_count_; }
+
  private:
   void AppendChunk();
+  void UncountAttributes(RowId id);
 
   size_t dimension_;
   TailSnapshot contents_;  // Without an index and a live row count.
   absl::flat_hash_map<RowId, TailRow*> live_rows_;
+  // The record size of each live row that has attributes, and their sum.
+  absl::flat_hash_map<RowId, size_t> attribute_byte_counts_;
+  size_t attribute_byte_count_ = 0;
 };
 
 }  // namespace sivf

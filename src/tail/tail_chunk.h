@@ -5,6 +5,8 @@
 #include <limits>
 #include <memory>
 #include <span>
+#include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/types.h"
@@ -59,6 +61,19 @@ class TailChunk {
     return row;
   }
 
+  // Sets the attributes of the last row. Only for the appending thread.
+  void SetLastAttributeRecord(std::string_view record) {
+    if (attribute_records_.empty()) {
+      attribute_records_.resize(GetCapacity());
+      has_attributes_ = true;
+    }
+    attribute_records_[row_count_ - 1] = record;
+  }
+
+  std::string_view GetAttributeRecord(size_t index) const {
+    return has_attributes_ ? attribute_records_[index] : std::string_view();
+  }
+
   size_t GetCapacity() const { return rows_.size(); }
   const TailRow& GetRow(size_t index) const { return rows_[index]; }
   const ScreenRowCodes& GetCodes() const { return codes_; }
@@ -87,6 +102,8 @@ class TailChunk {
   const size_t dimension_;
   size_t row_count_ = 0;
   std::vector<TailRow> rows_;
+  std::vector<std::string> attribute_records_;  // Empty until a row has one.
+  std::atomic<bool> has_attributes_ = false;    // Publishes that allocation.
   std::unique_ptr<float[]> values_;  // Unused capacity stays untouched.
   ScreenRowCodes codes_;
   // A cache that readers fill, so the appending thread never pauses for it.

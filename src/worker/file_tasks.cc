@@ -36,8 +36,7 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
       co_await task.RunInBackground([&]() -> absl::StatusOr<std::string> {
         SIVF_ASSIGN_OR_RETURN(const MatrixView vectors,
                               ViewValidVectors(request.rows(), task.settings));
-        return SerializePartFile(
-            {request.rows().ids().data(), vectors.GetRowCount()}, vectors);
+        return SerializePartFile(request.rows(), vectors);
       }));
   proto::StageImportPartResponse response;
   SIVF_CO_ASSIGN_OR_RETURN(

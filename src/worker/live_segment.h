@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "attributes/row_matcher.h"
 #include "metadata/change_history.h"
 #include "segment/delete_bitmap.h"
 #include "segment/segment.h"
@@ -35,6 +36,7 @@ struct LiveSegment {
   const proto::SegmentInfo* info = nullptr;
   std::shared_ptr<const Segment> segment;
   std::shared_ptr<const DeleteBitmap> bitmap;  // Null if `info` names none.
+  std::shared_ptr<const RowMatcher> matcher;   // Set only for a filtered scan.
 };
 
 }  // namespace sivf

@@ -4,26 +4,41 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <string>
+#include <vector>
 
 #include "base/file_system.h"
 #include "kernels/matrix.h"
+#include "sivf/worker.pb.h"
 #include "worker/index_range.h"
 
 namespace sivf {
 
-// Returns the contents of a part file. Requires one vector per ID.
-std::string SerializePartFile(std::span<const RowId> ids, MatrixView vectors);
+// Returns the contents of a part file. `vectors` is the view of those of
+// `rows`.
+std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors);
 
-// Returns DataLoss unless the header is that of a part of this version with
-// `row_count` rows of `dimension`.
-absl::Status CheckPartFileHeader(const File& file, uint64_t row_count,
-                                 size_t dimension);
+class PartFile {
+ public:
+  // Returns DataLoss unless the header is that of a part with `row_count` rows
+  // of `dimension`. Retains `file`.
+  static absl::StatusOr<PartFile> Open(const File& file, uint64_t row_count,
+                                       size_t dimension);
 
-// Appends the rows at `positions` to `rows`, whose dimension is the part's.
-// Returns DataLoss if one fails its checksum.
-absl::Status ReadPartFileRows(const File& file, IndexRange positions,
-                              RowBatch& rows);
+  // Appends the rows at `positions` to `rows`, whose dimension is the part's.
+  // Returns DataLoss if one fails its checksum.
+  absl::Status ReadRows(IndexRange positions, RowBatch& rows) const;
+
+ private:
+  PartFile(const File& file, uint64_t attribute_table_offset)
+      : file_(&file), attribute_table_offset_(attribute_table_offset) {}
+
+  // Returns one record per position, or none if the part has no attributes.
+  absl::StatusOr<std::vector<std::string>> ReadAttributeRecords(
+      IndexRange positions) const;
+
+  const File* file_;
+  uint64_t attribute_table_offset_;  // 0 if the part has no attributes.
+};
 
 }  // namespace sivf

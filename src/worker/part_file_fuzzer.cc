@@ -8,9 +8,17 @@ namespace sivf {
 
 constexpr size_t kFuzzDimension = 2;
 
+std::string SerializeRows(const RowBatch& rows) {
+  proto::Rows message;
+  message.mutable_ids()->Add(rows.ids.begin(), rows.ids.end());
+  message.mutable_attribute_records()->Add(rows.attribute_records.begin(),
+                                           rows.attribute_records.end());
+  return SerializePartFile(message, rows.GetVectors());
+}
+
 std::vector<std::string> GenerateFuzzSeeds() {
-  const RowBatch rows{kFuzzDimension, {7, 8}, {1, 2, 3, 4}};
-  return {SerializePartFile(rows.ids, rows.GetVectors())};
+  return {SerializeRows({kFuzzDimension, {7, 8}, {1, 2, 3, 4}}),
+          SerializeRows({kFuzzDimension, {7, 8}, {1, 2, 3, 4}, {"record"}})};
 }
 
 void RunFuzzInput(std::string_view input) {
@@ -22,11 +30,13 @@ void RunFuzzInput(std::string_view input) {
       *file_system.OpenFile("part", FileSystem::OpenMode::kCreate);
   SIVF_CHECK(file->WriteAt(0, input).ok());
   RowBatch rows{kFuzzDimension};
-  if (CheckPartFileHeader(*file, row_count, kFuzzDimension).ok() &&
-      ReadPartFileRows(*file, {0, row_count}, rows).ok()) {
-    SIVF_CHECK(
-        input.starts_with(SerializePartFile(rows.ids, rows.GetVectors())));
+  const auto part = PartFile::Open(*file, row_count, kFuzzDimension);
+  if (!part.ok() || !part->ReadRows({0, row_count}, rows).ok()) return;
+  for (const std::string& record : std::exchange(rows.attribute_records, {})) {
+    SIVF_CHECK(input.find(record) != input.npos);
   }
+  SIVF_CHECK(input.substr(kRowCountOffset)
+                 .starts_with(SerializeRows(rows).substr(kRowCountOffset)));
 }
 
 }  // namespace sivf

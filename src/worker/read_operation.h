@@ -32,6 +32,9 @@ struct ResumeOnLoop : std::suspend_always {
   EventLoop& loop;
 };
 
+// The estimated cost of finding an ID in a segment, in bytes read.
+inline constexpr uint64_t kRowSearchBytes = 1024;
+
 // The inputs of one request. Thread-safe once the operation has started.
 struct ReadOperation {
   // Records that `segment` failed a checksum. Returns the error for the caller,

@@ -88,6 +88,8 @@ absl::StatusOr<RowChunk> ParseRowChunk(
     SIVF_ASSIGN_OR_RETURN(const MatrixView vectors,
                           ViewValidVectors(rows, settings));
     chunk.rows.values.assign(vectors.values.begin(), vectors.values.end());
+    chunk.rows.attribute_records.assign(rows.attribute_records().begin(),
+                                        rows.attribute_records().end());
   }
   return chunk;
 }
@@ -146,6 +148,8 @@ Task<absl::StatusOr<proto::ReadRowsResponse>> ServeRows(
   proto::Rows& rows = *response.mutable_rows();
   rows.mutable_ids()->Add(chunk.rows.ids.begin(), chunk.rows.ids.end());
   rows.mutable_vectors()->assign(ViewAsBytes(chunk.rows.values));
+  rows.mutable_attribute_records()->Add(chunk.rows.attribute_records.begin(),
+                                        chunk.rows.attribute_records.end());
   co_return response;
 }
 

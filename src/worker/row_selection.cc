@@ -72,7 +72,8 @@ RowChunk SelectTailRows(std::span<const TailRowView> rows, size_t dimension,
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
   chunk.row_count = selection.stratum_count();
   VisitPositions(selection, [&](uint64_t position) {
-    chunk.rows.AppendRow(rows[position].id, rows[position].vector);
+    chunk.rows.AppendRow(rows[position].id, rows[position].vector,
+                         rows[position].attribute_record);
     return absl::OkStatus();
   }).IgnoreError();
   return chunk;
@@ -111,7 +112,8 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
     ++chunk.row_count;
     if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
     if (selection.columns() != Selection::ALL) return absl::OkStatus();
-    chunk.rows.AppendRow(id, vector);
+    chunk.rows.AppendRow(id, vector,
+                         segment.GetAttributes().GetRecord(position));
     while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
     chunk.list_ids.push_back(list_id);
     return absl::OkStatus();
@@ -127,16 +129,17 @@ absl::StatusOr<RowChunk> SelectPartRows(const File& file, uint64_t row_count,
         "columns is %d, expected ALL for an import part", selection.columns()));
   }
   SIVF_RETURN_IF_ERROR(ValidateSelection(selection, row_count, dimension));
-  SIVF_RETURN_IF_ERROR(CheckPartFileHeader(file, row_count, dimension));
+  SIVF_ASSIGN_OR_RETURN(const PartFile part,
+                        PartFile::Open(file, row_count, dimension));
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
   chunk.row_count = selection.stratum_count();
   if (SelectsEveryPosition(selection)) {
-    SIVF_RETURN_IF_ERROR(ReadPartFileRows(
-        file, {selection.begin(), selection.end()}, chunk.rows));
+    SIVF_RETURN_IF_ERROR(
+        part.ReadRows({selection.begin(), selection.end()}, chunk.rows));
     return chunk;
   }
   SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](uint64_t position) {
-    return ReadPartFileRows(file, {position, position + 1}, chunk.rows);
+    return part.ReadRows({position, position + 1}, chunk.rows);
   }));
   return chunk;
 }

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "base/file_system.h"
@@ -29,6 +30,7 @@ struct RowChunk {
 struct TailRowView {
   RowId id = 0;
   std::span<const float> vector;
+  std::string_view attribute_record;
 };
 
 // Returns the most positions that one selection of `columns` may select.

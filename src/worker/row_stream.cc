@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "attributes/schema.h"
 #include "worker/row_access.h"
 
 namespace sivf {
@@ -18,12 +19,30 @@ constexpr size_t kMaxConcurrentReads = 64;
 // Bounds the rows that a stream buffers, in chunks of kMaxRowChunkBytes.
 constexpr uint64_t kMaxBufferedChunkCount = 16;
 
+// Bounds the attributes of a chunk, which are normally far below their limit.
+constexpr uint64_t kMaxChunkAttributeBytes = 4 * kMaxRowChunkBytes;
+
+uint64_t GetMaxChunkRowCount(proto::RowSelection::Columns columns,
+                             const proto::CollectionSettings& settings) {
+  const uint64_t row_count = GetMaxStratumCount(columns, settings.dimension());
+  if (columns != proto::RowSelection::ALL || settings.attributes().empty()) {
+    return row_count;
+  }
+  return std::min(row_count,
+                  kMaxChunkAttributeBytes /
+                      GetMaxAttributeRecordBytes(settings.attributes()));
+}
+
 std::vector<TailRowView> CollectTailRows(
     const TailSnapshot& tail, LogIndex max_index,
     absl::FunctionRef<bool(RowId)> is_selected) {
   std::vector<TailRowView> rows;
-  tail.VisitRows([&](RowId id, LogIndex index, std::span<const float> vector) {
-    if (index <= max_index && is_selected(id)) rows.push_back({id, vector});
+  tail.VisitRowsWithAttributes([&](RowId id, LogIndex index,
+                                   std::span<const float> vector,
+                                   std::string_view attribute_record) {
+    if (index <= max_index && is_selected(id)) {
+      rows.push_back({id, vector, attribute_record});
+    }
   });
   return rows;
 }
@@ -101,8 +120,7 @@ RowStream::ReadChunks() {
   SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
   std::vector<PlannedRead> reads;
   const uint64_t max_row_count =
-      kMaxBufferedChunkCount *
-      GetMaxStratumCount(columns_, task_.settings.dimension());
+      kMaxBufferedChunkCount * GetMaxChunkRowCount(columns_, task_.settings);
   for (uint64_t row_count = 0; !IsAtEnd() && row_count < max_row_count &&
                                reads.size() < kMaxConcurrentReads;) {
     PlannedRead read = PlanNextRead();
@@ -208,7 +226,7 @@ Task<absl::Status> RowStream::AddLiveRowCount(Source& source,
 RowStream::PlannedRead RowStream::PlanNextRead() {
   const IndexRange positions = sources_[next_source_index_].positions;
   const uint64_t max_stratum_count =
-      GetMaxStratumCount(columns_, task_.settings.dimension());
+      GetMaxChunkRowCount(columns_, task_.settings);
   const auto position_count = static_cast<uint64_t>(
       std::min(static_cast<double>(positions.GetSize() - next_offset_),
                static_cast<double>(max_stratum_count) / sample_fraction_));

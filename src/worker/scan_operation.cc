@@ -6,9 +6,12 @@
 #include <numeric>
 #include <utility>
 
+#include "attributes/schema.h"
 #include "base/async.h"
 #include "base/bytes.h"
+#include "kernels/code_scan.h"
 #include "metadata/manifest.h"
+#include "segment/filtered_scan.h"
 #include "worker/wire_rows.h"
 
 namespace sivf {
@@ -48,6 +51,14 @@ class LivenessFilter final : public RowFilter {
 
 const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
   return segment.segment->GetModel().GetFingerprint();
+}
+
+// A filtered scan reads only the blocks of codes that have a matching row.
+uint64_t EstimateScannedRowCount(const LiveSegment& segment) {
+  const uint64_t row_count = segment.info->row_count();
+  if (segment.matcher == nullptr) return row_count;
+  return std::min(row_count,
+                  segment.matcher->GetMaxMatchCount() * kCodeBlockRowCount);
 }
 
 // Returns the size of the union of the segments' list ranges, at least 1.
@@ -102,6 +113,7 @@ absl::Status ScanOperation::Prepare() {
   GroupSegments();
   for (const LiveSegment& segment : read_.segments) {
     segments_.push_back(segment.segment.get());
+    if (segment.matcher != nullptr) matchers_.push_back(segment.matcher.get());
   }
   for (const Group& group : groups_) {
     query_work_bytes_ += group.scan_bytes + group.routing_bytes;
@@ -111,8 +123,13 @@ absl::Status ScanOperation::Prepare() {
 }
 
 uint64_t ScanOperation::GetResultBytes() const {
-  return query_count_ *
-         (request_.k() * sizeof(Candidate) + kResultBytesPerQuery);
+  const size_t record_bytes =
+      request_.includes_attributes()
+          ? GetMaxAttributeRecordBytes(
+                read_.snapshot.manifest->settings().attributes())
+          : 0;
+  return query_count_ * (request_.k() * (sizeof(Candidate) + record_bytes) +
+                         kResultBytesPerQuery);
 }
 
 Task<absl::StatusOr<proto::ScanResults>> ScanOperation::Run() {
@@ -208,7 +225,7 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
       1, list_count);
   uint64_t row_count = 0;
   for (size_t index = segments.begin; index < segments.end; ++index) {
-    row_count += read_.segments[index].info->row_count();
+    row_count += EstimateScannedRowCount(read_.segments[index]);
   }
   const uint64_t dimension = queries_.dimension;
   const uint64_t row_bytes =
@@ -340,21 +357,29 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
           step / segment_steps, probe_steps);
       scans[query].list_ids = list_ids.subspan(probes.begin, probes.GetSize());
     }
-    const IndexRange range =
-        group.segments.GetPart(step % segment_steps, segment_steps);
-    const auto segments =
-        std::span(read_.segments).subspan(range.begin, range.GetSize());
-    size_t corrupt_index = 0;
-    const absl::Status status = ScanSegments(
-        std::span(segments_).subspan(range.begin, range.GetSize()),
-        LivenessFilter(segments, read_.snapshot.changes),
-        request_.is_exact() ? Precision::kExact : Precision::kQuantized, scans,
-        corrupt_index);
-    if (!status.ok()) {
-      co_return read_.ReportCorruption(segments[corrupt_index], status);
-    }
+    SIVF_CO_RETURN_IF_ERROR(ScanSegmentRange(
+        group.segments.GetPart(step % segment_steps, segment_steps), scans));
   }
   co_return absl::OkStatus();
+}
+
+absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
+                                             std::span<ScanQuery> scans) {
+  const auto select = [range](const auto& all) {
+    return std::span(all).subspan(range.begin, range.GetSize());
+  };
+  const LivenessFilter filter(select(read_.segments), read_.snapshot.changes);
+  const Precision precision =
+      request_.is_exact() ? Precision::kExact : Precision::kQuantized;
+  size_t corrupt_index = 0;
+  absl::Status status =
+      matchers_.empty()
+          ? ScanSegments(select(segments_), filter, precision, scans,
+                         corrupt_index)
+          : ScanMatchingRows(select(segments_), select(matchers_), filter,
+                             precision, scans, corrupt_index);
+  if (status.ok()) return status;
+  return read_.ReportCorruption(select(read_.segments)[corrupt_index], status);
 }
 
 absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {

@@ -65,6 +65,7 @@ class ScanOperation {
   Task<absl::Status> ScanShard(Shard& shard);
   Task<absl::Status> ScanGroup(const Group& group, IndexRange queries,
                                std::span<ScanQuery> scans, TimeSlice& slice);
+  absl::Status ScanSegmentRange(IndexRange range, std::span<ScanQuery> scans);
   absl::StatusOr<proto::ScanResults> MergeShards();
 
   ReadOperation& read_;
@@ -74,6 +75,8 @@ class ScanOperation {
   // Where each query's shared list IDs begin, then their total.
   std::vector<size_t> list_offsets_;
   std::vector<const Segment*> segments_;  // Parallel to `read_.segments`.
+  std::vector<const RowMatcher*>
+      matchers_;  // The same; empty without a filter.
   std::vector<Group> groups_;
   uint64_t query_work_bytes_ = 0;
   // Those with equal queries are adjacent.

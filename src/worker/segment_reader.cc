@@ -4,8 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "attributes/schema.h"
 #include "base/bytes.h"
 #include "metadata/manifest.h"
+#include "worker/attribute_reads.h"
 #include "worker/scan_operation.h"
 #include "worker/wire_rows.h"
 
@@ -52,8 +54,6 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
 // Runs on the query executor.
 Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     ReadOperation& read, const proto::LookUpRows& request) {
-  // The estimated cost of one binary search, in bytes read.
-  constexpr uint64_t kSearchBytes = 1024;
   std::vector<RowId> ids(request.ids().begin(), request.ids().end());
   std::ranges::sort(ids);
   ids.erase(std::ranges::unique(ids).begin(), ids.end());
@@ -64,7 +64,7 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
         std::ranges::lower_bound(ids, live.info->min_row_id()),
         std::ranges::upper_bound(ids, live.info->max_row_id()));
     SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(candidate_ids.size() * kSearchBytes));
+        co_await slice.BeginStep(candidate_ids.size() * kRowSearchBytes));
     for (const RowId id : candidate_ids) {
       const std::optional<RowPosition> position = live.segment->FindRow(id);
       if (!position || !live.IsLive(read.snapshot.changes, *position, id)) {
@@ -72,6 +72,8 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
       }
       const auto vector = live.segment->GetVector(*position);
       if (!vector.ok()) co_return read.ReportCorruption(live, vector.status());
+      SetAttributeRecord(*rows.mutable_attribute_records(), rows.ids_size(),
+                         live.segment->GetAttributes().GetRecord(*position));
       rows.add_ids(id);
       rows.mutable_vectors()->append(ViewAsBytes(*vector));
     }
@@ -140,6 +142,10 @@ Task<absl::Status> SegmentReader::RunOperation(
 
 Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
     ReadOperation& read, const proto::ScanQueries& request) {
+  if (request.has_filter()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
+        node_, CreateRowMatchers(read, request.filter())));
+  }
   ScanOperation scan(read, request);
   SIVF_CO_RETURN_IF_ERROR(scan.Prepare());
   SIVF_CO_ASSIGN_OR_RETURN(
@@ -151,14 +157,21 @@ Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
               std::min(scan.GetWorkBytes(),
                        scan_bytes_.GetCapacity() / kMinAdmittedScanCount),
               "queued scans"));
-  co_return co_await scan.Run();
+  SIVF_CO_ASSIGN_OR_RETURN(proto::ScanResults results, co_await scan.Run());
+  if (request.includes_attributes()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
+        node_, AddCandidateAttributes(read, results)));
+  }
+  co_return results;
 }
 
 Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUp(
     ReadOperation& read, const proto::LookUpRows& request) {
+  const proto::CollectionSettings& settings =
+      read.snapshot.manifest->settings();
   const uint64_t result_bytes =
-      request.ids_size() *
-      GetRowBytes(read.snapshot.manifest->settings().dimension());
+      request.ids_size() * (GetRowBytes(settings.dimension()) +
+                            GetMaxAttributeRecordBytes(settings.attributes()));
   if (result_bytes >= kMaxMessageBytes) {
     co_return absl::InvalidArgumentError(
         absl::StrFormat("the rows of %d IDs exceed the limit of %d bytes",

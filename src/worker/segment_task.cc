@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "attributes/record.h"
 #include "metadata/manifest.h"
 #include "segment/segment_writer.h"
 #include "worker/row_stream.h"
@@ -78,8 +79,9 @@ class SegmentBuilder {
   void AppendRows(const RowChunk& chunk) {
     for (size_t row = 0; row < chunk.row_count; ++row) {
       if (pending_.empty() || pending_.back().IsFull()) StartSegment();
-      pending_.back().rows.AppendRow(chunk.rows.ids[row],
-                                     chunk.rows.GetVectors().GetRow(row));
+      pending_.back().rows.AppendRow(
+          chunk.rows.ids[row], chunk.rows.GetVectors().GetRow(row),
+          GetAttributeRecord(chunk.rows.attribute_records, row));
       pending_.back().list_ids.push_back(chunk.list_ids[row]);
     }
   }

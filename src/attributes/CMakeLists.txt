@@ -1,0 +1,1 @@
+sivf_add_module(attributes DEPENDS sivf_formats sivf_proto)

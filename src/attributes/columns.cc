@@ -1,0 +1,172 @@
+#include "attributes/columns.h"
+
+#include <algorithm>
+#include <array>
+#include <map>
+#include <numeric>
+#include <optional>
+#include <ranges>
+#include <utility>
+
+#include "base/bytes.h"
+
+namespace sivf {
+namespace {
+
+// Precedes a column's name, key ends, keys and codes.
+struct ColumnHeader {
+  uint16_t name_byte_count = 0;
+  uint16_t type = 0;
+  uint32_t key_count = 0;
+};
+
+struct FieldValues {
+  proto::AttributeType type = proto::ATTRIBUTE_KEYWORD;
+  std::vector<std::pair<std::string_view, uint32_t>> keys_and_rows;
+};
+
+void AppendColumn(std::string_view name, FieldValues values, size_t row_count,
+                  std::string& bytes) {
+  std::ranges::sort(values.keys_and_rows);
+  std::string keys;
+  std::vector<uint64_t> key_ends;
+  std::vector<uint32_t> codes(row_count);
+  for (std::optional<std::string_view> previous_key;
+       const auto& [key, row] : values.keys_and_rows) {
+    if (std::exchange(previous_key, key) != key) {
+      key_ends.push_back(keys.append(key).size());
+    }
+    codes[row] = key_ends.size();
+  }
+  const std::array header = {ColumnHeader{
+      static_cast<uint16_t>(name.size()), static_cast<uint16_t>(values.type),
+      static_cast<uint32_t>(key_ends.size())}};
+  bytes.append(ViewAsBytes(header)).append(name).append(ViewAsBytes(key_ends));
+  bytes.append(keys).append(ViewAsBytes(codes));
+}
+
+absl::StatusOr<std::string_view> TakeBytes(std::string_view& bytes,
+                                           uint64_t count) {
+  if (count > bytes.size()) {
+    return absl::DataLossError(absl::StrFormat(
+        "an attribute column has %d more bytes, expected at least %d",
+        bytes.size(), count));
+  }
+  return std::exchange(bytes, bytes.substr(count)).substr(0, count);
+}
+
+bool AreKeysValid(const AttributeColumn& column) {
+  if (!std::ranges::is_sorted(column.key_ends)) return false;
+  for (uint32_t code = 1; code < column.GetCodeEnd(); ++code) {
+    if (column.GetKey(code).size() > kMaxKeywordBytes ||
+        (code > 1 && column.GetKey(code - 1) >= column.GetKey(code))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+// Sorts the rows by counting.
+void BuildInvertedIndex(AttributeColumn& column) {
+  // First the row count of each code, then its next free index.
+  std::vector<uint32_t>& cursors = column.row_ends;
+  cursors.resize(column.GetCodeEnd());
+  for (const uint32_t code : column.codes) ++cursors[code];
+  cursors[0] = 0;
+  column.rows.resize(std::reduce(cursors.begin(), cursors.end()));
+  std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
+  for (uint32_t row = 0; row < column.codes.size(); ++row) {
+    const uint32_t code = column.codes[row];
+    if (code != 0) column.rows[cursors[code]++] = row;
+  }
+}
+
+absl::StatusOr<AttributeColumn> TakeColumn(std::string_view& bytes,
+                                           size_t row_count) {
+  SIVF_ASSIGN_OR_RETURN(const std::string_view header_bytes,
+                        TakeBytes(bytes, sizeof(ColumnHeader)));
+  const ColumnHeader header = CopyFromBytes<ColumnHeader>(header_bytes).front();
+  AttributeColumn column;
+  SIVF_ASSIGN_OR_RETURN(column.name, TakeBytes(bytes, header.name_byte_count));
+  SIVF_ASSIGN_OR_RETURN(const std::string_view key_ends,
+                        TakeBytes(bytes, header.key_count * sizeof(uint64_t)));
+  column.key_ends = CopyFromBytes<uint64_t>(
+      std::string(sizeof(uint64_t), '\0').append(key_ends));
+  SIVF_ASSIGN_OR_RETURN(column.keys, TakeBytes(bytes, column.key_ends.back()));
+  SIVF_ASSIGN_OR_RETURN(const std::string_view codes,
+                        TakeBytes(bytes, row_count * sizeof(uint32_t)));
+  column.codes.resize(GetMaskWordCount(row_count) * kMaskWordRowCount);
+  codes.copy(reinterpret_cast<char*>(column.codes.data()), codes.size());
+  if (header.type > proto::AttributeType_MAX ||
+      column.name.size() > kMaxAttributeNameBytes || !AreKeysValid(column) ||
+      std::ranges::any_of(column.codes, [&](uint32_t code) {
+        return code > header.key_count;
+      })) {
+    return absl::DataLossError(absl::StrFormat(
+        "an attribute column of type %d with %d keys is malformed", header.type,
+        header.key_count));
+  }
+  column.type = static_cast<proto::AttributeType>(header.type);
+  BuildInvertedIndex(column);
+  return column;
+}
+
+}  // namespace
+
+uint32_t AttributeColumn::FindCode(std::string_view key) const {
+  const auto all_codes = std::views::iota(1U, GetCodeEnd());
+  const auto found = std::ranges::partition_point(
+      all_codes, [&](uint32_t code) { return GetKey(code) < key; });
+  return 1 + (found - all_codes.begin());
+}
+
+std::string AttributeColumns::Serialize(
+    std::span<const std::string_view> records) {
+  std::map<std::string_view, FieldValues> fields;
+  for (uint32_t row = 0; row < records.size(); ++row) {
+    for (std::string_view rest = records[row];
+         const std::optional<Attribute> attribute = TakeAttribute(rest);) {
+      FieldValues& values = fields[attribute->name];
+      values.type = attribute->type;
+      values.keys_and_rows.emplace_back(attribute->key, row);
+    }
+  }
+  std::string bytes;
+  for (auto& [name, values] : fields) {
+    AppendColumn(name, std::move(values), records.size(), bytes);
+  }
+  return bytes;
+}
+
+absl::StatusOr<AttributeColumns> AttributeColumns::Parse(std::string_view bytes,
+                                                         size_t row_count) {
+  AttributeColumns parsed;
+  std::vector<AttributeColumn>& columns = parsed.columns_;
+  while (!bytes.empty()) {
+    SIVF_ASSIGN_OR_RETURN(AttributeColumn column, TakeColumn(bytes, row_count));
+    if (!columns.empty() && columns.back().name >= column.name) {
+      return absl::DataLossError(absl::StrFormat(
+          "attribute column %d is not ordered by name", columns.size()));
+    }
+    columns.push_back(std::move(column));
+  }
+  return parsed;
+}
+
+const AttributeColumn* AttributeColumns::FindColumn(
+    std::string_view name) const {
+  const auto column = std::ranges::find(columns_, name, &AttributeColumn::name);
+  return column == columns_.end() ? nullptr : &*column;
+}
+
+std::string AttributeColumns::GetRecord(size_t row) const {
+  std::string record;
+  for (const AttributeColumn& column : columns_) {
+    if (const uint32_t code = column.codes[row]; code != 0) {
+      AppendAttribute({column.name, column.type, column.GetKey(code)}, record);
+    }
+  }
+  return record;
+}
+
+}  // namespace sivf

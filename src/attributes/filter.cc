@@ -1,0 +1,143 @@
+#include "attributes/filter.h"
+
+#include <algorithm>
+#include <iterator>
+#include <optional>
+#include <utility>
+
+#include "formats/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+// Returns the least key that is greater than `key`.
+std::string GetSuccessor(const std::string& key) { return key + '\0'; }
+
+bool IsBelowEnd(std::string_view key, const proto::KeyRange& range) {
+  return !range.has_end() || key < range.end();
+}
+
+absl::Status MakeClauseError(std::string_view subject,
+                             const absl::Status& error) {
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s %s", subject, GetMessage(error)));
+}
+
+// Returns the keys of the comparison's values, ascending and distinct.
+absl::StatusOr<std::vector<std::string>> ConvertValues(
+    const proto::AttributeField& field,
+    const FilterExpression::Comparison& comparison, const std::string& path) {
+  std::vector<std::string> keys;
+  for (const AttributeValue& value : comparison.values) {
+    absl::StatusOr<std::string> key = ConvertToKey(field, value);
+    if (!key.ok()) {
+      std::string subject = absl::StrFormat(
+          "%s.%s", path,
+          kFilterOperatorNames[static_cast<int>(comparison.filter_operator)]);
+      if (comparison.filter_operator == FilterOperator::kIn) {
+        absl::StrAppendFormat(&subject, "[%d]", keys.size());
+      }
+      return MakeClauseError(subject, key.status());
+    }
+    keys.push_back(*std::move(key));
+  }
+  std::ranges::sort(keys);
+  keys.erase(std::ranges::unique(keys).begin(), keys.end());
+  return keys;
+}
+
+// Intersects `range` with the keys that satisfy an operator other than kIn.
+void NarrowRange(FilterOperator filter_operator, const std::string& key,
+                 proto::KeyRange& range) {
+  using enum FilterOperator;
+  if (filter_operator != kLt && filter_operator != kLte) {
+    const std::string begin = filter_operator == kGt ? GetSuccessor(key) : key;
+    if (begin > range.begin()) range.set_begin(begin);
+  }
+  if (filter_operator != kGt && filter_operator != kGte) {
+    const std::string end = filter_operator == kLt ? key : GetSuccessor(key);
+    if (IsBelowEnd(end, range)) range.set_end(end);
+  }
+}
+
+absl::Status CompileComparisons(const AttributeSchema& schema,
+                                const FilterExpression& expression,
+                                const std::string& path,
+                                proto::Filter& filter) {
+  const auto field = FindAttributeField(schema, expression.field);
+  if (!field.ok()) {
+    return MakeClauseError(path + ".field " + QuoteText(expression.field),
+                           field.status());
+  }
+  filter.set_field(expression.field);
+  proto::KeyRange range;
+  std::optional<std::vector<std::string>> listed_keys;
+  for (const auto& comparison : expression.comparisons) {
+    SIVF_ASSIGN_OR_RETURN(std::vector<std::string> keys,
+                          ConvertValues(**field, comparison, path));
+    if (comparison.filter_operator == FilterOperator::kIn) {
+      listed_keys = std::move(keys);
+    } else {
+      NarrowRange(comparison.filter_operator, keys.front(), range);
+    }
+  }
+  if (!listed_keys.has_value()) {
+    if (IsBelowEnd(range.begin(), range)) *filter.add_ranges() = range;
+    return absl::OkStatus();
+  }
+  for (const std::string& key : *listed_keys) {
+    if (key < range.begin() || !IsBelowEnd(key, range)) continue;
+    NarrowRange(FilterOperator::kEq, key, *filter.add_ranges());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CompileClause(const AttributeSchema& schema,
+                           const FilterExpression& expression,
+                           const std::string& path, proto::Filter& filter) {
+  filter.set_kind(expression.kind);
+  if (expression.kind == proto::Filter::COMPARISON) {
+    return CompileComparisons(schema, expression, path, filter);
+  }
+  for (const FilterExpression& operand : expression.operands) {
+    std::string operand_path =
+        absl::StrFormat("%s.%s", path, kFilterKindNames[expression.kind]);
+    if (expression.kind != proto::Filter::NOT) {
+      absl::StrAppendFormat(&operand_path, "[%d]", filter.operands_size());
+    }
+    SIVF_RETURN_IF_ERROR(
+        CompileClause(schema, operand, operand_path, *filter.add_operands()));
+  }
+  return absl::OkStatus();
+}
+
+bool MatchesComparison(const proto::Filter& clause, std::string_view record) {
+  while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
+    if (attribute->name != clause.field()) continue;
+    const auto range =
+        std::partition_point(clause.ranges().begin(), clause.ranges().end(),
+                             [&](const proto::KeyRange& candidate) {
+                               return !IsBelowEnd(attribute->key, candidate);
+                             });
+    return range != clause.ranges().end() && range->begin() <= attribute->key;
+  }
+  return false;
+}
+
+}  // namespace
+
+absl::StatusOr<proto::Filter> CompileFilter(
+    const AttributeSchema& schema, const FilterExpression& expression) {
+  proto::Filter filter;
+  SIVF_RETURN_IF_ERROR(CompileClause(schema, expression, "filter", filter));
+  return filter;
+}
+
+bool MatchesFilter(const proto::Filter& filter, std::string_view record) {
+  return EvaluateFilter(filter, /*rows=*/1,
+                        [&](const proto::Filter& clause, uint64_t rows) {
+                          return MatchesComparison(clause, record) ? rows : 0;
+                        }) != 0;
+}
+
+}  // namespace sivf

@@ -1,0 +1,68 @@
+// Filters: their form in a request, their compilation, and their meaning.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "attributes/schema.h"
+#include "base/status.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxFilterDepth = 32;
+inline constexpr size_t kMaxFilterClauseCount = 1024;
+inline constexpr size_t kMaxFilterValueCount = 10'000;
+
+enum class FilterOperator : uint8_t { kEq, kIn, kGt, kGte, kLt, kLte };
+
+// By FilterOperator.
+inline constexpr std::array<std::string_view, 6> kFilterOperatorNames = {
+    "eq", "in", "gt", "gte", "lt", "lte"};
+
+// By proto::Filter::Kind: the member of a request that marks the kind.
+inline constexpr std::array<std::string_view, 4> kFilterKindNames = {
+    "field", "and", "or", "not"};
+
+// A filter as the client sent it, within the limits above.
+struct FilterExpression {
+  struct Comparison {
+    FilterOperator filter_operator = FilterOperator::kEq;
+    std::vector<AttributeValue> values;  // Exactly one, except for kIn.
+  };
+
+  proto::Filter::Kind kind = proto::Filter::COMPARISON;
+  std::vector<FilterExpression> operands;
+  std::string field;
+  std::vector<Comparison> comparisons;  // All must hold.
+};
+
+// Returns InvalidArgument, naming the clause's path from "filter", if a field
+// is undeclared or a value has another type.
+absl::StatusOr<proto::Filter> CompileFilter(const AttributeSchema& schema,
+                                            const FilterExpression& expression);
+
+// Evaluates a filter for up to 64 rows. Returns those bits of `rows` that
+// match, given that `compare(clause, rows)` does so for a COMPARISON. `Clause`
+// has `kind()` and `operands()` like proto::Filter.
+template <typename Clause, typename Compare>
+uint64_t EvaluateFilter(const Clause& clause, uint64_t rows,
+                        const Compare& compare) {
+  if (clause.kind() == proto::Filter::COMPARISON) return compare(clause, rows);
+  // The rows that all operands of an AND match, or none of an OR or NOT.
+  uint64_t remaining = rows;
+  for (const Clause& operand : clause.operands()) {
+    if (remaining == 0) break;
+    const uint64_t matches = EvaluateFilter(operand, remaining, compare);
+    remaining &= clause.kind() == proto::Filter::AND ? matches : ~matches;
+  }
+  return clause.kind() == proto::Filter::OR ? rows & ~remaining : remaining;
+}
+
+bool MatchesFilter(const proto::Filter& filter, std::string_view record);
+
+}  // namespace sivf

@@ -1,0 +1,179 @@
+#include "attributes/filter.h"
+
+#include <algorithm>
+#include <limits>
+#include <random>
+
+#include "attributes/row_matcher.h"
+#include "attributes/test_support.h"
+#include "base/test_support.h"
+
+namespace sivf {
+namespace {
+
+using enum FilterOperator;
+
+bool Compare(FilterOperator filter_operator, const AttributeValue& actual,
+             const std::vector<AttributeValue>& values) {
+  switch (filter_operator) {
+    case kEq:
+    case kIn:
+      return std::ranges::count(values, actual) > 0;
+    case kGt:
+      return actual > values[0];
+    case kGte:
+      return actual >= values[0];
+    case kLt:
+      return actual < values[0];
+    case kLte:
+      return actual <= values[0];
+  }
+  return false;
+}
+
+// The meaning of a filter, on values instead of keys.
+bool MatchesByReference(const FilterExpression& filter,
+                        const AttributeMap& row) {
+  const auto matches = [&](const FilterExpression& operand) {
+    return MatchesByReference(operand, row);
+  };
+  switch (filter.kind) {
+    case proto::Filter::AND:
+      return std::ranges::all_of(filter.operands, matches);
+    case proto::Filter::OR:
+      return std::ranges::any_of(filter.operands, matches);
+    case proto::Filter::NOT:
+      return !matches(filter.operands[0]);
+    default:
+      return row.contains(filter.field) &&
+             std::ranges::all_of(filter.comparisons, [&](const auto& term) {
+               return Compare(term.filter_operator, row.at(filter.field),
+                              term.values);
+             });
+  }
+}
+
+class RandomFilterTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  size_t GenerateIndex(size_t count) { return random_() % count; }
+
+  AttributeValue GenerateValue(const proto::AttributeField& field) {
+    using Floats = std::numeric_limits<double>;
+    using Integers = std::numeric_limits<int64_t>;
+    const bool is_extreme = GenerateIndex(10) == 0;
+    const int64_t integer = static_cast<int64_t>(GenerateIndex(300)) - 150;
+    switch (field.type()) {
+      case proto::ATTRIBUTE_KEYWORD:
+        return std::string(GenerateIndex(4), "\0a\xff"[GenerateIndex(3)]);
+      case proto::ATTRIBUTE_FLOAT:
+        return is_extreme ? std::array{-0.0, 0.0, Floats::lowest(),
+                                       Floats::denorm_min()}[GenerateIndex(4)]
+                          : static_cast<double>(integer) / 7;
+      case proto::ATTRIBUTE_INTEGER:
+        return is_extreme ? std::array{Integers::min(), Integers::max(),
+                                       Integers::max() - 1}[GenerateIndex(3)]
+                          : integer;
+      default:
+        return is_extreme;
+    }
+  }
+
+  AttributeMap GenerateRow() {
+    AttributeMap row;
+    for (const proto::AttributeField& field : schema_) {
+      if (field.name() != "unused" && GenerateIndex(5) > 0) {
+        row[field.name()] = GenerateValue(field);
+      }
+    }
+    return row;
+  }
+
+  FilterExpression GenerateFilter(size_t depth) {
+    FilterExpression filter;
+    if (depth > 0 && GenerateIndex(3) > 0) {
+      filter.kind = static_cast<proto::Filter::Kind>(1 + GenerateIndex(3));
+      filter.operands.resize(
+          filter.kind == proto::Filter::NOT ? 1 : GenerateIndex(4));
+      for (auto& operand : filter.operands) operand = GenerateFilter(depth - 1);
+      return filter;
+    }
+    const auto& field = schema_[static_cast<int>(GenerateIndex(5))];
+    filter.field = field.name();
+    std::array operators = {kEq, kIn, kGt, kGte, kLt, kLte};
+    std::ranges::shuffle(operators, random_);
+    for (size_t i = GenerateIndex(2) + 1; i-- > 0;) {
+      std::vector<AttributeValue> values(operators[i] == kIn ? GenerateIndex(40)
+                                                             : 1);
+      for (AttributeValue& value : values) value = GenerateValue(field);
+      filter.comparisons.push_back({operators[i], values});
+    }
+    return filter;
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  const AttributeSchema schema_ = MakeSchema({{"active", "bool"},
+                                              {"brand", "keyword"},
+                                              {"price", "float"},
+                                              {"stock", "integer"},
+                                              {"unused", "integer"}});
+};
+
+TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
+  std::vector<AttributeMap> rows(1 + GenerateIndex(700));
+  std::vector<std::string> records;
+  for (AttributeMap& row : rows) {
+    row = GenerateRow();
+    records.push_back(MakeRecord(row));
+  }
+  const std::vector<std::string_view> views(records.begin(), records.end());
+  ASSERT_OK_AND_ASSIGN(
+      const AttributeColumns columns,
+      AttributeColumns::Parse(AttributeColumns::Serialize(views), rows.size()));
+  for (size_t row = 0; row < rows.size(); ++row) {
+    ASSERT_EQ(columns.GetRecord(row), records[row]);
+  }
+  for (int trial = 0; trial < 300; ++trial) {
+    const FilterExpression expression = GenerateFilter(3);
+    ASSERT_OK_AND_ASSIGN(const proto::Filter filter,
+                         CompileFilter(schema_, expression));
+    const RowMatcher matcher(filter, columns, rows.size());
+    const size_t begin = trial % 2 == 0 ? 0 : GenerateIndex(rows.size());
+    const size_t end = begin + 1 + GenerateIndex(rows.size() - begin);
+    std::vector<uint64_t> mask(GetMaskWordCount(rows.size()), random_());
+    const size_t match_count = matcher.MarkRows(begin, end, mask.data());
+    size_t expected_count = 0;
+    for (size_t row = begin; row < end; ++row) {
+      const bool expected = MatchesByReference(expression, rows[row]);
+      expected_count += expected ? 1 : 0;
+      ASSERT_EQ(MatchesFilter(filter, records[row]), expected)
+          << filter.ShortDebugString();
+      ASSERT_EQ(IsRowMarked(mask.data(), row), expected)
+          << filter.ShortDebugString();
+    }
+    ASSERT_EQ(match_count, expected_count);
+    ASSERT_LE(match_count, matcher.GetMaxMatchCount());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomFilterTest,
+                         testing::Range<uint64_t>(0, 10));
+
+TEST(FilterTest, NamesThePathOfAnInvalidClause) {
+  const AttributeSchema schema = MakeSchema({{"price", "float"}});
+  const auto compile = [&](const FilterExpression& clause) {
+    const FilterExpression negation = {proto::Filter::NOT, {clause}};
+    return CompileFilter(schema, {proto::Filter::OR,
+                                  {MakeComparison("price", kLt, 1), negation}});
+  };
+  EXPECT_THAT(compile(MakeComparison("cost", kEq, 1)),
+              IsError(absl::StatusCode::kInvalidArgument,
+                      "filter.or[1].not.field 'cost' is not a declared "
+                      "attribute; the collection declares price"));
+  EXPECT_THAT(compile(MakeComparison("price", kIn, "low")),
+              IsError(absl::StatusCode::kInvalidArgument,
+                      "filter.or[1].not.in[0] is the string 'low', but 'price' "
+                      "has the type float"));
+}
+
+}  // namespace
+}  // namespace sivf

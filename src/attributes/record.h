@@ -1,0 +1,91 @@
+// A row's attributes as one byte string, its *record*, in which they pass
+// through the log, the tail and the workers. Each attribute is stored as
+//
+//   uint8 name size, uint8 type, uint16 key size, name, key.
+//
+// A *key* encodes a value so that byte order equals the order of the values,
+// which lets one comparison serve all types.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/status.h"
+#include "sivf/attributes.pb.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxAttributeNameBytes = 64;
+inline constexpr size_t kMaxKeywordBytes = 1024;
+inline constexpr size_t kMaxAttributeRecordBytes = 4096;
+inline constexpr size_t kAttributeHeaderBytes = 4;
+
+// The index of an alternative is its proto::AttributeType.
+using AttributeValue = std::variant<std::string, double, int64_t, bool>;
+
+inline proto::AttributeType GetAttributeType(const AttributeValue& value) {
+  return static_cast<proto::AttributeType>(value.index());
+}
+
+// Encodes -0.0 as 0.0. Requires that `value` is not NaN.
+std::string EncodeAttributeKey(const AttributeValue& value);
+
+struct Attribute {
+  // The inverse of EncodeAttributeKey.
+  AttributeValue DecodeValue() const;
+
+  std::string_view name;
+  proto::AttributeType type = proto::ATTRIBUTE_KEYWORD;
+  std::string_view key;
+};
+
+// Requires a name and a key within the limits.
+void AppendAttribute(const Attribute& attribute, std::string& record);
+
+// Returns InvalidArgument, with a message that continues a sentence about the
+// attribute, if the name, the value or the record would exceed its limit.
+absl::Status AppendAttributeValue(std::string_view name,
+                                  const AttributeValue& value,
+                                  std::string& record);
+
+// Removes and returns the first attribute of `record`, which may be arbitrary
+// bytes. Returns nothing if there is no complete one.
+inline std::optional<Attribute> TakeAttribute(std::string_view& record) {
+  if (record.size() < kAttributeHeaderBytes) return std::nullopt;
+  const auto get_byte = [&](size_t index) -> size_t {
+    return static_cast<uint8_t>(record[index]);
+  };
+  const size_t key_offset = kAttributeHeaderBytes + get_byte(0);
+  const size_t size = key_offset + (get_byte(2) | (get_byte(3) << 8));
+  if (record.size() < size || get_byte(1) > proto::AttributeType_MAX) {
+    return std::nullopt;
+  }
+  const Attribute attribute = {
+      record.substr(kAttributeHeaderBytes, get_byte(0)),
+      static_cast<proto::AttributeType>(get_byte(1)),
+      record.substr(key_offset, size - key_offset)};
+  record.remove_prefix(size);
+  return attribute;
+}
+
+// An array of records has one per row, but omits the empty ones at its end, so
+// rows without attributes cost nothing. These functions maintain such an array
+// in a std::vector or a repeated field.
+
+template <typename Records>
+std::string_view GetAttributeRecord(const Records& records, size_t row) {
+  if (row >= static_cast<size_t>(records.size())) return {};
+  return *(records.begin() + static_cast<ptrdiff_t>(row));
+}
+
+// Requires that no later row has a record yet.
+void SetAttributeRecord(
+    google::protobuf::RepeatedPtrField<std::string>& records, size_t row,
+    std::string_view record);
+
+}  // namespace sivf

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "attributes/columns.h"
+
+namespace sivf {
+
+// Finds the rows of one segment that match one filter. A selective filter marks
+// its candidates from the inverted indexes at construction. Any other is
+// evaluated on demand, so it costs time only for the rows that a scan probes.
+// Thread-safe.
+class RowMatcher {
+ public:
+  // Retains `columns`, which have `row_count` rows.
+  RowMatcher(const proto::Filter& filter, const AttributeColumns& columns,
+             size_t row_count);
+
+  // Returns an upper bound on the number of matching rows.
+  size_t GetMaxMatchCount() const { return root_.max_match_count; }
+
+  // Writes those words of the row `mask` that cover the non-empty range [begin,
+  // end), and returns the number of matches in the range.
+  size_t MarkRows(size_t begin, size_t end, uint64_t* mask) const;
+
+ private:
+  struct CodeRange {
+    uint32_t begin = 0;
+    uint32_t end = 0;
+  };
+
+  // A clause of the filter in terms of the segment's codes.
+  struct Clause {
+    // EvaluateFilter fixes these two names.
+    // NOLINTBEGIN(readability-identifier-naming)
+    proto::Filter::Kind kind() const { return clause_kind; }
+    const std::vector<Clause>& operands() const { return operand_clauses; }
+    // NOLINTEND(readability-identifier-naming)
+
+    proto::Filter::Kind clause_kind = proto::Filter::COMPARISON;
+    std::vector<Clause> operand_clauses;
+    const AttributeColumn* column = nullptr;
+    std::vector<CodeRange> ranges;  // Ascending, disjoint and non-empty.
+    size_t max_match_count = 0;
+  };
+
+  static Clause BindClause(const proto::Filter& filter,
+                           const AttributeColumns& columns, size_t row_count);
+  static void BindComparison(const proto::Filter& filter, Clause& clause);
+  // Returns the bits of `rows` whose code in the word satisfies `clause`.
+  static uint64_t CompareCodes(const Clause& clause, size_t word_index,
+                               uint64_t rows);
+  // Returns whether all rows that it marked match `clause`.
+  bool MarkCandidates(const Clause& clause);
+  uint64_t MatchWord(size_t word_index) const;
+
+  Clause root_;
+  std::vector<uint64_t> candidates_;  // Empty if every row is one.
+  bool do_candidates_match_ = false;
+};
+
+}  // namespace sivf

@@ -1,0 +1,139 @@
+#include "attributes/schema.h"
+
+#include <algorithm>
+#include <cmath>
+#include <vector>
+
+#include "formats/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+// From here on, a float64 may be the rounding of another integer.
+constexpr double kMaxExactInteger = 0x1p53;
+
+std::string FormatValue(const std::string& keyword) {
+  return "the string " + QuoteText(keyword);
+}
+std::string FormatValue(double number) {
+  return absl::StrFormat("%.17g", number);
+}
+std::string FormatValue(int64_t number) { return std::to_string(number); }
+std::string FormatValue(bool value) { return value ? "true" : "false"; }
+
+AttributeSchema::const_iterator FindLowerBound(const AttributeSchema& schema,
+                                               std::string_view name) {
+  return std::partition_point(
+      schema.begin(), schema.end(),
+      [&](const proto::AttributeField& field) { return field.name() < name; });
+}
+
+absl::Status AppendConvertedAttribute(const AttributeSchema& schema,
+                                      const Attribute& attribute,
+                                      std::string& record) {
+  SIVF_ASSIGN_OR_RETURN(const proto::AttributeField* field,
+                        FindAttributeField(schema, attribute.name));
+  SIVF_ASSIGN_OR_RETURN(const std::string key,
+                        ConvertToKey(*field, attribute.DecodeValue()));
+  AppendAttribute({attribute.name, field->type(), key}, record);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
+                              AttributeSchema& schema) {
+  const auto* const type = std::ranges::find(kAttributeTypeNames, type_name);
+  if (type == kAttributeTypeNames.end()) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "is %s, expected 'keyword', 'float', 'integer' or 'bool'",
+        QuoteText(type_name)));
+  }
+  if (name.empty() || name.size() > kMaxAttributeNameBytes) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("has a name of %d bytes, expected 1 to %d", name.size(),
+                        kMaxAttributeNameBytes));
+  }
+  if (FindAttributeField(schema, name).ok()) {
+    return absl::InvalidArgumentError("is declared twice");
+  }
+  if (schema.size() == kMaxAttributeCount) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "exceeds the limit of %d attributes", kMaxAttributeCount));
+  }
+  const auto index = FindLowerBound(schema, name) - schema.cbegin();
+  proto::AttributeField& field = *schema.Add();
+  field.set_name(std::string(name));
+  field.set_type(
+      static_cast<proto::AttributeType>(type - kAttributeTypeNames.begin()));
+  std::rotate(schema.pointer_begin() + index, schema.pointer_end() - 1,
+              schema.pointer_end());
+  return absl::OkStatus();
+}
+
+absl::StatusOr<const proto::AttributeField*> FindAttributeField(
+    const AttributeSchema& schema, std::string_view name) {
+  const auto field = FindLowerBound(schema, name);
+  if (field != schema.end() && field->name() == name) return &*field;
+  std::string names;
+  for (const proto::AttributeField& declared : schema) {
+    names += (names.empty() ? "" : ", ") + declared.name();
+  }
+  return absl::InvalidArgumentError(
+      "is not a declared attribute; the collection declares " +
+      (names.empty() ? "none" : names));
+}
+
+absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
+                                         const AttributeValue& value) {
+  if (GetAttributeType(value) == field.type()) return EncodeAttributeKey(value);
+  const auto* const integer = std::get_if<int64_t>(&value);
+  if (integer != nullptr && field.type() == proto::ATTRIBUTE_FLOAT) {
+    return EncodeAttributeKey(static_cast<double>(*integer));
+  }
+  const auto* const number = std::get_if<double>(&value);
+  if (number != nullptr && field.type() == proto::ATTRIBUTE_INTEGER &&
+      *number == std::trunc(*number) && std::abs(*number) < kMaxExactInteger) {
+    return EncodeAttributeKey(static_cast<int64_t>(*number));
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "is %s, but %s has the type %s%s",
+      std::visit([](const auto& typed) { return FormatValue(typed); }, value),
+      QuoteText(field.name()), kAttributeTypeNames[field.type()],
+      field.type() == proto::ATTRIBUTE_INTEGER ? " (signed, 64 bits)" : ""));
+}
+
+absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
+                                      std::string& record) {
+  std::vector<Attribute> attributes;
+  for (std::string_view rest = record;
+       const std::optional<Attribute> attribute = TakeAttribute(rest);) {
+    attributes.push_back(*attribute);
+  }
+  std::ranges::sort(attributes, {}, &Attribute::name);
+  std::string normalized;
+  normalized.reserve(record.size());
+  for (size_t i = 0; i < attributes.size(); ++i) {
+    const absl::Status status =
+        i > 0 && attributes[i].name == attributes[i - 1].name
+            ? absl::InvalidArgumentError("is given twice")
+            : AppendConvertedAttribute(schema, attributes[i], normalized);
+    if (status.ok()) continue;
+    return absl::InvalidArgumentError(
+        absl::StrFormat(".%s %s", attributes[i].name, GetMessage(status)));
+  }
+  record = std::move(normalized);
+  return absl::OkStatus();
+}
+
+size_t GetMaxAttributeRecordBytes(const AttributeSchema& schema) {
+  size_t byte_count = 0;
+  for (const proto::AttributeField& field : schema) {
+    byte_count += kAttributeHeaderBytes + field.name().size() +
+                  (field.type() == proto::ATTRIBUTE_KEYWORD ? kMaxKeywordBytes
+                                                            : sizeof(uint64_t));
+  }
+  return std::min(byte_count, kMaxAttributeRecordBytes);
+}
+
+}  // namespace sivf

@@ -1,0 +1,47 @@
+// The attributes that a collection declares, and the checks against them. Error
+// messages continue a sentence whose subject is a part of the request.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "attributes/record.h"
+#include "base/status.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxAttributeCount = 64;
+
+// By proto::AttributeType.
+inline constexpr std::array<std::string_view, 4> kAttributeTypeNames = {
+    "keyword", "float", "integer", "bool"};
+
+// Ordered by name, so that equal declarations compare equal.
+using AttributeSchema =
+    google::protobuf::RepeatedPtrField<proto::AttributeField>;
+
+// Returns InvalidArgument for an unknown type, an invalid or repeated name, or
+// too many attributes.
+absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
+                              AttributeSchema& schema);
+
+absl::StatusOr<const proto::AttributeField*> FindAttributeField(
+    const AttributeSchema& schema, std::string_view name);
+
+// Returns the key of `value` in the type of `field`. An integer is valid for a
+// float field, and an integral float below 2^53 for an integer field.
+absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
+                                         const AttributeValue& value);
+
+// Orders the attributes of `record` by name and converts them to their declared
+// types. Its errors begin with ".NAME", which extends the path of the record.
+absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
+                                      std::string& record);
+
+// Returns a bound on the size of a normalized record; 0 for an empty schema.
+size_t GetMaxAttributeRecordBytes(const AttributeSchema& schema);
+
+}  // namespace sivf

@@ -1,0 +1,35 @@
+// The default probe count of a filtered search. Recall depends on how many
+// matching rows a search compares, so it probes until it has compared about as
+// many as an unfiltered search does. See journal/filters.md.
+
+#pragma once
+
+#include <cstdint>
+
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+// A pure function of the manifest and the matching rows of the probed lists.
+class FilteredProbing {
+ public:
+  // `list_count` is the greatest among the models of the manifest's segments.
+  FilteredProbing(const proto::Manifest& manifest, uint32_t list_count);
+
+  uint32_t GetInitialProbeCount() const;
+
+  // Returns `probe_count` if that many lists, which hold `match_count` matching
+  // rows, suffice. Otherwise returns a greater count, up to the list count.
+  uint32_t GetNextProbeCount(uint32_t probe_count, uint64_t match_count) const;
+
+ private:
+  // Rounds counts above half of the lists up to all, which need no ranking.
+  uint32_t ClampProbeCount(uint64_t probe_count) const;
+
+  uint32_t list_count_;
+  uint32_t calibrated_probe_count_;
+  // The expected rows of an unfiltered search with the calibrated count.
+  double target_match_count_ = 0;
+};
+
+}  // namespace sivf

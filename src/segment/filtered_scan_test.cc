@@ -1,0 +1,112 @@
+#include "segment/filtered_scan.h"
+
+#include "attributes/test_support.h"
+#include "base/test_support.h"
+#include "segment/test_support.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kRowCount = 24'000;
+constexpr size_t kListCount = 12;
+constexpr size_t kResultCount = 20;
+
+// Three segments whose rows have their ID as the attribute "rank".
+class FilteredScanTest : public testing::TestWithParam<int64_t>, RowFilter {
+ protected:
+  FilteredScanTest() {
+    for (size_t first = 0; first < 3; ++first) {
+      RowBatch part = {.dimension = rows_.dimension};
+      for (RowId id = first; id < kRowCount; id += 3) {
+        part.AppendRow(id, rows_.GetVectors().GetRow(id),
+                       MakeRecord({{"rank", static_cast<int64_t>(id)}}));
+      }
+      files_.push_back(WriteSegmentFile(*model_, part).bytes);
+      segments_.push_back(OpenSegment(files_.back(), model_).value());
+    }
+  }
+
+  bool IsLive(size_t segment_index, RowPosition /*position*/,
+              RowId id) const override {
+    SIVF_CHECK(id % 3 == first_segment_index_ + segment_index);
+    return id % 5 != 0;
+  }
+
+  // Searches all lists for the rows whose rank is below the parameter.
+  std::vector<Candidate> Search(std::span<const float> vector,
+                                Precision precision, size_t segments_per_call) {
+    const proto::Filter filter =
+        *CompileFilter(MakeSchema({{"rank", "integer"}}),
+                       MakeComparison("rank", FilterOperator::kLt, GetParam()));
+    std::vector<RowMatcher> matchers;
+    matchers.reserve(segments_.size());
+    std::vector<const RowMatcher*> matcher_pointers;
+    std::vector<const Segment*> segments;
+    for (const SegmentPointer& segment : segments_) {
+      segments.push_back(segment.get());
+      matcher_pointers.push_back(&matchers.emplace_back(
+          filter, segment->GetAttributes(), segment->GetRowCount()));
+    }
+    const auto list_ids =
+        model_->SelectLists({vector, vector.size()}, kListCount);
+    TopK result(kResultCount);
+    ScanQuery query = {vector, list_ids, &result};
+    for (size_t i = 0, corrupt_index = 0; i < 3; i += segments_per_call) {
+      first_segment_index_ = i;
+      EXPECT_OK(ScanMatchingRows(
+          std::span(segments).subspan(i, segments_per_call),
+          std::span(matcher_pointers).subspan(i, segments_per_call), *this,
+          precision, {&query, 1}, corrupt_index));
+    }
+    EXPECT_EQ(query.scanned_row_count, GetParam());
+    return std::move(result).TakeSorted();
+  }
+
+  const RowBatch rows_ = GenerateBatch(Distribution::kNormal, kRowCount, 32, 1);
+  const RowBatch queries_ = GenerateBatch(Distribution::kNormal, 20, 32, 2);
+  const ModelPointer model_ = MakeModel(Metric::kL2, rows_, kListCount);
+  std::vector<std::string> files_;
+  std::vector<SegmentPointer> segments_;
+  size_t first_segment_index_ = 0;
+};
+
+TEST_P(FilteredScanTest, FindsNearestLiveMatchesHoweverSegmentsAreDivided) {
+  RowBatch matches = {.dimension = rows_.dimension};
+  for (RowId id = 0; std::cmp_less(id, GetParam()); ++id) {
+    if (id % 5 != 0) matches.AppendRow(id, rows_.GetVectors().GetRow(id));
+  }
+  size_t missed_count = 0;
+  for (const RowId index : queries_.ids) {
+    const std::span<const float> query = queries_.GetVectors().GetRow(index);
+    const std::vector<Candidate> expected =
+        SearchByBruteForce(Metric::kL2, query, matches, kResultCount);
+    EXPECT_EQ(Search(query, Precision::kExact, 3), expected);
+    const std::vector<Candidate> actual =
+        Search(query, Precision::kQuantized, 3);
+    EXPECT_EQ(Search(query, Precision::kQuantized, 1), actual);
+    ASSERT_EQ(actual.size(), expected.size());
+    for (const Candidate& candidate : actual) {
+      EXPECT_TRUE(std::ranges::binary_search(matches.ids, candidate.id));
+      missed_count += candidate.distance > expected.back().distance ? 1 : 0;
+    }
+  }
+  EXPECT_LE(missed_count, queries_.ids.size() * kResultCount / 25);
+}
+
+// At 46 matches, one segment is scanned and two are read directly.
+INSTANTIATE_TEST_SUITE_P(MatchCounts, FilteredScanTest,
+                         testing::Values(0, 7, 46, 240, 12'000, kRowCount));
+
+TEST(SegmentAttributesTest, RefusesCorruptAttributeSection) {
+  RowBatch rows = GenerateBatch(Distribution::kNormal, 10, 4, 1);
+  rows.attribute_records = {MakeRecord({{"brand", "acme"}})};
+  const ModelPointer model = MakeModel(Metric::kL2, rows, 2);
+  std::string bytes = WriteSegmentFile(*model, rows).bytes;
+  ASSERT_OK(OpenSegment(bytes, model));
+  bytes[bytes.find("acme")] = 'A';
+  EXPECT_THAT(OpenSegment(bytes, model),
+              IsError(absl::StatusCode::kDataLoss, "checksum"));
+}
+
+}  // namespace
+}  // namespace sivf

@@ -1,0 +1,52 @@
+#include "worker/attribute_reads.h"
+
+#include <climits>
+#include <memory>
+#include <optional>
+
+#include "kernels/top_k.h"
+#include "rpc/rpc.h"
+#include "worker/wire_rows.h"
+
+namespace sivf {
+
+Task<absl::Status> CreateRowMatchers(ReadOperation& read,
+                                     const std::string& filter_bytes) {
+  // Each few bytes of a filter cause a binary search in each segment.
+  constexpr uint64_t kWorkBytesPerFilterByte = 64;
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
+                           ParseMessage<proto::Filter>(filter_bytes));
+  TimeSlice slice(read);
+  for (LiveSegment& live : read.segments) {
+    const size_t row_count = live.segment->GetRowCount();
+    SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(
+        (filter_bytes.size() * kWorkBytesPerFilterByte) +
+        (row_count / CHAR_BIT)));
+    live.matcher = std::make_shared<const RowMatcher>(
+        filter, live.segment->GetAttributes(), row_count);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
+                                          proto::ScanResults& results) {
+  TimeSlice slice(read);
+  for (const Candidate& candidate :
+       ViewBytesAs<Candidate>(results.candidates())) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(read.segments.size() * kRowSearchBytes));
+    std::string& record = *results.add_attribute_records();
+    for (const LiveSegment& live : read.segments) {
+      const std::optional<RowPosition> position =
+          live.segment->FindRow(candidate.id);
+      if (position &&
+          live.IsLive(read.snapshot.changes, *position, candidate.id)) {
+        record = live.segment->GetAttributes().GetRecord(*position);
+        break;
+      }
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf

@@ -1,0 +1,85 @@
+"""Rows with attributes: their upload, and an oracle that evaluates filters."""
+
+import json
+import operator
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+
+from support.client import Collection, Json, encode_rows
+from support.oracle import Oracle
+
+OPERATORS = {
+    "eq": operator.eq,
+    "in": lambda value, values: value in values,
+    "gt": operator.gt,
+    "gte": operator.ge,
+    "lt": operator.lt,
+    "lte": operator.le,
+}
+
+
+def matches_filter(clause: Json, attributes: Json) -> bool:
+    if "and" in clause:
+        return all(matches_filter(operand, attributes) for operand in clause["and"])
+    if "or" in clause:
+        return any(matches_filter(operand, attributes) for operand in clause["or"])
+    if "not" in clause:
+        return not matches_filter(clause["not"], attributes)
+    return clause["field"] in attributes and all(
+        OPERATORS[name](attributes[clause["field"]], value)
+        for name, value in clause.items()
+        if name != "field"
+    )
+
+
+def encode_part(ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]) -> bytes:
+    arrays = [np.array(vectors.shape, "<u4"), vectors.astype("<f4"), np.array(ids, "<u8")]
+    return b"".join(array.tobytes() for array in arrays) + json.dumps(attributes).encode()
+
+
+class MirroredCollection:
+    """Applies each write to a collection and to the expected rows."""
+
+    def __init__(self, collection: Collection) -> None:
+        self.collection = collection
+        self.rows: dict[int, tuple[np.ndarray, Json]] = {}
+
+    def upsert(self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]) -> None:
+        rows = [
+            row | {"attributes": values} if values else row
+            for row, values in zip(encode_rows(ids, vectors), attributes, strict=True)
+        ]
+        self.collection.post("upsert", rows=rows, **self.collection.create_write_identity())
+        self._expect_rows(ids, vectors, attributes)
+
+    def import_rows(
+        self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]
+    ) -> None:
+        client = self.collection.client
+        job_id = self.collection.post("imports")["job_id"]
+        client.call("PUT", f"/v1/jobs/{job_id}/parts/0", encode_part(ids, vectors, attributes))
+        client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
+        job = client.wait_for_job(job_id)
+        assert job["state"] == "succeeded", job
+        self._expect_rows(ids, vectors, attributes)
+
+    def delete(self, ids: Iterable[int]) -> None:
+        self.collection.delete(ids)
+        for row_id in ids:
+            self.rows.pop(row_id, None)
+
+    def select_matches(self, clause: Json) -> Oracle:
+        oracle = Oracle()
+        oracle.rows = {
+            row_id: vector
+            for row_id, (vector, attributes) in self.rows.items()
+            if matches_filter(clause, attributes)
+        }
+        return oracle
+
+    def _expect_rows(
+        self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]
+    ) -> None:
+        rows = zip(vectors.astype(np.float32), attributes, strict=True)
+        self.rows.update(zip(ids, rows, strict=True))
