@@ -44,16 +44,23 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.set_row_count(CountUnmarkedRows(manifest));
   calibration.mutable_fingerprints()->Add(fingerprints.begin(),
                                           fingerprints.end());
+  calibration.set_added_row_count(manifest.added_row_count());
+  const proto::Calibration& previous = manifest.calibration();
+  calibration.set_first_probe_count(
+      std::ranges::equal(fingerprints, previous.fingerprints())
+          ? previous.first_probe_count()
+          : probe_count);
   return calibration;
 }
 
-bool NeedsCalibration(const proto::Manifest& manifest, double growth_factor) {
+bool NeedsCalibration(const proto::Manifest& manifest, double added_share) {
   const proto::Calibration& measured = manifest.calibration();
   const proto::Calibration current = MakeCalibration(manifest, 0);
   return current.row_count() > 0 &&
          (!std::ranges::equal(current.fingerprints(),
                               measured.fingerprints()) ||
-          current.row_count() >= growth_factor * measured.row_count() ||
+          current.added_row_count() - measured.added_row_count() >=
+              added_share * measured.row_count() ||
           current.row_count() <= kShrinkFactor * measured.row_count());
 }
 

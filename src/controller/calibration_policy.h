@@ -20,9 +20,10 @@ inline constexpr size_t kRecallDepth = 50;
 proto::Calibration MakeCalibration(const proto::Manifest& manifest,
                                    uint32_t probe_count);
 
-// Returns whether the segments have other models, notably fewer rows, or at
-// least `growth_factor` times the rows that the calibration was measured on.
-bool NeedsCalibration(const proto::Manifest& manifest, double growth_factor);
+// Returns whether, since the calibration, the segments have changed their
+// models, lost notably many rows, or received `added_share` times the rows they
+// had.
+bool NeedsCalibration(const proto::Manifest& manifest, double added_share);
 
 // Returns a generous probe count for a commit that starts to use a model of
 // `list_count` lists, valid until the next measurement.

@@ -12,17 +12,25 @@ using ::testing::ElementsAre;
 
 TEST(CalibrationPolicyTest, RecalibratesWhenRowsOrModelsChange) {
   proto::Manifest manifest = MakeTestManifest();
-  EXPECT_FALSE(NeedsCalibration(manifest, 2));
+  EXPECT_FALSE(NeedsCalibration(manifest, 0.1));
   proto::SegmentInfo& segment = AddTestSegment(manifest, 1000);
-  EXPECT_TRUE(NeedsCalibration(manifest, 2));
+  EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
   *manifest.mutable_calibration() = MakeCalibration(manifest, 5);
   for (const auto& [row_count, expected] :
-       {std::pair(750, true), {751, false}, {2000, true}, {1999, false}}) {
+       {std::pair(750, true), {751, false}}) {
     segment.set_row_count(row_count);
-    EXPECT_EQ(NeedsCalibration(manifest, 2), expected) << row_count;
+    EXPECT_EQ(NeedsCalibration(manifest, 0.1), expected) << row_count;
   }
+  manifest.set_added_row_count(99);
+  EXPECT_FALSE(NeedsCalibration(manifest, 0.1));
+  manifest.set_added_row_count(100);
+  EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
+  *manifest.mutable_calibration() = MakeCalibration(manifest, 9);
+  EXPECT_FALSE(NeedsCalibration(manifest, 0.1));
+  EXPECT_EQ(manifest.calibration().first_probe_count(), 5);
   segment.set_fingerprint("b");
-  EXPECT_TRUE(NeedsCalibration(manifest, 2));
+  EXPECT_EQ(MakeCalibration(manifest, 7).first_probe_count(), 7);
+  EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {

@@ -25,10 +25,10 @@ constexpr Duration kUploadTimeout = 2min;
 // Shorter jobs write no progress to the log.
 constexpr Duration kProgressInterval = 500ms;
 
-// The growth of the segment rows after which the collection is calibrated
-// again.
-constexpr double kJobGrowthFactor = 1.25;
-constexpr double kBackgroundGrowthFactor = 2;
+// The share of new rows after which the collection is calibrated again. Rows of
+// another distribution can lower the mean recall by up to their share.
+constexpr double kJobAddedShare = 0.05;
+constexpr double kBackgroundAddedShare = 0.1;
 
 Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
   if (!status.ok()) {
@@ -66,7 +66,7 @@ Task<absl::Status> RunJob(Term& term, const proto::Job& job) {
   if (!job.is_published()) {
     SIVF_CO_RETURN_IF_ERROR(co_await EditCollection(scope, job));
   }
-  if (!NeedsCalibration(*term.GetManifest(), kJobGrowthFactor)) {
+  if (!NeedsCalibration(*term.GetManifest(), kJobAddedShare)) {
     co_return absl::OkStatus();
   }
   scope.ReportProgress("calibrating nprobe");
@@ -79,7 +79,7 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const proto::Job* job = FindNextJob(*manifest);
   if (job == nullptr) {
-    if (!NeedsCalibration(*manifest, kBackgroundGrowthFactor)) {
+    if (!NeedsCalibration(*manifest, kBackgroundAddedShare)) {
       co_return absl::OkStatus();
     }
     co_return co_await CalibrateCollection(term);

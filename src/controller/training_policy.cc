@@ -22,6 +22,12 @@ constexpr uint64_t kRetrainingGrowthFactor = 8;
 // A smaller gain in lists does not justify rewriting every segment.
 constexpr uint32_t kMinListGrowthFactor = 2;
 
+// Growth alone lowers the calibrated probe count, and repeated measurements
+// differ by about a tenth. So this rise means that the rows have drifted.
+constexpr double kDriftProbeFactor = 1.5;
+// Keeps small counts from reaching that factor by noise.
+constexpr uint32_t kMinDriftProbeGain = 4;
+
 uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
       kFirstTrainingRowCount,
@@ -36,6 +42,19 @@ bool HasOutgrownModel(const proto::Manifest& manifest,
          row_count >= kRetrainingGrowthFactor * model.trained_row_count() &&
          ChooseListCount(manifest.settings(), 0, row_count) >=
              kMinListGrowthFactor * model.list_count();
+}
+
+bool HasDriftedFromModel(const proto::Manifest& manifest,
+                         const proto::ModelInfo& model) {
+  const proto::Calibration& calibration = manifest.calibration();
+  const uint32_t first_count = calibration.first_probe_count();
+  // A user may rely on supplied centroids, of this model or of another.
+  return model.trained_row_count() > 0 && manifest.models_size() == 1 &&
+         manifest.settings().list_count() == 0 && first_count > 0 &&
+         CountUnmarkedRows(manifest) >=
+             GetTrainingThreshold(manifest.settings()) &&
+         calibration.probe_count() >= kDriftProbeFactor * first_count &&
+         calibration.probe_count() >= first_count + kMinDriftProbeGain;
 }
 
 }  // namespace
@@ -60,7 +79,8 @@ std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
       FindModel(manifest, manifest.current_fingerprint());
   const bool is_due =
       model != nullptr
-          ? HasOutgrownModel(manifest, *model)
+          ? HasOutgrownModel(manifest, *model) ||
+                HasDriftedFromModel(manifest, *model)
           : tail_row_count >= GetTrainingThreshold(manifest.settings());
   if (!is_due) return std::nullopt;
   proto::Job job;

@@ -15,7 +15,7 @@ uint32_t ChooseListCount(const proto::CollectionSettings& settings,
                          uint32_t requested_list_count, uint64_t row_count);
 
 // Returns the job that trains the collection's first model or replaces a model
-// that it has outgrown, if one is due and no job is running.
+// that it has outgrown or drifted from, if one is due and no job is running.
 std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
                                           uint64_t tail_row_count);
 

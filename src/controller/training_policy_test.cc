@@ -45,6 +45,17 @@ TEST(TrainingPolicyTest, RetrainsAfterEightfoldGrowth) {
             proto::Job::TRAIN);
 }
 
+TEST(TrainingPolicyTest, RetrainsWhenTheCalibratedProbeCountRisesByHalf) {
+  for (const auto& [trained_row_count, probe_count, expected] :
+       {std::tuple(20'000, 30, true), {20'000, 29, false}, {0, 30, false}}) {
+    proto::Manifest manifest =
+        MakeGrownManifest(141, trained_row_count, 22'000);
+    manifest.mutable_calibration()->set_first_probe_count(20);
+    manifest.mutable_calibration()->set_probe_count(probe_count);
+    EXPECT_EQ(PlanTrainingJob(manifest, 0).has_value(), expected);
+  }
+}
+
 TEST(TrainingPolicyTest, KeepsSuppliedCentroids) {
   EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(4, 0, 1'000'000), 0));
 }

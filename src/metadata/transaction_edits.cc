@@ -122,6 +122,14 @@ absl::Status AddSegments(const proto::CommitTransactions& command,
   return absl::OkStatus();
 }
 
+uint64_t CountStoredRows(const proto::Manifest& manifest) {
+  uint64_t row_count = 0;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    row_count += segment.row_count();
+  }
+  return row_count;
+}
+
 // Leaves exactly the current model and those that segments use.
 absl::Status UpdateModels(const proto::CommitTransactions& command,
                           proto::Manifest& manifest) {
@@ -196,10 +204,14 @@ absl::StatusOr<LogIndex> CommitTransactions(
         "a node has restarted since confirming the files");
   }
   SIVF_ASSIGN_OR_RETURN(const Locks locks, ReleaseLocks(command, manifest));
+  const uint64_t old_row_count = CountStoredRows(manifest);
   SIVF_RETURN_IF_ERROR(UpdateSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(AddSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(UpdateModels(command, manifest));
+  manifest.set_added_row_count(
+      manifest.added_row_count() +
+      std::max(CountStoredRows(manifest), old_row_count) - old_row_count);
   if (command.flush_tail()) {
     manifest.set_flushed_index(locks.tail_transaction_id);
   }

@@ -1,0 +1,93 @@
+"""Synthetic rows that are hard for an inverted index, and a fast recall measurement."""
+
+from collections.abc import Callable
+
+import numpy as np
+
+from support.client import Collection, get_hit_ids
+
+RESULT_COUNT = 50
+LATENT_DIMENSION = 12
+CLUSTER_COUNT = 200
+COPY_COUNT = 20
+UPSERT_ROW_COUNT = 2000
+
+
+def generate_clustered(row_count: int, dimension: int, seed: int) -> np.ndarray:
+    """Returns rows of overlapping clusters near a subspace. The clusters ignore `seed`."""
+    structure, random = np.random.default_rng(0), np.random.default_rng([1, seed])
+    centers = structure.standard_normal((CLUSTER_COUNT, LATENT_DIMENSION), np.float32)
+    basis = structure.standard_normal((LATENT_DIMENSION, dimension), np.float32)
+    latent = centers[random.integers(CLUSTER_COUNT, size=row_count)]
+    latent += 0.7 * random.standard_normal(latent.shape, np.float32)
+    rows: np.ndarray = random.random((row_count, dimension), np.float32)
+    rows += latent @ basis - 0.5
+    return rows
+
+
+def generate_offset(row_count: int, dimension: int, seed: int) -> np.ndarray:
+    return generate_clustered(row_count, dimension, seed) + 10_000
+
+
+def generate_duplicates(row_count: int, dimension: int, seed: int) -> np.ndarray:
+    """Returns distinct rows COPY_COUNT times each, and one row in a tenth of all positions."""
+    rows = generate_clustered(row_count // COPY_COUNT + 1, dimension, seed)
+    rows = np.resize(rows, (row_count, dimension))
+    rows[::10] = rows[0]
+    return rows
+
+
+def generate_varying_norms(row_count: int, dimension: int, seed: int) -> np.ndarray:
+    """Returns rows whose norms span four orders of magnitude."""
+    exponents = np.random.default_rng([2, seed]).uniform(-2, 2, (row_count, 1))
+    return generate_clustered(row_count, dimension, seed) * np.float32(10**exponents)
+
+
+def generate_drifted(row_count: int, dimension: int, seed: int) -> np.ndarray:
+    """Returns clustered rows in another subspace, around another center."""
+    return np.roll(generate_clustered(row_count, dimension, seed), 1, axis=1) + 2
+
+
+Generator = Callable[[int, int, int], np.ndarray]
+
+# The generators of the stored rows and of the queries.
+DISTRIBUTIONS: dict[str, tuple[Generator, Generator]] = {
+    "clustered": (generate_clustered, generate_clustered),
+    "offset": (generate_offset, generate_offset),
+    "duplicates": (generate_duplicates, generate_clustered),
+    "varying_norms": (generate_varying_norms, generate_varying_norms),
+}
+
+
+def insert_and_compact(collection: Collection, first_id: int, rows: np.ndarray) -> None:
+    for first in range(0, len(rows), UPSERT_ROW_COUNT):
+        batch = rows[first : first + UPSERT_ROW_COUNT]
+        collection.upsert(range(first_id + first, first_id + first + len(batch)), batch)
+    collection.post("compact")
+
+
+def measure_recall(
+    collection: Collection, metric: str, rows: np.ndarray, queries: np.ndarray
+) -> tuple[float, float]:
+    """Returns recall@50 at the default settings, and the share of `rows` that a search scans.
+
+    Row i has the ID i. A hit counts if no more than 49 rows are nearer, so equal rows are
+    interchangeable.
+    """
+    results = collection.search_batch(queries, k=RESULT_COUNT)
+    rows, queries = rows.astype(np.float64), queries.astype(np.float64)
+    if metric == "cosine":
+        rows, queries = (x / np.linalg.norm(x, axis=1, keepdims=True) for x in (rows, queries))
+    # Neither centering nor omitting the query's own terms changes a ranking.
+    center = np.median(rows[:1000], axis=0)
+    rows -= center
+    if metric == "dot":
+        scores = -queries @ rows.T
+    else:
+        scores = np.square(rows).sum(axis=1) - 2 * (queries - center) @ rows.T
+    limits = np.partition(scores, RESULT_COUNT - 1, axis=1)[:, RESULT_COUNT - 1 : RESULT_COUNT]
+    hit_scores = np.take_along_axis(scores, np.array(list(map(get_hit_ids, results))), axis=1)
+    # The matrix product may round equal rows differently.
+    recall = np.mean(hit_scores <= limits + 1e-13 * np.abs(limits))
+    scanned_count = np.mean([result["stats"]["scanned_row_count"] for result in results])
+    return float(recall), float(scanned_count / len(rows))
