@@ -24,9 +24,6 @@ constexpr uint64_t kCodeOverheadBytesPerRow = 8;
 // Less work than this does not repay waking another thread.
 constexpr uint64_t kMinShardBytes = uint64_t{2} << 20;
 
-// An exact scan is limited by memory bandwidth unless queries share its lists.
-constexpr uint64_t kMinExactQueriesPerStep = 16;
-
 // Bounds the list IDs that one routing call returns.
 constexpr uint64_t kMaxQueriesPerStep = 64;
 
@@ -312,9 +309,11 @@ Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
   TimeSlice slice(read_);
   for (size_t index = shard.groups.begin; index < shard.groups.end; ++index) {
     const Group& group = groups_[index];
+    // An exact scan is limited by memory bandwidth unless queries share its
+    // lists.
     const size_t batch_size = std::clamp<uint64_t>(
         TimeSlice::kMaxBytes / (group.scan_bytes + group.routing_bytes),
-        request_.is_exact() ? kMinExactQueriesPerStep : 1, kMaxQueriesPerStep);
+        request_.is_exact() ? kMaxQueriesPerStep : 1, kMaxQueriesPerStep);
     for (size_t offset = 0; offset < query_count; offset += batch_size) {
       const size_t count = std::min(batch_size, query_count - offset);
       const size_t begin = shard.queries.begin + offset;
@@ -337,6 +336,24 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
     routed_list_ids = group.model->SelectLists(
         queries_.GetRows(queries.begin, scans.size()), group.probe_count);
   }
+  std::vector<std::span<const ListId>> query_lists;
+  query_lists.reserve(scans.size());
+  for (size_t query = 0; query < scans.size(); ++query) {
+    query_lists.push_back(
+        IsRoutingShared()
+            ? GetSharedListIds(queries.begin + query)
+            : std::span(routed_list_ids)
+                  .subspan(query * group.probe_count, group.probe_count));
+  }
+  // In the order of IDs, the queries reach a common list in the same step.
+  std::vector<std::vector<ListId>> sorted_lists(
+      request_.is_exact() ? scans.size() : 0);
+  for (size_t query = 0; query < sorted_lists.size(); ++query) {
+    sorted_lists[query].assign(query_lists[query].begin(),
+                               query_lists[query].end());
+    std::ranges::sort(sorted_lists[query]);
+    query_lists[query] = sorted_lists[query];
+  }
   // Divides by lists first, so that the nearest ones set the threshold.
   const uint64_t byte_count = group.scan_bytes * scans.size();
   const uint64_t min_step_count =
@@ -348,11 +365,7 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
   for (uint64_t step = 0; step < step_count; ++step) {
     SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(byte_count / step_count));
     for (size_t query = 0; query < scans.size(); ++query) {
-      const std::span<const ListId> list_ids =
-          IsRoutingShared()
-              ? GetSharedListIds(queries.begin + query)
-              : std::span(routed_list_ids)
-                    .subspan(query * group.probe_count, group.probe_count);
+      const std::span<const ListId> list_ids = query_lists[query];
       const IndexRange probes = IndexRange{0, list_ids.size()}.GetPart(
           step / segment_steps, probe_steps);
       scans[query].list_ids = list_ids.subspan(probes.begin, probes.GetSize());
