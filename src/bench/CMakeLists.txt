@@ -1,1 +1,1 @@
-sivf_add_module(bench DEPENDS sivf_client TEST_DEPENDS sivf_simulation)
+sivf_add_module(bench DEPENDS sivf_client TEST_DEPENDS sivf_segment sivf_simulation)

@@ -7,10 +7,12 @@
 #include <memory>
 #include <vector>
 
+#include "base/temporary_directory.h"
 #include "base/thread_pool.h"
 #include "bench/catalog.h"
 #include "kernels/instruction_set.h"
 #include "routing/kmeans.h"
+#include "segment/segment_writer.h"
 #include "tail/tail.h"
 
 namespace sivf {
@@ -20,8 +22,12 @@ constexpr size_t kDimension = 128;
 constexpr size_t kQueryCount = 4096;
 constexpr size_t kProbeCount = 64;
 constexpr size_t kResultSize = 50;
-constexpr size_t kSetupThreads = 4;
-constexpr size_t kSampleRows = 524'288;
+constexpr size_t kSetupThreads = 8;
+constexpr size_t kSampleRows = 2'000'000;
+constexpr size_t kMaxSampleRowsPerList = 256;
+constexpr size_t kMinFilteredChunkRows = 4096;
+// The median distance of the 50th neighbor among 300M catalog rows.
+constexpr double kSegmentThreshold = 12.7;
 
 const Catalog& GetCatalog() {
   static const Catalog catalog(kDimension, /*seed=*/1);
@@ -36,8 +42,9 @@ MatrixView GetSample() {
 std::shared_ptr<const RoutingModel> TrainModel(size_t list_count,
                                                size_t thread_count) {
   ThreadPool pool("training", thread_count);
-  return TrainRoutingModel(Metric::kL2, GetSample(), list_count, 1, pool)
-      .value();
+  const MatrixView sample = GetSample().GetRows(
+      0, std::min(kSampleRows, kMaxSampleRowsPerList * list_count));
+  return TrainRoutingModel(Metric::kL2, sample, list_count, 1, pool).value();
 }
 
 const RoutingModel& GetModel(size_t list_count) {
@@ -55,6 +62,11 @@ const TailSnapshot& GetTail(size_t row_count) {
       tail.UpsertRow(id, GetCatalog().GenerateRow(id), 1);
     }
     snapshots[row_count] = tail.GetSnapshot(1);
+    // Each scan builds the filter of one chunk.
+    for (size_t row = 0; row < row_count; row += kMinFilteredChunkRows) {
+      TopK result(1);
+      snapshots[row_count].Scan(GetSample().GetRows(0, 1), {&result, 1});
+    }
   }
   return snapshots[row_count];
 }
@@ -99,10 +111,14 @@ void BenchmarkAssignLists(benchmark::State& state) {
   });
 }
 
+// Argument 3 says whether segments have supplied a threshold.
 void BenchmarkTailScan(benchmark::State& state) {
+  const TopK initial_result = state.range(3) == 0
+                                  ? TopK(kResultSize)
+                                  : TopK(kResultSize, kSegmentThreshold);
   const TailSnapshot& tail = GetTail(state.range(0));
   MeasureBatches(state, [&](MatrixView queries) {
-    std::vector<TopK> results(queries.GetRowCount(), TopK(kResultSize));
+    std::vector<TopK> results(queries.GetRowCount(), initial_result);
     tail.Scan(queries, results);
     benchmark::DoNotOptimize(results);
   });
@@ -138,6 +154,30 @@ void BenchmarkTraining(benchmark::State& state) {
   }
 }
 
+// Trains, assigns and encodes kSampleRows rows, and writes them without
+// syncing.
+void BenchmarkImport(benchmark::State& state) {
+  constexpr size_t kSegmentRows = 500'000;
+  std::vector<RowBatch> batches;
+  for (RowId id = 0; id < kSampleRows; id += kSegmentRows) {
+    batches.push_back(GetCatalog().GenerateRows(id, kSegmentRows));
+  }
+  GetSample();
+  ThreadPool pool("import", 1);
+  for ([[maybe_unused]] const auto iteration : state) {
+    const TemporaryDirectory directory;
+    const auto model = TrainModel(state.range(0), /*thread_count=*/1);
+    for (const RowBatch& rows : batches) {
+      const auto file =
+          GetPosixFileSystem()
+              .OpenFile(directory.GetPath() / std::to_string(rows.ids[0]),
+                        FileSystem::OpenMode::kCreate)
+              .value();
+      SIVF_CHECK(WriteSegment(*model, rows, {}, pool, *file).ok());
+    }
+  }
+}
+
 constexpr auto kAvx2 = static_cast<int64_t>(InstructionSet::kAvx2);
 constexpr auto kAvx512 = static_cast<int64_t>(InstructionSet::kAvx512);
 
@@ -148,9 +188,9 @@ BENCHMARK(BenchmarkAssignLists)
     ->ArgNames({"lists", "batch", "set"})
     ->ArgsProduct({{2048, 65'536}, {1024}, {kAvx512, kAvx2}});
 BENCHMARK(BenchmarkTailScan)
-    ->ArgNames({"rows", "batch", "set"})
-    ->ArgsProduct({{20'000}, {1, 4, 32}, {kAvx512, kAvx2}})
-    ->ArgsProduct({{2'000'000}, {256}, {kAvx512, kAvx2}});
+    ->ArgNames({"rows", "batch", "set", "threshold"})
+    ->ArgsProduct({{20'000}, {1, 4, 32}, {kAvx512, kAvx2}, {0, 1}})
+    ->ArgsProduct({{2'000'000}, {256}, {kAvx512, kAvx2}, {0}});
 BENCHMARK(BenchmarkTailUpsert);
 BENCHMARK(BenchmarkDistance)
     ->ArgNames({"metric", "dimension"})
@@ -158,6 +198,13 @@ BENCHMARK(BenchmarkDistance)
 BENCHMARK(BenchmarkTraining)
     ->ArgName("lists")
     ->Arg(2048)
+    ->Arg(65'536)
+    ->MeasureProcessCPUTime()
+    ->Unit(benchmark::kSecond);
+BENCHMARK(BenchmarkImport)
+    ->ArgName("lists")
+    ->Arg(2048)
+    ->MeasureProcessCPUTime()
     ->Unit(benchmark::kSecond);
 
 }  // namespace
