@@ -36,6 +36,24 @@ A first draft also started every member that tied with the second best. That is 
 
 Undetected: two older copies at once, and a flipped bit in a database value of a member that returns under its old identity. As a second defence, running nodes keep the collections and tombstones that they know, and write them back when the store lacks them.
 
+## On separate machines
+
+`sivf up` reads all three directories and process states, which no machine of a real deployment can. The ranking is now the pure function `PlanEtcdRecovery`. `sivf up` executes its plan for every member; each `sivf etcd` asks the other two for their states and executes its own part.
+
+| Option | Verdict |
+|---|---|
+| Negotiate, then `exec` etcd | Nothing would notice that the member with the best log has a corrupt database. It would be chosen again after each exit. |
+| Let `sivf up` run `sivf etcd` | `cluster.json` must name the serving process, so that SIGSTOP pauses it. The two share the plan, the flags and the membership calls instead. |
+| Bootstrap one member and add the others | A crash between the addition and the second member's start leaves no quorum. |
+| Start with two states when the third is unreachable | This is the original failure: an older copy and a lagging member. |
+| **A supervisor per member, which waits for all three states** | Chosen. The cost: after a power loss with one machine dead, it waits for a replacement or for the flag. |
+
+A bootstrap has no shared marker. The first member to start writes three entries of term 1, so the others would see one log and two empty disks, and wait. No leader has term 1, so such a log counts as none.
+
+The first test of `--accept-data-loss` lost the last key, although all three members had served it: `--force-new-cluster` keeps only entries whose commit index a later record has persisted. That is within the flag's meaning, and the nodes write back their catalog.
+
+The election timeout is 700 ms instead of the local 300 ms, chosen for stalls of 200 ms and not measured on such a network. The tests run the three hosts over loopback.
+
 ## Startup time
 
 A new cluster took either 0.2 s or 2.2 s. The first guess was the launcher's own 2 s call timeout, but an independent client saw the same delay on all three members. The delay fits etcd's bootstrap check, in which a founding member listens on its peer port, but queries each peer with a 1 s timeout before it answers anyone. Starting each member only after the previous one answers removed it: `sivf up` with three nodes took 0.27, 0.39, 0.41, 0.26 and 0.28 s on a loaded 32-core VM.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/async.h"
 #include "base/bytes.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
@@ -15,15 +16,26 @@ const proto::CollectionSettings& GetSettings(const Collection& collection) {
   return collection.GetLatestSnapshot().manifest->settings();
 }
 
+// Checking and encoding more components takes over about a millisecond.
+constexpr size_t kMaxInlineValueCount = size_t{1} << 18;
+
+absl::StatusOr<std::string> EncodeWrite(
+    const proto::CollectionSettings& settings, proto::Command command,
+    const RequestVectors& vectors) {
+  SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
+  SIVF_RETURN_IF_ERROR(NormalizeAttributes(
+      settings, vectors.attribute_records, "rows[#].attributes",
+      *command.mutable_write_rows()->mutable_upsert_attribute_records()));
+  *command.mutable_write_rows()->mutable_upsert_vectors() =
+      ViewAsBytes(vectors.values);
+  return command.SerializeAsString();
+}
+
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
-    Collection& collection, proto::Command& command,
+    const NodeContext& context, Collection& collection, proto::Command& command,
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
     MonotonicTime deadline) {
-  SIVF_CO_RETURN_IF_ERROR(CheckVectors(GetSettings(collection), vectors));
-  SIVF_CO_RETURN_IF_ERROR(NormalizeAttributes(
-      GetSettings(collection), vectors.attribute_records, "rows[#].attributes",
-      *command.mutable_write_rows()->mutable_upsert_attribute_records()));
   if (identity.has_value()) {
     const auto session = EntryHandle::Parse(identity->session_id);
     if (!session || session->collection_id != collection.GetId()) {
@@ -35,7 +47,16 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     command.mutable_write_rows()->set_sequence_number(
         identity->sequence_number);
   }
-  co_return co_await collection.Propose(command, deadline);
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  const auto encode = [&] {
+    return EncodeWrite(manifest->settings(), command, vectors);
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::string payload,
+      vectors.values.size() > kMaxInlineValueCount
+          ? co_await RunOn(context.loop, context.disk_executor, encode)
+          : encode());
+  co_return co_await collection.GetLog().Append(std::move(payload), deadline);
 }
 
 Task<SearchBatcher::Results> CheckAndSearch(
@@ -68,12 +89,12 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
     std::optional<WriteIdentity> identity) {
   const MonotonicTime deadline = GetRequestDeadline();
   proto::Command command;
-  proto::WriteRows& write = *command.mutable_write_rows();
-  write.mutable_upsert_ids()->Add(ids.begin(), ids.end());
-  *write.mutable_upsert_vectors() = ViewAsBytes(vectors.values);
+  command.mutable_write_rows()->mutable_upsert_ids()->Add(ids.begin(),
+                                                          ids.end());
   co_return co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ProposeWrite(*collection, command, vectors, identity, deadline);
+        return ProposeWrite(context_, *collection, command, vectors, identity,
+                            deadline);
       });
 }
 
@@ -87,8 +108,8 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
   const RequestVectors no_vectors;
   co_return co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ProposeWrite(*collection, command, no_vectors, identity,
-                            deadline);
+        return ProposeWrite(context_, *collection, command, no_vectors,
+                            identity, deadline);
       });
 }
 

@@ -22,7 +22,7 @@ Applier::Applier(LogContext& context, StateMachine& state_machine,
 Task<> Applier::Run() {
   while (!context_.is_dropped) {
     if (applied_index_ < context_.replica.GetStableIndex()) {
-      ApplyBatch();
+      co_await ApplyBatch();
       context_.changed.NotifyAll();
       // Lets heartbeats and queries run between the batches of a backlog.
       if (applied_index_ < context_.replica.GetStableIndex()) {
@@ -93,14 +93,21 @@ absl::Status Applier::InstallCheckpoint(ParsedCheckpoint checkpoint) {
   return absl::OkStatus();
 }
 
-void Applier::ApplyBatch() {
+Task<> Applier::ApplyBatch() {
   const EntryRange range = context_.replica.GetLog().GetRange(
       applied_index_, context_.replica.GetStableIndex(),
       context_.options.batch_bytes);
   for (const SharedEntry& entry : range.entries) {
     // The state machine may drop the log.
-    if (context_.is_dropped) return;
-    absl::Status outcome = ApplyNextEntry(*entry);
+    if (context_.is_dropped) co_return;
+    const LogIndex index = applied_index_ + 1;
+    std::string buffer;
+    absl::Status outcome = co_await state_machine_.ApplyEntry(
+        index, AssemblePayload(*entry, buffer));
+    // A checkpoint has superseded the entry.
+    if (applied_index_ >= index) co_return;
+    applied_index_ = index;
+    if (entry->remaining_byte_count() == 0) boundary_index_ = index;
     listener_.on_entry(applied_index_, *entry, std::move(outcome));
   }
   last_apply_time_ = context_.GetTime();
@@ -108,21 +115,18 @@ void Applier::ApplyBatch() {
   TrimLog();
 }
 
-absl::Status Applier::ApplyNextEntry(const proto::LogEntry& entry) {
-  ++applied_index_;
+const std::string& Applier::AssemblePayload(const proto::LogEntry& entry,
+                                            std::string& buffer) {
   if (entry.remaining_byte_count() > 0) {
     fragments_.reserve(fragments_.size() + entry.payload().size() +
                        entry.remaining_byte_count());
     fragments_ += entry.payload();
-    return state_machine_.ApplyEntry(applied_index_, "");
+    return buffer;
   }
-  boundary_index_ = applied_index_;
-  std::string payload = std::exchange(fragments_, {});
+  buffer = std::exchange(fragments_, {});
   // The first entry of an epoch discards the fragments of an earlier one.
-  if (payload.empty() || entry.has_configuration())
-    return state_machine_.ApplyEntry(applied_index_, entry.payload());
-  payload += entry.payload();
-  return state_machine_.ApplyEntry(applied_index_, payload);
+  if (buffer.empty() || entry.has_configuration()) return entry.payload();
+  return buffer += entry.payload();
 }
 
 void Applier::TrimLog() {

@@ -52,8 +52,11 @@ class Applier {
   absl::Status InstallCheckpoint(ParsedCheckpoint checkpoint);
 
  private:
-  void ApplyBatch();
-  absl::Status ApplyNextEntry(const proto::LogEntry& entry);
+  Task<> ApplyBatch();
+  // Returns the whole payload that `entry` completes, or an empty one. It may
+  // refer to `entry` or `buffer`.
+  const std::string& AssemblePayload(const proto::LogEntry& entry,
+                                     std::string& buffer);
   void TrimLog();
   void WakeWaiters(LogIndex max_index);
 

@@ -27,9 +27,9 @@ constexpr Duration kTimeout = 60s;
 
 class EmptyStateMachine final : public StateMachine {
  public:
-  absl::Status ApplyEntry(LogIndex /*index*/,
-                          const std::string& /*payload*/) override {
-    return absl::OkStatus();
+  Task<absl::Status> ApplyEntry(LogIndex /*index*/,
+                                const std::string& /*payload*/) override {
+    co_return absl::OkStatus();
   }
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
     return [] { return std::string(); };

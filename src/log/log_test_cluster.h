@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/strings/numbers.h"
+#include "base/async.h"
 #include "base/crc32c.h"
 #include "base/logging.h"
 #include "log/replicated_log.h"
@@ -35,10 +36,16 @@ class CheckingStateMachine final : public StateMachine {
   // ApplyEntry returns an error for this payload.
   static constexpr std::string_view kRejectedPayload = "rejected";
 
-  explicit CheckingStateMachine(AppliedHistory& history) : history_(history) {}
+  CheckingStateMachine(EventLoop& loop, AppliedHistory& history)
+      : loop_(loop), history_(history) {}
 
-  absl::Status ApplyEntry(LogIndex index, const std::string& payload) override {
+  Task<absl::Status> ApplyEntry(LogIndex index,
+                                const std::string& payload) override {
     EXPECT_EQ(index, index_ + 1);
+    if (payload.size() > kMaxInlinePayloadBytes) {
+      co_await SleepFor(loop_, 5ms);
+      if (index != index_ + 1) co_return absl::OkStatus();
+    }
     SetState(index,
              payload.empty()
                  ? checksum_
@@ -48,8 +55,8 @@ class CheckingStateMachine final : public StateMachine {
       EXPECT_EQ(history_.indexes.emplace(payload, index).first->second, index)
           << "applied twice: " << payload;
     }
-    return payload == kRejectedPayload ? absl::AbortedError("rejected entry")
-                                       : absl::OkStatus();
+    co_return payload == kRejectedPayload ? absl::AbortedError("rejected entry")
+                                          : absl::OkStatus();
   }
 
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
@@ -72,6 +79,9 @@ class CheckingStateMachine final : public StateMachine {
   LogIndex GetAppliedIndex() const { return index_; }
 
  private:
+  // Like a collection, it suspends while it applies a larger payload.
+  static constexpr size_t kMaxInlinePayloadBytes = 100;
+
   void SetState(LogIndex index, uint32_t checksum) {
     index_ = index;
     checksum_ = checksum;
@@ -80,6 +90,7 @@ class CheckingStateMachine final : public StateMachine {
         << "nodes disagree at index " << index;
   }
 
+  EventLoop& loop_;
   AppliedHistory& history_;
   LogIndex index_ = 0;
   uint32_t checksum_ = 0;
@@ -176,7 +187,7 @@ class LogTestCluster : private AppliedHistory, public SimulatedCluster {
   struct Node {
     Node(const NodeContext& context, AppliedHistory& history, size_t node_count,
          LogOptions options)
-        : state_machine(history) {
+        : state_machine(context.loop, history) {
       const auto get_live_node_ids = [node_count] {
         std::vector<NodeId> node_ids(node_count);
         for (size_t i = 0; i < node_count; ++i) node_ids[i] = GetNodeId(i);

@@ -36,9 +36,10 @@ class StateMachine {
   // Applies the committed entry that follows the previous entry or checkpoint.
   // The log's own entries have an empty `payload`, and must change nothing that
   // a checkpoint contains. The returned status is the outcome for the proposer,
-  // and equal on every node.
-  virtual absl::Status ApplyEntry(LogIndex index,
-                                  const std::string& payload) = 0;
+  // and equal on every node. While the task is suspended, a capture excludes
+  // the entry and a restore supersedes it; the task must tolerate a drop.
+  virtual Task<absl::Status> ApplyEntry(LogIndex index,
+                                        const std::string& payload) = 0;
 
   // Captures the state after the last applied entry in constant time. The
   // returned function serializes it, and may run later on any thread.

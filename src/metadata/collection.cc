@@ -12,6 +12,17 @@ namespace {
 constexpr Duration kFenceAttemptTimeout = 5s;
 constexpr Duration kFenceRetryDelay = 20ms;
 
+// A larger write, or the flush of more rows, takes over about a millisecond.
+constexpr size_t kMaxInlinePayloadBytes = size_t{1} << 20;
+constexpr size_t kMaxInlineFlushRowCount = 16'384;
+
+absl::Status ApplyParsedCommand(CollectionState& state, LogIndex index,
+                                const absl::StatusOr<proto::Command>& command) {
+  const absl::Status outcome = state.ApplyCommand(
+      index, command.ok() ? *command : proto::Command::default_instance());
+  return command.ok() ? outcome : command.status();
+}
+
 bool HasUncommittedFiles(const proto::Manifest& manifest) {
   return !manifest.transactions().empty() ||
          std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
@@ -21,9 +32,11 @@ bool HasUncommittedFiles(const proto::Manifest& manifest) {
 
 }  // namespace
 
-Collection::Collection(EventLoop& loop, LogService& log_service,
+Collection::Collection(EventLoop& loop, Executor& executor,
+                       LogService& log_service,
                        const proto::CatalogEntry& entry)
     : loop_(loop),
+      executor_(executor),
       id_(entry.collection_id()),
       name_(entry.name()),
       state_(std::make_unique<CollectionState>(entry.initial_settings())),
@@ -106,18 +119,43 @@ void Collection::Close() {
   manifest_changed_.NotifyAll();
 }
 
-absl::Status Collection::ApplyEntry(LogIndex index,
-                                    const std::string& payload) {
+Task<absl::Status> Collection::ApplyEntry(LogIndex index,
+                                          const std::string& payload) {
+  if (payload.size() > kMaxInlinePayloadBytes) {
+    co_return co_await ApplyOffLoop([&](CollectionState& state) {
+      return ApplyParsedCommand(state, index,
+                                ParseMessage<proto::Command>(payload));
+    });
+  }
   const absl::StatusOr<proto::Command> command =
       ParseMessage<proto::Command>(payload);
-  const absl::Status outcome = state_->ApplyCommand(
-      index, command.ok() ? *command : proto::Command::default_instance());
+  const auto apply = [&](CollectionState& state) {
+    return ApplyParsedCommand(state, index, command);
+  };
+  if (command.ok() && command->commit_transactions().flush_tail() &&
+      GetLatestSnapshot().tail.GetStoredRowCount() > kMaxInlineFlushRowCount) {
+    co_return co_await ApplyOffLoop(apply);
+  }
+  const absl::Status outcome = apply(*state_);
   PublishSnapshot();
-  return command.ok() ? outcome : command.status();
+  co_return outcome;
+}
+
+Task<absl::Status> Collection::ApplyOffLoop(
+    absl::FunctionRef<absl::Status(CollectionState&)> apply) {
+  const auto self = shared_from_this();
+  const std::shared_ptr<CollectionState> state = state_;
+  serialize_previous_state_ = state->CaptureCheckpoint();
+  const absl::Status outcome =
+      co_await RunOn(loop_, executor_, [&] { return apply(*state); });
+  serialize_previous_state_ = nullptr;
+  if (state == state_) PublishSnapshot();
+  co_return outcome;
 }
 
 absl::AnyInvocable<std::string()> Collection::CaptureCheckpoint() {
-  return state_->CaptureCheckpoint();
+  return serialize_previous_state_ ? serialize_previous_state_
+                                   : state_->CaptureCheckpoint();
 }
 
 StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
@@ -129,6 +167,7 @@ StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
             CollectionState::RestoreCheckpoint(index, checkpoint));
         return RestoreFunction([this, state = std::move(state)]() mutable {
           state_ = std::move(state);
+          serialize_previous_state_ = nullptr;
           PublishSnapshot();
         });
       };

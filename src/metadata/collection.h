@@ -1,10 +1,12 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/async.h"
 #include "base/status.h"
 #include "base/task.h"
@@ -18,12 +20,14 @@ class CollectionState;
 
 // One node's view of a collection: its log and the recent snapshots. Use it on
 // the event loop, and hold a shared_ptr to it while awaiting its tasks.
-class Collection final : private StateMachine {
+class Collection final : public std::enable_shared_from_this<Collection>,
+                         private StateMachine {
  public:
   // How long a snapshot stays available after a later one replaces it.
   static constexpr Duration kSnapshotRetention = 5s;
 
-  Collection(EventLoop& loop, LogService& log_service,
+  // Applies slow entries on `executor`.
+  Collection(EventLoop& loop, Executor& executor, LogService& log_service,
              const proto::CatalogEntry& entry);
   ~Collection() override;
 
@@ -70,17 +74,24 @@ class Collection final : private StateMachine {
     MonotonicTime apply_time;
   };
 
-  absl::Status ApplyEntry(LogIndex index, const std::string& payload) override;
+  Task<absl::Status> ApplyEntry(LogIndex index,
+                                const std::string& payload) override;
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override;
   CheckpointParser MakeCheckpointParser() override;
 
+  // Calls `apply` with `*state_` on the executor, and publishes the result.
+  Task<absl::Status> ApplyOffLoop(
+      absl::FunctionRef<absl::Status(CollectionState&)> apply);
   void PublishSnapshot();
   void ExpireSnapshots();
 
   EventLoop& loop_;
+  Executor& executor_;
   const CollectionId id_;
   const std::string name_;
-  std::unique_ptr<CollectionState> state_;
+  std::shared_ptr<CollectionState> state_;
+  // Set while the executor changes `*state_`: serializes the state before that.
+  std::function<std::string()> serialize_previous_state_;
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
   Notifier manifest_changed_;
   bool is_closed_ = false;

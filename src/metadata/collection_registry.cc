@@ -27,6 +27,7 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
                                        ClusterDirectory& directory,
                                        const LogOptions& log_options)
     : loop_(context.loop),
+      disk_executor_(context.disk_executor),
       directory_(directory),
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
@@ -104,8 +105,8 @@ void CollectionRegistry::ApplyCatalog() {
         if (listener.on_drop) listener.on_drop(id);
       }
     } else if (!collections_.contains(id)) {
-      const auto collection = collections_[id] =
-          std::make_shared<Collection>(loop_, *log_service_, entry);
+      const auto collection = collections_[id] = std::make_shared<Collection>(
+          loop_, disk_executor_, *log_service_, entry);
       Spawn(loop_, ResumeDrop(collection));
       Spawn(loop_, collection->FenceEarlierProcess(), [collection] {});
       for (const Listener& listener : listeners_) {

@@ -59,6 +59,7 @@ class CollectionRegistry {
   Task<> ResumeDrop(std::shared_ptr<Collection> collection);
 
   EventLoop& loop_;
+  Executor& disk_executor_;
   ClusterDirectory& directory_;
   std::unique_ptr<LogService> log_service_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;

@@ -237,7 +237,7 @@ std::unique_ptr<Tail> CollectionState::CreateTail() const {
                                 manifest_->settings().dimension());
 }
 
-absl::AnyInvocable<std::string()> CollectionState::CaptureCheckpoint() const {
+std::function<std::string()> CollectionState::CaptureCheckpoint() const {
   proto::Checkpoint checkpoint;
   sessions_.SaveSessions(checkpoint);
   return

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <memory>
 #include <string>
 
-#include "absl/functional/any_invocable.h"
 #include "base/status.h"
 #include "metadata/change_history.h"
 #include "metadata/session_table.h"
@@ -34,7 +34,7 @@ class CollectionState {
   Snapshot GetSnapshot() const;
 
   // Returns a function that serializes the present state, on any thread.
-  absl::AnyInvocable<std::string()> CaptureCheckpoint() const;
+  std::function<std::string()> CaptureCheckpoint() const;
 
  private:
   absl::Status WriteRows(const proto::WriteRows& write);

@@ -190,6 +190,22 @@ TEST_P(OperationsTest, RecallEqualsTheOverlapWithBruteForce) {
   EXPECT_LT(result.mean_recall, 1);
 }
 
+TEST(LargeWriteTest, NodesAgreeOnWritesAndFlushesThatRunOffTheLoop) {
+  constexpr size_t kLargeRowCount = 40'000;
+  MaintainedCollection collection({.segment_rows = 100'000});
+  SimulatedNodes& nodes = collection.GetNodes();
+  // Enough bytes for a checkpoint, which a restart then restores.
+  for (size_t round = 0; round < 12; ++round) {
+    collection.UpsertRows(round * 100, kLargeRowCount);
+  }
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node)
+    nodes.RestartNode(node);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  collection.VerifyRows();
+  ASSERT_OK(collection.Compact());
+  collection.VerifyRows();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, OperationsTest, testing::Range<uint64_t>(1, 6));
 
 }  // namespace
