@@ -134,16 +134,22 @@ absl::Status StartProcesses(const LocalClusterOptions& options,
   return status;
 }
 
-absl::Status WaitUntilReady(const proto::LocalProcess& node,
-                            MonotonicTime deadline) {
+// Waits until GET `target` succeeds with a body that has all `expected_texts`.
+absl::Status WaitForResponse(const proto::LocalProcess& node,
+                             const std::string& target,
+                             const std::vector<std::string>& expected_texts,
+                             MonotonicTime deadline) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client,
                         HttpClient::Create(loop, node.endpoint()));
   absl::StatusOr<HttpResponse> response;
   const auto is_ready = [&] {
     response = loop.RunTask(client->Send(
-        {"GET", "/readyz"}, loop.GetTime() + kReadinessRequestTimeout));
-    return response.ok() && response->status_code == kHttpOk;
+        {"GET", target}, loop.GetTime() + kReadinessRequestTimeout));
+    return response.ok() && response->status_code == kHttpOk &&
+           std::ranges::all_of(expected_texts, [&](const std::string& text) {
+             return response->body.find(text) != std::string::npos;
+           });
   };
   const bool is_decided =
       PollUntil([&] { return !IsRunning(node) || is_ready(); }, deadline);
@@ -176,9 +182,18 @@ absl::StatusOr<proto::LocalCluster> StartLocalCluster(
   proto::LocalCluster cluster = table->GetCluster();
   // A node may become ready only after another `sivf up` has started a peer.
   table.reset();
+  std::vector<std::string> member_fields;
   for (const size_t index : node_indexes) {
-    SIVF_RETURN_IF_ERROR(
-        WaitUntilReady(cluster.nodes(static_cast<int>(index)), deadline));
+    const proto::LocalProcess& node = cluster.nodes(static_cast<int>(index));
+    SIVF_RETURN_IF_ERROR(WaitForResponse(node, "/readyz", {}, deadline));
+    member_fields.push_back(
+        absl::StrFormat(R"("node_id":"%s")", node.node_id()));
+  }
+  // A node can be ready before it learns of those that registered after it.
+  for (const size_t index : node_indexes) {
+    SIVF_RETURN_IF_ERROR(WaitForResponse(cluster.nodes(static_cast<int>(index)),
+                                         "/v1/cluster", member_fields,
+                                         deadline));
   }
   return cluster;
 }
