@@ -50,6 +50,8 @@ Undetected: two older copies at once, and a flipped bit in a database value of a
 
 A bootstrap has no shared marker. The first member to start writes three entries of term 1, so the others would see one log and two empty disks, and wait. No leader has term 1, so such a log counts as none.
 
+A member that exits without serving counts as having no log. The first version could therefore bootstrap, and erase all three directories, if all members failed to start for a common reason such as full disks. Rereading the code found this, and a test with two corrupt databases and one empty directory reproduced it; a member now reports a refused log, which forbids a bootstrap.
+
 The first test of `--accept-data-loss` lost the last key, although all three members had served it: `--force-new-cluster` keeps only entries whose commit index a later record has persisted. That is within the flag's meaning, and the nodes write back their catalog.
 
 The election timeout is 700 ms instead of the local 300 ms, chosen for stalls of 200 ms and not measured on such a network. The tests run the three hosts over loopback.

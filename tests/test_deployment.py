@@ -139,6 +139,27 @@ def test_continues_with_one_log_only_with_consent(deployment):
             survivor.kill()
 
 
+def test_keeps_the_logs_when_every_member_fails_to_start(deployment):
+    deployment.kill_hosts(*HOST_INDEXES)
+    shutil.rmtree(deployment.directory / "etcd2")
+    databases = {path: path.read_bytes() for path in deployment.directory.glob("*/member/snap/db")}
+    for path in databases:
+        path.write_bytes(b"x" * 16384)
+    log_file = deployment.directory / "etcd0.log"
+    log_file.unlink()
+    assert deployment.start_hosts(*HOST_INDEXES, timeout_s=3) == [1, 1, 1]
+    # The reason depends on whether the second member starts before the first one exits.
+    reasons = ("waits for an operator", "waits for a second usable log")
+    wait_until(lambda: any(reason in log_file.read_text() for reason in reasons), "etcd0 waits")
+    assert "in a new cluster" not in log_file.read_text()
+
+    deployment.kill_hosts(*HOST_INDEXES)
+    for path, contents in databases.items():
+        path.write_bytes(contents)
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    deployment.assert_key_on_all_members(b"old")
+
+
 @pytest.mark.parametrize(
     ("members", "message"),
     [

@@ -83,13 +83,14 @@ class EtcdSupervisor {
   Task<absl::StatusOr<proto::EtcdState>> ReportState() {
     const std::scoped_lock lock(mutex_);
     // A bootstrapping or joining member acquires a log while it runs.
-    if (!state_.position.has_value() && is_log_usable_) {
+    if (!state_.position.has_value()) {
       state_.position = ReadLastEtcdPosition(GetPosixFileSystem(),
                                              options_.process.data_directory);
     }
     proto::EtcdState state;
     state.set_is_running(state_.is_running);
-    if (state_.position.has_value()) {
+    state.set_has_refused_log(state_.position.has_value() && !is_log_usable_);
+    if (state_.position.has_value() && is_log_usable_) {
       state.mutable_position()->set_term(state_.position->term);
       state.mutable_position()->set_index(state_.position->index);
     }
@@ -118,9 +119,10 @@ class EtcdSupervisor {
   }
 
   // Returns Unavailable if a member is unreachable, whose log may be the only
-  // one with an acknowledged write.
+  // one with an acknowledged write, or if a new cluster would erase a log.
   absl::StatusOr<EtcdMemberStates> CollectStates() {
     EtcdMemberStates states;
+    bool has_refused_log = false;
     for (size_t index = 0; index < kEtcdMemberCount; ++index) {
       const absl::StatusOr<proto::EtcdState> state = RequestState(index);
       if (!state.ok() && accepts_data_loss_) continue;
@@ -132,11 +134,19 @@ class EtcdSupervisor {
             members_[index].name,
             members_[index].GetAddress(kEtcdSupervisorPortOffset).ToString()));
       }
+      has_refused_log |= state->has_refused_log();
       states[index].is_running = state->is_running();
       if (state->has_position()) {
         states[index].position = {state->position().term(),
                                   state->position().index()};
       }
+    }
+    if (has_refused_log && !accepts_data_loss_ &&
+        PlanEtcdRecovery(states).action == Action::kBootstrap) {
+      return absl::UnavailableError(
+          "an operator, since every member with a log has exited; remove the "
+          "cause and restart `sivf etcd`, or pass --accept-data-loss to start "
+          "an empty cluster");
     }
     return states;
   }
@@ -165,10 +175,11 @@ class EtcdSupervisor {
     if (action != Action::kAwaitConsent) {
       return ReportWait(names + " to form a quorum");
     }
-    return ReportWait(absl::StrFormat(
-        "a second usable log, since only %s has one; restore a directory, or "
-        "restart %s with --accept-data-loss",
-        names, names));
+    return ReportWait(
+        absl::StrFormat("a second usable log, since only %s has one; restore a "
+                        "directory and restart its member, or "
+                        "restart %s with --accept-data-loss",
+                        names, names));
   }
 
   absl::Status Rejoin() {

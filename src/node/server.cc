@@ -67,7 +67,7 @@ absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
     LogWarning("%s is corrupt; rewriting it for node '%s'", path.string(),
                node_id);
   }
-  const absl::Status status =
+  absl::Status status =
       WriteFileAtomically(file_system, path, FormatNodeIdFile(node_id));
   if (!absl::IsResourceExhausted(status)) return status;
   LogWarning("starting on a full disk: %s", status.message());
