@@ -7,6 +7,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
@@ -18,12 +19,14 @@ inline constexpr size_t kCodeBlockRowCount = 16;
 inline constexpr size_t kMaxScanBlockCount = 64;  // Per call of ScanCodes.
 inline constexpr size_t kBitsPerSignWord = 32;
 
-// Two table entries must sum within int8_t: 2 * 4 * 15 = 120.
 inline constexpr int kMaxQueryLevel = 15;
+// Makes a table entry unsigned. Two entries sum within uint8_t.
+inline constexpr int kTableBias = 4 * kMaxQueryLevel;
 
-// The sums of a query's levels over all subsets of each nibble of a sign word.
+// The sums of a query's levels over all subsets of each nibble of a sign word,
+// plus kTableBias.
 struct alignas(64) SignWordTable {
-  int8_t sums[2][4][16];  // [Low or high nibble][byte][nibble value].
+  uint8_t sums[2][4][16];  // [Low or high nibble][byte][nibble value].
 };
 
 // A factor word holds two bfloat16 numbers.
@@ -35,53 +38,71 @@ inline float GetScaleFactor(uint32_t factor_word) {
 }
 
 // A query prepared for one list. With `sum` the total of the query's levels at
-// the set bits of a row, the row's lower bound is
+// the set bits of a row, and the RunTerms of its block, the row's lower bound
+// is
 //   constant + offset * offset_weight + |offset| * offset_magnitude_weight
 //            + scale * (scale_weight + sum * sum_weight),
 // with equal bits on every instruction set.
 struct CodeQuery {
   std::span<const SignWordTable> tables;  // One per sign word, at most 128.
-  float constant = 0;
   float offset_weight = 0;
   float offset_magnitude_weight = 0;
-  float scale_weight = 0;
   float sum_weight = 0;
+};
+
+// The terms of a query's bounds that differ between the runs of a list.
+struct RunTerms {
+  float constant;
+  float scale_weight;
+  // ScanCodes ignores these two, which serve the later stages of a scan.
+  float refined_scale_weight;
+  float run_bound;  // A lower bound for every row of the run, or NaN.
 };
 
 struct CodeBlock {
   // kCodeBlockRowCount words past the end of the block must be readable.
   const uint32_t* words;
   uint32_t row_count;
-  uint32_t first_row_index;  // Reported for the first row.
+  uint32_t first_row_index;  // ScanCodes ignores it.
+  RunTerms terms;
 };
 
 constexpr size_t GetCodeBlockCount(size_t row_count) {
   return (row_count + kCodeBlockRowCount - 1) / kCodeBlockRowCount;
 }
 
-// Writes the blocks of the run at `words`, whose rows have `word_count` words,
-// to `output`. Returns their end.
-inline CodeBlock* SplitIntoBlocks(const uint32_t* words, size_t word_count,
-                                  uint32_t row_count, uint32_t first_row_index,
+// SplitIntoBlocks writes this many blocks at a time, so that a short run causes
+// no mispredicted branch.
+inline constexpr size_t kSplitBlockCount = 4;
+
+// Divides `run`, whose rows have `word_count` words, into blocks at `output`.
+// Returns their end, past which it overwrites up to kSplitBlockCount blocks.
+inline CodeBlock* SplitIntoBlocks(CodeBlock run, size_t word_count,
                                   CodeBlock* output) {
-  for (; row_count >= kCodeBlockRowCount; row_count -= kCodeBlockRowCount) {
-    *output++ = {words, kCodeBlockRowCount, first_row_index};
-    words += kCodeBlockRowCount * word_count;
-    first_row_index += kCodeBlockRowCount;
-  }
-  if (row_count > 0) *output++ = {words, row_count, first_row_index};
-  return output;
+  CodeBlock* const end = output + GetCodeBlockCount(run.row_count);
+  do {
+#pragma unroll
+    for (size_t i = 0; i < kSplitBlockCount; ++i) {
+      *output++ = {run.words,
+                   std::min<uint32_t>(run.row_count, kCodeBlockRowCount),
+                   run.first_row_index, run.terms};
+      run.words += kCodeBlockRowCount * word_count;
+      run.row_count -= kCodeBlockRowCount;
+      run.first_row_index += kCodeBlockRowCount;
+    }
+  } while (output < end);
+  return end;
 }
 
-// One query's part in a call of ScanCodes.
 struct CodeScan {
   const CodeQuery* query = nullptr;
   float threshold = 0;
+  // Row i of block b has the slot `first_slot` + b * kCodeBlockRowCount + i.
+  uint32_t first_slot = 0;
   // These receive the rows whose bound is NaN or at most `threshold`, in row
   // order. Each needs capacity for kCodeBlockRowCount elements per block.
   float* lower_bounds = nullptr;
-  uint32_t* row_indexes = nullptr;
-  size_t row_count = 0;  // Incremented for each row received.
+  uint32_t* slots = nullptr;
 };
 
 // Fills `tables` from kBitsPerSignWord `levels` each. Level 32 * w + b belongs
@@ -89,10 +110,13 @@ struct CodeScan {
 void BuildSignWordTables(std::span<const int8_t> levels,
                          std::span<SignWordTable> tables);
 
-// Scans at most kMaxScanBlockCount `blocks` for one or more queries. Meanwhile
-// prefetches `upcoming_blocks`, which are no more than `blocks`.
-void ScanCodes(std::span<const CodeBlock> blocks,
-               std::span<const CodeBlock> upcoming_blocks,
-               std::span<CodeScan> scans);
+// Starts loading `blocks`, whose rows have `word_count` words.
+void PrefetchBlocks(std::span<const CodeBlock> blocks, size_t word_count);
+
+// Scans at most kMaxScanBlockCount `blocks`, and returns the number of passing
+// rows. Meanwhile prefetches `upcoming_blocks`.
+size_t ScanCodes(std::span<const CodeBlock> blocks,
+                 std::span<const CodeBlock> upcoming_blocks,
+                 const CodeScan& scan);
 
 }  // namespace sivf

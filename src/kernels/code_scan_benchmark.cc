@@ -18,15 +18,18 @@ void MeasureScanCodes(benchmark::State& state, InstructionSet instruction_set) {
   const std::vector<uint32_t> words(row_count * (tables.size() + 1) +
                                     kCodeBlockRowCount);
   std::vector<float> bounds(row_count + kCodeBlockRowCount);
-  std::vector<uint32_t> indexes(bounds.size());
-  std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count));
-  SplitIntoBlocks(words.data(), tables.size() + 1, row_count, 0, blocks.data());
+  std::vector<uint32_t> slots(bounds.size());
+  std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count) +
+                                kSplitBlockCount);
+  const std::span<const CodeBlock> run(
+      blocks.data(), SplitIntoBlocks({words.data(), row_count},
+                                     tables.size() + 1, blocks.data()));
   // Every bound is 0, so no row passes.
   const CodeQuery query = {.tables = tables};
-  std::vector<CodeScan> scans(state.range(2), {&query, /*threshold=*/-1,
-                                               bounds.data(), indexes.data()});
-  for (auto _ : state) ScanCodes(blocks, {}, scans);
-  state.SetItemsProcessed(state.iterations() * row_count * scans.size());
+  const CodeScan scan = {&query, /*threshold=*/-1, 0, bounds.data(),
+                         slots.data()};
+  for (auto _ : state) ScanCodes(run, {}, scan);
+  state.SetItemsProcessed(state.iterations() * row_count);
 }
 
 }  // namespace
@@ -38,8 +41,8 @@ int main(int argc, char** argv) {
     benchmark::RegisterBenchmark(
         std::string(sivf::GetInstructionSetName(set)).c_str(),
         sivf::MeasureScanCodes, set)
-        ->ArgNames({"dimension", "rows", "queries"})
-        ->ArgsProduct({{128, 768}, {192, 1024}, {1, 4}});
+        ->ArgNames({"dimension", "rows"})
+        ->ArgsProduct({{128, 768}, {192, 1024}});
   }
   benchmark::RunSpecifiedBenchmarks();
 }

@@ -15,39 +15,26 @@ namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 
-// The bits of the bound and the index of each passing row.
+// The bits of the bound and the slot of each passing row.
 using Survivors = std::vector<std::pair<uint32_t, uint32_t>>;
 
-std::vector<Survivors> ScanForQueries(const std::vector<uint32_t>& words,
-                                      uint32_t row_count,
-                                      std::span<const CodeQuery> queries,
-                                      float threshold) {
-  std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count));
-  SplitIntoBlocks(words.data(), queries.front().tables.size() + 1, row_count,
-                  /*first_row_index=*/1000, blocks.data());
-  const size_t capacity = blocks.size() * kCodeBlockRowCount;
-  std::vector<float> bounds(queries.size() * capacity);
-  std::vector<uint32_t> indexes(bounds.size());
-  std::vector<CodeScan> scans;
-  for (size_t i = 0; i < queries.size(); ++i) {
-    scans.push_back({&queries[i], threshold + i, &bounds[i * capacity],
-                     &indexes[i * capacity]});
-  }
-  ScanCodes(blocks, blocks, scans);
-  std::vector<Survivors> results;
-  for (const CodeScan& scan : scans) {
-    Survivors& survivors = results.emplace_back();
-    for (size_t i = 0; i < scan.row_count; ++i) {
-      survivors.emplace_back(std::bit_cast<uint32_t>(scan.lower_bounds[i]),
-                             scan.row_indexes[i]);
-    }
-  }
-  return results;
-}
-
 Survivors ScanAllRows(const std::vector<uint32_t>& words, uint32_t row_count,
-                      const CodeQuery& query, float threshold) {
-  return ScanForQueries(words, row_count, {&query, 1}, threshold).front();
+                      const CodeQuery& query, float threshold,
+                      const RunTerms& terms = {}) {
+  std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count) +
+                                kSplitBlockCount);
+  const std::span<const CodeBlock> run(
+      blocks.data(), SplitIntoBlocks({words.data(), row_count, 0, terms},
+                                     query.tables.size() + 1, blocks.data()));
+  std::vector<float> bounds(run.size() * kCodeBlockRowCount);
+  std::vector<uint32_t> slots(bounds.size());
+  Survivors survivors(ScanCodes(
+      run, run,
+      {&query, threshold, /*first_slot=*/1000, bounds.data(), slots.data()}));
+  for (size_t i = 0; i < survivors.size(); ++i) {
+    survivors[i] = {std::bit_cast<uint32_t>(bounds[i]), slots[i]};
+  }
+  return survivors;
 }
 
 std::vector<SignWordTable> BuildTables(const std::vector<int8_t>& levels) {
@@ -96,14 +83,11 @@ TEST(CodeScanTest, DoesNotOverflowAtTheLargestSums) {
 TEST(CodeScanTest, MatchesScalarAtBlockBoundaries) {
   std::mt19937 random(2);
   for (const size_t word_count : {2, 3, 4, 5, 24, 128}) {
-    std::vector<std::vector<SignWordTable>> tables;
-    std::vector<CodeQuery> all_queries;
-    for (int i = 0; i < 7; ++i) {
-      std::vector<int8_t> levels(word_count * kBitsPerSignWord);
-      for (int8_t& level : levels) level = static_cast<int>(random() % 31) - 15;
-      all_queries.push_back({tables.emplace_back(BuildTables(levels)), 0.3F * i,
-                             0.7F, -0.01F, 1.3F + i, -0.11F});
-    }
+    std::vector<int8_t> levels(word_count * kBitsPerSignWord);
+    for (int8_t& level : levels) level = static_cast<int>(random() % 31) - 15;
+    const std::vector<SignWordTable> tables = BuildTables(levels);
+    const CodeQuery query = {tables, 0.7F, -0.01F, -0.11F};
+    const RunTerms terms = {.constant = 0.3F, .scale_weight = 1.3F};
     for (const uint32_t row_count :
          {1, 7, 8, 9, 15, 16, 17, 32, 33, 600, 1024}) {
       // The mask limits both factors to magnitudes below 2.
@@ -111,12 +95,11 @@ TEST(CodeScanTest, MatchesScalarAtBlockBoundaries) {
                                   kCodeBlockRowCount);
       for (uint32_t& word : words) word = (random() & 0xbfffbfff) | 0x3e003e00;
       for (const float threshold : {-kInfinity, 0.0F, kInfinity}) {
-        const auto queries = std::span(all_queries).first(1 + random() % 7);
         SetInstructionSet(InstructionSet::kScalar);
         const auto expected =
-            ScanForQueries(words, row_count, queries, threshold);
+            ScanAllRows(words, row_count, query, threshold, terms);
         RunOnEachInstructionSet([&] {
-          EXPECT_EQ(ScanForQueries(words, row_count, queries, threshold),
+          EXPECT_EQ(ScanAllRows(words, row_count, query, threshold, terms),
                     expected)
               << "word_count=" << word_count << " row_count=" << row_count;
         });

@@ -23,7 +23,9 @@ class ChangeTable {
 
   // Requires that `capacity` is a power of two.
   explicit ChangeTable(size_t capacity)
-      : changes_(capacity), ordinals_(2 * capacity) {}
+      : changes_(capacity),
+        ordinals_(2 * capacity),
+        filter_(capacity / kChangesPerFilterWord) {}
 
   // These two are for the appending thread.
   size_t GetChangeCount() const { return change_count_; }
@@ -31,6 +33,8 @@ class ChangeTable {
 
   void AppendChange(RowId id, LogIndex index) {
     const auto [slot, previous_ordinal] = FindSlot(id);
+    const auto [word, mask] = LocateInFilter(id);
+    filter_[word].fetch_or(mask, std::memory_order_relaxed);
     changes_[change_count_] = {id, index, previous_ordinal};
     ordinals_[slot].store(++change_count_, std::memory_order_release);
   }
@@ -38,6 +42,9 @@ class ChangeTable {
   // Returns the index of the last change of `id` among the first
   // `change_count`, or 0.
   LogIndex FindLastChange(RowId id, size_t change_count) const {
+    const auto [word, mask] = LocateInFilter(id);
+    if ((filter_[word].load(std::memory_order_relaxed) & mask) != mask)
+      return 0;
     uint32_t ordinal = FindSlot(id).second;
     while (ordinal > change_count) {
       ordinal = changes_[ordinal - 1].previous_ordinal;
@@ -54,6 +61,15 @@ class ChangeTable {
   }
 
  private:
+  static constexpr size_t kChangesPerFilterWord = 8;
+
+  // Returns the word of `filter_` for `id`, and its two bits there.
+  std::pair<size_t, uint64_t> LocateInFilter(RowId id) const {
+    const size_t hash = absl::Hash<RowId>()(id);
+    return {hash / (64 * 64) & (filter_.size() - 1),
+            uint64_t{1} << hash % 64 | uint64_t{1} << hash / 64 % 64};
+  }
+
   // Returns the slot of `id`, or a free one, and the ordinal in it.
   std::pair<size_t, uint32_t> FindSlot(RowId id) const {
     const size_t mask = ordinals_.size() - 1;
@@ -70,6 +86,9 @@ class ChangeTable {
   // Open addressing. An ordinal is a position in `changes_` plus one; 0 is
   // none.
   std::vector<std::atomic<uint32_t>> ordinals_;
+  // A Bloom filter of the IDs. Scans look up unchanged IDs, and it answers 95%
+  // of those from a thirty-second of the memory, without a mispredicted branch.
+  std::vector<std::atomic<uint64_t>> filter_;
   uint32_t change_count_ = 0;
 };
 

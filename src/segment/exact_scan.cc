@@ -1,7 +1,6 @@
 #include "segment/exact_scan.h"
 
 #include <algorithm>
-#include <limits>
 #include <utility>
 #include <vector>
 
@@ -12,17 +11,16 @@ namespace {
 
 // Encoding a row or a query for the int8 screen costs about ten distances.
 constexpr size_t kMinScreenedQueryCount = 16;
-constexpr size_t kMinScreenedBlockCount = 8;
+constexpr size_t kMinScreenedRowCount = 128;
 // The rows that are screened together stay in the L2 cache.
 constexpr size_t kMaxChunkByteCount = size_t{512} << 10;
 
 // Calls `body(location, row)` for each row, until one fails its checksum.
 template <typename Body>
-void ForEachRow(std::span<const CodeBlock> blocks, Reranker& reranker,
+void ForEachRow(std::span<const ListRun> runs, Reranker& reranker,
                 const Body& body) {
-  for (const CodeBlock& block : blocks) {
-    RowLocation location = reranker.LocateRow(block.first_row_index);
-    for (size_t i = 0; i < block.row_count; ++i, ++location.position) {
+  for (auto [location, row_count] : runs) {
+    for (size_t i = 0; i < row_count; ++i, ++location.position) {
       const std::optional<Segment::Row> row = reranker.ReadRow(location);
       if (!row.has_value()) return;
       body(location, *row);
@@ -30,28 +28,17 @@ void ForEachRow(std::span<const CodeBlock> blocks, Reranker& reranker,
   }
 }
 
-void ScreenRows(std::span<const CodeBlock> blocks, MatrixView queries,
-                std::span<TopK> results, Reranker& reranker) {
+void ScreenRows(std::span<const ListRun> runs, size_t row_count,
+                MatrixView queries, std::span<TopK> results,
+                Reranker& reranker) {
   const size_t dimension = queries.dimension;
-  const size_t chunk_block_count = std::max<size_t>(
-      kMinScreenedBlockCount,
-      kMaxChunkByteCount / (kCodeBlockRowCount * dimension * sizeof(float)));
+  const size_t chunk_row_count = std::max(
+      kMinScreenedRowCount, kMaxChunkByteCount / (dimension * sizeof(float)));
   ExactSearch search(reranker.GetMetric(), dimension);
   RowBatch chunk = {.dimension = dimension};
-  chunk.values.reserve(std::min(chunk_block_count, blocks.size()) *
-                       kCodeBlockRowCount * dimension);
+  chunk.values.reserve(std::min(chunk_row_count, row_count) * dimension);
   std::vector<RowLocation> locations;
-  while (!blocks.empty()) {
-    chunk.ids.clear();
-    chunk.values.clear();
-    locations.clear();
-    const size_t block_count = std::min(chunk_block_count, blocks.size());
-    ForEachRow(blocks.first(block_count), reranker,
-               [&](RowLocation location, const Segment::Row& row) {
-                 chunk.AppendRow(row.id, row.vector);
-                 locations.push_back(location);
-               });
-    blocks = blocks.subspan(block_count);
+  const auto screen_chunk = [&] {
     ScreenRowCodes codes(reranker.GetMetric(), dimension, chunk.ids.size());
     codes.EncodeNewBlocks(chunk.GetVectors());
     search.StartSearch(queries, results);
@@ -61,21 +48,37 @@ void ScreenRows(std::span<const CodeBlock> blocks, MatrixView queries,
                  : std::nullopt;
     });
     search.FinishSearch();
-  }
+    chunk.ids.clear();
+    chunk.values.clear();
+    locations.clear();
+  };
+  ForEachRow(runs, reranker,
+             [&](RowLocation location, const Segment::Row& row) {
+               chunk.AppendRow(row.id, row.vector);
+               locations.push_back(location);
+               if (locations.size() == chunk_row_count) screen_chunk();
+             });
+  if (!locations.empty()) screen_chunk();
 }
 
 }  // namespace
 
-void ScanExactly(std::span<const CodeBlock> blocks,
+void ScanExactly(std::span<const ListRun> runs,
                  std::span<const ScanQuery* const> queries,
                  Reranker& reranker) {
+  size_t row_count = 0;
+  for (const ListRun& run : runs) row_count += run.row_count;
   if (queries.size() < kMinScreenedQueryCount ||
-      blocks.size() < kMinScreenedBlockCount) {
-    constexpr float kNoBound = -std::numeric_limits<float>::infinity();
-    ForEachRow(blocks, reranker,
+      row_count < kMinScreenedRowCount) {
+    ForEachRow(runs, reranker,
                [&](RowLocation location, const Segment::Row& row) {
                  for (const ScanQuery* query : queries) {
-                   reranker.OfferRow(location, row, kNoBound, *query);
+                   const double distance = ComputeDistance(
+                       reranker.GetMetric(), query->vector, row.vector);
+                   if (distance <= query->result->GetThreshold() &&
+                       reranker.IsLive(location, row.id)) {
+                     query->result->Offer({distance, distance, row.id});
+                   }
                  }
                });
     return;
@@ -87,7 +90,7 @@ void ScanExactly(std::span<const CodeBlock> blocks,
     values.insert(values.end(), query->vector.begin(), query->vector.end());
     results.push_back(std::move(*query->result));
   }
-  ScreenRows(blocks, {values, queries.front()->vector.size()}, results,
+  ScreenRows(runs, row_count, {values, queries.front()->vector.size()}, results,
              reranker);
   for (size_t i = 0; i < queries.size(); ++i) {
     *queries[i]->result = std::move(results[i]);

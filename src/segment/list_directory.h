@@ -18,7 +18,10 @@ class ListDirectory {
 
   // Requires at least one entry, and ascending list IDs and ends.
   explicit ListDirectory(std::span<const ListEntry> lists)
-      : groups_(lists.back().list_id / kGroupSize + 1), begins_(1) {
+      : first_list_id_(lists.front().list_id),
+        last_list_id_(lists.back().list_id),
+        groups_(last_list_id_ / kGroupSize + 1),
+        begins_(1) {
     begins_.reserve(lists.size() + 1);
     for (const ListEntry& list : lists) {
       groups_[list.list_id / kGroupSize].non_empty_bits |=
@@ -30,6 +33,15 @@ class ListDirectory {
       group.rank = rank;
       rank += std::popcount(group.non_empty_bits);
     }
+  }
+
+  // These two lists are not empty, and those outside them are.
+  ListId GetFirstListId() const { return first_list_id_; }
+  ListId GetLastListId() const { return last_list_id_; }
+
+  size_t GetResidentByteCount() const {
+    return groups_.size() * sizeof(Group) +
+           begins_.size() * sizeof(RowPosition);
   }
 
   // Returns the position of the first row whose list ID is at least `list_id`.
@@ -68,6 +80,8 @@ class ListDirectory {
             (group.non_empty_bits & bit) != 0};
   }
 
+  ListId first_list_id_ = 0;
+  ListId last_list_id_ = 0;
   std::vector<Group> groups_;
   // The begin of each non-empty list, then the row count.
   std::vector<RowPosition> begins_;

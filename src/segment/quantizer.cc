@@ -6,6 +6,8 @@
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numbers>
+#include <type_traits>
 
 #include "kernels/instruction_set.h"
 
@@ -30,14 +32,19 @@ constexpr float kOuterDeviationCount = 0.9957F;
 constexpr double kTangentIntercept = 1.12;
 constexpr double kTangentSlope = 0.504;
 
-// Products of two magnitudes below this limit are far from float32 overflow.
-constexpr double kMaxMagnitude = 1e16;
 // Each bound is lowered to cover rounding: of the offset to bfloat16, of sums
 // in float32 and in float64, and of values that underflow.
 constexpr double kOffsetError = 0x1.02p-8;
 constexpr double kFloat32Error = 0x1p-20;
 constexpr double kFloat64Error = 1e-11;
 constexpr double kUnderflowError = 1e-36;
+
+// Covers the float32 errors of a row's bound against itself, relative to the
+// squared norms of its residual and its sub-list's centroid.
+constexpr double kSelfBoundError = 1e-5;
+// The rounding of a query by one step changes its product with a 2-bit code as
+// much as this squared distance per dimension: 3.6 / 12 / (0.65 * 1.12)^2.
+constexpr double kRoundingVariance = 0.57;
 
 constexpr float kNoBound = std::numeric_limits<float>::quiet_NaN();
 
@@ -113,14 +120,25 @@ struct CodeProductLanes {
   return *reinterpret_cast<const UnalignedFloats*>(&vector[index]);
 }
 
-CodeProducts MultiplyByOwnCodes(std::span<const float> direction,
-                                float outer_magnitude) {
+// Multiplies `vector` by the codes of `direction`.
+template <typename T>
+CodeProducts MultiplyByCodes(std::span<const T> vector,
+                             std::span<const float> direction,
+                             float outer_magnitude) {
   return RunVectorized([=] {
     CodeProductLanes products;
     for (size_t i = 0; i < direction.size(); i += kLaneCount) {
-      const Floats magnitudes =
-          __builtin_elementwise_abs(GetLanes(direction, i));
-      products.Add(magnitudes, magnitudes, outer_magnitude);
+      Floats values;
+      if constexpr (std::is_same_v<T, float>) {
+        values = GetLanes(vector, i);
+      } else {
+        values = __builtin_convertvector(
+            *reinterpret_cast<const Levels*>(&vector[i]), Floats);
+      }
+      const Floats components = GetLanes(direction, i);
+      const Integers is_negative = __builtin_bit_cast(Integers, components) < 0;
+      products.Add(is_negative ? -values : values,
+                   __builtin_elementwise_abs(components), outer_magnitude);
     }
     return products.Sum();
   });
@@ -132,9 +150,9 @@ struct Rounding {
   CodeProducts loss;  // Of the rounding error, in steps.
 };
 
-// Rounds `direction` to multiples of a step, at most kMaxQueryLevel of them.
+// Rounds `direction` to multiples of a step, at most `max_level` of them.
 Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
-                       std::span<int8_t> levels) {
+                       float max_level, std::span<int8_t> levels) {
   return RunVectorized([=] {
     Floats maxima = {};
     for (size_t i = 0; i < direction.size(); i += kLaneCount) {
@@ -143,7 +161,7 @@ Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
       maxima = magnitudes > maxima ? magnitudes : maxima;
     }
     const float max = __builtin_reduce_max(maxima);
-    const float scale = max > 0 ? kMaxQueryLevel / max : 1;
+    const float scale = max > 0 ? max_level / max : 1;
     Integers sums = {};
     CodeProductLanes loss;
     for (size_t i = 0; i < direction.size(); i += kLaneCount) {
@@ -186,12 +204,10 @@ struct Margin {
   double shrinkage = 0;
 };
 
-// Covering `loss`, the rounding loss of a row with the query's own code,
-// guarantees that a stored vector finds itself.
-Margin ComputeMargin(const Stage& stage, size_t dimension, double loss) {
+Margin ComputeMargin(const Stage& stage, size_t dimension) {
   const double width = stage.deviation_count * stage.error_deviation;
   const double product = stage.mean_product * std::sqrt(dimension);
-  return {width * kTangentIntercept + std::max(0.0, loss),
+  return {width * kTangentIntercept,
           product / (product + width * kTangentSlope)};
 }
 
@@ -217,11 +233,28 @@ uint32_t RoundToBfloat16(double value) {
   return (std::bit_cast<uint32_t>(static_cast<float>(value)) + 0x8000) >> 16;
 }
 
+uint32_t MakeFactorWord(double offset, double scale) {
+  return RoundToBfloat16(offset) << 16 | RoundToBfloat16(scale);
+}
+
+void WriteFactors(const RefinementFactors& factors, size_t rotated_dimension,
+                  const CodeOutput& output) {
+  output.words[rotated_dimension / kBitsPerSignWord * output.stride] =
+      factors.sign_factor_word;
+  output.refinement.back() = std::bit_cast<uint64_t>(factors);
+}
+
+float ComputeRoundingVariance(double step, size_t rotated_dimension) {
+  return kRoundingVariance * step * step * rotated_dimension;
+}
+
 }  // namespace
 
-void Quantizer::SetCentroid(Metric metric, std::span<const float> centroid) {
+void Quantizer::SetCentroid(Metric metric, std::span<const float> centroid,
+                            bool is_divided) {
   const size_t rotated_dimension = GetRotatedDimension(centroid.size());
   metric_ = metric;
+  is_euclidean_ = metric == Metric::kL2 || is_divided;
   axis_.resize(rotated_dimension);
   residual_.resize(rotated_dimension);
   direction_.resize(rotated_dimension);
@@ -247,7 +280,7 @@ Quantizer::Decomposition Quantizer::DecomposeVector(
     WidenVector(vector, residual);
     if (metric_ == Metric::kCosine) NormalizeVector(residual);
     double axis_weight = 1;
-    if (metric_ != Metric::kL2) {
+    if (!is_euclidean_) {
       axis_weight = parts.projection = ComputeInnerProduct(residual, axis);
     }
     for (size_t i = 0; i < axis.size(); ++i) {
@@ -257,96 +290,193 @@ Quantizer::Decomposition Quantizer::DecomposeVector(
     std::ranges::copy(residual, direction_.begin());
   });
   RotateVector(direction_);
+  if (is_euclidean_ && metric_ == Metric::kCosine) {
+    parts.residual_norm /= std::numbers::sqrt2;
+  }
   return parts;
 }
 
-void Quantizer::EncodeRow(std::span<const float> row, uint32_t* words,
-                          size_t stride, std::span<uint64_t> refinement) {
-  const auto [norm, projection] = DecomposeVector(row);
+void Quantizer::WriteCodeBits(const CodeOutput& output) const {
   for (size_t i = 0; i < direction_.size(); i += kBitsPerSignWord) {
     const CodeBits bits = PackBits(&direction_[i], outer_magnitude_);
-    refinement[i / kBitsPerRefinementWord] |= uint64_t{bits.extras}
-                                              << i % kBitsPerRefinementWord;
-    *words = bits.signs;
-    words += stride;
+    output.words[i / kBitsPerSignWord * output.stride] = bits.signs;
+    output.refinement[i / kBitsPerRefinementWord] |=
+        uint64_t{bits.extras} << i % kBitsPerRefinementWord;
   }
-  if (std::max(norm, std::abs(projection - reference_projection_)) >
+}
+
+void Quantizer::EncodeRow(std::span<const float> row,
+                          const CodeOutput& output) {
+  const auto [norm, projection] = DecomposeVector(row);
+  WriteCodeBits(output);
+  RefinementFactors factors = {std::bit_cast<uint32_t>(kNoBound)};
+  if (std::max(norm, std::abs(projection - reference_projection_)) <=
       kMaxMagnitude) {
-    *words = std::bit_cast<uint32_t>(kNoBound);
-    return;
+    const double offset =
+        is_euclidean_ ? norm * norm : projection - reference_projection_;
+    const CodeProducts products =
+        MultiplyByCodes<float>(direction_, direction_, outer_magnitude_);
+    factors = {MakeFactorWord(offset, norm > 0 ? norm / products.sign : 0),
+               MakeFactorWord(offset, norm > 0 ? norm / products.refined : 0)};
   }
-  const double offset =
-      metric_ == Metric::kL2 ? norm * norm : projection - reference_projection_;
-  const auto make_factor_word = [&](float product) {
-    return RoundToBfloat16(offset) << 16 |
-           RoundToBfloat16(norm > 0 ? norm / product : 0);
+  WriteFactors(factors, direction_.size(), output);
+}
+
+double Quantizer::ComputeResidual(std::span<const float> row,
+                                  RowResidual& residual) {
+  const double norm = DecomposeVector(row).residual_norm;
+  if (norm > kMaxMagnitude) return norm;
+  RunVectorized([scale = static_cast<float>(norm), input = direction_.data(),
+                 output = residual.values] {
+    for (size_t i = 0; i < output.size(); ++i) output[i] = input[i] * scale;
+  });
+  residual.step = norm * RoundToLevels(direction_, outer_magnitude_,
+                                       kMaxQueryLevel, residual.levels)
+                             .step;
+  residual.centroid_query = RoundForCentroids(norm, residual.centroid_levels);
+  return norm;
+}
+
+// With the query a, the sub-list's centroid m and the row m + e, the distance
+// is |a - m|^2 + |e|^2 - 2 <a - m, e>. The code estimates the last product, and
+// the offset holds the share of that estimate that is due to m.
+float Quantizer::EncodeSubListRow(const RowResidual& row,
+                                  std::span<const float> sub_list_centroid,
+                                  float squared_distance,
+                                  const CodeOutput& output) {
+  const size_t dimension = direction_.size();
+  const double norm = RunVectorized([&] {
+    const std::span<double> difference = residual_;
+    for (size_t i = 0; i < dimension; ++i) {
+      difference[i] = row.values[i] - sub_list_centroid[i];
+    }
+    const double length = NormalizeVector(difference);
+    std::ranges::copy(difference, direction_.begin());
+    return length;
+  });
+  WriteCodeBits(output);
+  const CodeProducts own =
+      MultiplyByCodes<float>(direction_, direction_, outer_magnitude_);
+  const CodeProducts centroid =
+      MultiplyByCodes(sub_list_centroid, direction_, outer_magnitude_);
+  const CodeProducts levels =
+      MultiplyByCodes<int8_t>(row.levels, direction_, outer_magnitude_);
+  const double spread = std::sqrt(std::max(0.0F, squared_distance) +
+                                  ComputeRoundingVariance(row.step, dimension));
+  const double error =
+      kSelfBoundError *
+      (std::abs(row.centroid_query.squared_norm) + norm * norm);
+  const auto make_factor_word = [&](const Stage& stage,
+                                    float CodeProducts::* product) {
+    const Margin margin = ComputeMargin(stage, dimension);
+    const double scale =
+        GetScaleFactor(RoundToBfloat16(norm > 0 ? norm / own.*product : 0));
+    const double weight = 2 * margin.shrinkage * scale;
+    // No greater offset keeps the row's bound against itself negative.
+    const double max_offset =
+        weight * (row.step * levels.*product + margin.band * spread) -
+        squared_distance - error;
+    return MakeFactorWord(
+        std::min(max_offset, norm * norm + weight * centroid.*product), scale);
   };
-  const CodeProducts products =
-      MultiplyByOwnCodes(direction_, outer_magnitude_);
-  *words = make_factor_word(products.sign);
-  RefinementFactors factors = {make_factor_word(products.refined)};
-  if (const float sign_scale = GetScaleFactor(*words); sign_scale > 0) {
-    factors.scale_ratio = 2 * GetScaleFactor(factors.factor_word) / sign_scale;
+  WriteFactors({make_factor_word(kSignStage, &CodeProducts::sign),
+                make_factor_word(kRefinementStage, &CodeProducts::refined)},
+               dimension, output);
+  return norm;
+}
+
+float Quantizer::ComputeConstant(const Decomposition& query) const {
+  const double magnitude = query.residual_norm + std::abs(query.projection);
+  if (std::max(magnitude, reference_projection_) > kMaxMagnitude) {
+    return kNoBound;
   }
-  refinement.back() = std::bit_cast<uint64_t>(factors);
+  const double constant = is_euclidean_
+                              ? query.residual_norm * query.residual_norm
+                              : (metric_ == Metric::kCosine ? 1 : 0) -
+                                    query.projection * reference_projection_;
+  // A cosine distance has an absolute rounding error.
+  const double float64_error =
+      kFloat64Error * (is_euclidean_ ? 1 : magnitude) * reference_projection_;
+  return constant - kFloat32Error * std::abs(constant) - float64_error -
+         kUnderflowError * (1 + magnitude);
+}
+
+CentroidQuery Quantizer::RoundForCentroids(double norm,
+                                           std::span<int8_t> levels) const {
+  const Rounding rounding =
+      RoundToLevels(direction_, outer_magnitude_, INT8_MAX, levels);
+  return {
+      .levels = levels,
+      .step = static_cast<float>(std::min(norm, kMaxMagnitude) * rounding.step),
+      .level_sum = static_cast<float>(rounding.level_sum),
+      .squared_norm = ComputeConstant({norm})};
 }
 
 void Quantizer::PrepareQuery(std::span<const float> query,
+                             bool needs_centroid_query,
                              PreparedQuery& prepared) {
-  const auto [norm, projection] = DecomposeVector(query);
+  const size_t dimension = direction_.size();
+  Decomposition parts = DecomposeVector(query);
   const auto [step, level_sum, loss] =
-      RoundToLevels(direction_, outer_magnitude_, levels_);
-  prepared.tables.resize(direction_.size() / kBitsPerSignWord);
+      RoundToLevels(direction_, outer_magnitude_, kMaxQueryLevel, levels_);
+  prepared.tables.resize(dimension / kBitsPerSignWord);
   prepared.planes.resize(levels_.size() / kBitsPerRefinementWord);
-  BuildSignWordTables(std::span(levels_).first(direction_.size()),
-                      prepared.tables);
+  BuildSignWordTables(std::span(levels_).first(dimension), prepared.tables);
   BuildLevelPlanes(levels_, prepared.planes);
-
-  const double magnitude = norm + std::abs(projection);
-  if (std::max(magnitude, reference_projection_) > kMaxMagnitude) {
-    prepared.code_query = {.tables = prepared.tables, .constant = kNoBound};
-    prepared.refinement_query = {.planes = prepared.planes};
-    return;
+  if (needs_centroid_query) {
+    prepared.centroid_levels.resize(dimension);
+    prepared.centroid_query =
+        RoundForCentroids(parts.residual_norm, prepared.centroid_levels);
   }
-  // The distance is `constant` + `offset_weight` * offset - `weight` * scale
-  // times the inner product of the row's code and `direction_`. For bits that
-  // stand for +-1, that product is step * (2 * sum - level_sum).
-  const bool is_l2 = metric_ == Metric::kL2;
-  const double constant = is_l2 ? norm * norm
-                                : (metric_ == Metric::kCosine ? 1 : 0) -
-                                      projection * reference_projection_;
-  const double offset_weight = is_l2 ? 1 : -projection;
-  const double weight = is_l2 ? 2 * norm : norm;
-  const double projection_error = is_l2 ? 0 : kFloat64Error * magnitude;
+  const float constant = ComputeConstant(parts);
+  if (std::isnan(constant)) parts = {};  // The weights could overflow.
 
-  const Margin first =
-      ComputeMargin(kSignStage, direction_.size(), step * loss.sign);
+  // The distance is `constant` + `offset_weight` * offset - `weight` * scale
+  // times the inner product of the row's code and the query's residual. For
+  // bits that stand for +-1, that is norm * step * (2 * sum - level_sum).
+  const auto [norm, projection] = parts;
+  const double offset_weight = is_euclidean_ ? 1 : -projection;
+  const double weight = is_euclidean_ ? 2 : 1;
+  const double projection_error =
+      is_euclidean_ ? 0 : kFloat64Error * (norm + std::abs(projection));
+  const Margin first = ComputeMargin(kSignStage, dimension);
+  const Margin second = ComputeMargin(kRefinementStage, dimension);
+  const double first_weight = weight * first.shrinkage;
+  const double second_weight = weight * second.shrinkage;
   prepared.code_query = {
       .tables = prepared.tables,
-      .constant =
-          static_cast<float>(constant - kFloat32Error * std::abs(constant) -
-                             projection_error * reference_projection_ -
-                             kUnderflowError * (1 + magnitude)),
       .offset_weight = static_cast<float>(offset_weight),
       .offset_magnitude_weight = static_cast<float>(
           -kOffsetError * std::abs(offset_weight) - projection_error),
-      .scale_weight = static_cast<float>(weight * first.shrinkage *
-                                             (step * level_sum - first.band) -
-                                         projection_error),
-      .sum_weight = static_cast<float>(-2 * weight * first.shrinkage * step),
+      .sum_weight = static_cast<float>(-2 * first_weight * norm * step),
   };
-  // The signs' term contributes twice the first band, which is taken back.
-  const Margin second =
-      ComputeMargin(kRefinementStage, direction_.size(), step * loss.refined);
+  // The signs have the weight 2 in the 2-bit code.
   prepared.refinement_query = {
       .planes = prepared.planes,
-      .sign_term_weight =
-          static_cast<float>(second.shrinkage / first.shrinkage),
-      .scale_weight =
-          static_cast<float>(weight * second.shrinkage *
-                             (step * level_sum + 2 * first.band - second.band)),
-      .sum_weight = static_cast<float>(-2 * weight * second.shrinkage * step),
+      .sign_term_weight = static_cast<float>(2 * second_weight / first_weight),
+      .sum_weight = static_cast<float>(-2 * second_weight * norm * step),
   };
+  // The signs' term contributes twice the first band, which is taken back.
+  const auto compute_band_weights = [&](double first_band, double second_band) {
+    return std::array{
+        static_cast<float>(-first_weight * first_band),
+        static_cast<float>(second_weight * (2 * first_band - second_band))};
+  };
+  prepared.level_weights = {
+      static_cast<float>(first_weight * norm * step * level_sum -
+                         projection_error),
+      static_cast<float>(second_weight * norm * step * level_sum)};
+  prepared.spread_weights = compute_band_weights(first.band, second.band);
+  prepared.rounding_variance = ComputeRoundingVariance(norm * step, dimension);
+  // Covering the rounding loss of a row with the query's own code guarantees
+  // that a stored vector finds itself.
+  const std::array band_weights = compute_band_weights(
+      norm * (first.band + std::max(0.0F, step * loss.sign)),
+      norm * (second.band + std::max(0.0F, step * loss.refined)));
+  prepared.undivided_terms = {constant,
+                              prepared.level_weights[0] + band_weights[0],
+                              prepared.level_weights[1] + band_weights[1],
+                              -std::numeric_limits<float>::infinity()};
 }
 
 }  // namespace sivf

@@ -20,8 +20,8 @@ namespace sivf {
 inline constexpr size_t kBitsPerRefinementWord = 64;
 
 struct RefinementFactors {
-  uint32_t factor_word = 0;  // The offset, and the scale of the 2-bit code.
-  float scale_ratio = 0;     // Twice that scale, over the scale of the signs.
+  uint32_t sign_factor_word = 0;  // A copy of the one in the row's code.
+  uint32_t factor_word = 0;       // Of the 2-bit code.
 };
 
 // Element b holds bit b of 64 query levels in two's complement.
@@ -32,15 +32,15 @@ static_assert(kMaxQueryLevel < 16);
 struct RefinementQuery {
   std::span<const LevelPlanes> planes;  // One per word of extra bits.
   float sign_term_weight = 0;
-  float scale_weight = 0;
   float sum_weight = 0;
 };
 
 // Returns the greater of `first_bound`, which ScanCodes computed for the row
-// with `code_query`, and the row's refined bound. Returns NaN for NaN.
+// with `code_query` and `terms`, and the row's refined bound. Returns NaN for
+// NaN.
 [[gnu::always_inline]] inline float RefineLowerBound(
     const CodeQuery& code_query, const RefinementQuery& query,
-    const uint64_t* refinement, float first_bound) {
+    const RunTerms& terms, const uint64_t* refinement, float first_bound) {
   int sum = 0;
 #pragma clang loop vectorize(disable) unroll(disable)
   for (const LevelPlanes& planes : query.planes) {
@@ -52,15 +52,20 @@ struct RefinementQuery {
            16 * std::popcount(bits & planes[4]);
   }
   const auto factors = std::bit_cast<RefinementFactors>(*refinement);
-  const float offset = GetOffsetFactor(factors.factor_word);
-  const float base = code_query.constant + offset * code_query.offset_weight +
-                     std::abs(offset) * code_query.offset_magnitude_weight;
+  const auto compute_base = [&](uint32_t factor_word) {
+    const float offset = GetOffsetFactor(factor_word);
+    return terms.constant + offset * code_query.offset_weight +
+           std::abs(offset) * code_query.offset_magnitude_weight;
+  };
   // Recovering the signs' term from the first bound saves reading them again.
-  const float sign_term = (first_bound - base) * factors.scale_ratio;
+  const float scale = GetScaleFactor(factors.factor_word);
+  const float sign_term =
+      (first_bound - compute_base(factors.sign_factor_word)) *
+      (scale / GetScaleFactor(factors.sign_factor_word));
   const float bound =
-      base + (sign_term * query.sign_term_weight +
-              GetScaleFactor(factors.factor_word) *
-                  (query.scale_weight + sum * query.sum_weight));
+      compute_base(factors.factor_word) +
+      (sign_term * query.sign_term_weight +
+       scale * (terms.refined_scale_weight + sum * query.sum_weight));
   return bound > first_bound ? bound : first_bound;
 }
 

@@ -1,7 +1,6 @@
 #include "segment/reranker.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "kernels/distance.h"
 #include "kernels/prefetch.h"
@@ -29,66 +28,70 @@ size_t GetRoundRowCount(const ScanQuery& query) {
   return std::max(kMinRoundRowCount, query.result->GetK() * 5 / 4);
 }
 
-}  // namespace
-
-size_t Reranker::Reset(std::span<const Segment* const> segments,
-                       size_t first_segment_index, const RowFilter& filter) {
-  segments_ = segments;
-  first_segment_index_ = first_segment_index;
-  filter_ = &filter;
-  metric_ = segments.front()->GetModel().GetMetric();
-  refinement_byte_count_ =
-      sizeof(uint64_t) *
-      GetRefinementWordCount(segments.front()->GetModel().GetDimension());
-  corrupt_row_.reset();
-  // Rounding the segments up to whole ranges at most doubles the row count.
-  uint64_t row_count = 0;
-  size_t segment_count = 0;
-  for (const Segment* segment : segments.subspan(first_segment_index)) {
-    if (row_count + segment->GetRowCount() > kMaxSegmentRowCount) break;
-    row_count += segment->GetRowCount();
-    ++segment_count;
-  }
-  range_shift_ = std::bit_width(row_count / segment_count) - 1;
-  first_row_indexes_.clear();
-  segments_by_range_.clear();
-  for (uint32_t i = 0; i < segment_count; ++i) {
-    const size_t last = segments[first_segment_index + i]->GetRowCount() - 1;
-    first_row_indexes_.push_back(segments_by_range_.size() << range_shift_);
-    segments_by_range_.insert(segments_by_range_.end(),
-                              (last >> range_shift_) + 1, i);
-  }
-  return first_segment_index + segment_count;
+uint32_t GetSlotRowIndex(std::span<const CodeBlock> blocks, uint32_t slot) {
+  return blocks[slot / kCodeBlockRowCount].first_row_index +
+         slot % kCodeBlockRowCount;
 }
 
-RowLocation Reranker::LocateRow(uint32_t row_index) const {
-  const uint32_t index = segments_by_range_[row_index >> range_shift_];
-  return {first_segment_index_ + index, row_index - first_row_indexes_[index]};
+}  // namespace
+
+void Reranker::Reset(const RowFilter& filter) {
+  filter_ = &filter;
+  metric_ = segments_.GetModel().GetMetric();
+  refinement_byte_count_ =
+      sizeof(uint64_t) *
+      GetRefinementWordCount(segments_.GetModel().GetDimension());
+  corrupt_row_.reset();
+}
+
+void Reranker::LocateRefinements(const SurvivorBuffer& rows, size_t count,
+                                 std::span<const CodeBlock> blocks) {
+  refinements_.resize(std::max(count, refinements_.size()));
+  for (size_t i = 0; i < count; ++i) {
+    const auto [segment_index, position] =
+        segments_.LocateRow(GetSlotRowIndex(blocks, rows.GetRowIndex(i)));
+    refinements_[i] =
+        segments_.GetSegment(segment_index).GetRefinement(position);
+  }
+}
+
+void Reranker::PrefetchBurst(size_t begin, size_t end) const {
+  for (size_t i = begin; i < end; ++i) __builtin_prefetch(refinements_[i]);
+  for (size_t i = begin; i < end; ++i) {
+    PrefetchBytes(refinements_[i], refinement_byte_count_);
+  }
+}
+
+void Reranker::PrefetchRefinements(const SurvivorBuffer& unrefined,
+                                   std::span<const CodeBlock> blocks) {
+  // Of many rows, only the lowest may be refined.
+  if (unrefined.GetSize() > 4 * kPrefetchBurstRowCount) return;
+  LocateRefinements(unrefined, unrefined.GetSize(), blocks);
+  PrefetchBurst(0, unrefined.GetSize());
 }
 
 void Reranker::RefineBounds(SurvivorBuffer& rows,
+                            std::span<const CodeBlock> blocks,
                             const PreparedQuery& prepared) {
   const size_t count = rows.GetSize();
-  refinements_.resize(std::max(count, refinements_.size()));
-  for (size_t i = 0; i < count; ++i) {
-    const auto [segment_index, position] = LocateRow(rows.GetRowIndex(i));
-    refinements_[i] = segments_[segment_index]->GetRefinement(position);
-  }
+  LocateRefinements(rows, count, blocks);
   for (size_t begin = 0; begin < count; begin += kPrefetchBurstRowCount) {
     const size_t end = std::min(count, begin + kPrefetchBurstRowCount);
-    for (size_t i = begin; i < end; ++i) __builtin_prefetch(refinements_[i]);
+    PrefetchBurst(begin, end);
     for (size_t i = begin; i < end; ++i) {
-      PrefetchBytes(refinements_[i], refinement_byte_count_);
-    }
-    for (size_t i = begin; i < end; ++i) {
-      rows.SetLowerBound(
-          i, RefineLowerBound(prepared.code_query, prepared.refinement_query,
-                              refinements_[i], rows.GetLowerBound(i)));
+      const uint32_t slot = rows.GetRowIndex(i);
+      const RunTerms& terms = blocks[slot / kCodeBlockRowCount].terms;
+      const float bound =
+          RefineLowerBound(prepared.code_query, prepared.refinement_query,
+                           terms, refinements_[i], rows.GetLowerBound(i));
+      rows.SetRow(i, bound > terms.run_bound ? bound : terms.run_bound,
+                  GetSlotRowIndex(blocks, slot));
     }
   }
 }
 
 void Reranker::RefineRows(SurvivorBuffer& unrefined,
+                          std::span<const CodeBlock> blocks,
                           const PreparedQuery& prepared,
                           SurvivorBuffer& survivors, const ScanQuery& query) {
   const size_t round_row_count = GetRoundRowCount(query);
@@ -96,13 +99,13 @@ void Reranker::RefineRows(SurvivorBuffer& unrefined,
     const bool is_last =
         unrefined.GetSize() <= kMaxRefinedRoundCount * round_row_count;
     if (is_last) {
-      RefineBounds(unrefined, prepared);
+      RefineBounds(unrefined, blocks, prepared);
       survivors.AddPassingRows(unrefined, GetBoundThreshold(query));
       unrefined.Clear();
     } else {
       unrefined.MoveLowestRows(kMaxRefinedRoundCount * round_row_count / 2,
                                round_);
-      RefineBounds(round_, prepared);
+      RefineBounds(round_, blocks, prepared);
       survivors.AddPassingRows(round_, GetBoundThreshold(query));
       RerankLowestRows(survivors, query);
     }
@@ -115,18 +118,9 @@ void Reranker::RefineRows(SurvivorBuffer& unrefined,
 
 std::optional<Segment::Row> Reranker::ReadRow(RowLocation location) {
   const std::optional<Segment::Row> row =
-      segments_[location.segment_index]->ReadRow(location.position);
+      segments_.GetSegment(location.segment_index).ReadRow(location.position);
   if (!row.has_value()) corrupt_row_ = location;
   return row;
-}
-
-void Reranker::OfferRow(RowLocation location, const Segment::Row& row,
-                        float lower_bound, const ScanQuery& query) const {
-  const double distance = ComputeDistance(metric_, query.vector, row.vector);
-  const double key = lower_bound > distance ? lower_bound : distance;
-  if (key <= query.result->GetThreshold() && IsLive(location, row.id)) {
-    query.result->Offer({key, distance, row.id});
-  }
 }
 
 void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
@@ -142,12 +136,13 @@ void Reranker::RerankRound(const ScanQuery& query) {
   const size_t count = round_.GetSize();
   const size_t lookahead = kPrefetchByteCount / query.vector.size_bytes() + 1;
   const size_t record_byte_count = GetRecordByteCount(query.vector.size());
+  const double threshold = query.result->GetThreshold();
   locations_.resize(count);
   records_.resize(count);
   for (size_t i = 0; i < count; ++i) {
-    locations_[i] = LocateRow(round_.GetRowIndex(i));
-    records_[i] = segments_[locations_[i].segment_index]->GetRecord(
-        locations_[i].position);
+    locations_[i] = segments_.LocateRow(round_.GetRowIndex(i));
+    records_[i] = segments_.GetSegment(locations_[i].segment_index)
+                      .GetRecord(locations_[i].position);
   }
   for (size_t i = 0, prefetched_count = 0; i < count; ++i) {
     if (i % kPrefetchBurstRowCount == 0) {
@@ -160,10 +155,23 @@ void Reranker::RerankRound(const ScanQuery& query) {
     while (prefetched_count < std::min(count, i + 1 + lookahead)) {
       PrefetchBytes(records_[prefetched_count++], record_byte_count);
     }
-    if (const std::optional<Segment::Row> row = ReadRow(locations_[i])) {
-      OfferRow(locations_[i], *row, round_.GetLowerBound(i), query);
-    }
+    const std::optional<Segment::Row> row = ReadRow(locations_[i]);
+    if (!row.has_value()) continue;
+    const double distance = ComputeDistance(metric_, query.vector, row->vector);
+    const double key = std::max<double>(distance, round_.GetLowerBound(i));
+    if (key > threshold) continue;
+    passing_rows_.push_back({locations_[i], {key, distance, row->id}});
   }
+  OfferLiveRows(*query.result);
+}
+
+void Reranker::OfferLiveRows(TopK& result) {
+  // In a loop of their own, the cache misses of the filter overlap.
+  std::erase_if(passing_rows_, [this](const PassingRow& row) {
+    return !IsLive(row.location, row.candidate.id);
+  });
+  for (const PassingRow& row : passing_rows_) result.Offer(row.candidate);
+  passing_rows_.clear();
 }
 
 }  // namespace sivf

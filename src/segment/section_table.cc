@@ -10,6 +10,8 @@
 namespace sivf {
 namespace {
 
+constexpr uint64_t kChunkByteCount = uint64_t{1} << 19;
+
 absl::Status ValidateHeader(const SegmentHeader& header) {
   if (header.magic != kSegmentMagic) {
     return absl::DataLossError("segment does not begin with the magic number");
@@ -33,19 +35,9 @@ absl::Status MakeTruncationError(size_t byte_count, size_t min_byte_count) {
                       min_byte_count));
 }
 
-// Reads through `file`, because a mapping without read-ahead would load an
-// uncached section one page at a time.
-absl::StatusOr<uint32_t> ComputeSectionChecksum(const File& file,
-                                                const SectionEntry& entry) {
-  constexpr uint64_t kReadByteCount = uint64_t{1} << 19;
-  std::string buffer;
-  uint32_t checksum = 0;
-  for (uint64_t done = 0; done < entry.byte_count; done += buffer.size()) {
-    buffer.resize(std::min(kReadByteCount, entry.byte_count - done));
-    SIVF_RETURN_IF_ERROR(file.ReadAt(entry.offset + done, buffer));
-    checksum = ComputeCrc32c(buffer, checksum);
-  }
-  return checksum;
+absl::Status MakeSectionError(SectionKind kind, std::string_view problem) {
+  return absl::DataLossError(absl::StrFormat(
+      "segment section %d %s", static_cast<uint32_t>(kind), problem));
 }
 
 }  // namespace
@@ -89,39 +81,68 @@ bool SectionTable::HasSection(SectionKind kind) const {
   return std::ranges::count(entries_, kind, &SectionEntry::kind) > 0;
 }
 
-absl::StatusOr<std::string_view> SectionTable::GetSection(
+absl::StatusOr<std::string_view> SectionTable::GetUnverifiedSection(
     SectionKind kind, size_t element_byte_count,
     std::optional<uint64_t> element_count) const {
-  const auto make_error = [kind](std::string_view problem) {
-    return absl::DataLossError(absl::StrFormat(
-        "segment section %d %s", static_cast<uint32_t>(kind), problem));
-  };
   const auto entry = std::ranges::find(entries_, kind, &SectionEntry::kind);
-  if (entry == entries_.end()) return make_error("is missing");
+  if (entry == entries_.end()) return MakeSectionError(kind, "is missing");
   if (entry->offset % kSectionAlignment != 0 ||
       entry->offset > file_bytes_.size() ||
       entry->byte_count > file_bytes_.size() - entry->offset) {
-    return make_error(absl::StrFormat(
-        "has %d bytes at offset %d, expected an aligned range within %d bytes",
-        entry->byte_count, entry->offset, file_bytes_.size()));
+    return MakeSectionError(
+        kind,
+        absl::StrFormat("has %d bytes at offset %d, expected an aligned range "
+                        "within %d bytes",
+                        entry->byte_count, entry->offset, file_bytes_.size()));
   }
   const uint64_t expected_byte_count =
       element_count.value_or(entry->byte_count / element_byte_count) *
       element_byte_count;
   if (entry->byte_count != expected_byte_count) {
-    return make_error(absl::StrFormat("has %d bytes, expected %d",
-                                      entry->byte_count, expected_byte_count));
+    return MakeSectionError(
+        kind, absl::StrFormat("has %d bytes, expected %d", entry->byte_count,
+                              expected_byte_count));
   }
-  const std::string_view bytes =
-      file_bytes_.substr(entry->offset, entry->byte_count);
-  if (kind == SectionKind::kRecords) return bytes;
-  SIVF_ASSIGN_OR_RETURN(const uint32_t actual,
-                        ComputeSectionChecksum(*file_, *entry));
-  if (actual != entry->checksum) {
-    return make_error(absl::StrFormat("has checksum %08x, expected %08x",
-                                      actual, entry->checksum));
+  return file_bytes_.substr(entry->offset, entry->byte_count);
+}
+
+absl::Status SectionTable::CopySection(SectionKind kind, char* output) const {
+  return ReadSection(kind, [&output](std::string_view chunk) {
+    output = std::ranges::copy(chunk, output).out;
+  });
+}
+
+absl::StatusOr<std::vector<uint32_t>> SectionTable::ComputeBlockChecksums(
+    SectionKind kind, size_t block_byte_count) const {
+  SIVF_CHECK(kChunkByteCount % block_byte_count == 0);
+  std::vector<uint32_t> checksums;
+  SIVF_RETURN_IF_ERROR(ReadSection(kind, [&](std::string_view chunk) {
+    for (size_t offset = 0; offset < chunk.size(); offset += block_byte_count) {
+      checksums.push_back(
+          ComputeCrc32c(chunk.substr(offset, block_byte_count)));
+    }
+  }));
+  checksums.shrink_to_fit();
+  return checksums;
+}
+
+absl::Status SectionTable::ReadSection(
+    SectionKind kind,
+    absl::FunctionRef<void(std::string_view)> consume_chunk) const {
+  const SectionEntry& entry =
+      *std::ranges::find(entries_, kind, &SectionEntry::kind);
+  std::string chunk;
+  uint32_t checksum = 0;
+  for (uint64_t done = 0; done < entry.byte_count; done += chunk.size()) {
+    chunk.resize(std::min(kChunkByteCount, entry.byte_count - done));
+    SIVF_RETURN_IF_ERROR(file_->ReadAt(entry.offset + done, chunk));
+    checksum = ComputeCrc32c(chunk, checksum);
+    consume_chunk(chunk);
   }
-  return bytes;
+  if (checksum == entry.checksum) return absl::OkStatus();
+  return MakeSectionError(
+      kind, absl::StrFormat("has checksum %08x, expected %08x", checksum,
+                            entry.checksum));
 }
 
 }  // namespace sivf

@@ -5,6 +5,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/file_system.h"
 #include "base/status.h"
 #include "segment/segment_format.h"
@@ -24,13 +25,24 @@ class SectionTable {
 
   bool HasSection(SectionKind kind) const;
 
-  // Returns a section that holds `element_count` elements, or any number if it
-  // is absent. Verifies the checksum of every kind but kRecords.
-  absl::StatusOr<std::string_view> GetSection(
+  // Returns the mapped, unverified bytes of a section that holds
+  // `element_count` elements, or any number if it is absent.
+  absl::StatusOr<std::string_view> GetUnverifiedSection(
       SectionKind kind, size_t element_byte_count,
       std::optional<uint64_t> element_count) const;
 
+  // These two verify the checksum of a section that GetUnverifiedSection has
+  // returned. They read through the file, because a mapping without read-ahead
+  // would load an uncached section one page at a time.
+  absl::Status CopySection(SectionKind kind, char* output) const;
+  absl::StatusOr<std::vector<uint32_t>> ComputeBlockChecksums(
+      SectionKind kind, size_t block_byte_count) const;
+
  private:
+  absl::Status ReadSection(
+      SectionKind kind,
+      absl::FunctionRef<void(std::string_view)> consume_chunk) const;
+
   const File* file_ = nullptr;
   std::string_view file_bytes_;
   SegmentHeader header_;

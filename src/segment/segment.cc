@@ -1,6 +1,7 @@
 #include "segment/segment.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -17,13 +18,38 @@ constexpr size_t kRowsPerSampledRow = 256;
 constexpr size_t kMaxSampleRowCount = 32;
 
 template <typename T>
-absl::StatusOr<std::span<const T>> GetArray(
-    const SectionTable& table, SectionKind kind,
-    std::optional<uint64_t> element_count) {
-  SIVF_ASSIGN_OR_RETURN(const std::string_view bytes,
-                        table.GetSection(kind, sizeof(T), element_count));
-  return std::span(reinterpret_cast<const T*>(bytes.data()),
-                   bytes.size() / sizeof(T));
+absl::StatusOr<std::vector<T>> ReadArray(const SectionTable& table,
+                                         SectionKind kind) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      table.GetUnverifiedSection(kind, sizeof(T), std::nullopt));
+  std::vector<T> values(bytes.size() / sizeof(T));
+  SIVF_RETURN_IF_ERROR(
+      table.CopySection(kind, reinterpret_cast<char*>(values.data())));
+  return values;
+}
+
+// Maps a section that has one element per row.
+template <typename T>
+absl::StatusOr<VerifiedArray<T>> MapArray(const SectionTable& table,
+                                          SectionKind kind) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      table.GetUnverifiedSection(kind, sizeof(T), table.GetHeader().row_count));
+  SIVF_ASSIGN_OR_RETURN(
+      std::vector<uint32_t> checksums,
+      table.ComputeBlockChecksums(kind, kVerifiedBlockByteCount));
+  return VerifiedArray<T>(bytes, std::move(checksums));
+}
+
+// Returns the resident size of a section. The gap after it aligns the next, and
+// covers the kernels' reads past the end.
+size_t AddGap(std::string_view section) {
+  return (section.size() / kSectionAlignment + 2) * kSectionAlignment;
+}
+
+absl::Status MakeCorruptIndexError() {
+  return absl::DataLossError("segment ID index fails its checksum");
 }
 
 absl::Status VerifyModel(const SegmentHeader& header,
@@ -71,6 +97,7 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
   SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
   std::shared_ptr<Segment> segment(
       new Segment(std::move(model), std::move(mapping)));
+  segment->row_count_ = table.GetHeader().row_count;
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
   SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
@@ -81,9 +108,8 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
 
 absl::Status Segment::LoadLists(const SectionTable& table) {
   const SegmentHeader& header = table.GetHeader();
-  SIVF_ASSIGN_OR_RETURN(
-      const std::span<const ListEntry> lists,
-      GetArray<ListEntry>(table, SectionKind::kLists, std::nullopt));
+  SIVF_ASSIGN_OR_RETURN(const std::vector<ListEntry> lists,
+                        ReadArray<ListEntry>(table, SectionKind::kLists));
   if (!AreListsValid(lists, model_->GetListCount(), header.row_count)) {
     return absl::DataLossError(absl::StrFormat(
         "segment list directory does not divide %d rows among %d lists",
@@ -101,52 +127,82 @@ absl::Status Segment::LoadLists(const SectionTable& table) {
 }
 
 absl::Status Segment::LoadRows(const SectionTable& table) {
-  const uint64_t row_count = table.GetHeader().row_count;
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view records,
-      table.GetSection(SectionKind::kRecords, GetRecordByteCount(dimension_),
-                       row_count));
+      table.GetUnverifiedSection(SectionKind::kRecords,
+                                 GetRecordByteCount(dimension_), row_count_));
   records_ = records.data();
-  SIVF_ASSIGN_OR_RETURN(
-      const auto row_ids,
-      GetArray<RowId>(table, SectionKind::kRowIds, row_count));
-  SIVF_ASSIGN_OR_RETURN(
-      const auto id_index,
-      GetArray<RowPosition>(table, SectionKind::kIdIndex, row_count));
-  row_ids_.assign(row_ids.begin(), row_ids.end());
-  id_index_.assign(id_index.begin(), id_index.end());
+  SIVF_ASSIGN_OR_RETURN(row_ids_, MapArray<RowId>(table, SectionKind::kRowIds));
+  SIVF_ASSIGN_OR_RETURN(id_index_,
+                        MapArray<RowPosition>(table, SectionKind::kIdIndex));
   return absl::OkStatus();
 }
 
 absl::Status Segment::LoadCodes(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view codes,
-      table.GetSection(SectionKind::kCodes, code_word_count_ * sizeof(uint32_t),
-                       GetRowCount()));
+      table.GetUnverifiedSection(SectionKind::kCodes,
+                                 code_word_count_ * sizeof(uint32_t),
+                                 GetRowCount()));
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view refinements,
-      table.GetSection(SectionKind::kRefinements,
-                       refinement_word_count_ * sizeof(uint64_t),
-                       GetRowCount()));
-  // The gap aligns the refinements, and covers reads past the last block.
-  const size_t offset =
-      (codes.size() / kSectionAlignment + 2) * kSectionAlignment;
-  char* const bytes =
-      resident_.emplace(offset + refinements.size()).GetBytes().data();
-  std::ranges::copy(codes, bytes);
-  std::ranges::copy(refinements, bytes + offset);
+      table.GetUnverifiedSection(SectionKind::kRefinements,
+                                 refinement_word_count_ * sizeof(uint64_t),
+                                 GetRowCount()));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view sub_lists,
+      table.GetUnverifiedSection(SectionKind::kSubLists, sizeof(uint32_t),
+                                 std::nullopt));
+  char* bytes =
+      resident_.emplace(AddGap(sub_lists) + AddGap(codes) + refinements.size())
+          .GetBytes()
+          .data();
+  const std::span sub_list_words(reinterpret_cast<const uint32_t*>(bytes),
+                                 sub_lists.size() / sizeof(uint32_t));
+  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kSubLists, bytes));
+  bytes += AddGap(sub_lists);
   codes_ = reinterpret_cast<const uint32_t*>(bytes);
-  refinements_ = reinterpret_cast<const uint64_t*>(bytes + offset);
+  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kCodes, bytes));
+  bytes += AddGap(codes);
+  refinements_ = reinterpret_cast<const uint64_t*>(bytes);
+  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kRefinements, bytes));
+  return LoadSubLists(table, sub_list_words);
+}
+
+absl::Status Segment::LoadSubLists(const SectionTable& table,
+                                   std::span<const uint32_t> words) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::vector<DividedListEntry> entries,
+      ReadArray<DividedListEntry>(table, SectionKind::kDividedLists));
+  const size_t dimension = GetRotatedDimension(dimension_);
+  for (const DividedListEntry& entry : entries) {
+    const auto [begin, end] = directory_.GetListRange(entry.list_id);
+    const auto make_error = [&] {
+      return absl::DataLossError(absl::StrFormat(
+          "segment does not divide the %d rows of list %d into %d sub-lists",
+          end - begin, entry.list_id, entry.sub_list_count));
+    };
+    const size_t word_count =
+        SubListTable::GetWordCount(entry.sub_list_count, dimension);
+    if (word_count == 0 || word_count > words.size()) return make_error();
+    const SubListTable sub_lists(entry, dimension, words.data());
+    const std::span<const uint32_t> ends = sub_lists.GetEnds();
+    if (ends.back() != end - begin || ends.back() < kMinDividedRowCount ||
+        std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end()) {
+      return make_error();
+    }
+    sub_list_tables_.emplace(entry.list_id, sub_lists);
+    words = words.subspan(word_count);
+  }
   return absl::OkStatus();
 }
 
 absl::Status Segment::LoadAttributes(const SectionTable& table) {
   if (!table.HasSection(SectionKind::kAttributes)) return absl::OkStatus();
+  SIVF_ASSIGN_OR_RETURN(const std::vector<char> bytes,
+                        ReadArray<char>(table, SectionKind::kAttributes));
   SIVF_ASSIGN_OR_RETURN(
-      const std::string_view bytes,
-      table.GetSection(SectionKind::kAttributes, 1, std::nullopt));
-  SIVF_ASSIGN_OR_RETURN(attributes_,
-                        AttributeColumns::Parse(bytes, GetRowCount()));
+      attributes_, AttributeColumns::Parse(ViewAsBytes(bytes), GetRowCount()));
   return absl::OkStatus();
 }
 
@@ -162,7 +218,8 @@ absl::Status Segment::VerifyAssignments() const {
     if (!ValidateVector(model_->GetMetric(), vector).ok()) {
       return MakeCorruptRowError(positions.back());
     }
-    sample.AppendRow(GetRowId(positions.back()), vector);
+    SIVF_ASSIGN_OR_RETURN(const RowId id, GetRowId(positions.back()));
+    sample.AppendRow(id, vector);
   }
   const std::vector<ListId> list_ids = model_->AssignLists(sample.GetVectors());
   for (size_t i = 0; i < sample_row_count; ++i) {
@@ -177,26 +234,60 @@ absl::Status Segment::VerifyAssignments() const {
   return absl::OkStatus();
 }
 
-std::optional<RowPosition> Segment::FindRow(RowId id) const {
-  // A checksum does not establish that the positions are in range.
-  const auto get_id = [this](RowPosition position) {
-    return row_ids_[std::min<size_t>(position, GetRowCount() - 1)];
+size_t Segment::GetResidentByteCount() const {
+  return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
+         sub_list_tables_.capacity() * sizeof(*sub_list_tables_.begin()) +
+         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount();
+}
+
+absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
+  const std::span<const RowId> ids = row_ids_.ReadBlock(position);
+  if (ids.empty()) return MakeCorruptRowError(position);
+  return ids.front();
+}
+
+absl::Status Segment::VisitRowIds(
+    absl::FunctionRef<void(RowPosition, RowId)> visit) const {
+  for (RowPosition position = 0; position < row_count_;) {
+    const std::span<const RowId> ids = row_ids_.ReadBlock(position);
+    if (ids.empty()) return MakeCorruptRowError(position);
+    for (const RowId id : ids) visit(position++, id);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RowId> Segment::GetSortedId(size_t index) const {
+  const std::span<const RowPosition> positions = id_index_.ReadBlock(index);
+  if (positions.empty()) return MakeCorruptIndexError();
+  return GetRowId(positions.front());
+}
+
+// The search itself is unverified. The two entries between which it ends prove
+// its result, whatever it read before.
+absl::StatusOr<std::optional<RowPosition>> Segment::FindRow(RowId id) const {
+  const std::span<const RowPosition> positions =
+      id_index_.GetUnverifiedValues();
+  const auto get_id = [ids = row_ids_.GetUnverifiedValues()](size_t position) {
+    return ids[std::min(position, ids.size() - 1)];
   };
-  if (id < get_id(id_index_.front()) || id > get_id(id_index_.back())) {
-    return std::nullopt;
+  const size_t index =
+      std::ranges::lower_bound(positions, id, {}, get_id) - positions.begin();
+  if (index < row_count_) {
+    SIVF_ASSIGN_OR_RETURN(const RowId next_id, GetSortedId(index));
+    if (next_id == id) return positions[index];
+    if (next_id < id) return MakeCorruptIndexError();
   }
-  const auto entry = std::ranges::lower_bound(id_index_, id, {}, get_id);
-  if (entry == id_index_.end() || *entry >= GetRowCount() ||
-      row_ids_[*entry] != id) {
-    return std::nullopt;
+  if (index > 0) {
+    SIVF_ASSIGN_OR_RETURN(const RowId previous_id, GetSortedId(index - 1));
+    if (previous_id >= id) return MakeCorruptIndexError();
   }
-  return *entry;
+  return std::nullopt;
 }
 
 absl::StatusOr<std::span<const float>> Segment::GetVector(
     RowPosition position) const {
   const std::optional<Row> row = ReadRow(position);
-  if (!row.has_value() || row->id != GetRowId(position)) {
+  if (!row.has_value() || row->id != row_ids_.GetUnverifiedValues()[position]) {
     return MakeCorruptRowError(position);
   }
   return row->vector;

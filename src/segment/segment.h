@@ -6,6 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/functional/function_ref.h"
 #include "attributes/columns.h"
 #include "base/file_system.h"
 #include "base/status.h"
@@ -14,14 +16,16 @@
 #include "segment/list_directory.h"
 #include "segment/resident_buffer.h"
 #include "segment/segment_format.h"
+#include "segment/sub_list_table.h"
+#include "segment/verified_array.h"
 
 namespace sivf {
 
 class SectionTable;
 
 // An immutable file of rows with distinct IDs, grouped by the lists of one
-// routing model. Compact codes are resident; float32 rows are mapped from the
-// file and verified when read. Thread-safe.
+// routing model. Compact codes are resident; IDs and float32 rows are mapped
+// from the file and verified when read. Thread-safe.
 class Segment {
  public:
   struct Row {
@@ -37,7 +41,10 @@ class Segment {
       const File& file, std::shared_ptr<const RoutingModel> model);
 
   const RoutingModel& GetModel() const { return *model_; }
-  size_t GetRowCount() const { return row_ids_.size(); }
+  size_t GetRowCount() const { return row_count_; }
+
+  // Returns the memory that the segment allocates; its mapping is evictable.
+  size_t GetResidentByteCount() const;
 
   // Returns the position of the first row whose list ID is at least `list_id`,
   // which may equal the list count.
@@ -45,16 +52,22 @@ class Segment {
     return directory_.GetListBegin(list_id);
   }
 
-  RowId GetRowId(RowPosition position) const { return row_ids_[position]; }
+  // The next four return DataLoss if the bytes that they read fail their
+  // checksum.
+
+  absl::StatusOr<RowId> GetRowId(RowPosition position) const;
+
+  // Calls `visit` for each position in turn.
+  absl::Status VisitRowIds(
+      absl::FunctionRef<void(RowPosition, RowId)> visit) const;
 
   // Returns the attributes, by position.
   const AttributeColumns& GetAttributes() const { return attributes_; }
 
   // Takes logarithmic time.
-  std::optional<RowPosition> FindRow(RowId id) const;
+  absl::StatusOr<std::optional<RowPosition>> FindRow(RowId id) const;
 
-  // Returns the stored bits, valid as long as the segment exists, or DataLoss
-  // if they fail their checksum.
+  // Returns the stored bits, valid as long as the segment exists.
   absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
 
   // Starts reading the float32 rows at the positions [begin, end) from the
@@ -67,7 +80,13 @@ class Segment {
 
   const ListDirectory& GetDirectory() const { return directory_; }
 
-  // Returns the codes from `position` on, which begins a list or a block of it.
+  // Returns null unless the list is divided.
+  const SubListTable* FindSubLists(ListId list_id) const {
+    const auto entry = sub_list_tables_.find(list_id);
+    return entry == sub_list_tables_.end() ? nullptr : &entry->second;
+  }
+
+  // Returns the codes from `position` on, which begins a list or a sub-list.
   const uint32_t* GetCodes(RowPosition position) const {
     return codes_ + position * code_word_count_;
   }
@@ -106,9 +125,15 @@ class Segment {
   absl::Status LoadRows(const SectionTable& table);
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
+  absl::Status LoadSubLists(const SectionTable& table,
+                            std::span<const uint32_t> words);
   absl::Status LoadAttributes(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
+  // Returns the ID at an index of the order by ID.
+  absl::StatusOr<RowId> GetSortedId(size_t index) const;
+
+  size_t row_count_ = 0;
   size_t dimension_;
   size_t code_word_count_;
   size_t refinement_word_count_;
@@ -117,12 +142,13 @@ class Segment {
   // These point into `resident_`.
   const uint32_t* codes_ = nullptr;
   const uint64_t* refinements_ = nullptr;
+  absl::flat_hash_map<ListId, SubListTable> sub_list_tables_;
   std::shared_ptr<const RoutingModel> model_;
   std::unique_ptr<MappedFile> mapping_;
-  const char* records_ = nullptr;  // Points into `mapping_`.
-  // Copies, because the file can become corrupt after Open has verified it.
-  std::vector<RowId> row_ids_;
-  std::vector<RowPosition> id_index_;
+  // These point into `mapping_`.
+  const char* records_ = nullptr;
+  VerifiedArray<RowId> row_ids_;
+  VerifiedArray<RowPosition> id_index_;
   AttributeColumns attributes_;
 };
 

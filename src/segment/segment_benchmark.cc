@@ -2,9 +2,11 @@
 // one core. Routing is not timed.
 //
 // Usage: segment_benchmark DIRECTORY ROWS DIMENSION LISTS SEGMENTS PROBES
+// LAYOUT
 //
-// The model and the segments are kept in DIRECTORY, and reused by later runs
-// with the same arguments. Google Benchmark's flags apply.
+// Each segment holds a range of `rows` or of `lists`, as LAYOUT says. The model
+// and the segments are kept in DIRECTORY, and reused by later runs with the
+// same arguments. Google Benchmark's flags apply.
 
 #include <benchmark/benchmark.h>
 
@@ -15,16 +17,16 @@
 
 #include "base/thread_pool.h"
 #include "bench/catalog.h"
+#include "kernels/instruction_set.h"
 #include "routing/kmeans.h"
-#include "segment/segment_scan.h"
-#include "segment/segment_writer.h"
+#include "segment/benchmark_support.h"
 
 namespace sivf {
 namespace {
 
 constexpr size_t kResultCount = 50;
 constexpr size_t kQueryCount = 4000;
-constexpr size_t kRecallQueryCount = 500;
+constexpr size_t kRecallQueryCount = 1000;
 constexpr size_t kTrainingRowsPerList = 64;
 constexpr size_t kBuildThreadCount = 4;
 constexpr uint64_t kSeed = 2;
@@ -32,10 +34,7 @@ constexpr uint64_t kSeed = 2;
 struct Options {
   Path directory;
   size_t row_count, dimension, list_count, segment_count, probe_count;
-};
-
-class AllRowsFilter final : public RowFilter {
-  bool IsLive(size_t, RowPosition, RowId) const override { return true; }
+  bool has_list_ranges;
 };
 
 // Runs everything on the thread that calls ParallelFor.
@@ -49,137 +48,139 @@ class Workload {
   explicit Workload(const Options& options)
       : options_(options),
         catalog_(options.dimension, kSeed),
-        queries_(catalog_.GenerateRows(Catalog::kFirstQueryId, kQueryCount)) {
-    SIVF_CHECK(GetPosixFileSystem().CreateDirectories(options.directory).ok());
-    if (!std::filesystem::exists(options.directory / "model")) BuildFiles();
-    model_ =
-        RoutingModel::Parse(ReadFile("model"), ReadFile("fingerprint")).value();
-    for (size_t i = 0; i < options.segment_count; ++i) {
-      segments_.push_back(owners_.emplace_back(OpenSegment(i)).get());
+        queries_(catalog_.GenerateRows(Catalog::kFirstQueryId, kQueryCount)),
+        model_(LoadOrBuildFiles()),
+        segments_(model_, options.segment_count, options.directory),
+        list_ids_(
+            model_->SelectLists(queries_.GetVectors(), options.probe_count)) {
+    // Also maps the pages.
+    for (const TopK& result : Search(0, kQueryCount, 2 * kResultCount)) {
+      max_keys_.push_back(result.GetThreshold());
     }
-    list_ids_ = model_->SelectLists(queries_.GetVectors(), options.probe_count);
-    Search(0, kQueryCount, Precision::kQuantized);  // Maps the pages.
   }
 
   void MeasureWriting(benchmark::State& state) const {
-    const RowBatch rows = GenerateSegmentRows(0);
+    RowBatch rows = {.dimension = options_.dimension};
+    const Segment& segment = *segments_.GetSegments().front();
+    for (RowPosition i = 0; i < segment.GetRowCount(); ++i) {
+      rows.AppendRow(i, segment.GetVector(i).value());
+    }
     const std::vector<ListId> list_ids =
         state.range(0) != 0 ? std::vector<ListId>()
                             : model_->AssignLists(rows.GetVectors());
     SerialExecutor executor;
     for (auto _ : state) {
-      const auto file = OpenFile("scratch", FileSystem::OpenMode::kCreate);
-      SIVF_CHECK(WriteSegment(*model_, rows, list_ids, executor, *file).ok());
+      WriteNumberedSegment(*model_, rows, list_ids, executor,
+                           options_.directory, options_.segment_count);
     }
     state.SetItemsProcessed(state.iterations() * rows.ids.size());
   }
 
   void MeasureOpening(benchmark::State& state) const {
-    for (auto _ : state) OpenSegment(0);
-    state.SetItemsProcessed(state.iterations() * segments_[0]->GetRowCount());
+    for (auto _ : state) SegmentSet(model_, 1, options_.directory);
+    state.SetItemsProcessed(state.iterations() *
+                            segments_.GetSegments().front()->GetRowCount());
+    state.counters["resident_bytes_per_row"] =
+        static_cast<double>(segments_.GetResidentByteCount()) /
+        options_.row_count;
   }
 
-  void MeasureScanning(benchmark::State& state, Precision precision) {
+  // With `has_max_keys`, a query arrives with the key of rank 2 * k, as at a
+  // worker that does not hold its nearest lists.
+  void MeasureScanning(benchmark::State& state, InstructionSet instruction_set,
+                       Precision precision, bool has_max_keys) {
+    SetInstructionSet(instruction_set);
     const size_t batch_size = state.range(0);
     for (auto _ : state) {
       if (next_query_ + batch_size > kQueryCount) next_query_ = 0;
-      Search(next_query_, batch_size, precision);
+      Search(next_query_, batch_size, kResultCount, precision, has_max_keys);
       next_query_ += batch_size;
     }
-    state.SetItemsProcessed(state.iterations() * batch_size);
+    SetInstructionSet(GetSupportedInstructionSets().back());
+    state.counters["query_time"] = {
+        static_cast<double>(state.iterations() * batch_size),
+        benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
   }
 
   // Reports the share of the exact hits of the probed lists that are found.
   void MeasureRecall(benchmark::State& state) {
+    const size_t k = state.range(0);
     double hit_count = 0;
     for (auto _ : state) {
-      std::vector<TopK> exact = Search(0, kRecallQueryCount, Precision::kExact);
-      scanned_row_count_ = 0;
-      std::vector<TopK> quantized =
-          Search(0, kRecallQueryCount, Precision::kQuantized);
+      const std::vector<TopK> exact =
+          Search(0, kRecallQueryCount, k, Precision::kExact);
+      std::vector<TopK> quantized = Search(0, kRecallQueryCount, k);
       for (size_t i = 0; i < kRecallQueryCount; ++i) {
         for (const Candidate& hit : std::move(quantized[i]).TakeSorted()) {
           hit_count += hit.distance <= exact[i].GetThreshold() ? 1 : 0;
         }
       }
     }
-    state.counters["recall"] = hit_count / (kRecallQueryCount * kResultCount);
-    state.counters["scanned_rows"] =
-        static_cast<double>(scanned_row_count_) / kRecallQueryCount;
+    state.counters["recall"] = hit_count / (kRecallQueryCount * k);
+    state.counters["probed_rows"] =
+        static_cast<double>(probed_row_count_) / kRecallQueryCount;
   }
 
  private:
-  std::unique_ptr<File> OpenFile(const std::string& name,
-                                 FileSystem::OpenMode mode) const {
-    return GetPosixFileSystem()
-        .OpenFile(options_.directory / name, mode)
+  std::shared_ptr<const RoutingModel> LoadOrBuildFiles() const {
+    FileSystem& file_system = GetPosixFileSystem();
+    const Path& directory = options_.directory;
+    SIVF_CHECK(file_system.CreateDirectories(directory).ok());
+    if (!std::filesystem::exists(directory / "model")) BuildFiles();
+    return RoutingModel::Parse(
+               ReadWholeFile(file_system, directory / "model").value(),
+               ReadWholeFile(file_system, directory / "fingerprint").value())
         .value();
-  }
-
-  std::string ReadFile(const std::string& name) const {
-    return ReadWholeFile(GetPosixFileSystem(), options_.directory / name)
-        .value();
-  }
-
-  std::shared_ptr<const Segment> OpenSegment(size_t index) const {
-    return Segment::Open(
-               *OpenFile(std::to_string(index), FileSystem::OpenMode::kRead),
-               model_)
-        .value();
-  }
-
-  RowBatch GenerateSegmentRows(size_t index) const {
-    const size_t row_count = options_.row_count / options_.segment_count;
-    return catalog_.GenerateRows(index * row_count, row_count);
   }
 
   void BuildFiles() const {
-    constexpr auto kCreate = FileSystem::OpenMode::kCreate;
     ThreadPool pool("build", kBuildThreadCount);
     const RowBatch sample =
         catalog_.GenerateRows(0, kTrainingRowsPerList * options_.list_count);
     const auto model = TrainRoutingModel(Metric::kL2, sample.GetVectors(),
                                          options_.list_count, kSeed, pool)
                            .value();
-    for (size_t i = 0; i < options_.segment_count; ++i) {
-      SIVF_CHECK(WriteSegment(*model, GenerateSegmentRows(i), {}, pool,
-                              *OpenFile(std::to_string(i), kCreate))
-                     .ok());
+    if (options_.has_list_ranges) {
+      const RowBatch rows = catalog_.GenerateRows(0, options_.row_count);
+      WriteListRanges(*model, rows.GetVectors(),
+                      model->AssignLists(rows.GetVectors()),
+                      options_.segment_count, pool, options_.directory);
+    } else {
+      const size_t row_count = options_.row_count / options_.segment_count;
+      for (size_t i = 0; i < options_.segment_count; ++i) {
+        WriteNumberedSegment(*model,
+                             catalog_.GenerateRows(i * row_count, row_count),
+                             {}, pool, options_.directory, i);
+      }
     }
-    SIVF_CHECK(OpenFile("fingerprint", kCreate)
-                   ->WriteAt(0, model->GetFingerprint())
-                   .ok());
-    SIVF_CHECK(OpenFile("model", kCreate)->WriteAt(0, model->Serialize()).ok());
+    WriteFile(options_.directory / "fingerprint", model->GetFingerprint());
+    WriteFile(options_.directory / "model", model->Serialize());
   }
 
-  std::vector<TopK> Search(size_t first, size_t count, Precision precision) {
-    std::vector<TopK> results(count, TopK(kResultCount));
-    std::vector<ScanQuery> queries;
+  std::vector<TopK> Search(size_t first, size_t count, size_t k,
+                           Precision precision = Precision::kQuantized,
+                           bool has_max_keys = false) {
+    std::vector<TopK> results;
     for (size_t i = first; i < first + count; ++i) {
-      queries.push_back({queries_.GetVectors().GetRow(i),
-                         std::span(list_ids_).subspan(i * options_.probe_count,
-                                                      options_.probe_count),
-                         &results[i - first]});
+      results.push_back(has_max_keys ? TopK(k, max_keys_[i]) : TopK(k));
     }
-    size_t corrupt_segment_index = 0;
-    SIVF_CHECK(ScanSegments(segments_, AllRowsFilter(), precision, queries,
-                            corrupt_segment_index)
-                   .ok());
-    for (const ScanQuery& query : queries) {
-      scanned_row_count_ += query.scanned_row_count;
-    }
+    probed_row_count_ = ScanAllRows(
+        segments_.GetSegments(), queries_.GetVectors().GetRows(first, count),
+        std::span(list_ids_).subspan(first * options_.probe_count,
+                                     count * options_.probe_count),
+        precision, results);
     return results;
   }
 
   const Options options_;
   const Catalog catalog_;
   const RowBatch queries_;
-  std::shared_ptr<const RoutingModel> model_;
-  std::vector<std::shared_ptr<const Segment>> owners_;
-  std::vector<const Segment*> segments_;
-  std::vector<ListId> list_ids_;
+  const std::shared_ptr<const RoutingModel> model_;
+  const SegmentSet segments_;
+  const std::vector<ListId> list_ids_;
+  std::vector<double> max_keys_;  // By query.
   size_t next_query_ = 0;
-  uint64_t scanned_row_count_ = 0;
+  uint64_t probed_row_count_ = 0;  // Of the last search.
 };
 
 void RunBenchmarks(const Options& options) {
@@ -192,14 +193,22 @@ void RunBenchmarks(const Options& options) {
                })
         ->Unit(benchmark::kMicrosecond);
   };
-  add("Scan/batch", &Workload::MeasureScanning, Precision::kQuantized)
-      ->Arg(1)
-      ->Arg(32)
-      ->Arg(1000);
-  add("Exact/batch", &Workload::MeasureScanning, Precision::kExact)
+  const InstructionSet best = GetInstructionSet();
+  const auto scan = &Workload::MeasureScanning;
+  add("Scan/batch", scan, best, Precision::kQuantized, false)
       ->Arg(1)
       ->Arg(1000);
-  add("Recall", &Workload::MeasureRecall)->Iterations(1);
+  add("MaxKey/batch", scan, best, Precision::kQuantized, true)->Arg(16);
+  add("Avx2/batch", scan, std::min(best, InstructionSet::kAvx2),
+      Precision::kQuantized, false)
+      ->Arg(1)
+      ->Arg(1000);
+  add("Exact/batch", scan, best, Precision::kExact, false)->Arg(1)->Arg(1000);
+  add("Recall/k", &Workload::MeasureRecall)
+      ->Iterations(1)
+      ->Arg(1)
+      ->Arg(10)
+      ->Arg(kResultCount);
   add("Write/assign", &Workload::MeasureWriting)->Arg(0)->Arg(1);
   add("Open", &Workload::MeasureOpening);
   benchmark::RunSpecifiedBenchmarks();
@@ -210,12 +219,13 @@ void RunBenchmarks(const Options& options) {
 
 int main(int argc, char** argv) {
   benchmark::Initialize(&argc, argv);
-  if (argc != 7) {
+  const std::string layout = argc == 8 ? argv[7] : "";
+  if (layout != "rows" && layout != "lists") {
     std::cerr << "usage: segment_benchmark DIRECTORY ROWS DIMENSION LISTS "
-                 "SEGMENTS PROBES\n";
+                 "SEGMENTS PROBES rows|lists\n";
     return 2;
   }
   sivf::RunBenchmarks({argv[1], std::stoul(argv[2]), std::stoul(argv[3]),
                        std::stoul(argv[4]), std::stoul(argv[5]),
-                       std::stoul(argv[6])});
+                       std::stoul(argv[6]), layout == "lists"});
 }

@@ -24,6 +24,8 @@ inline constexpr std::array kSegmentMagic = {'s', 'i', 'v', 'f',
                                              '.', 's', 'e', 'g'};
 inline constexpr uint32_t kSegmentVersion = 1;
 inline constexpr size_t kSectionAlignment = 64;
+// A shorter list is never divided into sub-lists.
+inline constexpr size_t kMinDividedRowCount = 256;
 
 struct SegmentHeader {
   std::array<char, 8> magic = kSegmentMagic;
@@ -39,11 +41,13 @@ static_assert(sizeof(SegmentHeader) == 96);
 // Readers ignore other kinds.
 enum class SectionKind : uint32_t {
   kRecords = 1,  // Per position: RowId, float32 components, record checksum.
-  kCodes = 2,    // Per list, a run as in kernels/code_scan.h.
+  kCodes = 2,    // Per list or sub-list, a run as in kernels/code_scan.h.
   kLists = 3,    // A ListEntry per non-empty list, by ascending list ID.
   kRowIds = 4,   // Per position: RowId.
   kIdIndex = 5,  // Every RowPosition, by ascending row ID.
-  kRefinements = 6,  // Per position: the words of segment/refinement.h.
+  kRefinements = 6,   // Per position: the words of segment/refinement.h.
+  kDividedLists = 7,  // A DividedListEntry per divided list, by ascending ID.
+  kSubLists = 8,     // Per divided list: the words of segment/sub_list_table.h.
   kAttributes = 16,  // AttributeColumns; absent if no row has an attribute.
 };
 
@@ -58,6 +62,17 @@ static_assert(sizeof(SectionEntry) == 24);
 struct ListEntry {
   ListId list_id = 0;
   RowPosition end = 0;  // The list begins where the previous entry ends.
+};
+
+struct DividedListEntry {
+  ListId list_id = 0;
+  uint32_t sub_list_count = 0;
+  // The angle at a sub-list's centroid between a query and a neighbor rarely
+  // has a lower squared sine.
+  float min_squared_sine = 0;
+  // A sub-list's bound applies only above this distance, because near
+  // duplicates of a query have smaller angles.
+  float min_bound = 0;
 };
 
 constexpr size_t GetRecordByteCount(size_t dimension) {

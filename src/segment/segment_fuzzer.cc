@@ -50,7 +50,7 @@ void RunFuzzInput(std::string_view input) {
   const auto segment = OpenSegment(RecomputeChecksums(input), GetModel());
   if (!segment.ok()) return;
   for (const RowId id : GetRows().ids) {
-    if (const auto position = (*segment)->FindRow(id)) {
+    if (const auto position = (*segment)->FindRow(id).value_or(std::nullopt)) {
       (*segment)->GetVector(*position).IgnoreError();
     }
   }

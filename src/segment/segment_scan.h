@@ -33,7 +33,7 @@ struct ScanQuery {
   std::span<const ListId> list_ids;
   // Receives the live rows. Candidates already in it tighten the threshold.
   TopK* result = nullptr;
-  // Incremented by the number of rows compared at any precision.
+  // Incremented by the number of rows in the probed lists.
   uint64_t scanned_row_count = 0;
 };
 

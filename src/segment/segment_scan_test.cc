@@ -1,6 +1,7 @@
 #include "segment/segment_scan.h"
 
 #include "base/test_support.h"
+#include "bench/catalog.h"
 #include "segment/test_support.h"
 
 namespace sivf {
@@ -28,19 +29,24 @@ double ComputeRecall(const Results& actual, const Results& expected) {
   return hit_count / (expected.size() * expected.front().size());
 }
 
-class ScanDistributionTest : public testing::TestWithParam<int> {
+// Takes a distribution, and whether most rows are in divided lists.
+class ScanDistributionTest
+    : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   // Runs `check` on segments of every metric and of several dimensions.
   void ForEachCollection(absl::FunctionRef<void()> check) {
-    const auto distribution = static_cast<Distribution>(GetParam());
-    for (const size_t dimension : {1, 2, 3, 8, 32, 100, 128, 300}) {
+    const auto distribution =
+        static_cast<Distribution>(std::get<int>(GetParam()));
+    const size_t list_count = std::get<bool>(GetParam()) ? 2 : 40;
+    for (const size_t dimension : {1, 2, 4, 8, 32, 100, 128, 300}) {
       rows_ = GenerateBatch(distribution, 3000, dimension, 1);
       queries_ = GenerateBatch(distribution, 20, dimension, 2);
       for (const Metric metric : kAllMetrics) {
         SCOPED_TRACE(absl::StrFormat("dimension=%d metric=%s", dimension,
                                      GetMetricName(metric)));
         metric_ = metric;
-        segments_ = BuildSegments(MakeModel(metric, rows_, 12), rows_, 3);
+        segments_ =
+            BuildSegments(MakeModel(metric, rows_, list_count), rows_, 3);
         check();
       }
     }
@@ -114,14 +120,54 @@ TEST_P(ScanDistributionTest, KeepsEqualCandidatesHoweverTheWorkIsDivided) {
     divided.segments_per_call = 2;
     std::ranges::reverse(segments_);
     EXPECT_EQ(divided.Run(segments_, queries).value(), expected);
-    const auto merged = BuildSegments(MakeModel(metric_, rows_, 12), rows_, 1);
-    EXPECT_EQ(search_.Run(merged, queries).value(), expected);
+    // Any key that admits k rows leaves the result unchanged.
+    for (const std::vector<Candidate>& result : expected) {
+      divided.max_keys.push_back(result.back().key);
+    }
+    EXPECT_EQ(divided.Run(segments_, queries).value(), expected);
   });
+}
+
+TEST(SegmentScanTest, KeepsEqualCandidatesWhenShortListsAreMerged) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 250, 100, 1);
+  for (const Metric metric : kAllMetrics) {
+    const ModelPointer model = MakeModel(metric, rows, 3);
+    TestSearch search;
+    EXPECT_EQ(
+        search.Run(BuildSegments(model, rows, 1), rows.GetVectors()).value(),
+        search.Run(BuildSegments(model, rows, 4), rows.GetVectors()).value());
+  }
+}
+
+// Of the 3 segments, only the first has divided lists.
+TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
+  const Catalog catalog(/*dimension=*/96, /*seed=*/3);
+  const RowBatch rows = catalog.GenerateRows(0, 20600);
+  const RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 200);
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    const ModelPointer model = MakeModel(metric, rows, 4);
+    auto segments = BuildSegments(model, catalog.GenerateRows(0, 20000), 1);
+    for (const RowId first_id : {20000, 20300}) {
+      segments.push_back(
+          BuildSegments(model, catalog.GenerateRows(first_id, 300), 1).front());
+    }
+    ASSERT_NE(segments.front()->FindSubLists(0), nullptr);
+    TestSearch search;
+    for (const size_t k : {1, 10, 1000}) {
+      search.k = k;
+      EXPECT_GE(
+          ComputeRecall(search.Run(segments, queries.GetVectors()).value(),
+                        SearchAllByBruteForce(metric, queries, rows, k)),
+          0.98)
+          << "k=" << k;
+    }
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(
     AllDistributions, ScanDistributionTest,
-    testing::Range(0, static_cast<int>(Distribution::kCount)));
+    testing::Combine(testing::Range(0, static_cast<int>(Distribution::kCount)),
+                     testing::Bool()));
 
 // Exceeds the limits on queries per batch and visit, runs and survivors.
 TEST(SegmentScanTest, KeepsEqualCandidatesPastTheScratchLimits) {

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/temporary_directory.h"
 #include "base/test_support.h"
 #include "segment/test_support.h"
 
@@ -44,9 +45,9 @@ absl::Status ReadEverything(std::string_view bytes, const ModelPointer& model) {
   for (RowPosition position = 0; position < segment->GetRowCount();
        ++position) {
     SIVF_RETURN_IF_ERROR(segment->GetVector(position).status());
-    if (segment->FindRow(segment->GetRowId(position)) != position) {
-      return absl::DataLossError("ID index is wrong");
-    }
+    SIVF_ASSIGN_OR_RETURN(const RowId id, segment->GetRowId(position));
+    SIVF_ASSIGN_OR_RETURN(const auto found, segment->FindRow(id));
+    if (found != position) return absl::DataLossError("ID index is wrong");
   }
   return TestSearch()
       .Run({&segment, 1}, model->GetCentroids().GetRows(0, 1))
@@ -63,10 +64,11 @@ TEST(SegmentTest, StoresEveryRowInItsList) {
       const std::vector<ListId> lists = model->AssignLists(rows.GetVectors());
       ASSERT_EQ(segment->GetRowCount(), 600);
       EXPECT_EQ(segment->GetListBegin(100), 600);
-      EXPECT_FALSE(segment->FindRow(0).has_value());
+      EXPECT_FALSE(segment->FindRow(0).value().has_value());
       for (size_t i = 0; i < rows.ids.size(); ++i) {
-        EXPECT_FALSE(segment->FindRow(rows.ids[i] - 1).has_value());
-        const RowPosition position = segment->FindRow(rows.ids[i]).value();
+        EXPECT_FALSE(segment->FindRow(rows.ids[i] - 1).value().has_value());
+        const RowPosition position =
+            segment->FindRow(rows.ids[i]).value().value();
         EXPECT_GE(position, segment->GetListBegin(lists[i]));
         EXPECT_LT(position, segment->GetListBegin(lists[i] + 1));
         ASSERT_EQ(ViewAsBytes(segment->GetVector(position).value()),
@@ -184,7 +186,7 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
   expect_error([](Envelope& e) { e.header.row_count = 0; }, "0 rows");
   expect_error([](Envelope& e) { e.header.row_count = 41; }, "41 rows");
   expect_error([](Envelope& e) { e.header.section_count = ~0U; }, "at least");
-  for (size_t i = 0; i < 6; ++i) {
+  for (size_t i = 0; i < 5; ++i) {
     expect_error([i](Envelope& e) { e.entries[i].kind = {}; }, "missing");
     expect_error([i](Envelope& e) { e.entries[i].offset += 4; }, "aligned");
     expect_error([i](Envelope& e) { e.entries[i].offset = -64; }, "within");
@@ -197,12 +199,81 @@ TEST_F(SegmentCorruptionTest, RejectsChangedIndexesWithValidChecksums) {
   std::mt19937 random(1);
   for (int trial = 0; trial < 300; ++trial) {
     Envelope envelope(bytes_);
-    SectionEntry& entry = envelope.entries[2 + trial % 3];
+    SectionEntry& entry = envelope.entries[1 + trial % 3];
     char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
     section[random() % entry.byte_count] ^= static_cast<char>(128);
     entry.checksum = ComputeCrc32c({section, entry.byte_count});
     EXPECT_THAT(ReadEverything(envelope.Serialize(), model_),
                 IsError(kDataLoss, ""));
+  }
+}
+
+TEST(SegmentTest, NeverMisreportsIdsThatChangeAfterOpening) {
+  RowBatch rows = GenerateBatch(Distribution::kNormal, 320, 4, 1);
+  for (RowId& id : rows.ids) id *= 2;
+  const ModelPointer model = MakeModel(Metric::kL2, rows, 7);
+  const std::string bytes = WriteSegmentFile(*model, rows).bytes;
+  const SegmentPointer intact = OpenSegment(bytes, model).value();
+  const std::vector<SectionEntry> entries = Envelope(bytes).entries;
+  // Only a real file's mapping shows later writes.
+  const TemporaryDirectory directory;
+  const std::unique_ptr<File> file =
+      GetPosixFileSystem()
+          .OpenFile(directory.GetPath() / "segment",
+                    FileSystem::OpenMode::kCreate)
+          .value();
+  // The row IDs and their index.
+  for (size_t offset = entries[1].offset;
+       offset < entries[2].offset + entries[2].byte_count; offset += 97) {
+    ASSERT_OK(file->WriteAt(0, bytes));
+    const SegmentPointer segment = Segment::Open(*file, model).value();
+    ASSERT_OK(file->WriteAt(offset, std::string(1, ~bytes[offset])));
+    size_t error_count = 0;
+    for (RowId id = 0; id <= 2 * rows.ids.size(); ++id) {
+      const auto position = segment->FindRow(id);
+      error_count += absl::IsDataLoss(position.status()) ? 1 : 0;
+      if (position.ok()) ASSERT_EQ(*position, intact->FindRow(id).value());
+    }
+    EXPECT_GT(error_count, 0) << "offset=" << offset;
+    const absl::Status status =
+        segment->VisitRowIds([&](RowPosition position, RowId id) {
+          EXPECT_EQ(id, intact->GetRowId(position).value());
+        });
+    EXPECT_EQ(status.ok(), offset >= entries[2].offset) << "offset=" << offset;
+  }
+}
+
+TEST(SegmentTest, RejectsMalformedSubListsWithValidChecksums) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 400, 8, 1);
+  const ModelPointer model = MakeModel(Metric::kL2, rows, 1);
+  const std::string bytes = WriteSegmentFile(*model, rows).bytes;
+  // Changes a word of a section; a negative index counts from its end.
+  const auto expect_error = [&](SectionKind kind, int index, uint32_t value) {
+    Envelope envelope(bytes);
+    SectionEntry& entry =
+        *std::ranges::find(envelope.entries, kind, &SectionEntry::kind);
+    char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
+    std::memcpy(
+        section + (entry.byte_count + index * sizeof(value)) % entry.byte_count,
+        &value, sizeof(value));
+    entry.checksum = ComputeCrc32c({section, entry.byte_count});
+    EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
+                IsError(kDataLoss, "sub-lists"));
+  };
+  for (const uint32_t value : {1U, 401U, UINT32_MAX}) {
+    expect_error(SectionKind::kDividedLists, 0, value);
+    expect_error(SectionKind::kDividedLists, 1, value - 1);
+    expect_error(SectionKind::kSubLists, -1, value);
+    expect_error(SectionKind::kSubLists, -2, value);
+  }
+}
+
+TEST(SegmentTest, KeepsAtMost48BytesPerRowResidentAt128Dimensions) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 20000, 128, 1);
+  for (const size_t list_count : {4, 50, 2600}) {
+    const auto segments =
+        BuildSegments(MakeModel(Metric::kL2, rows, list_count), rows, 1);
+    EXPECT_LE(segments.front()->GetResidentByteCount(), 48 * rows.ids.size());
   }
 }
 

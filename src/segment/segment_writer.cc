@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -9,8 +10,7 @@
 #include "attributes/columns.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
-#include "kernels/prefetch.h"
-#include "segment/quantizer.h"
+#include "segment/list_encoder.h"
 #include "segment/resident_buffer.h"
 #include "segment/segment_format.h"
 
@@ -18,19 +18,25 @@ namespace sivf {
 namespace {
 
 constexpr size_t kRowsPerAssignmentTask = 2048;
-constexpr size_t kRowsPerEncodingTask = 256;
+constexpr size_t kRowsPerEncodingTask = 16384;
+constexpr size_t kRowsPerCopyingTask = 256;
 // Bounds the buffer of records.
 constexpr size_t kWriteByteCount = size_t{8} << 20;
 // Rows are read in list order, which is random in the input.
 constexpr size_t kPrefetchRowCount = 8;
-constexpr uint32_t kRequiredSectionCount = 6;
+constexpr uint32_t kRequiredSectionCount = 8;
 
-// The order of the kept rows in the file: by (list ID, row ID).
+// The order of the kept rows in the file: by (list ID, sub-list, row ID).
 struct RowLayout {
   std::vector<uint32_t> input_indexes;  // By position.
-  std::vector<RowId> row_ids;           // By position.
-  std::vector<RowPosition> id_index;
   std::vector<ListEntry> lists;
+};
+
+struct EncodedLists {
+  std::vector<uint32_t> codes;
+  std::vector<uint64_t> refinements;
+  std::vector<DividedListEntry> divided_lists;
+  std::vector<uint32_t> sub_list_words;
 };
 
 // Appends to a file and maintains its checksum and section table.
@@ -114,9 +120,9 @@ std::vector<uint32_t> SelectKeptRows(std::span<const RowId> ids) {
   return indexes;
 }
 
-RowLayout ComputeLayout(std::span<const RowId> ids,
+// Returns the order by (list ID, row ID).
+RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
                         std::span<const ListId> list_ids, size_t list_count) {
-  const std::vector<uint32_t> kept_indexes = SelectKeptRows(ids);
   // First the size of each list, then its next free position.
   std::vector<RowPosition> cursors(list_count);
   for (const uint32_t index : kept_indexes) {
@@ -131,116 +137,120 @@ RowLayout ComputeLayout(std::span<const RowId> ids,
     layout.lists.push_back({list_id, end});
   }
   layout.input_indexes.resize(end);
-  layout.row_ids.resize(end);
-  layout.id_index.reserve(end);
   for (const uint32_t index : kept_indexes) {
-    const RowPosition position = cursors[list_ids[index]]++;
-    layout.input_indexes[position] = index;
-    layout.row_ids[position] = ids[index];
-    layout.id_index.push_back(position);
+    layout.input_indexes[cursors[list_ids[index]]++] = index;
   }
   return layout;
 }
 
-// Produces the records and codes of the rows in `layout`.
-class RowEncoder {
- public:
-  RowEncoder(const RoutingModel& model, MatrixView rows,
-             const RowLayout& layout)
-      : model_(model),
-        rows_(rows),
-        layout_(layout),
-        codes_(layout.row_ids.size() * GetCodeWordCount(rows.dimension)),
-        refinements_(layout.row_ids.size() *
-                     GetRefinementWordCount(rows.dimension)) {}
+// Also sorts the rows of each list by sub-list.
+EncodedLists EncodeLists(const RoutingModel& model, MatrixView rows,
+                         Executor& executor, RowLayout& layout) {
+  const size_t row_count = layout.input_indexes.size();
+  const size_t code_word_count = GetCodeWordCount(rows.dimension);
+  const size_t refinement_word_count = GetRefinementWordCount(rows.dimension);
+  EncodedLists encoded;
+  encoded.codes.resize(row_count * code_word_count);
+  encoded.refinements.resize(row_count * refinement_word_count);
+  const std::span<const ListEntry> lists = layout.lists;
+  std::vector<std::optional<DividedList>> divided_lists(lists.size());
+  // A task takes the lists whose last row is in its range.
+  ForEachRange(
+      executor, row_count, kRowsPerEncodingTask,
+      [&](size_t first, size_t last) {
+        ListEncoder encoder(model, rows);
+        for (size_t i =
+                 std::ranges::upper_bound(lists, first, {}, &ListEntry::end) -
+                 lists.begin();
+             i < lists.size() && lists[i].end <= last; ++i) {
+          const size_t begin = i == 0 ? 0 : lists[i - 1].end;
+          divided_lists[i] = encoder.EncodeList(
+              {.list_id = lists[i].list_id,
+               .input_indexes = {&layout.input_indexes[begin],
+                                 lists[i].end - begin},
+               .codes = &encoded.codes[begin * code_word_count],
+               .refinements =
+                   &encoded.refinements[begin * refinement_word_count]});
+        }
+      });
+  for (const std::optional<DividedList>& divided : divided_lists) {
+    if (!divided.has_value()) continue;
+    encoded.divided_lists.push_back(divided->entry);
+    encoded.sub_list_words.insert(encoded.sub_list_words.end(),
+                                  divided->table_words.begin(),
+                                  divided->table_words.end());
+  }
+  return encoded;
+}
 
-  // Appends the section of records, and computes the codes meanwhile. Writes
-  // end at multiples of the huge page size, so the page cache can use huge
-  // pages.
-  absl::Status WriteRecords(Executor& executor, SectionWriter& writer) {
-    const size_t row_count = layout_.row_ids.size();
-    const size_t record_byte_count = GetRecordByteCount(rows_.dimension);
-    SIVF_RETURN_IF_ERROR(writer.BeginSection(SectionKind::kRecords, 0,
-                                             row_count * record_byte_count));
-    const size_t rows_per_write = kWriteByteCount / record_byte_count;
-    std::string records;
-    for (size_t first = 0; first < row_count; first += rows_per_write) {
-      const size_t count = std::min(rows_per_write, row_count - first);
-      const size_t offset = records.size();
-      records.resize(offset + count * record_byte_count);
-      ForEachRange(executor, count, kRowsPerEncodingTask,
-                   [&](size_t begin, size_t end) {
-                     CopyRecords(first + begin, first + end,
-                                 &records[offset + begin * record_byte_count]);
-                     EncodeRows(first + begin, first + end);
-                   });
-      const size_t excess =
-          std::min(records.size(), (writer.GetByteCount() + records.size()) %
-                                       kHugePageByteCount);
-      const size_t byte_count = records.size() - excess;
-      SIVF_RETURN_IF_ERROR(writer.AppendBytes({records.data(), byte_count}));
-      records.erase(0, byte_count);
+void CopyRecords(const RowBatch& rows, const RowLayout& layout,
+                 RowPosition begin, RowPosition end, char* output) {
+  const auto append = [&output](const auto& values) {
+    output = std::ranges::copy(ViewAsBytes(values), output).out;
+  };
+  const MatrixView vectors = rows.GetVectors();
+  for (RowPosition position = begin; position < end; ++position) {
+    if (position + kPrefetchRowCount < end) {
+      const uint32_t upcoming =
+          layout.input_indexes[position + kPrefetchRowCount];
+      PrefetchVector(vectors.GetRow(upcoming));
+      __builtin_prefetch(&rows.ids[upcoming]);
     }
-    return writer.AppendBytes(records);
+    const uint32_t index = layout.input_indexes[position];
+    append(std::array{rows.ids[index]});
+    append(vectors.GetRow(index));
+    append(std::array{ComputeRecordChecksum(position, rows.ids[index],
+                                            vectors.GetRow(index))});
   }
+}
 
-  std::string_view GetRefinements() const { return ViewAsBytes(refinements_); }
-  std::string_view GetCodes() const { return ViewAsBytes(codes_); }
-
- private:
-  std::span<const float> GetVector(RowPosition position) const {
-    return rows_.GetRow(layout_.input_indexes[position]);
+// Writes end at multiples of the huge page size, so the page cache can use huge
+// pages.
+absl::Status WriteRecords(const RowBatch& rows, const RowLayout& layout,
+                          Executor& executor, SectionWriter& writer) {
+  const size_t row_count = layout.input_indexes.size();
+  const size_t record_byte_count = GetRecordByteCount(rows.dimension);
+  SIVF_RETURN_IF_ERROR(writer.BeginSection(SectionKind::kRecords, 0,
+                                           row_count * record_byte_count));
+  const size_t rows_per_write = kWriteByteCount / record_byte_count;
+  std::string records;
+  for (size_t first = 0; first < row_count; first += rows_per_write) {
+    const size_t count = std::min(rows_per_write, row_count - first);
+    const size_t offset = records.size();
+    records.resize(offset + count * record_byte_count);
+    ForEachRange(executor, count, kRowsPerCopyingTask,
+                 [&](size_t begin, size_t end) {
+                   CopyRecords(rows, layout, first + begin, first + end,
+                               &records[offset + begin * record_byte_count]);
+                 });
+    const size_t excess =
+        std::min(records.size(),
+                 (writer.GetByteCount() + records.size()) % kHugePageByteCount);
+    const size_t byte_count = records.size() - excess;
+    SIVF_RETURN_IF_ERROR(writer.AppendBytes({records.data(), byte_count}));
+    records.erase(0, byte_count);
   }
+  return writer.AppendBytes(records);
+}
 
-  void CopyRecords(RowPosition begin, RowPosition end, char* output) const {
-    const auto append = [&output](const auto& values) {
-      output = std::ranges::copy(ViewAsBytes(values), output).out;
-    };
-    for (RowPosition position = begin; position < end; ++position) {
-      if (position + kPrefetchRowCount < end) {
-        const std::span<const float> upcoming =
-            GetVector(position + kPrefetchRowCount);
-        PrefetchBytes(upcoming.data(), upcoming.size_bytes());
-      }
-      const RowId id = layout_.row_ids[position];
-      const std::span<const float> vector = GetVector(position);
-      append(std::array{id});
-      append(vector);
-      append(std::array{ComputeRecordChecksum(position, id, vector)});
-    }
+// `kept_indexes` are the elements of `layout.input_indexes`, by ascending ID.
+absl::Status WriteRowIds(std::span<const RowId> ids,
+                         std::span<const uint32_t> kept_indexes,
+                         const RowLayout& layout, SectionWriter& writer) {
+  std::vector<RowId> row_ids(kept_indexes.size());
+  std::vector<RowPosition> positions(ids.size());  // By input index.
+  for (RowPosition position = 0; position < row_ids.size(); ++position) {
+    row_ids[position] = ids[layout.input_indexes[position]];
+    positions[layout.input_indexes[position]] = position;
   }
-
-  void EncodeRows(RowPosition begin, RowPosition end) {
-    const size_t word_count = GetCodeWordCount(rows_.dimension);
-    const size_t refinement_word_count =
-        GetRefinementWordCount(rows_.dimension);
-    Quantizer quantizer;
-    auto list =
-        std::ranges::upper_bound(layout_.lists, begin, {}, &ListEntry::end);
-    for (RowPosition position = begin; position < end; ++list) {
-      const RowPosition list_begin =
-          list == layout_.lists.begin() ? 0 : std::prev(list)->end;
-      quantizer.SetCentroid(model_.GetMetric(),
-                            model_.GetCentroids().GetRow(list->list_id));
-      for (; position < std::min(end, list->end); ++position) {
-        const size_t lane = (position - list_begin) % kCodeBlockRowCount;
-        const size_t block_begin = position - lane;
-        quantizer.EncodeRow(
-            GetVector(position), &codes_[block_begin * word_count + lane],
-            std::min(kCodeBlockRowCount, list->end - block_begin),
-            std::span(refinements_)
-                .subspan(position * refinement_word_count,
-                         refinement_word_count));
-      }
-    }
-  }
-
-  const RoutingModel& model_;
-  const MatrixView rows_;
-  const RowLayout& layout_;
-  std::vector<uint32_t> codes_;
-  std::vector<uint64_t> refinements_;
-};
+  std::vector<RowPosition> id_index;
+  id_index.reserve(kept_indexes.size());
+  for (const uint32_t index : kept_indexes)
+    id_index.push_back(positions[index]);
+  SIVF_RETURN_IF_ERROR(
+      writer.AppendSection(SectionKind::kRowIds, ViewAsBytes(row_ids)));
+  return writer.AppendSection(SectionKind::kIdIndex, ViewAsBytes(id_index));
+}
 
 std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
   if (rows.attribute_records.empty()) return {};
@@ -256,7 +266,7 @@ SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
                          bool has_attributes) {
   SegmentHeader header = {
       .section_count = kRequiredSectionCount + (has_attributes ? 1 : 0),
-      .row_count = layout.row_ids.size(),
+      .row_count = layout.input_indexes.size(),
       .dimension = static_cast<uint32_t>(model.GetDimension()),
       .centroid_checksum = ComputeCentroidChecksum(model, layout.lists),
   };
@@ -281,21 +291,26 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
     list_ids = assigned_list_ids;
   }
   SIVF_CHECK(list_ids.size() == rows.ids.size());
-  const RowLayout layout =
-      ComputeLayout(rows.ids, list_ids, model.GetListCount());
+  const std::vector<uint32_t> kept_indexes = SelectKeptRows(rows.ids);
+  RowLayout layout =
+      ComputeLayout(kept_indexes, list_ids, model.GetListCount());
+  const EncodedLists encoded =
+      EncodeLists(model, rows.GetVectors(), executor, layout);
 
   const std::string attributes = SerializeAttributes(rows, layout);
   const std::array header = {MakeHeader(model, layout, !attributes.empty())};
   SectionWriter writer(file);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
-  RowEncoder encoder(model, rows.GetVectors(), layout);
-  SIVF_RETURN_IF_ERROR(encoder.WriteRecords(executor, writer));
+  SIVF_RETURN_IF_ERROR(WriteRecords(rows, layout, executor, writer));
+  SIVF_RETURN_IF_ERROR(WriteRowIds(rows.ids, kept_indexes, layout, writer));
   for (const auto& [kind, bytes] :
-       {std::pair(SectionKind::kCodes, encoder.GetCodes()),
-        std::pair(SectionKind::kLists, ViewAsBytes(layout.lists)),
-        std::pair(SectionKind::kRowIds, ViewAsBytes(layout.row_ids)),
-        std::pair(SectionKind::kIdIndex, ViewAsBytes(layout.id_index)),
-        std::pair(SectionKind::kRefinements, encoder.GetRefinements())}) {
+       {std::pair(SectionKind::kLists, ViewAsBytes(layout.lists)),
+        std::pair(SectionKind::kCodes, ViewAsBytes(encoded.codes)),
+        std::pair(SectionKind::kRefinements, ViewAsBytes(encoded.refinements)),
+        std::pair(SectionKind::kDividedLists,
+                  ViewAsBytes(encoded.divided_lists)),
+        std::pair(SectionKind::kSubLists,
+                  ViewAsBytes(encoded.sub_list_words))}) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));
   }
   if (!attributes.empty()) {
@@ -306,9 +321,9 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   return SegmentSummary{
       .byte_count = writer.GetByteCount(),
       .checksum = writer.GetChecksum(),
-      .row_count = layout.row_ids.size(),
-      .min_row_id = layout.row_ids[layout.id_index.front()],
-      .max_row_id = layout.row_ids[layout.id_index.back()],
+      .row_count = kept_indexes.size(),
+      .min_row_id = rows.ids[kept_indexes.front()],
+      .max_row_id = rows.ids[kept_indexes.back()],
       .list_begin = layout.lists.front().list_id,
       .list_end = layout.lists.back().list_id + 1,
   };

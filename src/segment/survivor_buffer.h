@@ -14,21 +14,25 @@ class SurvivorBuffer {
  public:
   size_t GetSize() const { return size_; }
   float GetLowerBound(size_t index) const { return lower_bounds_[index]; }
+  // Returns a slot of a CodeScan until the row is refined, and then its index
+  // in the ScannedSegments.
   uint32_t GetRowIndex(size_t index) const { return row_indexes_[index]; }
 
-  void SetLowerBound(size_t index, float bound) {
+  void SetRow(size_t index, float bound, uint32_t row_index) {
     lower_bounds_[index] = bound;
+    row_indexes_[index] = row_index;
   }
   void Clear() { size_ = 0; }
 
   // Returns a scan of `block_count` blocks that writes to the end of the
   // buffer. FinishScan adds its rows.
   CodeScan BeginScan(const CodeQuery& query, float threshold,
-                     size_t block_count) {
+                     uint32_t first_slot, size_t block_count) {
     Reserve(size_ + block_count * kCodeBlockRowCount);
-    return {&query, threshold, &lower_bounds_[size_], &row_indexes_[size_]};
+    return {&query, threshold, first_slot, &lower_bounds_[size_],
+            &row_indexes_[size_]};
   }
-  void FinishScan(const CodeScan& scan) { size_ += scan.row_count; }
+  void FinishScan(size_t row_count) { size_ += row_count; }
 
   // Adds the rows of `source` whose bound is at most `threshold`.
   void AddPassingRows(const SurvivorBuffer& source, float threshold);

@@ -86,7 +86,7 @@ inline std::vector<SegmentPointer> BuildSegments(const ModelPointer& model,
 struct TestSearch : RowFilter {
   bool IsLive(size_t segment_index, RowPosition position,
               RowId id) const override {
-    SIVF_CHECK(call_segments[segment_index]->GetRowId(position) == id);
+    SIVF_CHECK(call_segments[segment_index]->GetRowId(position).value() == id);
     return is_live(id);
   }
 
@@ -96,6 +96,7 @@ struct TestSearch : RowFilter {
     const size_t list_count = std::min(probe_count, model.GetListCount());
     const std::vector<ListId> list_ids = model.SelectLists(vectors, list_count);
     std::vector<TopK> tops(vectors.GetRowCount(), TopK(k));
+    for (size_t i = 0; i < max_keys.size(); ++i) tops[i] = TopK(k, max_keys[i]);
     std::vector<ScanQuery> queries;
     for (size_t i = 0; i < tops.size(); ++i) {
       queries.push_back(
@@ -125,6 +126,7 @@ struct TestSearch : RowFilter {
   size_t k = 50;
   Precision precision = Precision::kQuantized;
   size_t probe_count = SIZE_MAX;
+  std::vector<double> max_keys;  // By query, or empty.
   size_t queries_per_call = SIZE_MAX;
   size_t segments_per_call = SIZE_MAX;
   std::function<bool(RowId)> is_live = [](RowId) { return true; };

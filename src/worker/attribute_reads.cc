@@ -37,8 +37,9 @@ Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
         co_await slice.BeginStep(read.segments.size() * kRowSearchBytes));
     std::string& record = *results.add_attribute_records();
     for (const LiveSegment& live : read.segments) {
-      const std::optional<RowPosition> position =
-          live.segment->FindRow(candidate.id);
+      const auto found = live.segment->FindRow(candidate.id);
+      if (!found.ok()) co_return read.ReportCorruption(live, found.status());
+      const std::optional<RowPosition> position = *found;
       if (position &&
           live.IsLive(read.snapshot.changes, *position, candidate.id)) {
         record = live.segment->GetAttributes().GetRecord(*position);

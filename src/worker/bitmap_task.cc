@@ -82,6 +82,7 @@ class BitmapBuilder {
     LiveSegment live;
     uint32_t first_overriding_segment = 0;
     DeleteBitmap dead_rows{0};
+    absl::Status status;  // Of reading its IDs.
   };
 
   // RunConcurrently starts the calls in order, so the response is ordered.
@@ -104,8 +105,12 @@ class BitmapBuilder {
     SIVF_CO_ASSIGN_OR_RETURN(target.live,
                              co_await task_.context.cache.LoadSegment(
                                  *info, *snapshot_.manifest, throttle_));
-    target.dead_rows = co_await task_.RunInBackground(
+    auto dead_rows = co_await task_.RunInBackground(
         [&] { return target.live.FindDeadRows(snapshot_.changes); });
+    if (!dead_rows.ok()) {
+      co_return task_.ReportCorruption(target.live, dead_rows.status());
+    }
+    target.dead_rows = *std::move(dead_rows);
     co_return absl::OkStatus();
   }
 
@@ -167,19 +172,18 @@ class BitmapBuilder {
   }
 
   void ApplyBatch(const OverridingIds& batch) {
-    ParallelFor(task_.context.node.background_executor, targets_.size(),
-                [&](size_t index) {
-                  Target& target = targets_[index];
-                  if (!batch.GetRange().Overlaps(*target.live.info)) return;
-                  const Segment& segment = *target.live.segment;
-                  for (RowPosition row = 0; row < segment.GetRowCount();
-                       ++row) {
-                    if (batch.Overrides(segment.GetRowId(row),
-                                        target.first_overriding_segment)) {
-                      target.dead_rows.MarkDeleted(row);
-                    }
-                  }
-                });
+    ParallelFor(
+        task_.context.node.background_executor, targets_.size(),
+        [&](size_t index) {
+          Target& target = targets_[index];
+          if (!batch.GetRange().Overlaps(*target.live.info)) return;
+          target.status.Update(
+              target.live.segment->VisitRowIds([&](RowPosition row, RowId id) {
+                if (batch.Overrides(id, target.first_overriding_segment)) {
+                  target.dead_rows.MarkDeleted(row);
+                }
+              }));
+        });
     std::erase_if(visible_tail_ids_, [&](RowId id) {
       const bool is_hidden = batch.Overrides(id, /*first_segment_index=*/0);
       if (is_hidden) response_.add_hidden_tail_ids(id);
@@ -189,6 +193,9 @@ class BitmapBuilder {
 
   Task<absl::Status> WriteBitmap(const Target& target,
                                  proto::SegmentInfo& result) {
+    if (!target.status.ok()) {
+      co_return task_.ReportCorruption(target.live, target.status);
+    }
     const auto& old_bitmap = target.live.bitmap;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
     if (result.deleted_row_count() ==

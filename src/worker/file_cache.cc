@@ -53,8 +53,9 @@ absl::StatusOr<std::shared_ptr<const Segment>> OpenSegment(
     std::shared_ptr<const RoutingModel> model) {
   SIVF_ASSIGN_OR_RETURN(std::shared_ptr<const Segment> segment,
                         Segment::Open(file, std::move(model)));
-  if (!segment->FindRow(info.min_row_id()) ||
-      !segment->FindRow(info.max_row_id())) {
+  SIVF_ASSIGN_OR_RETURN(const auto first, segment->FindRow(info.min_row_id()));
+  SIVF_ASSIGN_OR_RETURN(const auto last, segment->FindRow(info.max_row_id()));
+  if (!first.has_value() || !last.has_value()) {
     return absl::DataLossError(
         absl::StrFormat("the segment lacks min_row_id %d or max_row_id %d",
                         info.min_row_id(), info.max_row_id()));

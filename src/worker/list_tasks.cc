@@ -15,11 +15,12 @@ uint32_t GetPartitionIndex(RowId id, uint32_t partition_count) {
          kHalfBitCount;
 }
 
-void AddLiveListRowCounts(const LiveSegment& live,
-                          const ChangeSnapshot& changes,
-                          proto::CountListRowsResponse& response) {
+absl::Status AddLiveListRowCounts(const LiveSegment& live,
+                                  const ChangeSnapshot& changes,
+                                  proto::CountListRowsResponse& response) {
   const Segment& segment = *live.segment;
-  const DeleteBitmap dead_rows = live.FindDeadRows(changes);
+  SIVF_ASSIGN_OR_RETURN(const DeleteBitmap dead_rows,
+                        live.FindDeadRows(changes));
   for (ListId list_id = live.info->list_begin();
        list_id < live.info->list_end(); ++list_id) {
     const RowPosition end = segment.GetListBegin(list_id + 1);
@@ -29,6 +30,7 @@ void AddLiveListRowCounts(const LiveSegment& live,
     }
     response.set_list_row_counts(static_cast<int>(list_id), row_count);
   }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -79,8 +81,9 @@ Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
     }
     SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live,
                              task.context.cache.GetLoadedSegment(*info));
-    co_await task.RunInBackground(
-        [&] { AddLiveListRowCounts(live, snapshot.changes, response); });
+    const absl::Status status = co_await task.RunInBackground(
+        [&] { return AddLiveListRowCounts(live, snapshot.changes, response); });
+    if (!status.ok()) co_return task.ReportCorruption(live, status);
   }
   co_return response;
 }

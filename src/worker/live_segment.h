@@ -25,13 +25,15 @@ struct LiveSegment {
     return info->min_row_id() <= id && id <= info->max_row_id();
   }
 
-  // Returns the rows that are not live.
-  DeleteBitmap FindDeadRows(const ChangeSnapshot& changes) const;
+  // Returns the rows that are not live. This and the next return DataLoss if
+  // the IDs of the segment are corrupt.
+  absl::StatusOr<DeleteBitmap> FindDeadRows(
+      const ChangeSnapshot& changes) const;
 
   // Marks the rows whose ID changed after `index`, which is at least the base
   // index.
-  void MarkChangedRows(const ChangeSnapshot& changes, LogIndex index,
-                       DeleteBitmap& dead_rows) const;
+  absl::Status MarkChangedRows(const ChangeSnapshot& changes, LogIndex index,
+                               DeleteBitmap& dead_rows) const;
 
   const proto::SegmentInfo* info = nullptr;
   std::shared_ptr<const Segment> segment;

@@ -31,7 +31,7 @@ bool RowCounter::DeadRows::CanExtendTo(const proto::SegmentInfo& info,
 }
 
 Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
-    const ReadOperation& read) {
+    ReadOperation& read) {
   std::erase_if(cached_dead_rows_, [&](const auto& entry) {
     return FindSegment(*read.snapshot.manifest, entry.first) == nullptr;
   });
@@ -56,7 +56,7 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
 }
 
 Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
-    const ReadOperation& read,
+    ReadOperation& read,
     std::vector<std::shared_ptr<const DeadRows>>& dead_rows) {
   const Snapshot& snapshot = read.snapshot;
   proto::RowCounts counts;
@@ -72,12 +72,15 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
         std::min(change_count, info.row_count()) * kIdLookupBytes +
         segment.segment->GetModel().GetListCount() * sizeof(uint64_t)));
     if (!known || change_count > 0) {
-      DeleteBitmap rows =
+      absl::StatusOr<DeleteBitmap> rows =
           known ? known->rows : segment.FindDeadRows(snapshot.changes);
-      if (known) segment.MarkChangedRows(snapshot.changes, known_index, rows);
-      known = std::make_shared<const DeadRows>(GetFileKey(info.delete_bitmap()),
-                                               info.base_index(),
-                                               snapshot.index, std::move(rows));
+      const absl::Status status =
+          known ? segment.MarkChangedRows(snapshot.changes, known_index, *rows)
+                : rows.status();
+      if (!status.ok()) co_return read.ReportCorruption(segment, status);
+      known = std::make_shared<const DeadRows>(
+          GetFileKey(info.delete_bitmap()), info.base_index(), snapshot.index,
+          *std::move(rows));
     }
     counts.add_live_row_counts(info.row_count() -
                                known->rows.GetDeletedCount());

@@ -15,7 +15,7 @@ namespace sivf {
 // Use it on the event loop.
 class RowCounter {
  public:
-  Task<absl::StatusOr<proto::RowCounts>> CountRows(const ReadOperation& read);
+  Task<absl::StatusOr<proto::RowCounts>> CountRows(ReadOperation& read);
 
  private:
   // The rows of a segment that are not live at `snapshot_index`.
@@ -31,7 +31,7 @@ class RowCounter {
   // Brings each of `dead_rows`, which may be null, to the snapshot of `read`.
   // Runs on the query executor.
   static Task<absl::StatusOr<proto::RowCounts>> UpdateAndCount(
-      const ReadOperation& read,
+      ReadOperation& read,
       std::vector<std::shared_ptr<const DeadRows>>& dead_rows);
 
   std::map<SegmentId, std::shared_ptr<const DeadRows>> cached_dead_rows_;

@@ -101,23 +101,23 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
                                             selection.begin();
                                    }) -
       list_ids.begin();
-  SIVF_RETURN_IF_ERROR(VisitPositions(selection, [&](RowPosition position) {
-    const RowId id = segment.GetRowId(position);
-    // Verifies the ID too, before it can make a live row appear dead.
-    std::span<const float> vector;
-    if (selection.columns() == Selection::ALL) {
-      SIVF_ASSIGN_OR_RETURN(vector, segment.GetVector(position));
-    }
-    if (!live.IsLive(changes, position, id)) return absl::OkStatus();
-    ++chunk.row_count;
-    if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
-    if (selection.columns() != Selection::ALL) return absl::OkStatus();
-    chunk.rows.AppendRow(id, vector,
-                         segment.GetAttributes().GetRecord(position));
-    while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
-    chunk.list_ids.push_back(list_id);
-    return absl::OkStatus();
-  }));
+  SIVF_RETURN_IF_ERROR(
+      VisitPositions(selection, [&](RowPosition position) -> absl::Status {
+        SIVF_ASSIGN_OR_RETURN(const RowId id, segment.GetRowId(position));
+        std::span<const float> vector;
+        if (selection.columns() == Selection::ALL) {
+          SIVF_ASSIGN_OR_RETURN(vector, segment.GetVector(position));
+        }
+        if (!live.IsLive(changes, position, id)) return absl::OkStatus();
+        ++chunk.row_count;
+        if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
+        if (selection.columns() != Selection::ALL) return absl::OkStatus();
+        chunk.rows.AppendRow(id, vector,
+                             segment.GetAttributes().GetRecord(position));
+        while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
+        chunk.list_ids.push_back(list_id);
+        return absl::OkStatus();
+      }));
   return chunk;
 }
 

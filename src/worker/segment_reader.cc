@@ -66,7 +66,9 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     SIVF_CO_RETURN_IF_ERROR(
         co_await slice.BeginStep(candidate_ids.size() * kRowSearchBytes));
     for (const RowId id : candidate_ids) {
-      const std::optional<RowPosition> position = live.segment->FindRow(id);
+      const auto found = live.segment->FindRow(id);
+      if (!found.ok()) co_return read.ReportCorruption(live, found.status());
+      const std::optional<RowPosition> position = *found;
       if (!position || !live.IsLive(read.snapshot.changes, *position, id)) {
         continue;
       }

@@ -21,6 +21,14 @@ struct TaskContext {
             [this] { return CheckCancellation(); }};
   }
 
+  // Records that `live` failed a checksum. Returns the error for the task,
+  // which can be retried after the repair.
+  absl::Status ReportCorruption(const LiveSegment& live,
+                                const absl::Status& error) const {
+    context.cache.ReportCorruption(live.info->file(), error);
+    return absl::UnavailableError(error.message());
+  }
+
   template <typename Function>
   Task<std::invoke_result_t<Function>> RunInBackground(
       Function function) const {

@@ -1,0 +1,183 @@
+// The engine's side of bench/compare_faiss.py: routing and scanning in one
+// process. Arrays are files of raw float32 or uint32 values.
+//
+// Usage: engine_benchmark generate DIMENSION SEED FIRST_ID ROW_COUNT OUTPUT
+//        engine_benchmark train METRIC DIMENSION ROWS CENTROIDS LIST_IDS LISTS
+//        engine_benchmark search METRIC DIMENSION ROWS CENTROIDS LIST_IDS
+//                                QUERIES DIRECTORY
+//
+// `train` writes CENTROIDS and LIST_IDS. `search` builds segments in DIRECTORY,
+// prints their resident bytes, and then answers each line of
+//   INSTRUCTION_SET FIRST_QUERY QUERY_COUNT BATCH_SIZE PROBE_COUNT K
+// with a line of the CPU seconds and the K row IDs of each query.
+
+#include <algorithm>
+#include <ctime>
+#include <iostream>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/thread_pool.h"
+#include "bench/catalog.h"
+#include "kernels/instruction_set.h"
+#include "routing/kmeans.h"
+#include "segment/benchmark_support.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kThreadCount = 8;
+constexpr size_t kRowsPerTask = 4096;
+constexpr size_t kTrainingRowsPerList = 64;
+constexpr size_t kRowsPerSegment = 500'000;
+
+using Arguments = std::span<const std::string>;
+
+template <typename T>
+class MappedArray {
+ public:
+  explicit MappedArray(const Path& path)
+      : mapping_(OpenFile(path, FileSystem::OpenMode::kRead)->Map().value()) {}
+
+  std::span<const T> GetValues() const {
+    const std::string_view bytes = mapping_->GetBytes();
+    return {reinterpret_cast<const T*>(bytes.data()), bytes.size() / sizeof(T)};
+  }
+
+ private:
+  std::unique_ptr<MappedFile> mapping_;
+};
+
+// Calls `body(begin, count)` for ranges that cover [0, `row_count`).
+void ForEachRowRange(size_t row_count,
+                     absl::FunctionRef<void(size_t, size_t)> body) {
+  ThreadPool pool("rows", kThreadCount);
+  ParallelFor(pool, (row_count + kRowsPerTask - 1) / kRowsPerTask,
+              [&](size_t task) {
+                const size_t begin = task * kRowsPerTask;
+                body(begin, std::min(kRowsPerTask, row_count - begin));
+              });
+}
+
+void GenerateRows(Arguments arguments) {
+  const Catalog catalog(std::stoul(arguments[0]), std::stoul(arguments[1]));
+  const RowId first_id = std::stoul(arguments[2]);
+  const auto file = OpenFile(arguments[4], FileSystem::OpenMode::kCreate);
+  ForEachRowRange(std::stoul(arguments[3]), [&](size_t begin, size_t count) {
+    const RowBatch rows = catalog.GenerateRows(first_id + begin, count);
+    SIVF_CHECK(file->WriteAt(begin * rows.dimension * sizeof(float),
+                             ViewAsBytes(rows.values))
+                   .ok());
+  });
+}
+
+void TrainModel(Arguments arguments) {
+  const MappedArray<float> values(arguments[2]);
+  const MatrixView rows = {values.GetValues(), std::stoul(arguments[1])};
+  const size_t list_count = std::stoul(arguments[5]);
+  ThreadPool pool("train", kThreadCount);
+  const auto model =
+      TrainRoutingModel(
+          ParseMetric(arguments[0]).value(),
+          rows.GetRows(0, std::min(rows.GetRowCount(),
+                                   kTrainingRowsPerList * list_count)),
+          list_count, /*seed=*/1, pool)
+          .value();
+  std::vector<ListId> list_ids(rows.GetRowCount());
+  ForEachRowRange(list_ids.size(), [&](size_t begin, size_t count) {
+    std::ranges::copy(model->AssignLists(rows.GetRows(begin, count)),
+                      &list_ids[begin]);
+  });
+  WriteFile(arguments[3], ViewAsBytes(model->GetCentroids().values));
+  WriteFile(arguments[4], ViewAsBytes(list_ids));
+}
+
+void SelectInstructionSet(std::string_view name) {
+  const std::vector<InstructionSet> sets = GetSupportedInstructionSets();
+  const auto set = std::ranges::find(sets, name, GetInstructionSetName);
+  SIVF_CHECK(set != sets.end());
+  SetInstructionSet(*set);
+}
+
+struct Search {
+  size_t batch_size = 0;
+  size_t probe_count = 0;
+  size_t k = 0;
+};
+
+// Returns `k` row IDs per query; -1 for a missing row.
+std::vector<int64_t> RunSearch(std::span<const Segment* const> segments,
+                               MatrixView queries, const Search& search) {
+  std::vector<int64_t> ids(queries.GetRowCount() * search.k, -1);
+  for (size_t first = 0; first < queries.GetRowCount();
+       first += search.batch_size) {
+    const MatrixView batch = queries.GetRows(
+        first, std::min(search.batch_size, queries.GetRowCount() - first));
+    std::vector<TopK> results(batch.GetRowCount(), TopK(search.k));
+    ScanAllRows(
+        segments, batch,
+        segments.front()->GetModel().SelectLists(batch, search.probe_count),
+        Precision::kQuantized, results);
+    for (size_t i = 0; i < results.size(); ++i) {
+      std::ranges::transform(std::move(results[i]).TakeSorted(),
+                             &ids[(first + i) * search.k], &Candidate::id);
+    }
+  }
+  return ids;
+}
+
+void AnswerSearches(Arguments arguments) {
+  const size_t dimension = std::stoul(arguments[1]);
+  const MappedArray<float> rows(arguments[2]);
+  const MappedArray<float> centroids(arguments[3]);
+  const MappedArray<ListId> list_ids(arguments[4]);
+  const MappedArray<float> queries(arguments[5]);
+  const auto model = RoutingModel::Create(ParseMetric(arguments[0]).value(),
+                                          {centroids.GetValues(), dimension})
+                         .value();
+  ThreadPool pool("build", kThreadCount);
+  const size_t segment_count =
+      (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
+  WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
+                  segment_count, pool, arguments[6]);
+  const SegmentSet segments(model, segment_count, arguments[6]);
+  std::cout << segments.GetResidentByteCount() << '\n' << std::flush;
+
+  std::string instruction_set;
+  size_t first = 0;
+  size_t count = 0;
+  Search search;
+  while (std::cin >> instruction_set >> first >> count >> search.batch_size >>
+         search.probe_count >> search.k) {
+    SelectInstructionSet(instruction_set);
+    const std::clock_t start = std::clock();
+    const std::vector<int64_t> ids = RunSearch(
+        segments.GetSegments(),
+        MatrixView{queries.GetValues(), dimension}.GetRows(first, count),
+        search);
+    std::cout << static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+    for (const int64_t id : ids) std::cout << ' ' << id;
+    std::cout << '\n' << std::flush;
+  }
+}
+
+}  // namespace
+}  // namespace sivf
+
+int main(int argc, char** argv) {
+  std::ios::sync_with_stdio(false);
+  const std::string command = argc > 1 ? argv[1] : "";
+  const std::vector<std::string> arguments(argv + std::min(argc, 2),
+                                           argv + argc);
+  if (command == "generate" && arguments.size() == 5) {
+    sivf::GenerateRows(arguments);
+  } else if (command == "train" && arguments.size() == 6) {
+    sivf::TrainModel(arguments);
+  } else if (command == "search" && arguments.size() == 7) {
+    sivf::AnswerSearches(arguments);
+  } else {
+    std::cerr << "run this program through bench/compare_faiss.py\n";
+    return 2;
+  }
+}

@@ -1,0 +1,157 @@
+#include "segment/probe_pipeline.h"
+
+#include <algorithm>
+
+#include "kernels/prefetch.h"
+
+namespace sivf {
+namespace {
+
+// Codes are prefetched one tile ahead.
+constexpr size_t kMaxTileByteCount = 20480;
+// The hardware prefetches the rest of a longer table.
+constexpr size_t kMaxPrefetchedTableByteCount = 16384;
+// Bounds the scratch memory of a long list.
+constexpr size_t kMaxUnrefinedRowCount = 8192;
+
+}  // namespace
+
+void ProbePipeline::ScanProbes(std::span<const Probe> probes,
+                               std::span<ScanQuery> queries,
+                               std::span<SurvivorBuffer> survivors) {
+  metric_ = segments_.GetModel().GetMetric();
+  centroids_ = segments_.GetModel().GetCentroids();
+  code_word_count_ = GetCodeWordCount(centroids_.dimension);
+  tile_block_count_ = std::clamp<size_t>(
+      kMaxTileByteCount /
+          (kCodeBlockRowCount * code_word_count_ * sizeof(uint32_t)),
+      1, kMaxScanBlockCount);
+  for (size_t i = 0; i < probes.size(); ++i) {
+    if (i + 1 < probes.size()) segments_.PrefetchRuns(probes[i + 1].list_id);
+    const uint32_t index = probes[i].query_index;
+    StartVisits(probes[i].list_id, queries[index], survivors[index]);
+  }
+  for (size_t i = 1; i < kStageCount; ++i) AdvanceVisits();
+}
+
+void ProbePipeline::StartVisits(ListId list_id, ScanQuery& query,
+                                SurvivorBuffer& survivors) {
+  query.scanned_row_count += segments_.FindRuns(list_id, runs_);
+  while (!runs_.empty()) {
+    Visit& visit = GetVisit(0);
+    visit.query = &query;
+    visit.survivors = &survivors;
+    visit.centroid = centroids_.GetRow(list_id);
+    PrefetchVector(visit.centroid);
+    PrefetchVector(query.vector);
+    visit.divided_runs.clear();
+    std::erase_if(runs_, [&](const ListRun& run) {
+      if (run.row_count < kMinDividedRowCount) return false;
+      const SubListTable* const table =
+          segments_.GetSegment(run.begin.segment_index).FindSubLists(list_id);
+      if (table == nullptr) return false;
+      visit.divided_runs.push_back({run.begin, table});
+      PrefetchBytes(table->GetWords().data(),
+                    std::min(table->GetWords().size_bytes(),
+                             kMaxPrefetchedTableByteCount));
+      return true;
+    });
+    // Only under kL2 do both kinds of runs have the same residuals.
+    visit.undivided_runs.clear();
+    if (metric_ == Metric::kL2 || visit.divided_runs.empty()) {
+      visit.undivided_runs.swap(runs_);
+    }
+    AdvanceVisits();
+  }
+}
+
+void ProbePipeline::AdvanceVisits() {
+  PlanBlocks(GetVisit(1));
+  ScanBlocks(GetVisit(2), GetVisit(1).GetBlocks());
+  RefineRows(GetVisit(3));
+  GetVisit(3).query = nullptr;
+  GetVisit(3).block_count = 0;
+  ++step_;
+}
+
+void ProbePipeline::PlanBlocks(Visit& visit) {
+  if (visit.query == nullptr) return;
+  const bool is_divided = !visit.divided_runs.empty();
+  quantizer_.SetCentroid(metric_, visit.centroid, is_divided);
+  quantizer_.PrepareQuery(visit.query->vector, is_divided, visit.prepared);
+  size_t capacity = kSplitBlockCount;
+  for (const ListRun& run : visit.undivided_runs) {
+    capacity += GetCodeBlockCount(run.row_count);
+  }
+  for (const DividedRun& run : visit.divided_runs) {
+    capacity +=
+        GetCodeBlockCount(run.table->GetEnds().back()) + run.table->GetSize();
+  }
+  if (visit.blocks.size() < capacity) visit.blocks.resize(capacity);
+  CodeBlock* output = visit.blocks.data();
+  for (const auto& [begin, row_count] : visit.undivided_runs) {
+    output = SplitIntoBlocks(
+        {segments_.GetSegment(begin.segment_index).GetCodes(begin.position),
+         row_count, segments_.GetRowIndex(begin),
+         visit.prepared.undivided_terms},
+        code_word_count_, output);
+  }
+  for (const DividedRun& run : visit.divided_runs) {
+    output = PlanSubLists(run, visit, output);
+  }
+  visit.block_count = output - visit.blocks.data();
+}
+
+CodeBlock* ProbePipeline::PlanSubLists(const DividedRun& run,
+                                       const Visit& visit, CodeBlock* output) {
+  const std::span<const uint32_t> selected = run.table->SelectSubLists(
+      visit.prepared.centroid_query, visit.query->result->GetK(),
+      GetBoundThreshold(*visit.query), scratch_);
+  const uint32_t* const codes = segments_.GetSegment(run.begin.segment_index)
+                                    .GetCodes(run.begin.position);
+  const uint32_t first_row_index = segments_.GetRowIndex(run.begin);
+  const std::span<const uint32_t> ends = run.table->GetEnds();
+  for (const uint32_t index : selected) {
+    const uint32_t begin = index == 0 ? 0 : ends[index - 1];
+    output = SplitIntoBlocks(
+        {codes + begin * code_word_count_, ends[index] - begin,
+         first_row_index + begin,
+         visit.prepared.MakeSubListTerms(scratch_.squared_distances[index],
+                                         scratch_.bounds[index])},
+        code_word_count_, output);
+  }
+  return output;
+}
+
+void ProbePipeline::ScanBlocks(Visit& visit,
+                               std::span<const CodeBlock> next_blocks) {
+  const std::span<const CodeBlock> blocks = visit.GetBlocks();
+  const auto get_tile = [this](std::span<const CodeBlock> rest) {
+    return rest.first(std::min(rest.size(), tile_block_count_));
+  };
+  if (blocks.empty()) {
+    PrefetchBlocks(get_tile(next_blocks), code_word_count_);
+    return;
+  }
+  for (size_t begin = 0; begin < blocks.size();) {
+    if (visit.unrefined.GetSize() > kMaxUnrefinedRowCount) RefineRows(visit);
+    const std::span<const CodeBlock> tile = get_tile(blocks.subspan(begin));
+    const CodeScan scan = visit.unrefined.BeginScan(
+        visit.prepared.code_query, GetBoundThreshold(*visit.query),
+        begin * kCodeBlockRowCount, tile.size());
+    begin += tile.size();
+    visit.unrefined.FinishScan(ScanCodes(
+        tile,
+        get_tile(begin < blocks.size() ? blocks.subspan(begin) : next_blocks),
+        scan));
+  }
+  reranker_.PrefetchRefinements(visit.unrefined, blocks);
+}
+
+void ProbePipeline::RefineRows(Visit& visit) {
+  if (visit.unrefined.GetSize() == 0) return;
+  reranker_.RefineRows(visit.unrefined, visit.GetBlocks(), visit.prepared,
+                       *visit.survivors, *visit.query);
+}
+
+}  // namespace sivf
