@@ -312,6 +312,9 @@ void Leader::HandleAppendResponse(
     if (is_current) peer.is_probing = true;
     return;
   }
+  // Only a forged request gives a replica entries that its leader lacks. Such a
+  // replica counts as unresponsive.
+  if (response->matched_index() > replica_.GetLog().GetLastIndex()) return;
   peer.response_time = context_.GetTime();
   peer.last_response = *response;
   context_.PinEntriesAfter(response->matched_index(), kLagPinDuration);

@@ -9,14 +9,14 @@ namespace sivf {
 namespace {
 
 const RowBatch& GetRows() {
-  static const RowBatch kRows = GenerateBatch(
+  static const RowBatch rows = GenerateBatch(
       Distribution::kNormal, /*row_count=*/20, /*dimension=*/3, 1);
-  return kRows;
+  return rows;
 }
 
 const ModelPointer& GetModel() {
-  static const ModelPointer kModel = MakeModel(Metric::kL2, GetRows(), 3);
-  return kModel;
+  static const ModelPointer model = MakeModel(Metric::kL2, GetRows(), 3);
+  return model;
 }
 
 std::string RecomputeChecksums(std::string_view input) {
