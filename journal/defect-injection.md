@@ -1,0 +1,70 @@
+# Can the checks fail?
+
+## Problem
+
+The simulations passed thousands of seeds, which proves nothing unless they fail on a wrong system. The cluster
+simulation also lost no message, corrupted no byte, lost no node, never trimmed its log, and accepted any subset of the
+rows as a partial result.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Defect switches in the production code | Not built: one build serves all defects, but the defects ship. |
+| Random mutation of the sources | Not built: at about 20 s per build and minutes per surviving mutant, too slow (estimate). |
+| **One patch per defect, applied to a copy** | 12 patches of a few lines. A patch needs an update when its code changes. |
+
+docs/testing.md has the results. Every defect is caught by at least one check.
+
+## What the defects showed
+
+- The cluster simulation catches 9 of 12, each within its first 21 seeds.
+- **The first regression test of the restart fence passed without the fence.** It wiped the node at the instant at which
+  it paused the controller, and stored one segment. It now lets the node confirm its files first, and spreads five
+  segments over the nodes. Without the fence it fails for a wipe 165 ms into the flush. No other check catches this
+  defect.
+- **Only unit tests catch the two fencing defects.** Our explanation, not verified: each has a second defence. A deposed
+  leader resigns at the first response with a later epoch, and a new controller's claim aborts all transactions.
+- `drop-segment-reply` passes all unit tests of its module, because `FanoutDriver` has none.
+- The cluster simulation catches `understate-missing-segments` because it now reads the files of the named segments. Only
+  3,183 of 7.7 million reads were such audited partial reads, yet seed 10 has one.
+
+## Failing seeds of the stronger simulation
+
+Both kinds were errors in the new fault model, which exceeded one failure at a time.
+
+1. Seed 4, and about one in eight: a log replica was lost for good, and a second one restarted. The log waited and named
+   `sivf node recover --accept-data-loss`. That is specified: the restarted replica cannot know that its disk is current.
+   The cost is real, though: **between the loss of a replica and its replacement, a plain restart of another replica
+   stops the collection until an operator acts.** The simulation now awaits the replacement before a restart.
+2. Seed 496: one copy of a segment was corrupted, and the other 3 s later, before a scrub. The wait for the first repair
+   had examined only the files in that node's manifest. It now covers every corrupted file.
+
+Message loss needed a model: a call whose request, response or server is lost now fails after the silence timeout of the
+TCP transport (3 s, or 10 s for bulk calls). Before, it waited for its deadline, which is at least a minute for a task.
+
+## Long runs
+
+| Simulation | Seeds | Failures | Reached |
+|---|---|---|---|
+| Log, before the model of lost calls and the request validation | 0 to 999,999 | 0 | 45.7 million acknowledged appends, 706,130 damaged disks, 241,006 replacements |
+| Cluster, before the request validation | 0 to 19,999 | 0 | 3.5 million writes, 7.7 million reads, 8,189 replaced nodes, 107,709 corrupt files |
+
+Each took about 12 minutes on 8 cores of a loaded machine.
+
+## What the fuzzers found
+
+All but the last within 25 s. The parsers of client input had no finding.
+
+| Target | Finding | Fix |
+|---|---|---|
+| `log_files_fuzzer` | A configuration with an index after its entry: read out of bounds | `log/validation.h` |
+| `log_rpc_fuzzer` | An empty replica set: abort | `log/validation.h` |
+| `worker_rpc_fuzzer` | A reversed list range in a request: undefined behaviour | The range comes from the model |
+| `log_rpc_fuzzer` | A forged append puts a follower ahead of its leader: abort | The leader ignores that follower |
+
+The model file's target first ran 1.2 million inputs and reached only 64 edges, because it computed the wrong kind of
+checksum. With the right one it reaches 455. A passing fuzzer says little without its coverage.
+
+The two request targets start a cluster per input, and so run only 6 to 8 inputs per second, of up to 24 requests each.
+They generate requests, but no malformed responses.
