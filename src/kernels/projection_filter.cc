@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "kernels/instruction_set.h"
+#include "kernels/prefetch.h"
 
 namespace sivf {
 namespace {
@@ -26,7 +27,7 @@ constexpr double kQuantizationMargin = 0x1p-8;
 // Exceeds every product of codes by more than the highest level.
 constexpr int32_t kPaddingHalfNorm = 1 << 29;
 
-constexpr size_t kPrefetchRows = 16;
+constexpr size_t kPrefetchRows = 24;
 
 // Memory for the projection of one vector at a time.
 struct ProjectionBuffers {
@@ -56,15 +57,20 @@ std::unique_ptr<const ProjectionFilter> ProjectionFilter::Create(
       std::clamp(rows.dimension / kDimensionsPerCode /
                      kProjectionDimensionStep * kProjectionDimensionStep,
                  kProjectionDimensionStep, kMaxProjectionDimension);
-  std::unique_ptr<ProjectionFilter> filter(
-      new ProjectionFilter(metric, rows, code_count));
-  filter->CopyScreenCodes(codes, rows.GetRowCount() / kScreenBlockRows);
-  return filter;
+  return std::unique_ptr<const ProjectionFilter>(
+      new ProjectionFilter(metric, rows, codes, code_count));
 }
 
 ProjectionFilter::ProjectionFilter(Metric metric, MatrixView rows,
+                                   const ScreenRowCodes& screen_codes,
                                    size_t code_count)
-    : projection_(metric, rows, code_count) {
+    : projection_(metric, rows, code_count),
+      screen_code_count_(screen_codes.GetTile(0, 1).group_count *
+                         kScreenGroupComponents),
+      row_byte_count_((screen_code_count_ + kCacheLineByteCount - 1) /
+                      kCacheLineByteCount * kCacheLineByteCount),
+      row_codes_(rows.GetRowCount() * row_byte_count_) {
+  CopyScreenCodes(screen_codes, rows.GetRowCount() / kScreenBlockRows);
   ProjectionBuffers buffers(projection_, rows.dimension);
   float magnitude = kMinMagnitude;
   for (size_t i = 0; i < kScaleSampleRows; ++i) {
@@ -100,17 +106,14 @@ ProjectionFilter::ProjectionFilter(Metric metric, MatrixView rows,
 
 void ProjectionFilter::CopyScreenCodes(const ScreenRowCodes& codes,
                                        size_t block_count) {
-  screen_code_count_ = codes.GetTile(0, 1).group_count * kScreenGroupComponents;
-  lines_per_row_ =
-      (screen_code_count_ + sizeof(CodeLine) - 1) / sizeof(CodeLine);
-  row_codes_.resize(block_count * kScreenBlockRows * lines_per_row_);
   row_factors_.reserve(block_count * kScreenBlockRows);
   for (size_t block = 0; block < block_count; ++block) {
     const ScreenTile tile = codes.GetTile(block, block + 1);
     for (size_t lane = 0; lane < kScreenBlockRows; ++lane) {
-      LoadRowCodes({tile.groups, tile.group_count}, lane,
-                   reinterpret_cast<int8_t*>(
-                       &row_codes_[row_factors_.size() * lines_per_row_]));
+      LoadRowCodes(
+          {tile.groups, tile.group_count}, lane,
+          reinterpret_cast<int8_t*>(
+              &row_codes_.GetBytes()[row_factors_.size() * row_byte_count_]));
       row_factors_.push_back({tile.factors->scales[lane],
                               tile.factors->biases[lane],
                               tile.factors->radii[lane]});
@@ -190,17 +193,18 @@ uint8_t ProjectionFilter::GetLevelLimit(double error, double threshold) const {
 size_t ProjectionFilter::ScreenRows(const ScreenQuery& query,
                                     std::span<const uint32_t> rows,
                                     ScreenedRow* survivors) const {
-  const size_t byte_count = lines_per_row_ * sizeof(CodeLine);
+  const size_t byte_count = row_byte_count_;
   std::vector<int16_t> wide_codes(byte_count);
   std::copy_n(query.codes, screen_code_count_, wide_codes.begin());
   return RunVectorized([=, query_codes = wide_codes.data(),
-                        line_count = lines_per_row_, lines = row_codes_.data(),
+                        row_codes = reinterpret_cast<const int8_t*>(
+                            row_codes_.GetBytes().data()),
                         row_factors = row_factors_.data()] {
     size_t survivor_count = 0;
     const auto prefetch_row = [&](size_t row) {
 #pragma nounroll
-      for (size_t line = 0; line < line_count; ++line) {
-        __builtin_prefetch(&lines[row * line_count + line]);
+      for (size_t i = 0; i < byte_count; i += kCacheLineByteCount) {
+        __builtin_prefetch(&row_codes[row * byte_count + i]);
       }
       __builtin_prefetch(&row_factors[row]);
     };
@@ -209,8 +213,7 @@ size_t ProjectionFilter::ScreenRows(const ScreenQuery& query,
     }
     for (size_t i = 0; i < rows.size(); ++i) {
       prefetch_row(rows[std::min(i + kPrefetchRows, rows.size() - 1)]);
-      const auto* codes =
-          reinterpret_cast<const int8_t*>(&lines[rows[i] * line_count]);
+      const int8_t* codes = &row_codes[rows[i] * byte_count];
       int32_t product = 0;
 #pragma clang loop vectorize_width(32) interleave_count(2)
       for (size_t j = 0; j < byte_count; ++j)

@@ -3,7 +3,6 @@
 
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -13,6 +12,7 @@
 #include "kernels/distance.h"
 #include "kernels/matrix.h"
 #include "kernels/projection.h"
+#include "kernels/resident_buffer.h"
 #include "kernels/screen_codes.h"
 #include "kernels/screen_tile.h"
 
@@ -44,10 +44,6 @@ class ProjectionFilter {
                     ScreenedRow* survivors) const;
 
  private:
-  struct alignas(64) CodeLine {
-    std::array<int8_t, 64> codes;
-  };
-
   struct RowFactors {
     float scale;
     float bias;
@@ -59,7 +55,8 @@ class ProjectionFilter {
     int32_t squared_norm = 0;
   };
 
-  ProjectionFilter(Metric metric, MatrixView rows, size_t code_count);
+  ProjectionFilter(Metric metric, MatrixView rows,
+                   const ScreenRowCodes& screen_codes, size_t code_count);
 
   void CopyScreenCodes(const ScreenRowCodes& codes, size_t block_count);
 
@@ -73,9 +70,9 @@ class ProjectionFilter {
   std::vector<ScreenCodeGroup> groups_;
   std::vector<FilterNorms> half_norms_;
 
-  size_t screen_code_count_ = 0;
-  size_t lines_per_row_ = 0;
-  std::vector<CodeLine> row_codes_;
+  const size_t screen_code_count_;
+  const size_t row_byte_count_;  // Whole cache lines.
+  const ResidentBuffer row_codes_;
   std::vector<RowFactors> row_factors_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <openssl/sha.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <limits>
@@ -11,6 +12,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "kernels/exact_search.h"
+#include "kernels/resident_buffer.h"
 
 namespace sivf {
 namespace {
@@ -98,6 +100,12 @@ absl::StatusOr<FileHeader> ParseHeader(std::string_view bytes) {
   return header;
 }
 
+MatrixView CopyMatrix(MatrixView source, const ResidentBuffer& buffer) {
+  auto* const values = reinterpret_cast<float*>(buffer.GetBytes().data());
+  std::ranges::copy(source.values, values);
+  return {{values, source.values.size()}, source.dimension};
+}
+
 }  // namespace
 
 absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
@@ -128,8 +136,8 @@ absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
 struct RoutingModel::Contents {
   Contents(Metric metric, MatrixView source)
       : metric(metric),
-        values(source.values.begin(), source.values.end()),
-        centroids{values, source.dimension},
+        buffer(source.values.size_bytes()),
+        centroids(CopyMatrix(source, buffer)),
         fingerprint(ComputeFingerprint(metric, centroids)),
         selection_index(metric, centroids) {
     if (GetAssignmentMetric(metric) != metric) {
@@ -138,7 +146,7 @@ struct RoutingModel::Contents {
   }
 
   const Metric metric;
-  const std::vector<float> values;
+  const ResidentBuffer buffer;
   const MatrixView centroids;
   const Fingerprint fingerprint;
   const ExactIndex selection_index;

@@ -10,8 +10,8 @@
 #include "attributes/columns.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "kernels/resident_buffer.h"
 #include "segment/list_encoder.h"
-#include "segment/resident_buffer.h"
 #include "segment/segment_format.h"
 
 namespace sivf {

@@ -1,4 +1,4 @@
-#include "segment/resident_buffer.h"
+#include "kernels/resident_buffer.h"
 
 #include <sys/mman.h>
 
