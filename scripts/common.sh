@@ -7,11 +7,14 @@ readonly REPOSITORY
 readonly CACHE_DIRECTORY=$REPOSITORY/.cache
 readonly VIRTUAL_ENVIRONMENT=$CACHE_DIRECTORY/venv
 
+# The libraries whose code is in sivf. scripts/package ships their licenses.
+readonly LINKED_PACKAGES=(
+  libabsl-dev libboost1.81-dev libboost-json1.81-dev libcli11-dev libfmt-dev
+  libjemalloc-dev libprotobuf-dev libspdlog-dev libssl-dev libstdc++-12-dev
+)
 readonly BUILD_PACKAGES=(
-  clang-19 lld-19 cmake ninja-build protobuf-compiler
-  libabsl-dev libbenchmark-dev libboost1.81-dev libboost-json1.81-dev
-  libcli11-dev libfmt-dev libgmock-dev libgtest-dev libjemalloc-dev
-  libprotobuf-dev librapidcheck-dev libspdlog-dev libssl-dev
+  "${LINKED_PACKAGES[@]}" clang-19 lld-19 cmake ninja-build protobuf-compiler
+  libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
 )
 
 # The peak memory of compiling a source file that includes Beast, with slack.
@@ -63,6 +66,13 @@ install_packages() {
   run_apt_get install -y --no-install-recommends "${missing[@]}"
 }
 
+# Downloads the given Debian packages into the current directory.
+download_packages() {
+  # The download fails if the package lists are absent or outdated.
+  apt-get -qq download "$@" 2>/dev/null ||
+    { run_apt_get update && apt-get -qq download "$@"; }
+}
+
 # Puts Debian's etcd into the directory $1. Installing the package would also
 # start a system service.
 install_etcd() {
@@ -73,9 +83,7 @@ install_etcd() {
   mkdir -p "$staging_directory"
   (
     cd "$staging_directory" || exit
-    # The download fails if the package lists are absent or outdated.
-    apt-get -qq download etcd-server 2>/dev/null ||
-      { run_apt_get update && apt-get -qq download etcd-server; }
+    download_packages etcd-server
     dpkg -x etcd-server_*.deb .
   )
   mv "$staging_directory/usr/bin/etcd" "$1/etcd"
