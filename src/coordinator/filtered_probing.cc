@@ -9,10 +9,10 @@
 namespace sivf {
 namespace {
 
-// With this factor and fraction, one round serves a filter that about 40% of
-// the rows match.
-constexpr uint32_t kInitialProbeFactor = 2;
-constexpr double kSufficientTargetFraction = 0.75;
+// With these factors, one round serves a filter that half of the rows match,
+// and recall has a margin for filters that exclude the query's neighborhood.
+constexpr uint64_t kInitialProbeFactor = 2;
+constexpr double kRequiredMatchFactor = 1.5;
 
 // Few matches near a query say little about the lists beyond, so one round
 // widens by at most this factor.
@@ -27,7 +27,7 @@ FilteredProbing::FilteredProbing(const proto::Manifest& manifest,
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     const double segment_list_count =
         FindModel(manifest, segment.fingerprint())->list_count();
-    target_match_count_ +=
+    unfiltered_row_count_ +=
         static_cast<double>(segment.row_count()) *
         std::min(1.0, calibrated_probe_count_ / segment_list_count);
   }
@@ -35,20 +35,23 @@ FilteredProbing::FilteredProbing(const proto::Manifest& manifest,
 
 uint32_t FilteredProbing::GetInitialProbeCount() const {
   if (calibrated_probe_count_ == 0) return list_count_;
-  return ClampProbeCount(uint64_t{calibrated_probe_count_} *
-                         kInitialProbeFactor);
+  return ClampProbeCount(calibrated_probe_count_ * kInitialProbeFactor);
 }
 
 uint32_t FilteredProbing::GetNextProbeCount(uint32_t probe_count,
                                             uint64_t match_count) const {
-  const auto matches = static_cast<double>(match_count);
-  if (matches >= kSufficientTargetFraction * target_match_count_) {
-    return probe_count;
-  }
+  if (probe_count == list_count_) return probe_count;
+  const double required_match_count = kRequiredMatchFactor *
+                                      unfiltered_row_count_ *
+                                      calibrated_probe_count_ / probe_count;
+  // More lists both add matches and lower the requirement, hence the root.
   const double factor =
-      match_count == 0 ? kMaxWideningFactor : target_match_count_ / matches;
+      match_count == 0
+          ? kMaxWideningFactor
+          : std::sqrt(required_match_count / static_cast<double>(match_count));
+  if (factor <= 1) return probe_count;
   // A power of two lets the queries of a batch share their next round.
-  return ClampProbeCount(uint64_t{probe_count} *
+  return ClampProbeCount(probe_count *
                          std::bit_ceil(static_cast<uint64_t>(
                              std::ceil(std::min(factor, kMaxWideningFactor)))));
 }

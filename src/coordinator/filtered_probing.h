@@ -1,6 +1,7 @@
-// The default probe count of a filtered search. Recall depends on how many
-// matching rows a search compares, so it probes until it has compared about as
-// many as an unfiltered search does. See journal/filters.md.
+// The default probe count of a filtered search. A search that probes r times
+// the calibrated count stops once its lists hold 1.5/r as many matching rows as
+// an unfiltered search scans. For a filter that is independent of the vectors,
+// r is proportional to 1/sqrt(selectivity). See journal/filters.md.
 
 #pragma once
 
@@ -29,7 +30,7 @@ class FilteredProbing {
   uint32_t list_count_;
   uint32_t calibrated_probe_count_;
   // The expected rows of an unfiltered search with the calibrated count.
-  double target_match_count_ = 0;
+  double unfiltered_row_count_ = 0;
 };
 
 }  // namespace sivf
