@@ -18,8 +18,6 @@ constexpr size_t kMinRowsPerCandidate = 32;
 // With more ranges, one binary search per row is faster than a pass per range.
 constexpr size_t kMaxVectorizedRangeCount = 16;
 
-constexpr uint64_t kAllRows = ~uint64_t{0};
-
 using WordCodes = std::span<const uint32_t, kMaskWordRowCount>;
 
 // Returns a mask of the `codes` in [begin, end).
@@ -132,7 +130,7 @@ uint64_t RowMatcher::CompareCodes(const Clause& clause, size_t word_index,
 
 inline uint64_t RowMatcher::MatchWord(size_t word_index) const {
   const uint64_t rows =
-      candidates_.empty() ? kAllRows : candidates_[word_index];
+      candidates_.empty() ? ~uint64_t{0} : candidates_[word_index];
   if (do_candidates_match_ || rows == 0) return rows;
   return EvaluateFilter(root_, rows, [&](const Clause& clause, uint64_t bits) {
     return CompareCodes(clause, word_index, bits);
@@ -140,17 +138,11 @@ inline uint64_t RowMatcher::MatchWord(size_t word_index) const {
 }
 
 size_t RowMatcher::MarkRows(size_t begin, size_t end, uint64_t* mask) const {
-  const size_t first = begin / kMaskWordRowCount;
-  const size_t last = (end - 1) / kMaskWordRowCount;
-  size_t match_count = 0;
-  for (size_t index = first; index <= last; ++index) {
+  for (size_t index = begin / kMaskWordRowCount; index < GetMaskWordCount(end);
+       ++index) {
     mask[index] = MatchWord(index);
-    match_count += std::popcount(mask[index]);
   }
-  return match_count -
-         std::popcount(mask[first] &
-                       ~(kAllRows << (begin % kMaskWordRowCount))) -
-         std::popcount(mask[last] & ~(kAllRows >> (-end % kMaskWordRowCount)));
+  return CountMarkedRows(mask, begin, end);
 }
 
 }  // namespace sivf

@@ -1,5 +1,6 @@
 #include "segment/filtered_scan.h"
 
+#include <algorithm>
 #include <bit>
 #include <memory>
 #include <optional>
@@ -7,133 +8,170 @@
 
 #include "kernels/distance.h"
 #include "kernels/prefetch.h"
+#include "segment/scanned_segments.h"
 
 namespace sivf {
 namespace {
 
-// With at most one match in this many rows, reading the matches is faster than
-// scanning their lists. See journal/filters.md.
-constexpr size_t kMinRowsPerDirectMatch = 512;
-constexpr size_t kMinRowsPerExactDirectMatch = 4;
+// With at most one match in this many rows of a list, reading the matches is
+// faster than scanning codes. See journal/filters.md.
+constexpr size_t kMinListRowsPerDirectMatch = 64;
+// The same for a segment, whose lists may be too short for that rule.
+constexpr size_t kMinSegmentRowsPerDirectMatch = 512;
+// The same for an exact scan, which reads every row of a list.
+constexpr size_t kMinListRowsPerExactDirectMatch = 4;
 
-constexpr size_t kPrefetchRowCount = 4;
+constexpr size_t kPrefetchRowCount = 8;
 
-// A segment with the mask of its matches.
-class MaskedSegment {
+// The segments that may have a match, and the masks of their rows to scan.
+class FilteredScan final : public RowFilter {
  public:
-  MaskedSegment(size_t index, const Segment& segment, const RowMatcher& matcher)
-      : index_(index),
-        segment_(&segment),
-        matcher_(&matcher),
-        mask_(new uint64_t[GetMaskWordCount(segment.GetRowCount())]) {}
-
-  size_t GetIndex() const { return index_; }
-  const Segment& GetSegment() const { return *segment_; }
-
-  // Only the words of the lists passed to MarkList are initialized.
-  const uint64_t* GetMask() const { return mask_.get(); }
-
-  // Returns the number of matches in the list.
-  size_t MarkList(ListId list_id) {
-    const auto [begin, end] = segment_->GetDirectory().GetListRange(list_id);
-    return begin == end ? 0 : matcher_->MarkRows(begin, end, mask_.get());
-  }
-
-  // Requires MarkList.
-  void AppendMatches(ListId list_id, std::vector<RowPosition>& matches) const {
-    const auto [begin, end] = segment_->GetDirectory().GetListRange(list_id);
-    for (size_t word = begin / kMaskWordRowCount; word < GetMaskWordCount(end);
-         ++word) {
-      for (uint64_t bits = mask_[word]; bits != 0; bits &= bits - 1) {
-        const RowPosition position =
-            (word * kMaskWordRowCount) + std::countr_zero(bits);
-        if (begin <= position && position < end) matches.push_back(position);
-      }
+  FilteredScan(std::span<const Segment* const> segments,
+               std::span<const RowMatcher* const> matchers,
+               const RowFilter& filter, Precision precision)
+      : filter_(filter), precision_(precision) {
+    for (size_t i = 0; i < segments.size(); ++i) {
+      const size_t max_match_count = matchers[i]->GetMaxMatchCount();
+      const size_t row_count = segments[i]->GetRowCount();
+      if (max_match_count == 0) continue;
+      segments_.push_back(segments[i]);
+      members_.push_back(
+          {i, matchers[i],
+           max_match_count * kMinSegmentRowsPerDirectMatch <= row_count,
+           std::make_unique_for_overwrite<uint64_t[]>(
+               GetMaskWordCount(row_count))});
     }
   }
 
- private:
-  size_t index_;  // Among the arguments of ScanMatchingRows.
-  const Segment* segment_;
-  const RowMatcher* matcher_;
-  std::unique_ptr<uint64_t[]> mask_;
-};
-
-class MaskFilter final : public RowFilter {
- public:
-  MaskFilter(std::span<const MaskedSegment> segments, const RowFilter& filter)
-      : segments_(segments), filter_(filter) {}
+  absl::Status Run(std::span<ScanQuery> queries,
+                   size_t& corrupt_segment_index) {
+    size_t corrupt_index = 0;
+    absl::Status status = ScanQueries(queries, corrupt_index);
+    if (!status.ok()) corrupt_segment_index = members_[corrupt_index].index;
+    return status;
+  }
 
   bool IsLive(size_t segment_index, RowPosition position,
               RowId id) const override {
-    const MaskedSegment& segment = segments_[segment_index];
-    return IsRowMarked(segment.GetMask(), position) &&
-           filter_.IsLive(segment.GetIndex(), position, id);
+    const Member& member = members_[segment_index];
+    return IsRowMarked(member.mask.get(), position) &&
+           filter_.IsLive(member.index, position, id);
+  }
+
+  const uint64_t* GetRowMask(size_t segment_index) const override {
+    return members_[segment_index].mask.get();
   }
 
  private:
-  std::span<const MaskedSegment> segments_;
-  const RowFilter& filter_;
-};
+  struct Member {
+    size_t index = 0;  // Among the arguments of ScanMatchingRows.
+    const RowMatcher* matcher = nullptr;
+    bool is_sparse = false;
+    // Only the words of probed lists are initialized.
+    std::unique_ptr<uint64_t[]> mask;
+  };
 
-// Offers the matches of the query's lists with key = canonical distance.
-absl::Status ReadMatches(MaskedSegment& masked, const RowFilter& filter,
-                         ScanQuery& query) {
-  std::vector<RowPosition> matches;
-  for (const ListId list_id : query.list_ids) {
-    if (masked.MarkList(list_id) > 0) masked.AppendMatches(list_id, matches);
-  }
-  query.scanned_row_count += matches.size();
-  const Segment& segment = masked.GetSegment();
-  for (size_t i = 0, prefetched_count = 0; i < matches.size(); ++i) {
-    while (prefetched_count < std::min(matches.size(), i + kPrefetchRowCount)) {
-      PrefetchBytes(segment.GetRecord(matches[prefetched_count++]),
-                    GetRecordByteCount(query.vector.size()));
-    }
-    const std::optional<Segment::Row> row = segment.ReadRow(matches[i]);
-    if (!row.has_value()) return Segment::MakeCorruptRowError(matches[i]);
-    const double distance = ComputeDistance(segment.GetModel().GetMetric(),
-                                            query.vector, row->vector);
-    if (distance <= query.result->GetThreshold() &&
-        filter.IsLive(masked.GetIndex(), matches[i], row->id)) {
-      query.result->Offer({distance, distance, row->id});
-    }
-  }
-  return absl::OkStatus();
-}
-
-// Scans those lists of each query that have a match.
-absl::Status ScanMaskedSegments(std::span<MaskedSegment> masked_segments,
-                                const RowFilter& filter, Precision precision,
-                                std::span<ScanQuery> queries,
-                                size_t& corrupt_segment_index) {
-  std::vector<std::vector<ListId>> list_ids(queries.size());
-  std::vector<ScanQuery> scans;
-  for (size_t i = 0; i < queries.size(); ++i) {
-    for (const ListId list_id : queries[i].list_ids) {
-      size_t match_count = 0;
-      for (MaskedSegment& masked : masked_segments) {
-        match_count += masked.MarkList(list_id);
+  absl::Status ScanQueries(std::span<ScanQuery> queries,
+                           size_t& corrupt_index) {
+    std::vector<std::vector<ListId>> scanned_list_ids(queries.size());
+    std::vector<ScanQuery> scans;
+    for (size_t i = 0; i < queries.size(); ++i) {
+      direct_rows_.clear();
+      for (const ListId list_id : queries[i].list_ids) {
+        if (MarkList(list_id, queries[i])) {
+          scanned_list_ids[i].push_back(list_id);
+        }
       }
-      queries[i].scanned_row_count += match_count;
-      if (match_count > 0) list_ids[i].push_back(list_id);
+      SIVF_RETURN_IF_ERROR(ReadDirectRows(queries[i], corrupt_index));
+      if (scanned_list_ids[i].empty()) continue;
+      scans.push_back(
+          {queries[i].vector, scanned_list_ids[i], queries[i].result});
     }
-    if (list_ids[i].empty()) continue;
-    scans.push_back({queries[i].vector, list_ids[i], queries[i].result});
+    if (scans.empty()) return absl::OkStatus();
+    // Comes last, because marking a list rewrites words of its neighbors.
+    for (const auto [segment_index, position] : unscanned_rows_) {
+      members_[segment_index].mask[position / kMaskWordRowCount] &=
+          ~(uint64_t{1} << (position % kMaskWordRowCount));
+    }
+    return ScanSegments(segments_, *this, precision_, scans, corrupt_index);
   }
-  std::vector<const Segment*> segments;
-  for (const MaskedSegment& masked : masked_segments) {
-    segments.push_back(&masked.GetSegment());
+
+  // Marks and counts the list's matches, and adds to `direct_rows_` those to
+  // read without their codes. Returns whether others remain. The choice affects
+  // a row's key, so it does not depend on the other segments or the queries.
+  bool MarkList(ListId list_id, ScanQuery& query) {
+    const size_t min_rows_per_direct_match =
+        precision_ == Precision::kExact ? kMinListRowsPerExactDirectMatch
+                                        : kMinListRowsPerDirectMatch;
+    const size_t first_direct_index = direct_rows_.size();
+    bool needs_scan = false;
+    for (size_t i = 0; i < members_.size(); ++i) {
+      const auto [begin, end] =
+          segments_[i]->GetDirectory().GetListRange(list_id);
+      if (begin == end) continue;
+      const size_t match_count =
+          members_[i].matcher->MarkRows(begin, end, members_[i].mask.get());
+      if (match_count == 0) continue;
+      query.scanned_row_count += match_count;
+      if (members_[i].is_sparse ||
+          match_count * min_rows_per_direct_match <= end - begin) {
+        AddDirectRows(i, begin, end);
+      } else {
+        needs_scan = true;
+      }
+    }
+    if (needs_scan) {
+      const auto rows = std::span(direct_rows_).subspan(first_direct_index);
+      unscanned_rows_.insert(unscanned_rows_.end(), rows.begin(), rows.end());
+    }
+    return needs_scan;
   }
-  size_t corrupt_index = 0;
-  absl::Status status =
-      ScanSegments(segments, MaskFilter(masked_segments, filter), precision,
-                   scans, corrupt_index);
-  if (!status.ok()) {
-    corrupt_segment_index = masked_segments[corrupt_index].GetIndex();
+
+  void AddDirectRows(size_t segment_index, RowPosition begin, RowPosition end) {
+    for (; begin < end; begin += kMaskWordRowCount) {
+      for (uint64_t bits =
+               GetRowBits(GetRowMask(segment_index), begin,
+                          std::min<size_t>(kMaskWordRowCount, end - begin));
+           bits != 0; bits &= bits - 1) {
+        direct_rows_.push_back({segment_index, begin + std::countr_zero(bits)});
+      }
+    }
   }
-  return status;
-}
+
+  // Offers `direct_rows_` with key = canonical distance.
+  absl::Status ReadDirectRows(const ScanQuery& query, size_t& corrupt_index) {
+    const size_t record_byte_count = GetRecordByteCount(query.vector.size());
+    for (size_t i = 0, prefetched_count = 0; i < direct_rows_.size(); ++i) {
+      while (prefetched_count <
+             std::min(direct_rows_.size(), i + kPrefetchRowCount)) {
+        const auto [index, position] = direct_rows_[prefetched_count++];
+        PrefetchBytes(segments_[index]->GetRecord(position), record_byte_count);
+      }
+      const auto [index, position] = direct_rows_[i];
+      const Segment& segment = *segments_[index];
+      const std::optional<Segment::Row> row = segment.ReadRow(position);
+      if (!row.has_value()) {
+        corrupt_index = index;
+        return Segment::MakeCorruptRowError(position);
+      }
+      const double distance = ComputeDistance(segment.GetModel().GetMetric(),
+                                              query.vector, row->vector);
+      if (distance <= query.result->GetThreshold() &&
+          filter_.IsLive(members_[index].index, position, row->id)) {
+        query.result->Offer({distance, distance, row->id});
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  const RowFilter& filter_;
+  const Precision precision_;
+  std::vector<const Segment*> segments_;
+  std::vector<Member> members_;           // Parallel to `segments_`.
+  std::vector<RowLocation> direct_rows_;  // Of the current query.
+  // The direct rows of lists that are scanned for another segment's matches.
+  std::vector<RowLocation> unscanned_rows_;
+};
 
 }  // namespace
 
@@ -142,31 +180,8 @@ absl::Status ScanMatchingRows(std::span<const Segment* const> segments,
                               const RowFilter& filter, Precision precision,
                               std::span<ScanQuery> queries,
                               size_t& corrupt_segment_index) {
-  const size_t min_rows_per_direct_match = precision == Precision::kExact
-                                               ? kMinRowsPerExactDirectMatch
-                                               : kMinRowsPerDirectMatch;
-  std::vector<MaskedSegment> scanned_segments;
-  for (size_t i = 0; i < segments.size(); ++i) {
-    const size_t max_match_count = matchers[i]->GetMaxMatchCount();
-    if (max_match_count == 0) continue;
-    MaskedSegment masked(i, *segments[i], *matchers[i]);
-    // The choice affects the rows' keys, so it must not depend on which other
-    // segments or queries share the call.
-    if (max_match_count * min_rows_per_direct_match >
-        segments[i]->GetRowCount()) {
-      scanned_segments.push_back(std::move(masked));
-      continue;
-    }
-    for (ScanQuery& query : queries) {
-      if (absl::Status status = ReadMatches(masked, filter, query);
-          !status.ok()) {
-        corrupt_segment_index = i;
-        return status;
-      }
-    }
-  }
-  return ScanMaskedSegments(scanned_segments, filter, precision, queries,
-                            corrupt_segment_index);
+  return FilteredScan(segments, matchers, filter, precision)
+      .Run(queries, corrupt_segment_index);
 }
 
 }  // namespace sivf

@@ -84,6 +84,7 @@ TEST_P(FilteredScanTest, FindsNearestLiveMatchesHoweverSegmentsAreDivided) {
     const std::vector<Candidate> actual =
         Search(query, Precision::kQuantized, 3);
     EXPECT_EQ(Search(query, Precision::kQuantized, 1), actual);
+    EXPECT_EQ(std::ranges::adjacent_find(actual), actual.end());
     ASSERT_EQ(actual.size(), expected.size());
     for (const Candidate& candidate : actual) {
       EXPECT_TRUE(std::ranges::binary_search(matches.ids, candidate.id));
@@ -93,9 +94,10 @@ TEST_P(FilteredScanTest, FindsNearestLiveMatchesHoweverSegmentsAreDivided) {
   EXPECT_LE(missed_count, queries_.ids.size() * kResultCount / 25);
 }
 
-// At 46 matches, one segment is scanned and two are read directly.
+// At 375 matches, a list is scanned in some segments and read directly in
+// others.
 INSTANTIATE_TEST_SUITE_P(MatchCounts, FilteredScanTest,
-                         testing::Values(0, 7, 46, 240, 12'000, kRowCount));
+                         testing::Values(0, 7, 46, 375, 12'000, kRowCount));
 
 TEST(SegmentAttributesTest, RefusesCorruptAttributeSection) {
   RowBatch rows = GenerateBatch(Distribution::kNormal, 10, 4, 1);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attributes/row_mask.h"
 #include "kernels/prefetch.h"
 
 namespace sivf {
@@ -14,12 +15,29 @@ constexpr size_t kMaxPrefetchedTableByteCount = 16384;
 // Bounds the scratch memory of a long list.
 constexpr size_t kMaxUnrefinedRowCount = 8192;
 
+// Keeps those of the `row_count` rows of `scan` that `block_masks` mark, and
+// returns their count.
+size_t KeepMarkedRows(const CodeScan& scan, size_t row_count,
+                      std::span<const uint16_t> block_masks) {
+  size_t kept_count = 0;
+  for (size_t i = 0; i < row_count; ++i) {
+    const uint32_t slot = scan.slots[i];
+    scan.lower_bounds[kept_count] = scan.lower_bounds[i];
+    scan.slots[kept_count] = slot;
+    kept_count += (block_masks[slot / kCodeBlockRowCount] >>
+                   (slot % kCodeBlockRowCount)) &
+                  1;
+  }
+  return kept_count;
+}
+
 }  // namespace
 
 void ProbePipeline::ScanProbes(std::span<const Probe> probes,
                                std::span<ScanQuery> queries,
                                std::span<SurvivorBuffer> survivors) {
   metric_ = segments_.GetModel().GetMetric();
+  is_masked_ = reranker_.GetFilter().GetRowMask(0) != nullptr;
   centroids_ = segments_.GetModel().GetCentroids();
   code_word_count_ = GetCodeWordCount(centroids_.dimension);
   tile_block_count_ = std::clamp<size_t>(
@@ -100,6 +118,23 @@ void ProbePipeline::PlanBlocks(Visit& visit) {
     output = PlanSubLists(run, visit, output);
   }
   visit.block_count = output - visit.blocks.data();
+  if (is_masked_) MaskBlocks(visit);
+}
+
+void ProbePipeline::MaskBlocks(Visit& visit) const {
+  visit.block_masks.resize(visit.blocks.size());
+  size_t kept_count = 0;
+  for (const CodeBlock& block : visit.GetBlocks()) {
+    const auto [segment_index, position] =
+        segments_.LocateRow(block.first_row_index);
+    const uint64_t bits =
+        GetRowBits(reranker_.GetFilter().GetRowMask(segment_index), position,
+                   block.row_count);
+    visit.blocks[kept_count] = block;
+    visit.block_masks[kept_count] = bits;
+    kept_count += bits != 0 ? 1 : 0;
+  }
+  visit.block_count = kept_count;
 }
 
 CodeBlock* ProbePipeline::PlanSubLists(const DividedRun& run,
@@ -140,10 +175,13 @@ void ProbePipeline::ScanBlocks(Visit& visit,
         visit.prepared.code_query, GetBoundThreshold(*visit.query),
         begin * kCodeBlockRowCount, tile.size());
     begin += tile.size();
-    visit.unrefined.FinishScan(ScanCodes(
+    const size_t row_count = ScanCodes(
         tile,
         get_tile(begin < blocks.size() ? blocks.subspan(begin) : next_blocks),
-        scan));
+        scan);
+    visit.unrefined.FinishScan(
+        is_masked_ ? KeepMarkedRows(scan, row_count, visit.block_masks)
+                   : row_count);
   }
   reranker_.PrefetchRefinements(visit.unrefined, blocks);
 }

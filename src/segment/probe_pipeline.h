@@ -55,7 +55,8 @@ class ProbePipeline {
     // Only grows, because resizing it would initialize every element twice.
     std::vector<CodeBlock> blocks;
     size_t block_count = 0;
-    SurvivorBuffer unrefined;  // Its indexes are slots in `blocks`.
+    std::vector<uint16_t> block_masks;  // Parallel to `blocks`, if masked.
+    SurvivorBuffer unrefined;           // Its indexes are slots in `blocks`.
   };
 
   // Returns the visit that entered the pipeline `age` steps ago.
@@ -67,6 +68,8 @@ class ProbePipeline {
   void PlanBlocks(Visit& visit);
   CodeBlock* PlanSubLists(const DividedRun& run, const Visit& visit,
                           CodeBlock* output);
+  // Sets the block masks, and removes the blocks whose mask is empty.
+  void MaskBlocks(Visit& visit) const;
   void ScanBlocks(Visit& visit, std::span<const CodeBlock> next_blocks);
   void RefineRows(Visit& visit);
 
@@ -76,6 +79,7 @@ class ProbePipeline {
   MatrixView centroids_;
   size_t code_word_count_ = 0;
   size_t tile_block_count_ = 0;
+  bool is_masked_ = false;  // See RowFilter::GetRowMask.
 
   size_t step_ = 0;
   std::array<Visit, kStageCount> visits_;

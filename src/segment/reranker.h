@@ -45,6 +45,7 @@ class Reranker {
   void RerankLowestRows(SurvivorBuffer& survivors, const ScanQuery& query);
 
   Metric GetMetric() const { return metric_; }
+  const RowFilter& GetFilter() const { return *filter_; }
 
   // Returns nothing if the row fails its checksum; see GetCorruptRow.
   std::optional<Segment::Row> ReadRow(RowLocation location);

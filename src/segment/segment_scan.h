@@ -25,6 +25,12 @@ class RowFilter {
   // only for rows that pass the current threshold.
   virtual bool IsLive(size_t segment_index, RowPosition position,
                       RowId id) const = 0;
+
+  // Returns a mask as in attributes/row_mask.h, outside which no row of the
+  // probed lists is live. Null for all segments or for none.
+  virtual const uint64_t* GetRowMask(size_t /*segment_index*/) const {
+    return nullptr;
+  }
 };
 
 struct ScanQuery {
