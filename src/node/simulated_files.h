@@ -78,8 +78,8 @@ inline RowBatch ParseStoredRows(const std::string& bytes) {
   RowBatch rows{.dimension = table.GetHeader().dimension};
   const size_t record_bytes = GetRecordByteCount(rows.dimension);
   std::vector<float> vector(rows.dimension);
-  for (std::string_view records =
-           *table.GetSection(SectionKind::kRecords, record_bytes, std::nullopt);
+  for (std::string_view records = *table.GetUnverifiedSection(
+           SectionKind::kRecords, record_bytes, std::nullopt);
        !records.empty(); records.remove_prefix(record_bytes)) {
     RowId id = 0;
     std::memcpy(&id, records.data(), sizeof(id));
