@@ -89,7 +89,7 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
       "How long a search may wait, under load, to share messages with others");
   AddDurationOption<std::chrono::milliseconds>(
       command, "--target-latency-ms", node.coordinator.target_latency,
-      "Median search latency above which further searches are refused");
+      "Mean search latency above which further searches are refused");
   command.add_option("--seed-thresholds", node.coordinator.seeds_thresholds,
                      "Whether a search asks the workers of its nearest lists "
                      "first, which saves work and costs a round trip");

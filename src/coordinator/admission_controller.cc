@@ -1,20 +1,26 @@
 #include "coordinator/admission_controller.h"
 
 #include <algorithm>
+#include <chrono>
+#include <cmath>
 #include <utility>
 
 namespace sivf {
 namespace {
 
-// The limit grows by these fractions of itself: slowly while it refuses
-// requests, since the latency then follows it, and quickly otherwise.
-constexpr size_t kOverloadGrowthDivisor = 32;
-constexpr size_t kRecoveryGrowthDivisor = 4;
+// A stall and its backlog make a few intervals late; overload makes all.
+constexpr int kMinLateIntervalCount = 4;
+
+// Factors per interval.
+constexpr double kPeakThroughputDecay = 0.98;
+constexpr double kMaxGrowth = 1.5;
+constexpr double kMaxReduction = 0.9;
 
 }  // namespace
 
 bool AdmissionController::TryAdmit(size_t hit_count) {
-  if (request_count_ >= limit_ || hit_count_ >= kMaxHitCount) {
+  if (static_cast<double>(request_count_) >= limit_ ||
+      hit_count_ >= kMaxHitCount) {
     has_refused_ = true;
     return false;
   }
@@ -28,27 +34,32 @@ void AdmissionController::Release(size_t hit_count, Duration latency,
   --request_count_;
   hit_count_ -= hit_count;
   ++completed_count_;
-  if (latency > target_latency_) ++late_count_;
+  // A few slow requests, such as exact searches, must not dominate the mean.
+  latency_sum_ += std::min(latency, 2 * target_latency_);
   if (now - interval_start_ < kInterval) return;
   UpdateLimit(now - std::exchange(interval_start_, now));
   completed_count_ = 0;
-  late_count_ = 0;
+  latency_sum_ = {};
   has_refused_ = false;
 }
 
 void AdmissionController::UpdateLimit(Duration elapsed) {
-  // A stall makes one interval late; only a standing queue makes two.
-  const bool is_late = 2 * late_count_ > completed_count_;
-  if (std::exchange(was_previous_interval_late_, is_late) && is_late) {
-    const size_t target_count = target_latency_ *
-                                static_cast<Duration::rep>(completed_count_) /
-                                elapsed;
-    limit_ = std::min(limit_, target_count);
-  } else if (!is_late) {
-    limit_ += limit_ /
-              (has_refused_ ? kOverloadGrowthDivisor : kRecoveryGrowthDivisor);
+  using Seconds = std::chrono::duration<double>;
+  const auto count = static_cast<double>(completed_count_);
+  peak_throughput_ = std::max(peak_throughput_ * kPeakThroughputDecay,
+                              count / Seconds(elapsed).count());
+  // The square root damps the loop, whose latency lags behind its limit.
+  const double correction =
+      std::sqrt(count * Seconds(target_latency_) / Seconds(latency_sum_));
+  late_interval_count_ = correction < 1 ? late_interval_count_ + 1 : 0;
+  if (late_interval_count_ >= kMinLateIntervalCount) {
+    limit_ = std::min(
+        limit_ * std::max(correction, kMaxReduction),
+        kMaxGrowth * peak_throughput_ * Seconds(target_latency_).count());
+  } else if (correction >= 1) {
+    limit_ *= has_refused_ ? std::min(correction, kMaxGrowth) : kMaxGrowth;
   }
-  limit_ = std::clamp(limit_, kMinLimit, kMaxLimit);
+  limit_ = std::clamp<double>(limit_, kMinLimit, kMaxLimit);
 }
 
 }  // namespace sivf

@@ -35,16 +35,20 @@ class AdmissionController {
   void UpdateLimit(Duration elapsed);
 
   const Duration target_latency_;
-  size_t limit_ = kMaxLimit;
+  double limit_ = kMaxLimit;
   size_t request_count_ = 0;
   size_t hit_count_ = 0;
+
+  // Requests per second. It decays slowly, so that a stall, during which few
+  // requests complete, is not taken for a loss of capacity.
+  double peak_throughput_ = 0;
+  int late_interval_count_ = 0;  // Consecutive ones.
 
   // The current interval.
   MonotonicTime interval_start_;
   size_t completed_count_ = 0;
-  size_t late_count_ = 0;
+  Duration latency_sum_{};
   bool has_refused_ = false;
-  bool was_previous_interval_late_ = false;
 };
 
 }  // namespace sivf

@@ -86,6 +86,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       }
       outcome.last_error =
           AddContext(response.status(), "node " + attempts[index].node_id);
+      if (absl::IsNotFound(response.status())) co_return outcome.last_error;
       // The snapshot of a long read has expired for its hedges only, so such a
       // read continues while its first attempts do.
       if (absl::IsOutOfRange(response.status()) && !fanout.IsComplete() &&

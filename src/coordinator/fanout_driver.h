@@ -62,7 +62,8 @@ class FanoutDriver {
   }
 
   // Yields once all `targets` have answered, or at `deadline`. Yields
-  // OutOfRange if the read should be repeated on a newer snapshot.
+  // OutOfRange if the read should be repeated on a newer snapshot, and NotFound
+  // if the collection was deleted.
   Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
       const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
       SetOperation set_operation);

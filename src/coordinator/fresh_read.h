@@ -9,26 +9,35 @@
 
 namespace sivf {
 
-// Yields `read(scope)`, a Task<absl::StatusOr<T>>, for a snapshot that includes
-// every write acknowledged before this call. Repeats it on a newer snapshot if
-// a worker no longer retains that one.
+// Yields a snapshot that includes every write acknowledged before this call,
+// NotFound if the collection is deleted in it, or else Unavailable.
+inline Task<absl::StatusOr<Snapshot>> PinFreshSnapshot(Collection& collection,
+                                                       MonotonicTime deadline) {
+  absl::StatusOr<Snapshot> snapshot =
+      co_await collection.GetFreshSnapshot(deadline);
+  if (!snapshot.ok()) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("cannot confirm that this node has all writes: %s",
+                        snapshot.status().message()));
+  }
+  if (snapshot->manifest->is_dropped()) {
+    co_return absl::NotFoundError("the collection was deleted");
+  }
+  co_return snapshot;
+}
+
+// Yields `read(scope)`, a Task<absl::StatusOr<T>>, for a result of
+// PinFreshSnapshot. Repeats it on a newer snapshot if a worker no longer
+// retains that one.
 template <typename Read>
 std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
     FanoutDriver& fanout, Collection& collection, MonotonicTime deadline,
     Read read) {
   while (true) {
-    absl::StatusOr<Snapshot> snapshot =
-        co_await collection.GetFreshSnapshot(deadline);
-    if (!snapshot.ok()) {
-      co_return absl::UnavailableError(
-          absl::StrFormat("cannot confirm that this node has all writes: %s",
-                          snapshot.status().message()));
-    }
-    if (snapshot->manifest->is_dropped()) {
-      co_return absl::NotFoundError("the collection was deleted");
-    }
-    const ReadScope scope{collection.GetId(), *snapshot,
-                          fanout.GetLayout(*snapshot), deadline};
+    SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                             co_await PinFreshSnapshot(collection, deadline));
+    const ReadScope scope{collection.GetId(), snapshot,
+                          fanout.GetLayout(snapshot), deadline};
     auto result = co_await read(scope);
     if (!absl::IsOutOfRange(result.status())) co_return result;
   }

@@ -16,7 +16,7 @@
 namespace sivf {
 namespace {
 
-using SearchOutcomes = std::vector<absl::StatusOr<SearchResult>>;
+using QueryOutcomes = std::vector<absl::StatusOr<SearchResult>>;
 
 // Returns a request per node. Each `row_count` is the size of its sources.
 std::map<NodeId, proto::SampleRowsRequest> AssignSources(
@@ -97,7 +97,7 @@ std::vector<Hit> SelectHits(std::vector<Hit> hits, size_t k,
 
 // `query_ids` is empty unless the queries are stored rows.
 absl::StatusOr<RecallResult> CompareOutcomes(
-    const SearchOutcomes& actual, const SearchOutcomes& expected,
+    const QueryOutcomes& actual, const QueryOutcomes& expected,
     const std::vector<RowId>& query_ids, uint32_t k) {
   RecallResult result{.k = k, .min_recall = 1};
   for (size_t query = 0; query < actual.size(); ++query) {
@@ -149,7 +149,7 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
   const SearchOptions exact{
       .k = k, .probe_count = kMaxListCount, .is_exact = true};
   // Concurrently, because workers retain a replaced snapshot only for seconds.
-  std::vector<Task<absl::StatusOr<SearchOutcomes>>> searches;
+  std::vector<Task<SearchOutcomes>> searches;
   for (const SearchOptions* options : {&measured, &exact}) {
     searches.push_back(SearchSnapshot(context, scope,
                                       {queries.values, queries.dimension},

@@ -3,8 +3,7 @@
 #include <algorithm>
 #include <span>
 
-#include "coordinator/fresh_read.h"
-#include "coordinator/snapshot_search.h"
+#include "coordinator/fresh_search.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -15,7 +14,7 @@ constexpr size_t kFullBatchQueryCount = 256;
 
 // A batch costs one or two messages per worker. Waiting this long per worker
 // keeps their share of a busy node's time roughly constant.
-constexpr Duration kDelayPerWorker = 500us;
+constexpr Duration kDelayPerWorker = 750us;
 
 // The end of a timeout is reserved for completing a partial result or a refusal
 // that names the missing segments.
@@ -88,14 +87,11 @@ Task<> SearchBatcher::RunBatch(Key key, Batch batch) {
   const SearchOptions& options = key.second;
   const Duration reserved_time =
       std::min(kMaxReservedTime, options.timeout / kReservedTimeDivisor);
-  auto outcomes = co_await ReadFreshSnapshot(
-      context_.fanout, *batch.collection, batch.deadline - reserved_time,
-      [&](const ReadScope& scope) {
-        const size_t dimension =
-            scope.snapshot.manifest->settings().dimension();
-        return SearchSnapshot(context_, scope, {batch.query_values, dimension},
-                              options, batch.deadline);
-      });
+  const size_t dimension =
+      batch.collection->GetLatestSnapshot().manifest->settings().dimension();
+  SearchOutcomes outcomes = co_await SearchFreshSnapshot(
+      context_, *batch.collection, {batch.query_values, dimension}, options,
+      batch.deadline - reserved_time, batch.deadline);
 
   const MonotonicTime now = context_.loop.GetTime();
   for (size_t begin = 0; const Batch::Request& request : batch.requests) {

@@ -37,7 +37,8 @@ struct Search {
   const SearchContext& context;
   const ReadScope& scope;
   MatrixView queries;
-  const SearchOptions& options;
+  SearchOptions options;    // Its `k` includes the spare candidates.
+  uint32_t required_count;  // The request's `k`.
   // Both are empty if workers route.
   std::string fingerprint;
   std::shared_ptr<const RoutingModel> model;
@@ -193,14 +194,15 @@ Task<absl::Status> ProbeListsInChunks(Search& search,
   co_return absl::OkStatus();
 }
 
-uint32_t GetInitialProbeCount(const SegmentLayout& layout,
-                              const SearchOptions& options) {
+uint32_t GetInitialProbeCount(const Search& search) {
+  const SegmentLayout& layout = *search.scope.layout;
+  const SearchOptions& options = search.options;
   const uint32_t requested =
       options.probe_count != 0
           ? options.probe_count
           : layout.GetManifest()->calibration().probe_count();
   // With fewer than k stored rows, widening would reach all lists anyway.
-  return requested == 0 || layout.GetRowCount() < options.k
+  return requested == 0 || layout.GetRowCount() < search.required_count
              ? layout.GetMaxListCount()
              : std::min(requested, layout.GetMaxListCount());
 }
@@ -218,7 +220,7 @@ Task<absl::Status> ProbeUntilSufficient(Search& search) {
   const SegmentLayout& layout = *search.scope.layout;
   const SearchOptions& options = search.options;
   const uint32_t list_count = layout.GetMaxListCount();
-  uint32_t initial_count = GetInitialProbeCount(layout, options);
+  uint32_t initial_count = GetInitialProbeCount(search);
   std::optional<FilteredProbing> filtered;
   if (!options.compiled_filter.empty() && options.probe_count == 0) {
     filtered.emplace(*layout.GetManifest(), list_count);
@@ -241,7 +243,7 @@ Task<absl::Status> ProbeUntilSufficient(Search& search) {
                                 ? filtered->GetNextProbeCount(
                                       probe_count, matches.probed_row_count)
                                 : probe_count;
-      if (NeedsWidening(matches, options.k)) {
+      if (NeedsWidening(matches, search.required_count)) {
         next_count = std::max(
             next_count, std::min(probe_count * kWideningFactor, list_count));
       }
@@ -268,10 +270,11 @@ TopK MergeCandidates(const SegmentMatches& matches, size_t k) {
 
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options) {
+    const SearchOptions& options, uint32_t spare_count) {
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   const SegmentLayout& layout = *scope.layout;
-  Search search{context, scope, queries, options};
+  Search search{context, scope, queries, options, options.k};
+  search.options.k += spare_count;
   SegmentMatches initial;
   initial.result.snapshot_version = scope.snapshot.index;
   initial.result.stats.segment_count = manifest.segments_size();

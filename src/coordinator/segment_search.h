@@ -49,9 +49,10 @@ TopK MergeCandidates(const SegmentMatches& matches, size_t k);
 // query. Routes once if all fingerprints are equal; otherwise the workers
 // route. While the segments yield fewer than k rows for a query, multiplies its
 // probe count by 4 and searches again, up to all lists. With a filter, the
-// default probe count also grows as FilteredProbing decides.
+// default probe count also grows as FilteredProbing decides. The matches
+// include the lowest k + `spare_count` candidates of the probed lists.
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options);
+    const SearchOptions& options, uint32_t spare_count = 0);
 
 }  // namespace sivf

@@ -78,12 +78,23 @@ void MergeWithTail(const TailSnapshot& tail, MatrixView queries,
 
 }  // namespace
 
-Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
-    const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options, MonotonicTime tail_deadline) {
+Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
+                                    const ReadScope& scope, MatrixView queries,
+                                    const SearchOptions& options,
+                                    MonotonicTime tail_deadline) {
   SIVF_CO_ASSIGN_OR_RETURN(
       std::vector<SegmentMatches> matches,
       co_await SearchSegments(context, scope, queries, options));
+  co_return co_await CompleteSearch(context, scope.snapshot.tail, queries,
+                                    options, std::move(matches), tail_deadline);
+}
+
+Task<SearchOutcomes> CompleteSearch(const SearchContext& context,
+                                    const TailSnapshot& tail,
+                                    MatrixView queries,
+                                    const SearchOptions& options,
+                                    std::vector<SegmentMatches> matches,
+                                    MonotonicTime deadline) {
   const auto is_refused = [&](const SegmentMatches& query_matches) {
     return !options.allow_partial &&
            !query_matches.result.missing_segment_ids.empty();
@@ -91,10 +102,10 @@ Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
 
   if (!std::ranges::all_of(matches, is_refused) &&
       !co_await RunQueryChunks(
-          context.loop, context.executor, matches.size(), tail_deadline,
+          context.loop, context.executor, matches.size(), deadline,
           [&](size_t begin, size_t count) {
-            MergeWithTail(scope.snapshot.tail, queries.GetRows(begin, count),
-                          options, std::span(matches).subspan(begin, count));
+            MergeWithTail(tail, queries.GetRows(begin, count), options,
+                          std::span(matches).subspan(begin, count));
           })) {
     co_return absl::DeadlineExceededError(
         "the deadline passed during the tail scan");

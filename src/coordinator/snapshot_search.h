@@ -9,11 +9,24 @@
 
 namespace sivf {
 
-// Searches the segments and the tail of the scope's snapshot. Yields, for each
-// query, its result or its refusal for missing segments. Waits for segments
-// until the scope's deadline, and scans the tail until `tail_deadline`.
-Task<absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>> SearchSnapshot(
-    const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options, MonotonicTime tail_deadline);
+// For each query, its result or its refusal for missing segments.
+using SearchOutcomes =
+    absl::StatusOr<std::vector<absl::StatusOr<SearchResult>>>;
+
+// Searches the segments and the tail of the scope's snapshot. Waits for
+// segments until the scope's deadline, and scans the tail until
+// `tail_deadline`.
+Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
+                                    const ReadScope& scope, MatrixView queries,
+                                    const SearchOptions& options,
+                                    MonotonicTime tail_deadline);
+
+// The second half of SearchSnapshot, given the segments' `matches`.
+Task<SearchOutcomes> CompleteSearch(const SearchContext& context,
+                                    const TailSnapshot& tail,
+                                    MatrixView queries,
+                                    const SearchOptions& options,
+                                    std::vector<SegmentMatches> matches,
+                                    MonotonicTime deadline);
 
 }  // namespace sivf

@@ -53,6 +53,16 @@ const Snapshot& Collection::GetLatestSnapshot() const {
   return snapshots_.back().snapshot;
 }
 
+const Snapshot& Collection::GetRecentSnapshot(Duration age) const {
+  const auto first_with_segments = std::ranges::lower_bound(
+      snapshots_, GetLatestSnapshot().manifest->commit_index(), {},
+      [](const RetainedSnapshot& retained) { return retained.snapshot.index; });
+  const auto first_too_recent = std::ranges::upper_bound(
+      std::next(first_with_segments), snapshots_.end(), loop_.GetTime() - age,
+      {}, &RetainedSnapshot::apply_time);
+  return std::prev(first_too_recent)->snapshot;
+}
+
 Task<absl::StatusOr<Snapshot>> Collection::GetFreshSnapshot(
     MonotonicTime deadline) {
   SIVF_CO_ASSIGN_OR_RETURN(const LogIndex read_index,

@@ -38,6 +38,10 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Returns the latest state that this node has applied, which may be stale.
   const Snapshot& GetLatestSnapshot() const;
 
+  // Returns the snapshot that was the latest `age` ago, or else the first one
+  // that has the latest segments.
+  const Snapshot& GetRecentSnapshot(Duration age) const;
+
   // Yields a snapshot that includes every command acknowledged before this
   // call.
   Task<absl::StatusOr<Snapshot>> GetFreshSnapshot(MonotonicTime deadline);

@@ -199,6 +199,7 @@ absl::Status CollectionState::Commit(const proto::CommitTransactions& command,
   }
   SIVF_ASSIGN_OR_RETURN(const LogIndex tail_transaction_id,
                         CommitTransactions(command, manifest));
+  manifest.set_commit_index(index_);
   // Nothing below can fail, so the tail changes together with the manifest.
   for (const RowId id : command.hidden_tail_ids()) {
     tail_->RemoveRow(id, tail_transaction_id, index_);

@@ -80,6 +80,27 @@ TEST_F(SeededSearchTest, EqualsPerSegmentRouting) {
   }
 }
 
+// Without `allow_partial`, the segments are searched at an older snapshot.
+TEST_F(SeededSearchTest, EqualsSearchOfFreshSnapshotRightAfterDeletes) {
+  SearchOptions options{.k = 10, .probe_count = 12};
+  for (const size_t deleted_count : {1, 2, 3, 10}) {
+    collection_.GetNodes().RunFor(1s);
+    const std::vector<SearchResult> before = Search(options);
+    for (size_t i = 0; i < deleted_count; ++i) {
+      collection_.DeleteRows(before[0].hits[i].id, 1);
+    }
+    const std::vector<SearchResult> actual = Search(options);
+    options.allow_partial = true;
+    const std::vector<SearchResult> expected = Search(options);
+    options.allow_partial = false;
+    ASSERT_NE(expected[0].hits, before[0].hits);
+    for (size_t i = 0; i < actual.size(); ++i) {
+      ASSERT_EQ(actual[i].hits, expected[i].hits) << deleted_count;
+      ASSERT_EQ(actual[i].snapshot_version, expected[i].snapshot_version);
+    }
+  }
+}
+
 TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedLists) {
   for (const SearchResult& result : Search({.k = 1, .probe_count = 1})) {
     EXPECT_EQ(result.stats.worker_count, 1);

@@ -1,0 +1,30 @@
+# Searching before the snapshot is known
+
+## Problem
+
+On ten machines with a 4 ms round trip, a search took 26 ms at the median on an almost idle cluster. Its steps ran one
+after another: client, batch, read index, applying the log up to it, seed round, main round. A worker that had not
+applied that index yet also had to wait for the log, so a slow relay of the log delayed every query. The 80 ms budget
+left no room for the batching that 40 machines need.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Read leases | They remove the round trip but assume bounded clock drift, and every write waits for the lease holders. |
+| Search the latest local snapshot, and repeat if the read index is higher | At 2,000 writes/s it is nearly always higher. |
+| Use only the seed round's threshold from an older snapshot | The seed lists would be scanned twice, and the main round would still wait for the log. |
+| **Search the segments at an older snapshot, then remove the rows that changed** | Segments are immutable, so between two commits their rows can only disappear. |
+
+The coordinator has the change history and the tail of the fresh snapshot, so it needs nothing more from the workers.
+They are asked for `k` + 2 rows. If `k` remain, these are exactly the fresh snapshot's best segment rows. If more than two
+disappeared, or a commit lies between the snapshots, the batch is repeated in the ordinary way.
+
+Since any older snapshot will do, it takes one that is 100 ms old. Workers then never wait for the log, even when
+their relay is paused.
+
+The two spare rows matter although random deletes almost never hit a result: a client that deletes a row and searches
+for it at once always does, and would make its whole batch repeat.
+
+Three kinds of search keep the sequential path. A partial result arrives at the deadline, too late to repeat. Attribute
+records would be those of the older row. A filter's probe count depends on the number of matching rows.
