@@ -18,17 +18,16 @@ int GetInitialSum(size_t word_count) {
   return -kTableBias * kNibblesPerSignWord * static_cast<int>(word_count);
 }
 
-// A full block has one cache line per word, and overlaps one more. A short
-// block repeats its last line, which keeps the loop's branch predictable.
+// The words of a block's first row are at most a cache line apart. A short
+// block repeats lines, which keeps the loop's branch predictable.
 [[gnu::always_inline]] inline void PrefetchBlock(const CodeBlock& block,
                                                  size_t word_count) {
-  const size_t last_index = block.row_count * word_count - 1;
+  const size_t stride = block.row_count;
 #pragma unroll 5
-  for (size_t line = 0; line < word_count; ++line) {
-    __builtin_prefetch(block.words +
-                       std::min(line * kCodeBlockRowCount, last_index));
+  for (size_t word = 0; word < word_count; ++word) {
+    __builtin_prefetch(block.words + word * stride);
   }
-  __builtin_prefetch(block.words + last_index);
+  __builtin_prefetch(block.words + word_count * stride - 1);
 }
 
 float ComputeLowerBound(const CodeQuery& query, const RunTerms& terms, int sum,

@@ -63,7 +63,9 @@ struct CodeBlock {
   // kCodeBlockRowCount words past the end of the block must be readable.
   const uint32_t* words;
   uint32_t row_count;
-  uint32_t first_row_index;  // ScanCodes ignores it.
+  // ScanCodes ignores these two, which serve the later stages of a scan.
+  uint32_t first_row_index;
+  const uint64_t* refinements;
   RunTerms terms;
 };
 
@@ -75,9 +77,11 @@ constexpr size_t GetCodeBlockCount(size_t row_count) {
 // no mispredicted branch.
 inline constexpr size_t kSplitBlockCount = 4;
 
-// Divides `run`, whose rows have `word_count` words, into blocks at `output`.
-// Returns their end, past which it overwrites up to kSplitBlockCount blocks.
+// Divides `run`, whose rows have `word_count` words and `refinement_word_count`
+// words of refinement, into blocks at `output`. Returns their end, past which
+// it overwrites up to kSplitBlockCount blocks.
 inline CodeBlock* SplitIntoBlocks(CodeBlock run, size_t word_count,
+                                  size_t refinement_word_count,
                                   CodeBlock* output) {
   CodeBlock* const end = output + GetCodeBlockCount(run.row_count);
   do {
@@ -85,8 +89,9 @@ inline CodeBlock* SplitIntoBlocks(CodeBlock run, size_t word_count,
     for (size_t i = 0; i < kSplitBlockCount; ++i) {
       *output++ = {run.words,
                    std::min<uint32_t>(run.row_count, kCodeBlockRowCount),
-                   run.first_row_index, run.terms};
+                   run.first_row_index, run.refinements, run.terms};
       run.words += kCodeBlockRowCount * word_count;
+      run.refinements += kCodeBlockRowCount * refinement_word_count;
       run.row_count -= kCodeBlockRowCount;
       run.first_row_index += kCodeBlockRowCount;
     }

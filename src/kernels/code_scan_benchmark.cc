@@ -23,7 +23,7 @@ void MeasureScanCodes(benchmark::State& state, InstructionSet instruction_set) {
                                 kSplitBlockCount);
   const std::span<const CodeBlock> run(
       blocks.data(), SplitIntoBlocks({words.data(), row_count},
-                                     tables.size() + 1, blocks.data()));
+                                     tables.size() + 1, 0, blocks.data()));
   // Every bound is 0, so no row passes.
   const CodeQuery query = {.tables = tables};
   const CodeScan scan = {&query, /*threshold=*/-1, 0, bounds.data(),

@@ -24,8 +24,9 @@ Survivors ScanAllRows(const std::vector<uint32_t>& words, uint32_t row_count,
   std::vector<CodeBlock> blocks(GetCodeBlockCount(row_count) +
                                 kSplitBlockCount);
   const std::span<const CodeBlock> run(
-      blocks.data(), SplitIntoBlocks({words.data(), row_count, 0, terms},
-                                     query.tables.size() + 1, blocks.data()));
+      blocks.data(),
+      SplitIntoBlocks({words.data(), row_count, 0, nullptr, terms},
+                      query.tables.size() + 1, 0, blocks.data()));
   std::vector<float> bounds(run.size() * kCodeBlockRowCount);
   std::vector<uint32_t> slots(bounds.size());
   Survivors survivors(ScanCodes(

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstddef>
 #include <limits>
-#include <tuple>
 #include <vector>
 
 #include "base/types.h"
@@ -26,7 +25,10 @@ struct Candidate {
 
 // Orders candidates for selection, by (key, ID).
 inline bool HasLowerKey(const Candidate& left, const Candidate& right) {
-  return std::tie(left.key, left.id) < std::tie(right.key, right.id);
+  // Equal keys are rare, so only this branch is needed, and it is predictable.
+  if (left.key == right.key) [[unlikely]]
+    return left.id < right.id;
+  return left.key < right.key;
 }
 
 // Keeps the k lowest of the offered candidates by (key, ID), in any order of
@@ -36,28 +38,26 @@ class TopK {
   // Ignores candidates whose key exceeds `max_key`. Requires k >= 1.
   explicit TopK(size_t k,
                 double max_key = std::numeric_limits<double>::infinity())
-      : k_(k), max_key_(max_key) {}
+      : k_(k), threshold_(max_key) {}
 
   size_t GetK() const { return k_; }
 
   // Returns a bound such that no candidate with a greater key can be kept. One
   // with an equal key can still win by its ID.
-  double GetThreshold() const {
-    return heap_.size() < k_ ? max_key_ : heap_.front().key;
-  }
+  double GetThreshold() const { return threshold_; }
 
   // Requires that `candidate.id` was not offered before.
   void Offer(const Candidate& candidate) {
+    if (candidate.key > threshold_) return;
     if (heap_.size() < k_) {
-      if (candidate.key > max_key_) return;
       if (heap_.empty()) heap_.reserve(std::min(k_, kMaxReservedCount));
       heap_.push_back(candidate);
-      if (heap_.size() == k_) std::ranges::make_heap(heap_, kByKey);
+      if (heap_.size() < k_) return;
+      std::ranges::make_heap(heap_, kByKey);
     } else if (HasLowerKey(candidate, heap_.front())) {
-      std::ranges::pop_heap(heap_, kByKey);
-      heap_.back() = candidate;
-      std::ranges::push_heap(heap_, kByKey);
+      ReplaceTop(candidate);
     }
+    threshold_ = heap_.front().key;
   }
 
   // Returns the kept candidates ordered by (key, ID).
@@ -74,8 +74,21 @@ class TopK {
     return HasLowerKey(left, right);
   };
 
+  // Takes one pass, where pop_heap and push_heap take two.
+  void ReplaceTop(const Candidate& candidate) {
+    size_t parent = 0;
+    for (size_t child = 1; child < k_; child = 2 * parent + 1) {
+      const size_t sibling = std::min(child + 1, k_ - 1);
+      child = HasLowerKey(heap_[child], heap_[sibling]) ? sibling : child;
+      if (!HasLowerKey(candidate, heap_[child])) break;
+      heap_[parent] = heap_[child];
+      parent = child;
+    }
+    heap_[parent] = candidate;
+  }
+
   size_t k_;
-  double max_key_;
+  double threshold_;
   std::vector<Candidate> heap_;  // A max-heap once it holds k candidates.
 };
 

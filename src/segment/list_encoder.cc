@@ -249,9 +249,12 @@ void ListEncoder::CalibrateBounds(DividedList& divided) {
     sample[i] = (2 * i + 1) * residuals_.size() / (2 * sample.size());
   }
   const std::vector<float> queries = GatherRows(rows, sample);
+  // So few queries do not repay the filter of an ExactIndex.
+  ScreenRowCodes codes(Metric::kL2, dimension_, rows.GetRowCount());
+  codes.EncodeNewBlocks(rows);
   const std::vector<uint32_t> nearest_rows =
-      ExactIndex(Metric::kL2, rows)
-          .FindNearestRows({queries, dimension_}, kNeighborCount + 1);
+      FindNearestRows(Metric::kL2, rows, codes, /*filter=*/nullptr,
+                      {queries, dimension_}, kNeighborCount + 1);
   std::vector<double> thresholds;
   std::vector<double> ratios;
   for (size_t i = 0; i < sample.size(); ++i) {

@@ -40,12 +40,16 @@ void ProbePipeline::ScanProbes(std::span<const Probe> probes,
   is_masked_ = reranker_.GetFilter().GetRowMask(0) != nullptr;
   centroids_ = segments_.GetModel().GetCentroids();
   code_word_count_ = GetCodeWordCount(centroids_.dimension);
+  refinement_word_count_ = GetRefinementWordCount(centroids_.dimension);
   tile_block_count_ = std::clamp<size_t>(
       kMaxTileByteCount /
           (kCodeBlockRowCount * code_word_count_ * sizeof(uint32_t)),
       1, kMaxScanBlockCount);
   for (size_t i = 0; i < probes.size(); ++i) {
-    if (i + 1 < probes.size()) segments_.PrefetchRuns(probes[i + 1].list_id);
+    if (i + 1 < probes.size()) {
+      segments_.PrefetchRuns(probes[i + 1].list_id);
+      PrefetchBytes(&queries[probes[i + 1].query_index], sizeof(ScanQuery));
+    }
     const uint32_t index = probes[i].query_index;
     StartVisits(probes[i].list_id, queries[index], survivors[index]);
   }
@@ -62,6 +66,8 @@ void ProbePipeline::StartVisits(ListId list_id, ScanQuery& query,
     visit.centroid = centroids_.GetRow(list_id);
     PrefetchVector(visit.centroid);
     PrefetchVector(query.vector);
+    PrefetchBytes(query.result, sizeof(TopK));
+    PrefetchBytes(&survivors, sizeof(survivors));
     visit.divided_runs.clear();
     std::erase_if(runs_, [&](const ListRun& run) {
       if (run.row_count < kMinDividedRowCount) return false;
@@ -92,6 +98,23 @@ void ProbePipeline::AdvanceVisits() {
   ++step_;
 }
 
+inline CodeBlock ProbePipeline::LocateCodes(RowLocation begin) const {
+  const Segment& segment = segments_.GetSegment(begin.segment_index);
+  return {.words = segment.GetCodes(begin.position),
+          .first_row_index = segments_.GetRowIndex(begin),
+          .refinements = segment.GetRefinement(begin.position)};
+}
+
+inline CodeBlock* ProbePipeline::SplitRun(const CodeBlock& list, uint32_t begin,
+                                          uint32_t end, RunTerms terms,
+                                          CodeBlock* output) const {
+  return SplitIntoBlocks(
+      {list.words + begin * code_word_count_, end - begin,
+       list.first_row_index + begin,
+       list.refinements + begin * refinement_word_count_, terms},
+      code_word_count_, refinement_word_count_, output);
+}
+
 void ProbePipeline::PlanBlocks(Visit& visit) {
   if (visit.query == nullptr) return;
   const bool is_divided = !visit.divided_runs.empty();
@@ -108,11 +131,8 @@ void ProbePipeline::PlanBlocks(Visit& visit) {
   if (visit.blocks.size() < capacity) visit.blocks.resize(capacity);
   CodeBlock* output = visit.blocks.data();
   for (const auto& [begin, row_count] : visit.undivided_runs) {
-    output = SplitIntoBlocks(
-        {segments_.GetSegment(begin.segment_index).GetCodes(begin.position),
-         row_count, segments_.GetRowIndex(begin),
-         visit.prepared.undivided_terms},
-        code_word_count_, output);
+    output = SplitRun(LocateCodes(begin), 0, row_count,
+                      visit.prepared.undivided_terms, output);
   }
   for (const DividedRun& run : visit.divided_runs) {
     output = PlanSubLists(run, visit, output);
@@ -142,18 +162,15 @@ CodeBlock* ProbePipeline::PlanSubLists(const DividedRun& run,
   const std::span<const uint32_t> selected = run.table->SelectSubLists(
       visit.prepared.centroid_query, visit.query->result->GetK(),
       GetBoundThreshold(*visit.query), scratch_);
-  const uint32_t* const codes = segments_.GetSegment(run.begin.segment_index)
-                                    .GetCodes(run.begin.position);
-  const uint32_t first_row_index = segments_.GetRowIndex(run.begin);
+  const CodeBlock list = LocateCodes(run.begin);
   const std::span<const uint32_t> ends = run.table->GetEnds();
   for (const uint32_t index : selected) {
     const uint32_t begin = index == 0 ? 0 : ends[index - 1];
-    output = SplitIntoBlocks(
-        {codes + begin * code_word_count_, ends[index] - begin,
-         first_row_index + begin,
-         visit.prepared.MakeSubListTerms(scratch_.squared_distances[index],
-                                         scratch_.bounds[index])},
-        code_word_count_, output);
+    output =
+        SplitRun(list, begin, ends[index],
+                 visit.prepared.MakeSubListTerms(
+                     scratch_.squared_distances[index], scratch_.bounds[index]),
+                 output);
   }
   return output;
 }
@@ -183,7 +200,8 @@ void ProbePipeline::ScanBlocks(Visit& visit,
         is_masked_ ? KeepMarkedRows(scan, row_count, visit.block_masks)
                    : row_count);
   }
-  reranker_.PrefetchRefinements(visit.unrefined, blocks);
+  visit.survivors->PrefetchEnd();
+  reranker_.GetRefiner().PrefetchRows(visit.unrefined, blocks);
 }
 
 void ProbePipeline::RefineRows(Visit& visit) {

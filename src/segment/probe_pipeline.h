@@ -65,6 +65,11 @@ class ProbePipeline {
   void StartVisits(ListId list_id, ScanQuery& query, SurvivorBuffer& survivors);
   // Runs the three later stages once.
   void AdvanceVisits();
+  // Returns the start of a list's rows in one segment, as an empty block.
+  CodeBlock LocateCodes(RowLocation begin) const;
+  // Writes the blocks of the rows [`begin`, `end`) of `list`.
+  CodeBlock* SplitRun(const CodeBlock& list, uint32_t begin, uint32_t end,
+                      RunTerms terms, CodeBlock* output) const;
   void PlanBlocks(Visit& visit);
   CodeBlock* PlanSubLists(const DividedRun& run, const Visit& visit,
                           CodeBlock* output);
@@ -78,6 +83,7 @@ class ProbePipeline {
   Metric metric_ = Metric::kL2;
   MatrixView centroids_;
   size_t code_word_count_ = 0;
+  size_t refinement_word_count_ = 0;
   size_t tile_block_count_ = 0;
   bool is_masked_ = false;  // See RowFilter::GetRowMask.
 

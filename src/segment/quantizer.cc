@@ -179,24 +179,6 @@ Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
   });
 }
 
-void BuildLevelPlanes(std::span<const int8_t> levels,
-                      std::span<LevelPlanes> planes) {
-  for (size_t word = 0; word < planes.size(); ++word) {
-    LevelPlanes bits = {};
-#pragma unroll
-    for (size_t i = 0; i < kBitsPerRefinementWord; i += sizeof(__m128i)) {
-      const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(
-          &levels[word * kBitsPerRefinementWord + i]));
-#pragma unroll
-      for (size_t bit = 0; bit < bits.size(); ++bit) {
-        const uint64_t mask = _mm_movemask_epi8(_mm_slli_epi16(bytes, 7 - bit));
-        bits[bit] |= mask << i;
-      }
-    }
-    planes[word] = bits;
-  }
-}
-
 // A code's estimate of an inner product, plus `band`, times `shrinkage`, bounds
 // the true inner product from above.
 struct Margin {
@@ -258,9 +240,7 @@ void Quantizer::SetCentroid(Metric metric, std::span<const float> centroid,
   axis_.resize(rotated_dimension);
   residual_.resize(rotated_dimension);
   direction_.resize(rotated_dimension);
-  levels_.assign(
-      (GetRefinementWordCount(centroid.size()) - 1) * kBitsPerRefinementWord,
-      0);
+  levels_.resize(rotated_dimension);
   outer_magnitude_ =
       kOuterDeviationCount / std::sqrt(static_cast<float>(rotated_dimension));
   reference_projection_ = RunVectorized([&] {
@@ -420,9 +400,7 @@ void Quantizer::PrepareQuery(std::span<const float> query,
   const auto [step, level_sum, loss] =
       RoundToLevels(direction_, outer_magnitude_, kMaxQueryLevel, levels_);
   prepared.tables.resize(dimension / kBitsPerSignWord);
-  prepared.planes.resize(levels_.size() / kBitsPerRefinementWord);
-  BuildSignWordTables(std::span(levels_).first(dimension), prepared.tables);
-  BuildLevelPlanes(levels_, prepared.planes);
+  BuildSignWordTables(levels_, prepared.tables);
   if (needs_centroid_query) {
     prepared.centroid_levels.resize(dimension);
     prepared.centroid_query =
@@ -450,12 +428,10 @@ void Quantizer::PrepareQuery(std::span<const float> query,
           -kOffsetError * std::abs(offset_weight) - projection_error),
       .sum_weight = static_cast<float>(-2 * first_weight * norm * step),
   };
+  prepared.refinement_query = prepared.code_query;
+  prepared.refinement_query.sum_weight = -2 * second_weight * norm * step;
   // The signs have the weight 2 in the 2-bit code.
-  prepared.refinement_query = {
-      .planes = prepared.planes,
-      .sign_term_weight = static_cast<float>(2 * second_weight / first_weight),
-      .sum_weight = static_cast<float>(-2 * second_weight * norm * step),
-  };
+  prepared.sign_term_weight = 2 * second_weight / first_weight;
   // The signs' term contributes twice the first band, which is taken back.
   const auto compute_band_weights = [&](double first_band, double second_band) {
     return std::array{

@@ -23,10 +23,17 @@
 #include "kernels/code_scan.h"
 #include "kernels/distance.h"
 #include "kernels/rotation.h"
-#include "segment/refinement.h"
 #include "segment/sub_list_table.h"
 
 namespace sivf {
+
+inline constexpr size_t kBitsPerRefinementWord = 64;
+
+// The last word of a refinement. See segment/refiner.h.
+struct RefinementFactors {
+  uint32_t sign_factor_word = 0;  // A copy of the one in the row's code.
+  uint32_t factor_word = 0;       // Of the 2-bit code.
+};
 
 // Products of two magnitudes below this limit are far from float32 overflow.
 inline constexpr double kMaxMagnitude = 1e16;
@@ -56,7 +63,9 @@ struct PreparedQuery {
   }
 
   CodeQuery code_query;
-  RefinementQuery refinement_query;
+  CodeQuery refinement_query;  // For the extra bits.
+  // Of the signs' term of the first bound in the refined bound.
+  float sign_term_weight = 0;
   RunTerms undivided_terms = {};
   CentroidQuery centroid_query;  // Set only on request.
   // The scale weights of the two stages are linear in the spread: the distance
@@ -66,7 +75,6 @@ struct PreparedQuery {
   float rounding_variance = 0;
 
   std::vector<SignWordTable> tables;
-  std::vector<LevelPlanes> planes;
   std::vector<int8_t> centroid_levels;
 };
 
@@ -138,7 +146,7 @@ class Quantizer {
   // under kDot, and 1 under kCosine.
   double reference_projection_ = 0;
   float outer_magnitude_ = 0;  // Greater components are quantized to +-3.
-  // All have the rotated dimension; `levels_` has whole refinement words.
+  // All have the rotated dimension.
   std::vector<double> axis_;  // The centroid; a unit vector except under kL2.
   std::vector<double> residual_;
   std::vector<float> direction_;

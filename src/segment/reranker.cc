@@ -16,7 +16,7 @@ constexpr size_t kMinRoundRowCount = 32;
 constexpr size_t kMaxRefinedRoundCount = 8;
 // Limits the rounds that wait for the end of the scan, when the threshold is
 // lowest.
-constexpr size_t kMaxWaitingRoundCount = 6;
+constexpr size_t kMaxWaitingRoundCount = 3;
 // A prefetch waits for its address translation, so only prefetches that are
 // close together in the instruction stream overlap their TLB misses.
 constexpr size_t kPrefetchBurstRowCount = 64;
@@ -28,66 +28,13 @@ size_t GetRoundRowCount(const ScanQuery& query) {
   return std::max(kMinRoundRowCount, query.result->GetK() * 5 / 4);
 }
 
-uint32_t GetSlotRowIndex(std::span<const CodeBlock> blocks, uint32_t slot) {
-  return blocks[slot / kCodeBlockRowCount].first_row_index +
-         slot % kCodeBlockRowCount;
-}
-
 }  // namespace
 
 void Reranker::Reset(const RowFilter& filter) {
   filter_ = &filter;
   metric_ = segments_.GetModel().GetMetric();
-  refinement_byte_count_ =
-      sizeof(uint64_t) *
-      GetRefinementWordCount(segments_.GetModel().GetDimension());
+  refiner_.SetDimension(segments_.GetModel().GetDimension());
   corrupt_row_.reset();
-}
-
-void Reranker::LocateRefinements(const SurvivorBuffer& rows, size_t count,
-                                 std::span<const CodeBlock> blocks) {
-  refinements_.resize(std::max(count, refinements_.size()));
-  for (size_t i = 0; i < count; ++i) {
-    const auto [segment_index, position] =
-        segments_.LocateRow(GetSlotRowIndex(blocks, rows.GetRowIndex(i)));
-    refinements_[i] =
-        segments_.GetSegment(segment_index).GetRefinement(position);
-  }
-}
-
-void Reranker::PrefetchBurst(size_t begin, size_t end) const {
-  for (size_t i = begin; i < end; ++i) __builtin_prefetch(refinements_[i]);
-  for (size_t i = begin; i < end; ++i) {
-    PrefetchBytes(refinements_[i], refinement_byte_count_);
-  }
-}
-
-void Reranker::PrefetchRefinements(const SurvivorBuffer& unrefined,
-                                   std::span<const CodeBlock> blocks) {
-  // Of many rows, only the lowest may be refined.
-  if (unrefined.GetSize() > 4 * kPrefetchBurstRowCount) return;
-  LocateRefinements(unrefined, unrefined.GetSize(), blocks);
-  PrefetchBurst(0, unrefined.GetSize());
-}
-
-void Reranker::RefineBounds(SurvivorBuffer& rows,
-                            std::span<const CodeBlock> blocks,
-                            const PreparedQuery& prepared) {
-  const size_t count = rows.GetSize();
-  LocateRefinements(rows, count, blocks);
-  for (size_t begin = 0; begin < count; begin += kPrefetchBurstRowCount) {
-    const size_t end = std::min(count, begin + kPrefetchBurstRowCount);
-    PrefetchBurst(begin, end);
-    for (size_t i = begin; i < end; ++i) {
-      const uint32_t slot = rows.GetRowIndex(i);
-      const RunTerms& terms = blocks[slot / kCodeBlockRowCount].terms;
-      const float bound =
-          RefineLowerBound(prepared.code_query, prepared.refinement_query,
-                           terms, refinements_[i], rows.GetLowerBound(i));
-      rows.SetRow(i, bound > terms.run_bound ? bound : terms.run_bound,
-                  GetSlotRowIndex(blocks, slot));
-    }
-  }
 }
 
 void Reranker::RefineRows(SurvivorBuffer& unrefined,
@@ -95,17 +42,18 @@ void Reranker::RefineRows(SurvivorBuffer& unrefined,
                           const PreparedQuery& prepared,
                           SurvivorBuffer& survivors, const ScanQuery& query) {
   const size_t round_row_count = GetRoundRowCount(query);
-  while (unrefined.GetSize() > 0) {
+  for (bool is_prefetched = true; unrefined.GetSize() > 0;
+       is_prefetched = false) {
     const bool is_last =
         unrefined.GetSize() <= kMaxRefinedRoundCount * round_row_count;
     if (is_last) {
-      RefineBounds(unrefined, blocks, prepared);
+      refiner_.RefineBounds(unrefined, blocks, prepared, is_prefetched);
       survivors.AddPassingRows(unrefined, GetBoundThreshold(query));
       unrefined.Clear();
     } else {
       unrefined.MoveLowestRows(kMaxRefinedRoundCount * round_row_count / 2,
                                round_);
-      RefineBounds(round_, blocks, prepared);
+      refiner_.RefineBounds(round_, blocks, prepared, /*is_prefetched=*/false);
       survivors.AddPassingRows(round_, GetBoundThreshold(query));
       RerankLowestRows(survivors, query);
     }
@@ -140,7 +88,7 @@ void Reranker::RerankRound(const ScanQuery& query) {
   locations_.resize(count);
   records_.resize(count);
   for (size_t i = 0; i < count; ++i) {
-    locations_[i] = segments_.LocateRow(round_.GetRowIndex(i));
+    locations_[i] = segments_.LocateRow(round_.GetRowIndexes()[i]);
     records_[i] = segments_.GetSegment(locations_[i].segment_index)
                       .GetRecord(locations_[i].position);
   }
@@ -158,7 +106,7 @@ void Reranker::RerankRound(const ScanQuery& query) {
     const std::optional<Segment::Row> row = ReadRow(locations_[i]);
     if (!row.has_value()) continue;
     const double distance = ComputeDistance(metric_, query.vector, row->vector);
-    const double key = std::max<double>(distance, round_.GetLowerBound(i));
+    const double key = std::max<double>(distance, round_.GetLowerBounds()[i]);
     if (key > threshold) continue;
     passing_rows_.push_back({locations_[i], {key, distance, row->id}});
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "segment/quantizer.h"
+#include "segment/refiner.h"
 #include "segment/scanned_segments.h"
 #include "segment/segment_scan.h"
 #include "segment/survivor_buffer.h"
@@ -29,9 +30,7 @@ class Reranker {
   // following calls.
   void Reset(const RowFilter& filter);
 
-  // Starts loading what RefineRows reads first.
-  void PrefetchRefinements(const SurvivorBuffer& unrefined,
-                           std::span<const CodeBlock> blocks);
+  const Refiner& GetRefiner() const { return refiner_; }
 
   // Empties `unrefined`, rows of the `blocks` that `prepared` is for, into
   // `survivors`. Reranks enough rows to keep the threshold finite if possible,
@@ -65,13 +64,6 @@ class Reranker {
     Candidate candidate;
   };
 
-  // Sets `refinements_` for the first `count` of the unrefined `rows`.
-  void LocateRefinements(const SurvivorBuffer& rows, size_t count,
-                         std::span<const CodeBlock> blocks);
-  // Prefetches the elements [`begin`, `end`) of `refinements_`.
-  void PrefetchBurst(size_t begin, size_t end) const;
-  void RefineBounds(SurvivorBuffer& rows, std::span<const CodeBlock> blocks,
-                    const PreparedQuery& prepared);
   void RerankRound(const ScanQuery& query);
   // Empties `passing_rows_`.
   void OfferLiveRows(TopK& result);
@@ -80,8 +72,7 @@ class Reranker {
   const RowFilter* filter_ = nullptr;
   Metric metric_ = Metric::kL2;
   std::optional<RowLocation> corrupt_row_;
-  size_t refinement_byte_count_ = 0;
-  std::vector<const uint64_t*> refinements_;
+  Refiner refiner_;
   SurvivorBuffer round_;
   // Of the rows in `round_`.
   std::vector<RowLocation> locations_;

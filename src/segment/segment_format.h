@@ -45,7 +45,7 @@ enum class SectionKind : uint32_t {
   kLists = 3,    // A ListEntry per non-empty list, by ascending list ID.
   kRowIds = 4,   // Per position: RowId.
   kIdIndex = 5,  // Every RowPosition, by ascending row ID.
-  kRefinements = 6,   // Per position: the words of segment/refinement.h.
+  kRefinements = 6,   // Per position: the words of segment/refiner.h.
   kDividedLists = 7,  // A DividedListEntry per divided list, by ascending ID.
   kSubLists = 8,     // Per divided list: the words of segment/sub_list_table.h.
   kAttributes = 16,  // AttributeColumns; absent if no row has an attribute.

@@ -41,6 +41,41 @@ SIVF_TARGET_AVX512 size_t CopyRowsAvx512(const float* lower_bounds,
   return count;
 }
 
+constexpr size_t kAvx2LaneCount = 8;
+
+// Byte i of element m is the index of the i-th set bit of m.
+constexpr auto kSetBitIndexes = [] {
+  std::array<uint64_t, 1 << kAvx2LaneCount> table = {};
+  for (size_t mask = 1; mask < table.size(); ++mask) {
+    table[mask] = table[mask & (mask - 1)] << 8 | std::countr_zero(mask);
+  }
+  return table;
+}();
+
+template <bool kIsAbove>
+SIVF_TARGET_AVX2 size_t CopyRowsAvx2(const float* lower_bounds,
+                                     const uint32_t* row_indexes, size_t size,
+                                     float cutoff, Columns output) {
+  size_t count = 0;
+  for (size_t i = 0; i < size; i += kAvx2LaneCount) {
+    const __m256 bounds = _mm256_loadu_ps(lower_bounds + i);
+    const __m256i indexes =
+        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(row_indexes + i));
+    const uint32_t mask = _bzhi_u32(
+        _mm256_movemask_ps(_mm256_cmp_ps(bounds, _mm256_set1_ps(cutoff),
+                                         kIsAbove ? _CMP_GT_OQ : _CMP_NGT_UQ)),
+        std::min(kAvx2LaneCount, size - i));
+    const __m256i lanes =
+        _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(kSetBitIndexes[mask]));
+    _mm256_storeu_ps(output.lower_bounds + count,
+                     _mm256_permutevar8x32_ps(bounds, lanes));
+    _mm256_storeu_si256(reinterpret_cast<__m256i*>(output.row_indexes + count),
+                        _mm256_permutevar8x32_epi32(indexes, lanes));
+    count += std::popcount(mask);
+  }
+  return count;
+}
+
 // Copies the rows for which (bound > `cutoff`) equals `kIsAbove` and returns
 // their number. `output` may be the input.
 template <bool kIsAbove>
@@ -49,6 +84,10 @@ size_t CopyRows(const float* lower_bounds, const uint32_t* row_indexes,
   if (GetInstructionSet() == InstructionSet::kAvx512) {
     return CopyRowsAvx512<kIsAbove>(lower_bounds, row_indexes, size, cutoff,
                                     output);
+  }
+  if (GetInstructionSet() == InstructionSet::kAvx2) {
+    return CopyRowsAvx2<kIsAbove>(lower_bounds, row_indexes, size, cutoff,
+                                  output);
   }
   size_t count = 0;
   for (size_t i = 0; i < size; ++i) {

@@ -2,9 +2,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "kernels/code_scan.h"
+#include "kernels/prefetch.h"
 
 namespace sivf {
 
@@ -13,15 +15,22 @@ namespace sivf {
 class SurvivorBuffer {
  public:
   size_t GetSize() const { return size_; }
-  float GetLowerBound(size_t index) const { return lower_bounds_[index]; }
-  // Returns a slot of a CodeScan until the row is refined, and then its index
-  // in the ScannedSegments.
-  uint32_t GetRowIndex(size_t index) const { return row_indexes_[index]; }
 
-  void SetRow(size_t index, float bound, uint32_t row_index) {
-    lower_bounds_[index] = bound;
-    row_indexes_[index] = row_index;
+  // A block of elements past the end of either column may be overwritten.
+  std::span<float> GetLowerBounds() { return {lower_bounds_.data(), size_}; }
+  // These are slots of a CodeScan until the rows are refined, and then their
+  // indexes in the ScannedSegments.
+  std::span<uint32_t> GetRowIndexes() { return {row_indexes_.data(), size_}; }
+  std::span<const uint32_t> GetRowIndexes() const {
+    return {row_indexes_.data(), size_};
   }
+
+  // Starts loading the memory to which rows are added.
+  void PrefetchEnd() const {
+    PrefetchBytes(lower_bounds_.data() + size_, kCacheLineByteCount);
+    PrefetchBytes(row_indexes_.data() + size_, kCacheLineByteCount);
+  }
+
   void Clear() { size_ = 0; }
 
   // Returns a scan of `block_count` blocks that writes to the end of the
