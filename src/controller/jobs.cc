@@ -20,7 +20,9 @@ namespace {
 constexpr Duration kJobRetryTimeout = 2min;
 constexpr int kMinJobAttempts = 3;
 
-constexpr Duration kUploadTimeout = 2min;
+// Leaves time to resume an interrupted import, and bounds how long the parts of
+// an abandoned one occupy disks.
+constexpr Duration kUploadTimeout = 60min;
 
 // Shorter jobs write no progress to the log.
 constexpr Duration kProgressInterval = 500ms;

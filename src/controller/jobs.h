@@ -27,7 +27,7 @@ class JobExecutor {
 // Writes the running job's current step to the manifest, at a limited rate.
 Task<absl::Status> PublishJobProgress(Term& term);
 
-// Fails the imports that have received no part for two minutes.
+// Fails the imports that have received no part for an hour.
 class UploadExpirer {
  public:
   Task<absl::Status> operator()(Term& term);

@@ -262,7 +262,7 @@ class Service {
   virtual Result<std::string> StartImport(std::string name) = 0;
 
   // Stages a part on a worker, preferably this node. Repeating an index
-  // replaces the part. An import that receives no part for two minutes fails.
+  // replaces the part. An import that receives no part for an hour fails.
   virtual Task<absl::Status> AddImportPart(ImportPart part) = 0;
 
   // Starts building segments from the parts. Of rows with equal IDs, the last
