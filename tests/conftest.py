@@ -11,6 +11,7 @@ pytest.register_assert_rewrite("support")
 
 from support.client import Collection  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
+from support.workload import populate_collection  # noqa: E402
 
 CLUSTERS = pytest.StashKey[list[Cluster]]()
 
@@ -59,3 +60,21 @@ def collection(shared_cluster: Cluster) -> Iterator[Collection]:
     collection = shared_cluster.get_collection(f"test_{uuid.uuid4().hex}")
     yield collection
     collection.client.send("DELETE", collection.path)
+
+
+@pytest.fixture
+def outage(start_cluster):
+    """A collection with a segment whose holders include at most one log replica.
+
+    Returns the cluster, the collection through another node, its oracle and the holders.
+    """
+    cluster = start_cluster(node_count=5)
+    oracle = populate_collection(cluster.get_collection("items"), 10)
+    description = cluster.get_collection("items").describe()
+    holder_ids = next(
+        set(segment["node_ids"])
+        for segment in description["segments"]
+        if len(set(segment["node_ids"]) & set(description["log_node_ids"])) <= 1
+    )
+    coordinator_id = min(set(cluster.node_ids) - holder_ids)
+    return cluster, cluster.get_collection("items", coordinator_id), oracle, holder_ids

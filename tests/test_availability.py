@@ -3,7 +3,6 @@
 import time
 
 import numpy as np
-import pytest
 
 from support.client import BRUTE_FORCE, encode_vector, get_hit_ids, get_hits
 from support.oracle import generate_vectors
@@ -37,24 +36,6 @@ def test_one_paused_node_changes_no_answer(start_cluster):
                 assert response.status == 200, f"{paused_id} is paused: {response.content}"
                 assert (get_hits(response.body), response.body["partial"]) == (hits, False)
         cluster.start()
-
-
-@pytest.fixture
-def outage(start_cluster):
-    """A collection with a segment whose holders include at most one log replica.
-
-    Returns the cluster, the collection through another node, its oracle and the holders.
-    """
-    cluster = start_cluster(node_count=5)
-    oracle = populate_collection(cluster.get_collection("items"), 10)
-    description = cluster.get_collection("items").describe()
-    holder_ids = next(
-        set(segment["node_ids"])
-        for segment in description["segments"]
-        if len(set(segment["node_ids"]) & set(description["log_node_ids"])) <= 1
-    )
-    coordinator_id = min(set(cluster.node_ids) - holder_ids)
-    return cluster, cluster.get_collection("items", coordinator_id), oracle, holder_ids
 
 
 def test_search_is_refused_or_partial_when_all_holders_are_paused(outage):

@@ -27,7 +27,8 @@ struct Route {
   bool accepts_wait = false;  // The query parameter wait_ms.
 };
 
-// Searched in order, so the frequent calls come first.
+// Searched in order, so the frequent calls come first. openapi.json documents
+// each route, which tests/test_openapi.py checks.
 constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/collections/{name}/search", BindSearch},
     {"POST", "/v1/collections/{name}/upsert", BindUpsert},
@@ -54,6 +55,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/cluster/recover", BindRecoverCluster},
     {"GET", "/livez", BindLiveness},
     {"GET", "/readyz", BindReadiness},
+    {"GET", "/openapi.json", BindOpenApiDocument},
 });
 
 // Removes and returns the text before the first `delimiter`, and removes that.

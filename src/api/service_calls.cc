@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "api/attribute_decoding.h"
+#include "api/openapi_document.h"
 #include "api/request_decoding.h"
 #include "api/response_encoding.h"
 #include "formats/import_part.h"
@@ -169,6 +170,15 @@ BoundCall BindLiveness(CallArguments /*arguments*/) {
 BoundCall BindReadiness(CallArguments /*arguments*/) {
   return MakeStatusCall(
       [](Service& service) { return MakeReadyTask(service.CheckReadiness()); });
+}
+
+BoundCall BindOpenApiDocument(CallArguments /*arguments*/) {
+  return MakeCall(
+      [](Service& /*service*/) {
+        return MakeReadyTask<absl::StatusOr<std::string_view>>(
+            GetOpenApiDocument());
+      },
+      [](std::string_view document) { return std::string(document); });
 }
 
 BoundCall BindDescribeCluster(CallArguments /*arguments*/) {

@@ -22,6 +22,7 @@ using BoundCall = absl::StatusOr<ServiceCall>;
 BoundCall BindSetNodeState(CallArguments arguments);
 BoundCall BindLiveness(CallArguments arguments);
 BoundCall BindReadiness(CallArguments arguments);
+BoundCall BindOpenApiDocument(CallArguments arguments);
 BoundCall BindDescribeCluster(CallArguments arguments);
 BoundCall BindRecoverCluster(CallArguments arguments);
 
