@@ -104,6 +104,9 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name
 
+    def get_endpoints(self) -> list[str]:
+        return [self.get_processes()[node_id]["endpoint"] for node_id in self.node_ids]
+
     def get_client(self, node_id: str = "n0") -> Client:
         return Client(self.get_processes()[node_id]["endpoint"])
 

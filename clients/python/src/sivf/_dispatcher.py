@@ -1,0 +1,186 @@
+"""Node selection, retries and failover, without I/O.
+
+An Operation is a generator that yields each HTTP request as an Attempt and receives its Outcome.
+The blocking client and the asyncio client run the same operations.
+"""
+
+import itertools
+import random
+import ssl
+import time
+from collections.abc import Generator, Sequence
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+import orjson
+
+from sivf.errors import ConnectionFailedError, InvalidArgumentError, SivfError, decode_error
+
+# Longer than the failover of a log leader and the restart of a node.
+DEFAULT_RETRY_TIMEOUT_S = 30.0
+# A node answers within this time, unless the call has a timeout of its own.
+DEFAULT_SERVER_TIMEOUT_S = 10.0
+# An attempt's timeout adds this time to the server's timeout.
+NETWORK_TIMEOUT_S = 1.0
+# A slower transfer of a request's body counts as a failure of the node.
+MIN_BYTES_PER_SECOND = 1 << 20
+CONNECT_TIMEOUT_S = 3.0
+# A node that failed is only a last resort for this multiple of the attempt's duration, so that a
+# caller spends a bounded fraction of its time on a paused or partitioned node.
+EXCLUSION_FACTOR = 10
+MIN_EXCLUSION_S = 1.0
+MAX_EXCLUSION_S = 120.0
+MIN_BACKOFF_S = 0.05
+MAX_BACKOFF_S = 2.0
+
+
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    delay_s: float  # Before sending.
+    method: str
+    endpoint: str
+    path: str
+    headers: dict[str, str]
+    body: bytes | None
+    response_timeout_s: float  # From the end of the request, and between reads.
+
+    @property
+    def transfer_timeout_s(self) -> float:
+        return len(self.body or b"") / MIN_BYTES_PER_SECOND
+
+
+@dataclass(frozen=True, slots=True)
+class Response:
+    status: int
+    body: bytes
+    retry_after: str | None
+
+
+T = TypeVar("T")
+Outcome = Response | Exception
+Operation = Generator[Attempt, Outcome, T]
+
+
+class Dispatcher:
+    """Distributes requests over the endpoints in turn. Thread-safe."""
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str],
+        api_key: str | None = None,
+        ca_file: str | Path | None = None,
+        retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S,
+    ) -> None:
+        urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
+        self.endpoints = list(dict.fromkeys(map(_normalize_endpoint, urls)))
+        if not self.endpoints:
+            raise InvalidArgumentError("endpoints is empty, expected at least one URL")
+        uses_tls = any(endpoint.startswith("https:") for endpoint in self.endpoints)
+        self.ssl_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
+        self._headers = {}
+        if api_key is not None:
+            if not (api_key.isascii() and api_key.isprintable()):
+                raise InvalidArgumentError("api_key has a character that is not printable ASCII")
+            self._headers["Authorization"] = f"Bearer {api_key}"
+        self._retry_timeout_s = retry_timeout_s
+        self._request_counter = itertools.count(random.SystemRandom().randrange(len(urls)))
+        self._exclusion_end_times = dict.fromkeys(self.endpoints, 0.0)
+
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        server_timeout_s: float = DEFAULT_SERVER_TIMEOUT_S,
+        content_type: str = "application/json",
+    ) -> Operation[Any]:
+        """Returns the JSON response. The request must be safe to repeat."""
+        headers = {**self._headers, "Content-Type": content_type}
+        timeout_s = server_timeout_s + NETWORK_TIMEOUT_S
+        errors: dict[str, SivfError] = {}  # The latest of each endpoint.
+        outcome_unknown = False
+        delay_s, backoff_s, deadline = 0.0, MIN_BACKOFF_S, None
+        while True:
+            endpoint = self._select_endpoint(errors)
+            start_time = time.monotonic() + delay_s
+            outcome = yield Attempt(delay_s, method, endpoint, path, headers, body, timeout_s)
+            result = _decode_outcome(endpoint, outcome)
+            if not isinstance(result, SivfError):
+                return result
+            outcome_unknown |= isinstance(outcome, Exception) or outcome.status >= 500
+            if not result.retryable:
+                break
+            now = time.monotonic()
+            exclusion_s = max(EXCLUSION_FACTOR * (now - start_time), MIN_EXCLUSION_S)
+            self._exclusion_end_times[endpoint] = now + min(exclusion_s, MAX_EXCLUSION_S)
+            errors[endpoint] = result
+            deadline = deadline or now + self._retry_timeout_s
+            if now >= deadline:
+                result = max(errors.values(), key=_rank_error)
+                break
+            # Another node is tried at once, unless this one reports overload.
+            min_delay_s = _get_overload_delay_s(outcome)
+            delay_s = 0.0
+            if min_delay_s > 0 or len(errors) == len(self.endpoints):
+                delay_s = min(min_delay_s + random.uniform(0.5, 1) * backoff_s, deadline - now)
+                backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+        result.outcome_unknown = outcome_unknown
+        raise result
+
+    def _select_endpoint(self, errors: dict[str, SivfError]) -> str:
+        """Prefers the endpoints that have not failed this request, then those not excluded."""
+        now = time.monotonic()
+        end_times = self._exclusion_end_times
+        candidates = [url for url in self.endpoints if url not in errors] or self.endpoints
+        if included := [url for url in candidates if end_times[url] <= now]:
+            return included[next(self._request_counter) % len(included)]
+        return min(candidates, key=end_times.__getitem__)
+
+
+def _normalize_endpoint(endpoint: str) -> str:
+    try:
+        url = urlsplit(endpoint.strip())
+        has_address = url.hostname and url.port != 0 and url.username is None
+    except ValueError as error:
+        raise InvalidArgumentError(f"the endpoint {endpoint!r} is not a URL: {error}") from None
+    if url.scheme not in ("http", "https") or not has_address or url.path.strip("/") or url.query:
+        raise InvalidArgumentError(
+            f"the endpoint is {endpoint!r}, expected http://HOST:PORT or https://HOST:PORT"
+        )
+    return f"{url.scheme}://{url.netloc}"
+
+
+def _decode_outcome(endpoint: str, outcome: Outcome) -> Any:
+    """Returns the JSON response or a SivfError."""
+    if isinstance(outcome, Exception):
+        error = ConnectionFailedError(
+            f"no response from {endpoint}: {type(outcome).__name__}: {outcome}"
+        )
+        error.__cause__ = outcome
+        return error
+    try:
+        fields = orjson.loads(outcome.body)
+        return fields if outcome.status == HTTPStatus.OK else decode_error(fields["error"])
+    except (orjson.JSONDecodeError, KeyError, TypeError):
+        # For example, the error page of a proxy.
+        error = ConnectionFailedError(
+            f"{endpoint} answered {outcome.status} with {outcome.body[:200]!r}, expected a"
+            " response of sivf"
+        )
+        error.retryable = outcome.status >= 500 or outcome.status == HTTPStatus.TOO_MANY_REQUESTS
+        return error
+
+
+def _get_overload_delay_s(outcome: Outcome) -> float:
+    if isinstance(outcome, Exception) or outcome.status != HTTPStatus.TOO_MANY_REQUESTS:
+        return 0.0
+    retry_after = outcome.retry_after or ""
+    return float(retry_after) if retry_after.isdecimal() else MIN_BACKOFF_S
+
+
+def _rank_error(error: SivfError) -> tuple[bool, bool]:
+    """Ranks an error by how much it tells about the cluster."""
+    return bool(error.missing_segment_ids), not isinstance(error, ConnectionFailedError)

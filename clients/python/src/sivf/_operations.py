@@ -1,0 +1,233 @@
+"""The calls of the API as operations: batching, write sessions and waiting for jobs."""
+
+import itertools
+import os
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Unpack, cast
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from sivf import _encoding as encoding
+from sivf import _validation as validation
+from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, Dispatcher, Operation
+from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
+from sivf.types import (
+    Attributes,
+    CollectionInfo,
+    CollectionSettings,
+    Ids,
+    MutableSettings,
+    Rows,
+    SearchOptions,
+    SearchResult,
+)
+
+MAX_QUERIES_PER_REQUEST = 1024
+# The server's limit with `include_attributes`. It also bounds the size of other responses.
+MAX_HITS_PER_REQUEST = 102_400
+# Bounds a response to about 80 MB at the largest dimension.
+MAX_IDS_PER_GET = 1000
+DEFAULT_SEARCH_TIMEOUT_MS = 1000
+DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
+JOB_POLL_INTERVAL_MS = 1000
+# Ends the server's messages about an expired session or one of a dropped collection.
+INVALID_SESSION_SUFFIX = "open a new session"
+
+
+class ClusterOperations:
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        self.dispatcher = dispatcher
+
+    def create_collection(
+        self, name: str, dimension: int, settings: CollectionSettings
+    ) -> Operation[None]:
+        body = encoding.encode_fields({"dimension": dimension, **settings})
+        yield from self.dispatcher.call("PUT", validation.make_collection_path(name), body)
+
+    def drop_collection(self, name: str) -> Operation[None]:
+        """Deletes a collection and its rows. Raises NotFoundError if it does not exist."""
+        try:
+            yield from self.dispatcher.call("DELETE", validation.make_collection_path(name))
+        except NotFoundError as error:
+            if not error.outcome_unknown:
+                raise
+
+    def list_collections(self) -> Operation[list[str]]:
+        """Returns the names of the collections."""
+        response = yield from self.dispatcher.call("GET", "/v1/collections")
+        return list(response["collections"])
+
+    def describe_cluster(self) -> Operation[dict[str, Any]]:
+        """Returns one node's view of the nodes and collections."""
+        return dict((yield from self.dispatcher.call("GET", "/v1/cluster")))
+
+
+def wait_for_job(
+    dispatcher: Dispatcher, job_id: str, report_progress: Callable[[str], None] | None = None
+) -> Operation[None]:
+    """Returns once the job has succeeded, and raises its error if it fails."""
+    path = f"/v1/jobs/{job_id}?wait_ms={JOB_POLL_INTERVAL_MS}"
+    while (job := (yield from dispatcher.call("GET", path)))["state"] != "succeeded":
+        if job["state"] == "failed":
+            raise decode_error(job["error"])
+        if report_progress is not None:
+            report_progress(job["progress"])
+
+
+@dataclass(frozen=True)
+class _Session:
+    session_id: str
+    # A forked process must not continue the sequence: the server would acknowledge its writes as
+    # retries of the parent's, without applying them.
+    process_id: int = field(default_factory=os.getpid)
+    sequence_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+
+
+class CollectionOperations:
+    """Thread-safe. Concurrent first writes may each open a session, of which one is kept."""
+
+    def __init__(self, dispatcher: Dispatcher, name: str) -> None:
+        self._dispatcher = dispatcher
+        self._path = validation.make_collection_path(name)
+        self._session: _Session | None = None
+
+    def describe(self) -> Operation[CollectionInfo]:
+        """Returns the settings, the exact row count and the segments."""
+        return cast(CollectionInfo, (yield from self._dispatcher.call("GET", self._path)))
+
+    def update_settings(self, **settings: Unpack[MutableSettings]) -> Operation[CollectionInfo]:
+        """Changes the given settings, and returns the result of `describe`."""
+        body = encoding.encode_fields(settings)
+        return cast(CollectionInfo, (yield from self._dispatcher.call("PATCH", self._path, body)))
+
+    def upsert(
+        self, ids: Ids, vectors: ArrayLike, attributes: Sequence[Attributes] | None = None
+    ) -> Operation[int]:
+        """Inserts or replaces rows, and returns a snapshot version that contains them.
+
+        `vectors` has one row per ID, of any real dtype. Large input becomes several requests,
+        which are sent in order and are each atomic. Invalid input writes no row.
+        """
+        row_ids = validation.convert_ids(ids)
+        matrix = validation.convert_vectors(vectors)
+        for name, values in (("vectors", matrix), ("attributes", attributes)):
+            if values is not None and len(values) != len(row_ids):
+                raise InvalidArgumentError(
+                    f"{name} has {len(values)} rows, expected {len(row_ids)}, one per ID"
+                )
+        batches = encoding.encode_row_batches(row_ids, matrix, attributes)
+        first_batch = next(batches)
+        if len(first_batch) < len(row_ids):
+            info = yield from self.describe()
+            validation.check_vectors(matrix, info["metric"])
+            if attributes is not None:
+                validation.check_attributes(attributes, info["attributes"])
+        all_batches = itertools.chain([first_batch], batches)
+        return (yield from self._write_batches("upsert", "rows", all_batches))
+
+    def delete(self, ids: Ids) -> Operation[int]:
+        """Deletes the rows that exist, in batches as `upsert`, and returns a snapshot version."""
+        batches = _split_ids(ids, encoding.MAX_ROWS_PER_REQUEST)
+        return (yield from self._write_batches("delete", "ids", batches))
+
+    def get(self, ids: Ids) -> Operation[Rows]:
+        """Returns the rows that exist, in the order of `ids`."""
+        batches = []
+        for batch in _split_ids(ids, MAX_IDS_PER_GET):
+            response = yield from self._post("get", {"ids": batch})
+            batches.append(encoding.decode_rows(response["rows"]))
+        return encoding.concatenate_rows(batches)
+
+    def search(
+        self, vector: ArrayLike, k: int = 10, **options: Unpack[SearchOptions]
+    ) -> Operation[SearchResult]:
+        """Returns the `k` rows nearest to `vector`, of shape (dimension,) or (1, dimension)."""
+        matrix = validation.convert_vectors(np.atleast_2d(vector))
+        if len(matrix) != 1:
+            raise InvalidArgumentError(
+                f"vector has shape {matrix.shape}, expected one row; use search_batch for several"
+            )
+        timeout_ms = options.setdefault("timeout_ms", DEFAULT_SEARCH_TIMEOUT_MS)
+        fields = {"vector": encoding.encode_vector(matrix[0]), "k": k, **options}
+        response = yield from self._post("search", fields, timeout_ms / 1000)
+        return encoding.decode_search_result(response)
+
+    def search_batch(
+        self, vectors: ArrayLike, k: int = 10, **options: Unpack[SearchOptions]
+    ) -> Operation[list[SearchResult]]:
+        """Returns one result per row of `vectors`. The results of one request share a snapshot."""
+        matrix = validation.convert_vectors(vectors)
+        timeout_ms = options.setdefault("timeout_ms", DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
+        batch_size = max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1)))
+        results: list[SearchResult] = []
+        for begin in range(0, len(matrix), batch_size):
+            queries = list(map(encoding.encode_vector, matrix[begin : begin + batch_size]))
+            fields = {"vectors": queries, "k": k, **options}
+            response = yield from self._post("search_batch", fields, timeout_ms / 1000)
+            results += map(encoding.decode_search_result, response["results"])
+        return results
+
+    def compact(self, *, full: bool = False) -> Operation[None]:
+        """Returns once all earlier rows are indexed. `full` also merges the segments."""
+        yield from self._run_job("compact", {"full": full})
+
+    def train(self, *, list_count: int | None = None) -> Operation[None]:
+        """Returns once all segments use one newly trained model."""
+        yield from self._run_job("train", {"list_count": list_count})
+
+    def _post(
+        self,
+        action: str,
+        fields: Mapping[str, object],
+        server_timeout_s: float = DEFAULT_SERVER_TIMEOUT_S,
+    ) -> Operation[Any]:
+        body = encoding.encode_fields(fields)
+        return self._dispatcher.call("POST", f"{self._path}/{action}", body, server_timeout_s)
+
+    def _run_job(self, action: str, fields: Mapping[str, object]) -> Operation[None]:
+        response = yield from self._post(action, {**fields, "wait": False})
+        yield from wait_for_job(self._dispatcher, response["job_id"])
+
+    def _write_batches(
+        self, action: str, field_name: str, batches: Iterable[Sequence[object]]
+    ) -> Operation[int]:
+        written_row_count = 0
+        try:
+            for batch in batches:
+                response = yield from self._write(action, {field_name: batch})
+                written_row_count += len(batch)
+        except SivfError as error:
+            error.written_row_count = written_row_count
+            if written_row_count > 0:
+                error.add_note(f"The first {written_row_count} rows were written.")
+            raise
+        return int(response["snapshot_version"])
+
+    def _write(self, action: str, fields: Mapping[str, object]) -> Operation[Any]:
+        session = self._session
+        if session is not None and session.process_id == os.getpid():
+            try:
+                return (yield from self._write_in_session(session, action, fields))
+            except InvalidArgumentError as error:
+                # A new session cannot deduplicate an attempt that may have been applied.
+                if error.outcome_unknown or not str(error).endswith(INVALID_SESSION_SUFFIX):
+                    raise
+        response = yield from self._post("sessions", {})
+        self._session = session = _Session(response["session_id"])
+        return (yield from self._write_in_session(session, action, fields))
+
+    def _write_in_session(
+        self, session: _Session, action: str, fields: Mapping[str, object]
+    ) -> Operation[Any]:
+        number = next(session.sequence_numbers)
+        identity = {"session_id": session.session_id, "sequence_number": number}
+        return self._post(action, {**fields, **identity})
+
+
+def _split_ids(ids: Ids, batch_size: int) -> list[list[int]]:
+    """Returns at least one batch, so that a call without IDs still checks the collection."""
+    integers = validation.convert_ids(ids)
+    begins = range(0, max(len(integers), 1), batch_size)
+    return [integers[begin : begin + batch_size] for begin in begins]

@@ -1,0 +1,146 @@
+"""The blocking client, which runs operations with urllib3."""
+
+import functools
+import os
+import time
+from collections.abc import Callable, Sequence
+from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
+
+import urllib3
+
+from sivf._dispatcher import CONNECT_TIMEOUT_S, Attempt, Dispatcher, Operation, Outcome, Response
+from sivf._operations import ClusterOperations, CollectionOperations
+from sivf.types import ClientOptions, CollectionSettings
+
+# More concurrent requests to one node use connections that are closed afterwards.
+MAX_IDLE_CONNECTIONS_PER_NODE = 64
+
+P = ParamSpec("P")
+S = TypeVar("S")
+T = TypeVar("T")
+
+
+class Transport:
+    """Runs operations on persistent connections. Thread-safe."""
+
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        self.dispatcher = dispatcher
+        self._create_pools()
+
+    def run(self, operation: Operation[T]) -> T:
+        try:
+            attempt = next(operation)
+            while True:
+                attempt = operation.send(self._send(attempt))
+        except StopIteration as stop:
+            return cast(T, stop.value)
+
+    def close(self) -> None:
+        pools = self._pools
+        self._create_pools()
+        for pool in pools.values():
+            pool.close()
+
+    def _create_pools(self) -> None:
+        tls_options = {"ssl_context": self.dispatcher.ssl_context}
+        self._pools = {
+            endpoint: urllib3.connection_from_url(
+                endpoint,
+                maxsize=MAX_IDLE_CONNECTIONS_PER_NODE,
+                **(tls_options if endpoint.startswith("https:") else {}),
+            )
+            for endpoint in self.dispatcher.endpoints
+        }
+        self._process_id = os.getpid()
+
+    def _send(self, attempt: Attempt) -> Outcome:
+        # On an inherited connection, a forked process could read its parent's response.
+        if self._process_id != os.getpid():
+            self._create_pools()
+        if attempt.delay_s > 0:
+            time.sleep(attempt.delay_s)
+        # urllib3 also applies the connect timeout to sending the body.
+        connect_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
+        try:
+            response = self._pools[attempt.endpoint].urlopen(
+                attempt.method,
+                attempt.path,
+                attempt.body,
+                attempt.headers,
+                retries=False,
+                timeout=urllib3.Timeout(connect=connect_timeout_s, read=attempt.response_timeout_s),
+            )
+        except urllib3.exceptions.HTTPError as error:
+            return error
+        return Response(response.status, response.data, response.headers.get("Retry-After"))
+
+
+class _Facade(Generic[S]):
+    _transport: Transport
+    _operations: S
+
+
+def _make_method(
+    operation: Callable[Concatenate[S, P], Operation[T]],
+) -> Callable[Concatenate[_Facade[S], P], T]:
+    @functools.wraps(operation)
+    def run_operation(self: _Facade[S], /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return self._transport.run(operation(self._operations, *args, **kwargs))
+
+    return run_operation
+
+
+class Collection(_Facade[CollectionOperations]):
+    """The calls of one collection. Thread-safe. Reuse it, because it holds a write session."""
+
+    def __init__(self, transport: Transport, name: str) -> None:
+        self.name = name
+        self._transport = transport
+        self._operations = CollectionOperations(transport.dispatcher, name)
+
+    describe = _make_method(CollectionOperations.describe)
+    update_settings = _make_method(CollectionOperations.update_settings)
+    upsert = _make_method(CollectionOperations.upsert)
+    delete = _make_method(CollectionOperations.delete)
+    get = _make_method(CollectionOperations.get)
+    search = _make_method(CollectionOperations.search)
+    search_batch = _make_method(CollectionOperations.search_batch)
+    compact = _make_method(CollectionOperations.compact)
+    train = _make_method(CollectionOperations.train)
+
+
+class Client(_Facade[ClusterOperations]):
+    """A client of one cluster. Thread-safe, and usable after a fork.
+
+    `endpoints` are the URLs of one or more nodes, as a sequence or separated by commas. The client
+    connects on demand.
+    """
+
+    def __init__(self, endpoints: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
+        self._transport = Transport(Dispatcher(endpoints, **options))
+        self._operations = ClusterOperations(self._transport.dispatcher)
+
+    def create_collection(
+        self, name: str, dimension: int, **settings: Unpack[CollectionSettings]
+    ) -> Collection:
+        """Also succeeds if the collection exists with equal settings."""
+        self._transport.run(self._operations.create_collection(name, dimension, settings))
+        return self.get_collection(name)
+
+    def get_collection(self, name: str) -> Collection:
+        """Sends no request. The collection's calls raise NotFoundError if it does not exist."""
+        return Collection(self._transport, name)
+
+    drop_collection = _make_method(ClusterOperations.drop_collection)
+    list_collections = _make_method(ClusterOperations.list_collections)
+    describe_cluster = _make_method(ClusterOperations.describe_cluster)
+
+    def close(self) -> None:
+        """Closes the connections. A later call opens new ones."""
+        self._transport.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()

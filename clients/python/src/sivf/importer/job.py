@@ -1,0 +1,263 @@
+"""Runs an import job: checks all rows, uploads them in parts, and commits."""
+
+import collections
+import contextlib
+import hashlib
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal
+
+import orjson
+
+from sivf._encoding import encode_fields, encode_import_part
+from sivf._operations import wait_for_job
+from sivf._validation import check_attributes, check_vectors, make_collection_path
+from sivf.client import Client
+from sivf.errors import InvalidArgumentError, NotFoundError, SivfError
+from sivf.importer.dataset import Dataset, report_file_errors
+from sivf.types import AttributeType, CollectionInfo, Metric, Rows
+
+# With the largest attributes, a part still fits the server's limit of 64 MiB on a body.
+MAX_PART_VECTOR_BYTES = 24 << 20
+MAX_PART_ROWS_WITH_ATTRIBUTES = 8192
+CONCURRENT_UPLOAD_COUNT = 4
+PART_SERVER_TIMEOUT_S = 60.0
+
+
+@dataclass(frozen=True)
+class Progress:
+    stage: Literal["checking", "uploading", "building"]
+    row_count: int  # Finished in this stage, including those of an interrupted run.
+    step: str = ""  # The server's description, while building.
+
+
+@dataclass(frozen=True)
+class ImportOptions:
+    """The first three become the settings of a new collection, and never change an existing one."""
+
+    metric: Metric | None = None
+    list_count: int | None = None
+    segment_rows: int | None = None
+    max_part_rows: int | None = None
+    # Records the upload, so that an equal call resumes it. Deleted once the job has ended.
+    state_file: Path | None = None
+    report_progress: Callable[[Progress], None] = lambda progress: None
+
+
+@dataclass
+class _State:
+    job_id: str
+    input_digest: str
+    uploaded_part_count: int = 0
+    uploaded_row_count: int = 0
+
+
+def import_dataset(
+    client: Client, collection_name: str, dataset: Dataset, options: ImportOptions | None = None
+) -> None:
+    """Publishes all rows atomically, and returns when they are searchable.
+
+    Creates the collection if it is absent. A row replaces one with the same ID. Invalid input
+    raises InvalidArgumentError before anything is created or uploaded.
+    """
+    _Importer(client, collection_name, dataset, options or ImportOptions()).run()
+
+
+class _Importer:
+    def __init__(self, client: Client, name: str, dataset: Dataset, options: ImportOptions) -> None:
+        self._client = client
+        self._transport = client._transport
+        self._name = name
+        self._dataset = dataset
+        self._options = options
+        self._part_rows = MAX_PART_VECTOR_BYTES // (4 * dataset.dimension + 8)
+        if dataset.attribute_types:
+            self._part_rows = min(self._part_rows, MAX_PART_ROWS_WITH_ATTRIBUTES)
+        if options.max_part_rows is not None:
+            if options.max_part_rows < 1:
+                raise InvalidArgumentError(
+                    f"--max-part-rows is {options.max_part_rows}, expected at least 1"
+                )
+            self._part_rows = min(self._part_rows, options.max_part_rows)
+        self._layout = {"list_count": options.list_count, "segment_rows": options.segment_rows}
+
+    def run(self) -> None:
+        digest = self._compute_input_digest()
+        state = self._resume_job(digest) or self._start_job(digest)
+        try:
+            self._save_state(state)
+            if self._get_job_state(state) == "uploading":
+                self._upload_parts(state)
+                self._commit_job(state)
+            self._wait_for_job(state)
+        except BaseException as error:
+            is_transient = not isinstance(error, SivfError) or error.retryable
+            if is_transient and self._options.state_file is not None:
+                error.add_note("Repeat the import to resume it.")
+            else:
+                error.add_note(self._cancel_job(state))
+            raise
+        self._delete_state()
+
+    def _call(self, method: str, path: str, body: bytes | None = None, **options: Any) -> Any:
+        return self._transport.run(self._transport.dispatcher.call(method, path, body, **options))
+
+    def _compute_input_digest(self) -> str:
+        """Covers what determines the parts. A file is represented by its size and its mtime."""
+        dataset, options = self._dataset, self._options
+        inputs: list[object] = [self._name, self._part_rows, options.metric, self._layout]
+        inputs += [dataset.id_column, dataset.first_id, dataset.attribute_types]
+        for shard in dataset.shards:
+            inputs.append(shard.vectors.column)
+            for path in shard.paths:
+                with report_file_errors(path):
+                    status = path.stat()
+                inputs.append((str(path.resolve()), status.st_size, status.st_mtime_ns))
+        return hashlib.sha256(repr(inputs).encode()).hexdigest()
+
+    def _resume_job(self, digest: str) -> _State | None:
+        path = self._options.state_file
+        if path is None or not path.exists():
+            return None
+        try:
+            state = _State(**orjson.loads(path.read_bytes()))
+        except (orjson.JSONDecodeError, TypeError):
+            raise InvalidArgumentError(
+                f"{path} is not the state of an import; delete it, or choose another --state-file"
+            ) from None
+        if self._get_job_state(state) == "failed":
+            return None
+        if state.input_digest != digest:
+            self._call("DELETE", f"/v1/jobs/{state.job_id}")
+            return None
+        return state
+
+    def _get_job_state(self, state: _State) -> str:
+        try:
+            return str(self._call("GET", f"/v1/jobs/{state.job_id}")["state"])
+        except NotFoundError:
+            return "failed"
+
+    def _start_job(self, digest: str) -> _State:
+        dataset, options = self._dataset, self._options
+        metric = options.metric or dataset.get_metric()
+        try:
+            info = self._client.get_collection(self._name).describe()
+        except NotFoundError:
+            self._check_rows(metric or "l2", dataset.attribute_types)
+            self._client.create_collection(
+                self._name,
+                dataset.dimension,
+                metric=metric or "l2",
+                attributes=dataset.attribute_types,
+                list_count=options.list_count,
+                segment_rows=options.segment_rows,
+            )
+        else:
+            self._check_collection(info, metric)
+            self._check_rows(info["metric"], info["attributes"])
+        return _State(
+            self._call("POST", f"{make_collection_path(self._name)}/imports")["job_id"], digest
+        )
+
+    def _check_collection(self, info: CollectionInfo, metric: Metric | None) -> None:
+        dataset = self._dataset
+        for name, actual, expected in (
+            ("dimension", dataset.dimension, info["dimension"]),
+            ("metric", metric or info["metric"], info["metric"]),
+        ):
+            if actual != expected:
+                raise InvalidArgumentError(
+                    f"the import has the {name} {actual}, expected {expected} as in collection"
+                    f" {self._name}"
+                )
+        if undeclared := sorted(dataset.attribute_types.keys() - info["attributes"].keys()):
+            raise InvalidArgumentError(
+                f"the columns {undeclared} are not attributes of collection {self._name}, which has"
+                f" {sorted(info['attributes'])}; omit them with --attributes"
+            )
+        if info["row_count"] > 0 and dataset.id_column is None and dataset.first_id is None:
+            raise InvalidArgumentError(
+                f"collection {self._name} has {info['row_count']} rows, which IDs from 0 could"
+                " overwrite; give --id-column or --first-id"
+            )
+
+    def _check_rows(self, metric: Metric, schema: dict[str, AttributeType]) -> None:
+        row_count = 0
+        for shard, first_row, rows in self._dataset.read_batches(self._part_rows):
+            with report_file_errors(shard.vectors.path):
+                check_vectors(rows.vectors, metric, first_row)
+            with report_file_errors(shard.paths[-1]):
+                check_attributes(rows.attributes, schema, first_row)
+            row_count += len(rows.ids)
+            self._options.report_progress(Progress("checking", row_count))
+
+    def _upload_parts(self, state: _State) -> None:
+        self._options.report_progress(Progress("uploading", state.uploaded_row_count))
+        executor = ThreadPoolExecutor(CONCURRENT_UPLOAD_COUNT)
+        try:
+            for upload in self._submit_uploads(executor, state):
+                state.uploaded_row_count += upload.result()
+                state.uploaded_part_count += 1
+                self._save_state(state)
+                self._options.report_progress(Progress("uploading", state.uploaded_row_count))
+        finally:
+            executor.shutdown(wait=False)
+
+    def _submit_uploads(self, executor: ThreadPoolExecutor, state: _State) -> Iterator[Future[int]]:
+        """Yields the uploads in part order, while the following ones run."""
+        uploads: collections.deque[Future[int]] = collections.deque()
+        batches = self._dataset.read_batches(self._part_rows, state.uploaded_part_count)
+        for index, (_, _, rows) in enumerate(batches, state.uploaded_part_count):
+            if len(uploads) == CONCURRENT_UPLOAD_COUNT:
+                yield uploads.popleft()
+            uploads.append(executor.submit(self._upload_part, state.job_id, index, rows))
+        yield from uploads
+
+    def _upload_part(self, job_id: str, index: int, rows: Rows) -> int:
+        self._call(
+            "PUT",
+            f"/v1/jobs/{job_id}/parts/{index}",
+            encode_import_part(rows),
+            server_timeout_s=PART_SERVER_TIMEOUT_S,
+            content_type="application/octet-stream",
+        )
+        return len(rows.ids)
+
+    def _commit_job(self, state: _State) -> None:
+        if self._compute_input_digest() != state.input_digest:
+            raise InvalidArgumentError("an input file was modified during the import")
+        body = encode_fields({"part_count": state.uploaded_part_count, **self._layout})
+        self._call("POST", f"/v1/jobs/{state.job_id}/commit", body)
+
+    def _wait_for_job(self, state: _State) -> None:
+        def report_step(step: str) -> None:
+            self._options.report_progress(Progress("building", 0, step))
+
+        report_step("")
+        self._transport.run(wait_for_job(self._transport.dispatcher, state.job_id, report_step))
+
+    def _cancel_job(self, state: _State) -> str:
+        """Returns a sentence about the outcome. A job may publish before its cancellation."""
+        with contextlib.suppress(SivfError):
+            self._call("DELETE", f"/v1/jobs/{state.job_id}")
+            is_published = self._get_job_state(state) == "succeeded"
+            self._delete_state()
+            return "All rows were imported." if is_published else "No row was imported."
+        return f"The job could not be cancelled; see its outcome at /v1/jobs/{state.job_id}."
+
+    def _save_state(self, state: _State) -> None:
+        if (path := self._options.state_file) is not None:
+            temporary_path = path.with_name(f"{path.name}.tmp")
+            with temporary_path.open("wb") as file:
+                file.write(orjson.dumps(state))
+                file.flush()
+                os.fsync(file.fileno())
+            temporary_path.replace(path)
+
+    def _delete_state(self) -> None:
+        if self._options.state_file is not None:
+            self._options.state_file.unlink(missing_ok=True)

@@ -1,0 +1,155 @@
+"""Reads vectors, IDs and attributes from Parquet columns."""
+
+import math
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+from numpy.typing import NDArray
+
+from sivf.errors import InvalidArgumentError
+from sivf.types import AttributeType, AttributeValue
+
+# Without a buffer, Arrow reads each column of a row group into memory at once.
+READ_BUFFER_BYTES = 1 << 20
+LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
+
+
+class ParquetFile:
+    """Keeps no file open, so that a dataset may have any number of shards."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with pq.ParquetFile(path) as file:
+            self.row_count: int = file.metadata.num_rows
+            self.column_types: dict[str, pa.DataType] = {
+                field.name: field.type for field in file.schema_arrow
+            }
+
+    def get_column_type(self, name: str) -> pa.DataType:
+        if name not in self.column_types:
+            raise InvalidArgumentError(
+                f"there is no column {name!r}, only {list(self.column_types)}"
+            )
+        column_type = self.column_types[name]
+        return column_type.value_type if isinstance(column_type, pa.DictionaryType) else column_type
+
+    def find_vector_column(self, name: str | None) -> str:
+        """Returns `name` after checking its type, or by default the only list of numbers."""
+        candidates = self.column_types if name is None else {name: self.get_column_type(name)}
+        names = [
+            candidate
+            for candidate, column_type in candidates.items()
+            if isinstance(column_type, LIST_TYPES) and _is_number(column_type.value_type)
+        ]
+        if len(names) != 1:
+            columns = ", ".join(f"{name!r} ({value})" for name, value in candidates.items())
+            raise InvalidArgumentError(
+                f"{len(names)} of the columns {columns} are lists of numbers, expected 1; select"
+                " it with --vector-column"
+            )
+        return names[0]
+
+    def read_dimension(self, vector_column: str) -> int:
+        """Returns the length of the first vector, or 0 if there is none."""
+        for table in self.read_tables([vector_column], 1):
+            return len(table[vector_column][0].as_py() or ())
+        return 0
+
+    def get_attribute_type(self, name: str) -> AttributeType | None:
+        """Returns None for Arrow's null type, which pandas gives a column without values."""
+        column_type = self.get_column_type(name)
+        if pa.types.is_null(column_type):
+            return None
+        if _is_string(column_type):
+            return "keyword"
+        if pa.types.is_boolean(column_type):
+            return "bool"
+        if _is_number(column_type):
+            return "integer" if pa.types.is_integer(column_type) else "float"
+        raise InvalidArgumentError(
+            f"column {name!r} has type {column_type}, expected strings, numbers or booleans; omit"
+            " it with --attributes"
+        )
+
+    def check_id_column(self, name: str) -> None:
+        column_type = self.get_column_type(name)
+        if not (pa.types.is_integer(column_type) or _is_string(column_type)):
+            raise InvalidArgumentError(
+                f"the ID column {name!r} has type {column_type}, expected integers or decimal"
+                " strings"
+            )
+
+    def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
+        """Yields tables of exactly `row_count` rows, except the last, across row groups."""
+        with pq.ParquetFile(
+            self.path,
+            buffer_size=READ_BUFFER_BYTES,
+            pre_buffer=False,
+            page_checksum_verification=True,
+        ) as file:
+            pending: list[pa.RecordBatch] = []
+            for batch in file.iter_batches(row_count, columns=list(dict.fromkeys(columns))):
+                table = pa.Table.from_batches([*pending, batch])
+                if table.num_rows >= row_count:
+                    yield table.slice(0, row_count)
+                    table = table.slice(row_count)
+                pending = table.to_batches()
+            if any(map(len, pending)):
+                yield pa.Table.from_batches(pending)
+
+
+def convert_vector_column(
+    table: pa.Table, name: str, dimension: int, first_row: int
+) -> NDArray[Any]:
+    """A null component becomes NaN."""
+    _check_no_null(table, name, first_row)
+    lengths = pc.list_value_length(table[name]).to_numpy()
+    if (is_unequal := lengths != dimension).any():
+        row = is_unequal.argmax()
+        raise InvalidArgumentError(
+            f"row {first_row + row} has dimension {lengths[row]}, expected {dimension}"
+        )
+    return np.asarray(pc.list_flatten(table[name])).reshape(table.num_rows, dimension)
+
+
+def convert_id_column(table: pa.Table, name: str, first_row: int) -> NDArray[np.uint64]:
+    _check_no_null(table, name, first_row)
+    try:
+        return np.asarray(table[name].cast(pa.uint64()))
+    except pa.ArrowInvalid as error:
+        raise InvalidArgumentError(
+            f"the ID column {name!r} has a value that is not a uint64: {error}"
+        ) from None
+
+
+def convert_attribute_columns(
+    table: pa.Table, names: Sequence[str]
+) -> list[dict[str, AttributeValue]]:
+    """Omits null and NaN, which both stand for a missing value in pandas."""
+    return [
+        {
+            name: value
+            for name, value in row.items()
+            if not (value is None or (isinstance(value, float) and math.isnan(value)))
+        }
+        for row in table.select(list(names)).to_pylist()
+    ]
+
+
+def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:
+    if table[name].null_count > 0:
+        row = first_row + np.asarray(table[name].is_null()).argmax()
+        raise InvalidArgumentError(f"column {name!r} is null in row {row}")
+
+
+def _is_number(column_type: pa.DataType) -> bool:
+    return pa.types.is_floating(column_type) or pa.types.is_integer(column_type)
+
+
+def _is_string(column_type: pa.DataType) -> bool:
+    return column_type in (pa.string(), pa.large_string(), pa.string_view())

@@ -1,0 +1,100 @@
+"""One reader of vectors per file format."""
+
+import math
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Protocol
+
+import h5py
+import numpy as np
+from numpy.typing import NDArray
+
+from sivf._validation import check_matrix
+from sivf.errors import InvalidArgumentError
+from sivf.importer.parquet import ParquetFile, convert_vector_column
+
+SUFFIXES = (".npy", ".parquet", ".hdf5", ".h5")
+
+
+class VectorFile(Protocol):
+    path: Path
+    column: str  # The Parquet column or the HDF5 dataset; empty for .npy.
+    shape: tuple[int, ...]  # The row count and the dimension.
+
+    def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
+        """Yields matrices of exactly `row_count` rows, except the last."""
+
+
+def open_vector_file(path: Path, vector_column: str | None) -> VectorFile:
+    match path.suffix.lower():
+        case ".npy":
+            return NpyVectors(path)
+        case ".parquet":
+            return ParquetVectors(path, vector_column)
+        case ".hdf5" | ".h5":
+            return Hdf5Vectors(path, vector_column or "train")
+    raise InvalidArgumentError(f"the extension is {path.suffix!r}, expected one of {SUFFIXES}")
+
+
+class NpyVectors:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.column = ""
+        with path.open("rb") as file:
+            # Versions 2 and 3 differ only in the encoding of field names.
+            if np.lib.format.read_magic(file) == (1, 0):
+                shape, _, dtype = np.lib.format.read_array_header_1_0(file)
+            else:
+                shape, _, dtype = np.lib.format.read_array_header_2_0(file)
+            expected_bytes = file.tell() + math.prod(shape) * dtype.itemsize
+        self.shape: tuple[int, ...] = (min(shape[0], 1), *shape) if len(shape) == 1 else shape
+        check_matrix(self.shape, dtype)
+        if (actual_bytes := path.stat().st_size) != expected_bytes:
+            cause = "is truncated" if actual_bytes < expected_bytes else "has trailing data"
+            raise InvalidArgumentError(
+                f"the file {cause}: it has {actual_bytes} bytes, expected {expected_bytes} for"
+                f" shape {shape} and dtype {dtype}"
+            )
+
+    def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
+        for begin in range(0, self.shape[0], row_count):
+            # One mapping per batch keeps the pages of earlier batches out of the resident set.
+            yield np.load(self.path, mmap_mode="r").reshape(self.shape)[begin : begin + row_count]
+
+
+class ParquetVectors:
+    def __init__(self, path: Path, column: str | None) -> None:
+        self.path = path
+        self.file = ParquetFile(path)
+        self.column = self.file.find_vector_column(column)
+        self.shape: tuple[int, ...] = (self.file.row_count, self.file.read_dimension(self.column))
+        if self.shape[0] > 0 and self.shape[1] == 0:
+            raise InvalidArgumentError(f"column {self.column!r} is null or empty in row 0")
+
+    def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
+        for index, table in enumerate(self.file.read_tables([self.column], row_count)):
+            yield convert_vector_column(table, self.column, self.shape[1], index * row_count)
+
+
+class Hdf5Vectors:
+    """`distance` is the metric's name in ann-benchmarks, if the file states one."""
+
+    def __init__(self, path: Path, dataset_name: str) -> None:
+        self.path = path
+        self.column = dataset_name
+        with h5py.File(path, "r") as file:
+            dataset = file.get(dataset_name)
+            if not isinstance(dataset, h5py.Dataset):
+                raise InvalidArgumentError(
+                    f"there is no dataset {dataset_name!r}, only {list(file)}; select one with"
+                    " --vector-column"
+                )
+            self.shape: tuple[int, ...] = dataset.shape
+            check_matrix(self.shape, dataset.dtype)
+            distance = file.attrs.get("distance")
+        self.distance: str | None = distance.decode() if isinstance(distance, bytes) else distance
+
+    def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
+        with h5py.File(self.path, "r") as file:
+            for begin in range(0, self.shape[0], row_count):
+                yield file[self.column][begin : begin + row_count]

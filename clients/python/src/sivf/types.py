@@ -1,0 +1,107 @@
+"""Arguments and results. The dictionaries have the fields of the HTTP API."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, SupportsIndex, TypedDict
+
+import numpy as np
+from numpy.typing import NDArray
+
+Metric = Literal["l2", "cosine", "dot"]
+Layout = Literal["list_range", "row_range"]
+AttributeType = Literal["keyword", "float", "integer", "bool"]
+AttributeValue = str | float | int | bool
+Attributes = Mapping[str, AttributeValue | np.generic]
+Ids = Iterable[SupportsIndex]
+
+
+class ClientOptions(TypedDict, total=False):
+    api_key: str | None
+    ca_file: str | Path | None  # Replaces the system's certificate authorities.
+    retry_timeout_s: float  # Counts from a request's first failure; 0 disables retries.
+
+
+class MutableSettings(TypedDict, total=False):
+    replication_factor: int
+    auto_compaction: bool
+    layout: Layout
+
+
+class CollectionSettings(MutableSettings, total=False):
+    metric: Metric
+    attributes: Mapping[str, AttributeType]
+    list_count: int | None
+    segment_rows: int | None
+
+
+class SearchOptions(TypedDict, total=False):
+    filter: Mapping[str, Any] | None
+    include_attributes: bool
+    nprobe: int | None
+    timeout_ms: int  # Of one attempt.
+    allow_partial: bool
+    routing: Literal["auto", "per_segment"]
+    precision: Literal["quantized", "exact"]
+
+
+class SegmentInfo(TypedDict):
+    segment_id: str
+    row_count: int
+    fingerprint: str
+    list_begin: int
+    list_end: int
+    node_ids: list[str]
+
+
+class CollectionInfo(TypedDict):
+    name: str
+    dimension: int
+    metric: Metric
+    attributes: dict[str, AttributeType]
+    replication_factor: int
+    auto_compaction: bool
+    layout: Layout
+    list_count: int | None
+    segment_rows: int
+    row_count: int
+    tail_row_count: int
+    snapshot_version: str
+    log_node_ids: list[str]
+    max_list_row_count: int
+    model_list_count: int | None
+    default_nprobe: int | None
+    segments: list[SegmentInfo]
+
+
+class SearchStats(TypedDict):
+    nprobe: int
+    routing_count: int
+    segment_count: int
+    worker_count: int
+    scanned_row_count: int
+    tail_row_count: int
+    server_time_ms: float
+
+
+@dataclass(frozen=True, eq=False)
+class SearchResult:
+    """The hits of one query, ordered by distance, then ID."""
+
+    ids: NDArray[np.uint64]
+    distances: NDArray[np.float64]
+    attributes: list[dict[str, AttributeValue]]  # Empty without `include_attributes`.
+    partial: bool
+    missing_segment_ids: tuple[str, ...]
+    snapshot_version: int
+    routing: Literal["shared", "per_segment"]
+    stats: SearchStats
+
+
+@dataclass(frozen=True, eq=False)
+class Rows:
+    """Stored rows. `vectors` has one row per ID, and the shape (0, 0) if there is none."""
+
+    ids: NDArray[np.uint64]
+    vectors: NDArray[np.float32]
+    attributes: list[dict[str, AttributeValue]]
