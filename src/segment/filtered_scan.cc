@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <deque>
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "kernels/distance.h"
@@ -22,6 +24,18 @@ constexpr size_t kMinSegmentRowsPerDirectMatch = 512;
 constexpr size_t kMinListRowsPerExactDirectMatch = 4;
 
 constexpr size_t kPrefetchRowCount = 8;
+
+// Removes and returns the leading queries that have equal lists, as those of a
+// narrow filter do: they probe all lists, in one order.
+std::span<ScanQuery> TakeGroup(std::span<ScanQuery>& queries) {
+  size_t count = 1;
+  while (
+      count < queries.size() &&
+      std::ranges::equal(queries[count].list_ids, queries.front().list_ids)) {
+    ++count;
+  }
+  return std::exchange(queries, queries.subspan(count)).first(count);
+}
 
 // The segments that may have a match, and the masks of their rows to scan.
 class FilteredScan final : public RowFilter {
@@ -73,19 +87,23 @@ class FilteredScan final : public RowFilter {
 
   absl::Status ScanQueries(std::span<ScanQuery> queries,
                            size_t& corrupt_index) {
-    std::vector<std::vector<ListId>> scanned_list_ids(queries.size());
+    std::deque<std::vector<ListId>>
+        scanned_list_ids;  // `scans` refers to them.
     std::vector<ScanQuery> scans;
-    for (size_t i = 0; i < queries.size(); ++i) {
+    while (!queries.empty()) {
+      const std::span<ScanQuery> group = TakeGroup(queries);
+      std::vector<ListId>& list_ids = scanned_list_ids.emplace_back();
       direct_rows_.clear();
-      for (const ListId list_id : queries[i].list_ids) {
-        if (MarkList(list_id, queries[i])) {
-          scanned_list_ids[i].push_back(list_id);
-        }
+      match_count_ = 0;
+      for (const ListId list_id : group.front().list_ids) {
+        if (MarkList(list_id)) list_ids.push_back(list_id);
       }
-      SIVF_RETURN_IF_ERROR(ReadDirectRows(queries[i], corrupt_index));
-      if (scanned_list_ids[i].empty()) continue;
-      scans.push_back(
-          {queries[i].vector, scanned_list_ids[i], queries[i].result});
+      SIVF_RETURN_IF_ERROR(ReadDirectRows(group, corrupt_index));
+      for (ScanQuery& query : group) {
+        query.scanned_row_count += match_count_;
+        if (list_ids.empty()) continue;
+        scans.push_back({query.vector, list_ids, query.result});
+      }
     }
     if (scans.empty()) return absl::OkStatus();
     // Comes last, because marking a list rewrites words of its neighbors.
@@ -99,7 +117,7 @@ class FilteredScan final : public RowFilter {
   // Marks and counts the list's matches, and adds to `direct_rows_` those to
   // read without their codes. Returns whether others remain. The choice affects
   // a row's key, so it does not depend on the other segments or the queries.
-  bool MarkList(ListId list_id, ScanQuery& query) {
+  bool MarkList(ListId list_id) {
     const size_t min_rows_per_direct_match =
         precision_ == Precision::kExact ? kMinListRowsPerExactDirectMatch
                                         : kMinListRowsPerDirectMatch;
@@ -112,7 +130,7 @@ class FilteredScan final : public RowFilter {
       const size_t match_count =
           members_[i].matcher->MarkRows(begin, end, members_[i].mask.get());
       if (match_count == 0) continue;
-      query.scanned_row_count += match_count;
+      match_count_ += match_count;
       if (members_[i].is_sparse ||
           match_count * min_rows_per_direct_match <= end - begin) {
         AddDirectRows(i, begin, end);
@@ -139,8 +157,10 @@ class FilteredScan final : public RowFilter {
   }
 
   // Offers `direct_rows_` with key = canonical distance.
-  absl::Status ReadDirectRows(const ScanQuery& query, size_t& corrupt_index) {
-    const size_t record_byte_count = GetRecordByteCount(query.vector.size());
+  absl::Status ReadDirectRows(std::span<const ScanQuery> queries,
+                              size_t& corrupt_index) {
+    const size_t record_byte_count =
+        GetRecordByteCount(queries.front().vector.size());
     for (size_t i = 0, prefetched_count = 0; i < direct_rows_.size(); ++i) {
       while (prefetched_count <
              std::min(direct_rows_.size(), i + kPrefetchRowCount)) {
@@ -154,11 +174,13 @@ class FilteredScan final : public RowFilter {
         corrupt_index = index;
         return Segment::MakeCorruptRowError(position);
       }
-      const double distance = ComputeDistance(segment.GetModel().GetMetric(),
-                                              query.vector, row->vector);
-      if (distance <= query.result->GetThreshold() &&
-          filter_.IsLive(members_[index].index, position, row->id)) {
-        query.result->Offer({distance, distance, row->id});
+      for (const ScanQuery& query : queries) {
+        const double distance = ComputeDistance(segment.GetModel().GetMetric(),
+                                                query.vector, row->vector);
+        if (distance <= query.result->GetThreshold() &&
+            filter_.IsLive(members_[index].index, position, row->id)) {
+          query.result->Offer({distance, distance, row->id});
+        }
       }
     }
     return absl::OkStatus();
@@ -167,8 +189,10 @@ class FilteredScan final : public RowFilter {
   const RowFilter& filter_;
   const Precision precision_;
   std::vector<const Segment*> segments_;
-  std::vector<Member> members_;           // Parallel to `segments_`.
-  std::vector<RowLocation> direct_rows_;  // Of the current query.
+  std::vector<Member> members_;  // Parallel to `segments_`.
+  // Of the current group of queries.
+  std::vector<RowLocation> direct_rows_;
+  size_t match_count_ = 0;
   // The direct rows of lists that are scanned for another segment's matches.
   std::vector<RowLocation> unscanned_rows_;
 };
