@@ -214,5 +214,24 @@ TEST(TailTest, ReadersSeeTheirSnapshotWhileTheWriterContinues) {
   }
 }
 
+TEST(TailAttributesTest, CountsTheRecordsOfLiveRowsOnly) {
+  Tail tail(Metric::kL2, 1);
+  const std::vector<float> vector = {1};
+  tail.UpsertRow(1, vector, 1, "dropped");
+  tail.UpsertRow(2, vector, 2, "replaced");
+  tail.UpsertRow(3, vector, 2, "removed");
+  tail.UpsertRow(4, vector, 2, "kept");
+  tail.UpsertRow(2, vector, 3);
+  tail.RemoveRow(3, 3, 3);
+  tail.DropRows(1);
+  std::vector<std::string_view> records;
+  tail.GetSnapshot(3).VisitRowsWithAttributes(
+      [&](RowId, LogIndex, std::span<const float>, std::string_view record) {
+        records.push_back(record);
+      });
+  EXPECT_EQ(records, (std::vector<std::string_view>{"kept", ""}));
+  EXPECT_EQ(tail.GetAttributeByteCount(), 4);
+}
+
 }  // namespace
 }  // namespace sivf
