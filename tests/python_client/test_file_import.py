@@ -134,6 +134,20 @@ def test_consecutive_ids_follow_the_shard_numbers_and_never_overwrite(run_import
     np.testing.assert_array_equal(client.get_collection(name).get(range(300, 600)).vectors, VECTORS)
 
 
+def test_ids_that_restart_in_a_shard_are_refused_unless_allowed(run_import, client, name):
+    write_metadata(LAST_METADATA, 0)
+    assert "100 rows repeat an ID of column 'id'" in run_import(*SHARD_ARGUMENTS, expected_status=1)
+    run_import(*SHARD_ARGUMENTS, "--allow-repeated-ids")
+    rows = client.get_collection(name).get(IDS)
+    np.testing.assert_array_equal(rows.vectors, np.vstack([VECTORS[200:], VECTORS[100:200]]))
+
+
+def test_unwritable_state_file_cancels_the_job(run_import):
+    output = run_import(*SHARD_ARGUMENTS, "--state-file", "absent/state.json", expected_status=1)
+    assert "absent/state.json" in output
+    assert "No row was imported." in output
+
+
 @pytest.mark.parametrize(
     "vector_type", [pa.list_(pa.float32()), pa.large_list(pa.float64()), pa.list_(pa.float16(), 4)]
 )

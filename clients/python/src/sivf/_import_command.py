@@ -37,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--vector-column", help="default: the only list of numbers, or HDF5's 'train'")
     add("--id-column", help="default: 'id', if it exists")
     add("--first-id", type=int, help="use consecutive IDs; default for an empty collection: 0")
+    add("--allow-repeated-ids", action="store_true", help="keep the last row of each ID")
     add("--attributes", help="columns separated by commas; default: all but vectors and IDs")
     add("--metric", choices=get_args(Metric), help="default: the file's or collection's, or l2")
     add("--list-count", type=int, help="number of lists, if a model is trained")
@@ -96,6 +97,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         list_count=arguments.list_count,
         segment_rows=arguments.segment_rows,
         max_part_rows=arguments.max_part_rows,
+        allow_repeated_ids=arguments.allow_repeated_ids,
         state_file=arguments.state_file or Path(f"sivf-import-{arguments.collection}.json"),
         report_progress=display.show_progress,
     )

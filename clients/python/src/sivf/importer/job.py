@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
 
+import numpy as np
 import orjson
 
 from sivf._encoding import encode_fields, encode_import_part
@@ -42,6 +43,7 @@ class ImportOptions:
     list_count: int | None = None
     segment_rows: int | None = None
     max_part_rows: int | None = None
+    allow_repeated_ids: bool = False  # If true, the last row of an ID wins.
     # Records the upload, so that an equal call resumes it. Deleted once the job has ended.
     state_file: Path | None = None
     report_progress: Callable[[Progress], None] = lambda progress: None
@@ -94,7 +96,9 @@ class _Importer:
                 self._commit_job(state)
             self._wait_for_job(state)
         except BaseException as error:
-            is_transient = not isinstance(error, SivfError) or error.retryable
+            is_transient = isinstance(error, KeyboardInterrupt) or (
+                isinstance(error, SivfError) and error.retryable
+            )
             if is_transient and self._options.state_file is not None:
                 error.add_note("Repeat the import to resume it.")
             else:
@@ -186,14 +190,27 @@ class _Importer:
             )
 
     def _check_rows(self, metric: Metric, schema: dict[str, AttributeType]) -> None:
+        dataset = self._dataset
+        checks_ids = dataset.id_column is not None and not self._options.allow_repeated_ids
+        ids = np.empty(dataset.row_count if checks_ids else 0, np.uint64)
         row_count = 0
-        for shard, first_row, rows in self._dataset.read_batches(self._part_rows):
+        for shard, first_row, rows in dataset.read_batches(self._part_rows):
             with report_file_errors(shard.vectors.path):
                 check_vectors(rows.vectors, metric, first_row)
             with report_file_errors(shard.paths[-1]):
                 check_attributes(rows.attributes, schema, first_row)
+            if checks_ids:
+                ids[row_count : row_count + len(rows.ids)] = rows.ids
             row_count += len(rows.ids)
             self._options.report_progress(Progress("checking", row_count))
+        # IDs that restart in each shard would otherwise discard all shards but the last.
+        ids.sort()
+        if (is_repeated := ids[1:] == ids[:-1]).any():
+            raise InvalidArgumentError(
+                f"{is_repeated.sum()} rows repeat an ID of column {dataset.id_column!r}, such as"
+                f" {ids[is_repeated.argmax()]}; give --first-id for consecutive IDs, or"
+                " --allow-repeated-ids to keep the last row of each"
+            )
 
     def _upload_parts(self, state: _State) -> None:
         self._options.report_progress(Progress("uploading", state.uploaded_row_count))
