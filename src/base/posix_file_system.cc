@@ -33,10 +33,11 @@ class PosixMappedFile final : public MappedFile {
     // Linux limits each call to the readahead window, which defaults to this.
     constexpr size_t kWindowBytes = size_t{128} << 10;
     const size_t begin = bytes.data() - GetBytes().data();
-    for (size_t offset = begin - (begin % kWindowBytes);
-         offset < begin + bytes.size(); offset += kWindowBytes) {
+    const size_t end = begin + bytes.size();
+    for (size_t offset = begin - (begin % getpagesize()); offset < end;
+         offset += kWindowBytes) {
       madvise(static_cast<char*>(address_) + offset,
-              std::min(kWindowBytes, byte_count_ - offset), MADV_WILLNEED);
+              std::min(kWindowBytes, end - offset), MADV_WILLNEED);
     }
   }
 

@@ -3,8 +3,10 @@
 #include <immintrin.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "kernels/instruction_set.h"
 
@@ -215,14 +217,18 @@ SIVF_TARGET_AVX512 void BoundBlocksAvx512(std::span<const CodeBlock> blocks,
     if (i < upcoming.size()) PrefetchBlock(upcoming[i], word_count + 1);
     const uint32_t* words = blocks[i].words;
     const uint32_t stride = blocks[i].row_count;
+    // Alternating between two sums hides the latency of adding to one.
     __m512i sums = _mm512_set1_epi32(GetInitialSum(word_count));
+    __m512i other_sums = {};
 #pragma unroll 4
     for (size_t word = 0; word < word_count; ++word, words += stride) {
       sums = _mm512_dpbusd_epi32(
           sums,
           LookUpWordsAvx512(_mm512_loadu_si512(words), query.tables[word]),
           _mm512_set1_epi8(1));
+      if constexpr (kWordCount == 0) std::swap(sums, other_sums);
     }
+    sums = _mm512_add_epi32(sums, other_sums);
     const __m512i factors = _mm512_loadu_si512(words);
     __m512 bounds = _mm512_fmadd_ps(
         _mm512_castsi512_ps(factors & _mm512_set1_epi32(~0xffff)),
@@ -269,10 +275,48 @@ SIVF_TARGET_AVX512 size_t ExtractRowsAvx512(const BlockBounds& input,
   return count;
 }
 
+// Element [half][bit] selects, from the 16 levels of two bytes, what `bit` of
+// their low or high nibbles adds to each table entry. -1 selects zero.
+constexpr auto kLevelSelectors = [] {
+  std::array<std::array<std::array<int8_t, 32>, 4>, 2> selectors = {};
+  for (int half = 0; half < 2; ++half) {
+    for (int bit = 0; bit < 4; ++bit) {
+      for (int i = 0; i < 32; ++i) {
+        selectors[half][bit][i] =
+            (i >> bit & 1) != 0 ? i / 16 * 8 + half * 4 + bit : -1;
+      }
+    }
+  }
+  return selectors;
+}();
+
+SIVF_TARGET_AVX2 void BuildTablesAvx2(const int8_t* levels,
+                                      std::span<SignWordTable> tables) {
+  for (size_t pair = 0; pair < 2 * tables.size(); ++pair) {
+    const __m256i pair_levels = _mm256_broadcastsi128_si256(
+        _mm_loadu_si128(reinterpret_cast<const __m128i*>(levels) + pair));
+#pragma unroll
+    for (size_t half = 0; half < 2; ++half) {
+      __m256i sums = _mm256_set1_epi8(kTableBias);
+#pragma unroll
+      for (const auto& selector : kLevelSelectors[half]) {
+        sums = _mm256_add_epi8(
+            sums, _mm256_shuffle_epi8(pair_levels, LoadAvx2(selector.data())));
+      }
+      std::memcpy(tables[pair / 2].sums[half] + pair % 2 * 2, &sums,
+                  sizeof(sums));
+    }
+  }
+}
+
 }  // namespace
 
 void BuildSignWordTables(std::span<const int8_t> levels,
                          std::span<SignWordTable> tables) {
+  if (GetInstructionSet() != InstructionSet::kScalar) {
+    BuildTablesAvx2(levels.data(), tables);
+    return;
+  }
   // Byte i of element b is 1 iff bit b of i is set.
   static constexpr uint64_t kSubsets[] = {
       0x0100010001000100, 0x0101000001010000, 0x0101010100000000};

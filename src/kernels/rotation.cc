@@ -32,6 +32,8 @@ struct alignas(64) SignTable {
 
 // Applies the four Hadamard stages whose pairs lie within `lanes`.
 [[gnu::always_inline]] inline void TransformLanes(Lanes& lanes) {
+  // A product with +-1 is exact, so fusing it changes no bit.
+#pragma clang fp contract(on)
   Lanes x = lanes;
   x = x * Lanes{1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1, 1, -1} +
       __builtin_shufflevector(x, x, 1, 0, 3, 2, 5, 4, 7, 6, 9, 8, 11, 10, 13,
@@ -59,6 +61,31 @@ struct alignas(64) SignTable {
   }
 }
 
+// Applies the stages from `distance` to `kRadix` / 2 times that, in registers.
+template <size_t kRadix>
+[[gnu::always_inline]] inline void ApplyStages(Lanes* groups,
+                                               size_t group_count,
+                                               size_t distance) {
+  for (size_t begin = 0; begin < group_count; begin += kRadix * distance) {
+    for (size_t first = begin; first < begin + distance; ++first) {
+      Lanes values[kRadix];
+#pragma unroll
+      for (size_t i = 0; i < kRadix; ++i)
+        values[i] = groups[first + i * distance];
+#pragma unroll
+      for (size_t step = 1; step < kRadix; step *= 2) {
+#pragma unroll
+        for (size_t i = 0; i < kRadix; i += 2 * step) {
+          ApplyButterflies(values + i, step);
+        }
+      }
+#pragma unroll
+      for (size_t i = 0; i < kRadix; ++i)
+        groups[first + i * distance] = values[i];
+    }
+  }
+}
+
 // Multiplies by `signs`, then applies the orthonormal Hadamard transform.
 // `group_count` is a power of two.
 [[gnu::always_inline]] inline void TransformHadamard(Lanes* groups,
@@ -78,11 +105,13 @@ struct alignas(64) SignTable {
     ApplyButterflies(groups + i + 2, 1);
     ApplyButterflies(groups + i, 2);
   }
-  for (size_t distance = 4; distance < group_count; distance *= 2) {
-    for (size_t begin = 0; begin < group_count; begin += 2 * distance) {
-      ApplyButterflies(groups + begin, distance);
-    }
+  size_t distance = 4;
+  for (; 8 * distance <= group_count; distance *= 8) {
+    ApplyStages<8>(groups, group_count, distance);
   }
+  if (4 * distance == group_count)
+    ApplyStages<4>(groups, group_count, distance);
+  if (2 * distance == group_count) ApplyButterflies(groups, distance);
 }
 
 [[gnu::always_inline]] inline void ApplyRounds(Lanes* __restrict groups,
@@ -96,9 +125,12 @@ struct alignas(64) SignTable {
         reinterpret_cast<const Lanes*>(table.signs[round].data()));
     if (window == group_count || round % 2 == 0) continue;
     // The two windows may barely overlap, so mix the halves as well.
-    ApplyButterflies(groups, group_count / 2);
-    for (size_t i = 0; i < group_count; ++i) {
-      groups[i] *= std::numbers::sqrt2_v<float> / 2;
+    constexpr float kScale = std::numbers::sqrt2_v<float> / 2;
+    for (size_t i = 0; i < group_count / 2; ++i) {
+      const Lanes left = groups[i];
+      const Lanes right = groups[i + group_count / 2];
+      groups[i] = (left + right) * kScale;
+      groups[i + group_count / 2] = (left - right) * kScale;
     }
   }
 }

@@ -91,6 +91,25 @@ template <typename Vector>
   return norm;
 }
 
+// Fills the rest of `output` with zeros.
+[[gnu::always_inline]] inline void SubtractVectors(std::span<const float> left,
+                                                   std::span<const float> right,
+                                                   std::span<double> output) {
+  for (size_t i = 0; i < left.size(); ++i) {
+    output[i] = static_cast<double>(left[i]) - right[i];
+  }
+  std::ranges::fill(output.subspan(left.size()), 0.0);
+}
+
+// Like NormalizeVector, but writes to `direction`.
+[[gnu::always_inline]] inline double ComputeDirection(
+    std::span<const double> vector, std::span<float> direction) {
+  const double norm = std::sqrt(ComputeInnerProduct(vector, vector));
+  const double scale = norm > 0 ? 1 / norm : 0;
+  for (size_t i = 0; i < vector.size(); ++i) direction[i] = vector[i] * scale;
+  return norm;
+}
+
 // The inner products of a vector with the two codes of a direction.
 struct CodeProducts {
   float sign = 0;
@@ -151,6 +170,7 @@ struct Rounding {
 };
 
 // Rounds `direction` to multiples of a step, at most `max_level` of them.
+template <bool kComputesLoss>
 Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
                        float max_level, std::span<int8_t> levels) {
   return RunVectorized([=] {
@@ -171,6 +191,7 @@ Rounding RoundToLevels(std::span<const float> direction, float outer_magnitude,
       *reinterpret_cast<Levels*>(&levels[i]) =
           __builtin_convertvector(integers, Levels);
       sums += integers;
+      if constexpr (!kComputesLoss) continue;
       const Floats magnitudes = __builtin_elementwise_abs(values);
       loss.Add(magnitudes * scale - __builtin_elementwise_abs(rounded),
                magnitudes, outer_magnitude);
@@ -243,9 +264,11 @@ void Quantizer::SetCentroid(Metric metric, std::span<const float> centroid,
   levels_.resize(rotated_dimension);
   outer_magnitude_ =
       kOuterDeviationCount / std::sqrt(static_cast<float>(rotated_dimension));
+  centroid_ = centroid;
+  reference_projection_ = 0;
+  if (metric == Metric::kL2) return;
   reference_projection_ = RunVectorized([&] {
     WidenVector(centroid, axis_);
-    if (metric == Metric::kL2) return 0.0;
     const double norm = NormalizeVector(axis_);
     return metric == Metric::kDot ? norm : 1.0;
   });
@@ -257,17 +280,19 @@ Quantizer::Decomposition Quantizer::DecomposeVector(
   const std::span<double> residual = residual_;
   Decomposition parts;
   RunVectorized([&] {
-    WidenVector(vector, residual);
-    if (metric_ == Metric::kCosine) NormalizeVector(residual);
-    double axis_weight = 1;
-    if (!is_euclidean_) {
-      axis_weight = parts.projection = ComputeInnerProduct(residual, axis);
+    if (metric_ == Metric::kL2) {
+      SubtractVectors(vector, centroid_, residual);
+    } else {
+      WidenVector(vector, residual);
+      if (metric_ == Metric::kCosine) NormalizeVector(residual);
+      if (!is_euclidean_)
+        parts.projection = ComputeInnerProduct(residual, axis);
+      const double axis_weight = is_euclidean_ ? 1 : parts.projection;
+      for (size_t i = 0; i < axis.size(); ++i) {
+        residual[i] -= axis_weight * axis[i];
+      }
     }
-    for (size_t i = 0; i < axis.size(); ++i) {
-      residual[i] -= axis_weight * axis[i];
-    }
-    parts.residual_norm = NormalizeVector(residual);
-    std::ranges::copy(residual, direction_.begin());
+    parts.residual_norm = ComputeDirection(residual, direction_);
   });
   RotateVector(direction_);
   if (is_euclidean_ && metric_ == Metric::kCosine) {
@@ -310,8 +335,8 @@ double Quantizer::ComputeResidual(std::span<const float> row,
                  output = residual.values] {
     for (size_t i = 0; i < output.size(); ++i) output[i] = input[i] * scale;
   });
-  residual.step = norm * RoundToLevels(direction_, outer_magnitude_,
-                                       kMaxQueryLevel, residual.levels)
+  residual.step = norm * RoundToLevels<false>(direction_, outer_magnitude_,
+                                              kMaxQueryLevel, residual.levels)
                              .step;
   residual.centroid_query = RoundForCentroids(norm, residual.centroid_levels);
   return norm;
@@ -326,13 +351,8 @@ float Quantizer::EncodeSubListRow(const RowResidual& row,
                                   const CodeOutput& output) {
   const size_t dimension = direction_.size();
   const double norm = RunVectorized([&] {
-    const std::span<double> difference = residual_;
-    for (size_t i = 0; i < dimension; ++i) {
-      difference[i] = row.values[i] - sub_list_centroid[i];
-    }
-    const double length = NormalizeVector(difference);
-    std::ranges::copy(difference, direction_.begin());
-    return length;
+    SubtractVectors(row.values, sub_list_centroid, residual_);
+    return ComputeDirection(residual_, direction_);
   });
   WriteCodeBits(output);
   const CodeProducts own =
@@ -384,7 +404,7 @@ float Quantizer::ComputeConstant(const Decomposition& query) const {
 CentroidQuery Quantizer::RoundForCentroids(double norm,
                                            std::span<int8_t> levels) const {
   const Rounding rounding =
-      RoundToLevels(direction_, outer_magnitude_, INT8_MAX, levels);
+      RoundToLevels<false>(direction_, outer_magnitude_, INT8_MAX, levels);
   return {
       .levels = levels,
       .step = static_cast<float>(std::min(norm, kMaxMagnitude) * rounding.step),
@@ -397,8 +417,8 @@ void Quantizer::PrepareQuery(std::span<const float> query,
                              PreparedQuery& prepared) {
   const size_t dimension = direction_.size();
   Decomposition parts = DecomposeVector(query);
-  const auto [step, level_sum, loss] =
-      RoundToLevels(direction_, outer_magnitude_, kMaxQueryLevel, levels_);
+  const auto [step, level_sum, loss] = RoundToLevels<true>(
+      direction_, outer_magnitude_, kMaxQueryLevel, levels_);
   prepared.tables.resize(dimension / kBitsPerSignWord);
   BuildSignWordTables(levels_, prepared.tables);
   if (needs_centroid_query) {

@@ -100,8 +100,8 @@ struct RowResidual {
 // float32 gets the bound NaN, which discards nothing. Not thread-safe.
 class Quantizer {
  public:
-  // Selects the list for the following calls. Requires !`is_divided` under
-  // kDot. Under kL2 it makes no difference.
+  // Selects the list for the following calls, which `centroid` must outlive.
+  // Requires !`is_divided` under kDot. Under kL2 it makes no difference.
   void SetCentroid(Metric metric, std::span<const float> centroid,
                    bool is_divided);
 
@@ -141,13 +141,14 @@ class Quantizer {
   float ComputeConstant(const Decomposition& query) const;
 
   Metric metric_ = Metric::kL2;
+  std::span<const float> centroid_;
   bool is_euclidean_ = true;
   // The projection from which offsets are measured: the norm of the centroid
   // under kDot, and 1 under kCosine.
   double reference_projection_ = 0;
   float outer_magnitude_ = 0;  // Greater components are quantized to +-3.
   // All have the rotated dimension.
-  std::vector<double> axis_;  // The centroid; a unit vector except under kL2.
+  std::vector<double> axis_;  // The unit centroid; unused under kL2.
   std::vector<double> residual_;
   std::vector<float> direction_;
   std::vector<int8_t> levels_;

@@ -1,6 +1,7 @@
 #include "segment/reranker.h"
 
 #include <algorithm>
+#include <chrono>
 
 #include "kernels/distance.h"
 #include "kernels/prefetch.h"
@@ -16,13 +17,19 @@ constexpr size_t kMinRoundRowCount = 32;
 constexpr size_t kMaxRefinedRoundCount = 8;
 // Limits the rounds that wait for the end of the scan, when the threshold is
 // lowest.
-constexpr size_t kMaxWaitingRoundCount = 3;
+constexpr size_t kMaxWaitingRoundCount = 4;
 // A prefetch waits for its address translation, so only prefetches that are
 // close together in the instruction stream overlap their TLB misses.
 constexpr size_t kPrefetchBurstRowCount = 64;
 // A round passes over all survivors, so it takes at least this share of them.
 constexpr size_t kMaxRoundCount = 64;
 constexpr size_t kPrefetchByteCount = 4096;
+
+// A round that takes longer per row has waited for the disk. The following
+// rounds then request all their rows at once, at a system call per row. That
+// affects no result.
+constexpr auto kMinDiskTimePerRow = std::chrono::microseconds(8);
+constexpr size_t kReadAheadRoundCount = 16;
 
 size_t GetRoundRowCount(const ScanQuery& query) {
   return std::max(kMinRoundRowCount, query.result->GetK() * 5 / 4);
@@ -76,7 +83,21 @@ void Reranker::RerankLowestRows(SurvivorBuffer& survivors,
   survivors.MoveLowestRows(
       std::max(GetRoundRowCount(query), survivors.GetSize() / kMaxRoundCount),
       round_);
+  const auto start = std::chrono::steady_clock::now();
+  if (read_ahead_round_count_ > 0) {
+    --read_ahead_round_count_;
+    for (const uint32_t row_index : round_.GetRowIndexes()) {
+      const auto [segment_index, position] = segments_.LocateRow(row_index);
+      segments_.GetSegment(segment_index).PrefetchRows(position, position + 1);
+    }
+  }
   RerankRound(query);
+  if (std::chrono::steady_clock::now() - start >
+      kMinDiskTimePerRow * std::max(round_.GetSize(), kMinRoundRowCount)) {
+    // A preemption looks the same, so the count grows gradually.
+    read_ahead_round_count_ =
+        std::min(2 * read_ahead_round_count_ + 2, kReadAheadRoundCount);
+  }
   survivors.KeepPassingRows(GetBoundThreshold(query));
 }
 

@@ -73,6 +73,7 @@ class Reranker {
   Metric metric_ = Metric::kL2;
   std::optional<RowLocation> corrupt_row_;
   Refiner refiner_;
+  size_t read_ahead_round_count_ = 0;
   SurvivorBuffer round_;
   // Of the rows in `round_`.
   std::vector<RowLocation> locations_;
