@@ -1,0 +1,107 @@
+"""Finds the fastest setting of an index that reaches a recall on the tuning queries."""
+
+import bisect
+import math
+from abc import ABC, abstractmethod
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+from workload import QUERY_COUNT, TUNING_QUERIES, RowIds, Workload
+
+# Efforts that differ by less than this factor are not told apart.
+EFFORT_STEP = 1.02
+TIMING_COUNT = 2
+
+Options = dict[str, float | str]
+Choices = dict[str, list[float | str]]
+
+
+@dataclass(frozen=True)
+class Mode:
+    instruction_set: str
+    batch_size: int
+
+    def __str__(self) -> str:
+        return f"{self.instruction_set}, batch {self.batch_size}"
+
+
+@dataclass(frozen=True)
+class Setting:
+    effort: int  # The probe count, or the size of a graph search's queue.
+    options: Options
+
+    def __str__(self) -> str:
+        return " ".join([str(self.effort), *(f"{k}={v}" for k, v in self.options.items())])
+
+
+class Index(ABC):
+    """A built index of either engine."""
+
+    resident_byte_count: int
+
+    @cached_property
+    def lowest_settings(self) -> dict[tuple[float, str], Setting | None]:
+        """Memoizes the Tuner's search by (recall, options), which all modes share."""
+        return {}
+
+    @abstractmethod
+    def get_effort_range(self, recall: float) -> range:
+        """Returns the efforts to consider for `recall`."""
+
+    def get_option_choices(self) -> Choices:
+        """Returns the values of each option. The first is the initial value.
+
+        The best value of the first option depends on the recall.
+        """
+        return {}
+
+    @abstractmethod
+    def run_search(self, setting: Setting, mode: Mode, queries: slice) -> tuple[float, RowIds]:
+        """Returns the CPU seconds and the results, using one thread on the caller's cores."""
+
+
+class Tuner:
+    """Tunes one index for one recall, by coordinate descent over its options."""
+
+    def __init__(self, workload: Workload, index: Index, recall: float):
+        self._workload = workload
+        self._index = index
+        self._recall = recall
+        efforts = index.get_effort_range(recall)
+        step_count = math.ceil(math.log(efforts[-1] / efforts[0], EFFORT_STEP))
+        self._efforts = sorted(
+            {min(round(efforts[0] * EFFORT_STEP**i), efforts[-1]) for i in range(step_count + 1)}
+        )
+
+    def find_best_setting(
+        self, mode: Mode, choices: Choices, options: Options
+    ) -> tuple[float, Setting | None]:
+        """Starts from `options`. Returns the queries per second and the setting, or (0, None)."""
+        best = self._measure_options(options, mode)
+        for name, values in choices.items():
+            for value in [value for value in values if value != options[name]]:
+                trial = self._measure_options(options | {name: value}, mode)
+                if trial[0] > best[0]:
+                    best, options = trial, options | {name: value}
+        return best
+
+    def _measure_options(self, options: Options, mode: Mode) -> tuple[float, Setting | None]:
+        key = (self._recall, str(options))
+        if key not in self._index.lowest_settings:
+            self._index.lowest_settings[key] = self._find_lowest_effort(options, mode)
+        setting = self._index.lowest_settings[key]
+        if setting is None:
+            return 0, None
+        runs = (self._index.run_search(setting, mode, TUNING_QUERIES) for _ in range(TIMING_COUNT))
+        return QUERY_COUNT / min(seconds for seconds, _ in runs), setting
+
+    def _find_lowest_effort(self, options: Options, mode: Mode) -> Setting | None:
+        def reaches_recall(effort: int) -> bool:
+            batched = replace(mode, batch_size=QUERY_COUNT)
+            _, ids = self._index.run_search(Setting(effort, options), batched, TUNING_QUERIES)
+            return self._workload.compute_recall(ids, TUNING_QUERIES) >= self._recall
+
+        if not reaches_recall(self._efforts[-1]):
+            return None
+        position = bisect.bisect_left(self._efforts[:-1], True, key=reaches_recall)
+        return Setting(self._efforts[position], options)
