@@ -78,7 +78,8 @@ def test_serve_joins_a_cluster_as_a_coordinator(start_cluster, tmp_path, source)
         roles = {
             node["node_id"]: node["roles"] for node in client.call("GET", "/v1/cluster")["nodes"]
         }
-        assert set(roles["n0"]) - set(roles["gateway"]) >= {"worker", "controller"}
+        assert roles["n0"] == ["coordinator", "worker", "log", "controller"]
+        assert roles["gateway"] == ["coordinator"]
 
 
 def test_serve_refuses_an_unknown_option_in_its_file(tmp_path):

@@ -126,7 +126,9 @@ def test_document_lists_exactly_the_routes_of_the_source():
 
 @pytest.mark.parametrize("path", DOCUMENT["paths"])
 def test_server_allows_exactly_the_documented_methods(cluster, path):
-    response = cluster.get_client().send("OPTIONS", path.format(name="a", job_id="a", index=0))
+    response = cluster.get_client().send(
+        "OPTIONS", path.format(name="a", job_id="a", index=0, file="a")
+    )
     assert response.status == 405
     expected = {method for method, other_path in OPERATIONS if other_path == path}
     assert set(response.headers["Allow"].split(", ")) == expected
@@ -134,7 +136,7 @@ def test_server_allows_exactly_the_documented_methods(cluster, path):
 
 @pytest.mark.parametrize(("method", "path"), OPERATIONS)
 def test_example_succeeds_with_a_documented_response(example_collection, method, path):
-    parameters = {"name": example_collection.name, "index": 0}
+    parameters = {"name": example_collection.name, "index": 0, "file": "main.js"}
     parameters["job_id"] = start_import(example_collection)
     body = get_example(method, path)
     response = send_checked(example_collection.client, method, path, body, **parameters)
@@ -156,7 +158,7 @@ def test_absent_resource_yields_a_documented_error(cluster, method, path):
     creates_collection = (method, path) == ("PUT", COLLECTION_PATH)
     parameters = {"name": "a.b" if creates_collection else "absent", "job_id": "a", "index": 0}
     body = get_example(method, path)
-    response = send_checked(cluster.get_client(), method, path, body, **parameters)
+    response = send_checked(cluster.get_client(), method, path, body, file="a", **parameters)
     assert response.status == (400 if creates_collection else 404)
 
 

@@ -257,13 +257,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_header_.clear();
     absl::StrAppendFormat(
         &response_header_,
-        "HTTP/1.1 %d %s\r\nContent-Type: application/json\r\n"
+        "HTTP/1.1 %d %s\r\nContent-Type: %s\r\n"
         "Content-Length: %d\r\nConnection: %s\r\n%s\r\n",
         response.status_code,
         std::string_view(
             http::obsolete_reason(http::int_to_status(response.status_code))),
-        response_body_.size(), keeps_alive_ ? "keep-alive" : "close",
-        response.headers);
+        response.content_type, response_body_.size(),
+        keeps_alive_ ? "keep-alive" : "close", response.headers);
     unsent_ = {
         asio::buffer(response_header_),
         asio::buffer(response_body_, is_head_ ? 0 : response_body_.size())};

@@ -57,6 +57,7 @@ class MockService : public Service {
   MOCK_METHOD(Result<RecallResult>, MeasureRecall, (std::string, RecallRequest),
               (override));
   MOCK_METHOD(absl::Status, CheckReadiness, (), (override));
+  MOCK_METHOD(CoordinatorMetrics, GetMetrics, (), (override));
 };
 
 // Converts to a Task of any type that can be constructed from `value`.

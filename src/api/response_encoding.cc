@@ -177,9 +177,9 @@ std::string GetStateName(proto::NodeIntent::State state) {
 
 json::object ConvertNode(const NodeDescription& node) {
   const proto::NodeRegistration& registration = node.registration;
-  json::array roles;
+  json::array roles = {"coordinator"};
   if (registration.is_worker()) roles.emplace_back("worker");
-  if (registration.is_log_replica()) roles.emplace_back("log_replica");
+  if (registration.is_log_replica()) roles.emplace_back("log");
   if (registration.is_controller()) roles.emplace_back("controller");
   return {{"node_id", registration.node_id()},
           {"state", GetStateName(node.state)},
@@ -196,6 +196,7 @@ json::object ConvertHealth(const CollectionHealth& health) {
       {"waiting_reason", health.waiting_reason},
       {"log_node_ids", ConvertStrings(health.log_node_ids)},
       {"segment_count", health.segment_count},
+      {"fingerprint_count", health.fingerprint_count},
       {"under_replicated_segment_count", health.under_replicated_segment_count},
       {"unavailable_segment_ids",
        ConvertSegmentIds(health.unavailable_segment_ids)},

@@ -56,6 +56,9 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/livez", BindLiveness},
     {"GET", "/readyz", BindReadiness},
     {"GET", "/openapi.json", BindOpenApiDocument},
+    {"GET", "/metrics", BindMetrics},
+    {"GET", "/", BindDashboardFile},
+    {"GET", "/dashboard/{file}", BindDashboardFile},
 });
 
 // Removes and returns the text before the first `delimiter`, and removes that.
@@ -69,6 +72,7 @@ struct PathParameters {
   std::optional<std::string_view> name;
   std::optional<std::string_view> job_id;
   std::optional<std::string_view> index;
+  std::optional<std::string_view> file;
 };
 
 std::optional<PathParameters> MatchPath(std::string_view pattern,
@@ -83,6 +87,8 @@ std::optional<PathParameters> MatchPath(std::string_view pattern,
       parameters.job_id = segment;
     } else if (expected == "{index}") {
       parameters.index = segment;
+    } else if (expected == "{file}") {
+      parameters.file = segment;
     } else if (expected != segment) {
       return std::nullopt;
     }
@@ -134,6 +140,7 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
     SIVF_RETURN_IF_ERROR(ValidateJobId(*parameters.job_id));
     arguments.name = *parameters.job_id;
   }
+  if (parameters.file.has_value()) arguments.name = *parameters.file;
   if (parameters.index.has_value()) {
     SIVF_ASSIGN_OR_RETURN(
         arguments.part_index,
@@ -142,14 +149,6 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
   }
   SIVF_ASSIGN_OR_RETURN(arguments.max_wait, ParseQueryString(route, query));
   return route.bind(std::move(arguments));
-}
-
-ServiceCall MakeRefusal(ApiResponse response) {
-  return
-      [response = std::move(response)](
-          EventLoop& /*loop*/, Service& /*service*/, ReplyCallback callback) {
-        callback({[response](Duration /*server_time*/) { return response; }});
-      };
 }
 
 }  // namespace
@@ -165,16 +164,16 @@ ServiceCall RouteRequest(const ApiRequest& request) {
     if (route.method == request.method) {
       BoundCall call = BindRoute(route, *parameters, query, request);
       return call.ok() ? *std::move(call)
-                       : MakeRefusal(MakeErrorResponse(call.status()));
+                       : MakeFixedCall(MakeErrorResponse(call.status()));
     }
     if (!allowed_methods.empty()) allowed_methods += ", ";
     allowed_methods += route.method;
   }
   if (allowed_methods.empty()) {
-    return MakeRefusal(MakeErrorResponse(absl::NotFoundError(
+    return MakeFixedCall(MakeErrorResponse(absl::NotFoundError(
         absl::StrFormat("the API has no path %s", QuoteText(path)))));
   }
-  return MakeRefusal(
+  return MakeFixedCall(
       {.status_code = 405,
        .body = EncodeError(absl::InvalidArgumentError(absl::StrFormat(
            "%s does not accept the method %s, expected %s", QuoteText(path),

@@ -23,8 +23,9 @@ struct ApiRequest {
 
 struct ApiResponse {
   int status_code = 200;
-  std::string body;     // JSON.
+  std::string body;
   std::string headers;  // Additional lines, each ending in CRLF.
+  std::string_view content_type = "application/json";  // A constant.
 };
 
 // The result of a call, not yet encoded.

@@ -166,7 +166,8 @@ TEST_F(RoutesTest, RefusedSearchListsMissingSegments) {
 TEST_F(RoutesTest, RefusesInvalidTargetsWithoutCallingTheService) {
   const std::vector<std::tuple<std::string, std::string, int, std::string>>
       cases = {
-          {"GET", "/", 404, "no path '/'"},
+          {"GET", "/v1", 404, "no path '/v1'"},
+          {"GET", "/dashboard/..", 404, "no file 'dashboard/..'"},
           {"POST", "search/x", 404, "no path"},
           {"GET", "search", 405, "expected POST"},
           {"GET", "/v1/collections/a\xFF", 400, R"('a\\xff' does not match)"},

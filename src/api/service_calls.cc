@@ -5,9 +5,10 @@
 #include <vector>
 
 #include "api/attribute_decoding.h"
-#include "api/openapi_document.h"
+#include "api/metrics_encoding.h"
 #include "api/request_decoding.h"
 #include "api/response_encoding.h"
+#include "api/static_files.h"
 #include "formats/import_part.h"
 
 namespace sivf {
@@ -162,6 +163,14 @@ BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
 
 }  // namespace
 
+ServiceCall MakeFixedCall(ApiResponse response) {
+  return
+      [response = std::move(response)](
+          EventLoop& /*loop*/, Service& /*service*/, ReplyCallback callback) {
+        callback({[response](Duration /*server_time*/) { return response; }});
+      };
+}
+
 BoundCall BindLiveness(CallArguments /*arguments*/) {
   return MakeStatusCall(
       [](Service& /*service*/) { return MakeReadyTask(absl::OkStatus()); });
@@ -173,12 +182,24 @@ BoundCall BindReadiness(CallArguments /*arguments*/) {
 }
 
 BoundCall BindOpenApiDocument(CallArguments /*arguments*/) {
-  return MakeCall(
-      [](Service& /*service*/) {
-        return MakeReadyTask<absl::StatusOr<std::string_view>>(
-            GetOpenApiDocument());
-      },
-      [](std::string_view document) { return std::string(document); });
+  return MakeFixedCall(MakeStaticFileResponse("openapi.json"));
+}
+
+BoundCall BindMetrics(CallArguments /*arguments*/) {
+  return [](EventLoop& /*loop*/, Service& service, ReplyCallback callback) {
+    NodeMetrics metrics{service.GetMetrics(), service.CheckReadiness().ok(),
+                        service.DescribeCluster()};
+    callback({[metrics = std::move(metrics)](Duration /*server_time*/) {
+                return ApiResponse{.body = EncodeMetrics(metrics),
+                                   .content_type = kMetricsContentType};
+              },
+              /*is_large=*/true});
+  };
+}
+
+BoundCall BindDashboardFile(CallArguments arguments) {
+  return MakeFixedCall(MakeStaticFileResponse(
+      "dashboard/" + (arguments.name.empty() ? "index.html" : arguments.name)));
 }
 
 BoundCall BindDescribeCluster(CallArguments /*arguments*/) {

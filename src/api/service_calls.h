@@ -10,7 +10,7 @@
 namespace sivf {
 
 struct CallArguments {
-  std::string name;  // The collection name or job ID in the path.
+  std::string name;  // The collection name, job ID or file name in the path.
   uint32_t part_index = 0;
   Duration max_wait{};
   std::string_view body;
@@ -19,10 +19,15 @@ struct CallArguments {
 
 using BoundCall = absl::StatusOr<ServiceCall>;
 
+// Returns a call that replies with `response` and does not use the service.
+ServiceCall MakeFixedCall(ApiResponse response);
+
 BoundCall BindSetNodeState(CallArguments arguments);
 BoundCall BindLiveness(CallArguments arguments);
 BoundCall BindReadiness(CallArguments arguments);
 BoundCall BindOpenApiDocument(CallArguments arguments);
+BoundCall BindMetrics(CallArguments arguments);
+BoundCall BindDashboardFile(CallArguments arguments);
 BoundCall BindDescribeCluster(CallArguments arguments);
 BoundCall BindRecoverCluster(CallArguments arguments);
 

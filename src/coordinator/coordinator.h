@@ -45,6 +45,7 @@ class Coordinator final : public Service {
   Result<std::vector<std::string>> ListCollections() override;
   absl::StatusOr<ClusterDescription> DescribeCluster() override;
   absl::Status CheckReadiness() override;
+  CoordinatorMetrics GetMetrics() override { return metrics_; }
 
   Result<std::string> CreateSession(std::string name) override;
   Result<LogIndex> UpsertRows(std::string name, std::vector<RowId> ids,
@@ -133,6 +134,7 @@ class Coordinator final : public Service {
   ClusterDirectory& directory_;
   CollectionRegistry& registry_;
   const CheckFiles check_files_;
+  CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   const SearchContext search_context_;
   SearchBatcher batcher_;

@@ -24,10 +24,12 @@ absl::Status MakeNoViewError() {
 void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
                       CollectionHealth& health) {
   std::set<NodeId> awaited_node_ids;
+  std::set<std::string_view> fingerprints;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     const auto live_count = std::ranges::count_if(
         segment.node_ids(), [&](const NodeId& id) { return view.IsLive(id); });
     ++health.segment_count;
+    fingerprints.insert(segment.fingerprint());
     if (live_count < manifest.settings().replication_factor()) {
       ++health.under_replicated_segment_count;
     }
@@ -36,6 +38,7 @@ void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
     awaited_node_ids.insert(segment.node_ids().begin(),
                             segment.node_ids().end());
   }
+  health.fingerprint_count = fingerprints.size();
   health.awaited_node_ids.assign(awaited_node_ids.begin(),
                                  awaited_node_ids.end());
 }
@@ -50,9 +53,9 @@ Coordinator::Coordinator(const NodeContext& context,
       directory_(directory),
       registry_(registry),
       check_files_(std::move(check_files)),
-      fanout_(context),
-      search_context_{context.loop, context.query_executor, fanout_, models,
-                      options.seeds_thresholds},
+      fanout_(context, metrics_),
+      search_context_{context.loop, context.query_executor,  fanout_, models,
+                      metrics_,     options.seeds_thresholds},
       batcher_(search_context_, options.max_batch_delay,
                options.target_latency) {
   Spawn(context.loop, MonitorDiskSpace());

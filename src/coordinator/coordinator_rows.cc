@@ -87,51 +87,66 @@ Service::Result<std::string> Coordinator::CreateSession(std::string name) {
 Service::Result<LogIndex> Coordinator::UpsertRows(
     std::string name, std::vector<RowId> ids, RequestVectors vectors,
     std::optional<WriteIdentity> identity) {
-  const MonotonicTime deadline = GetRequestDeadline();
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const MonotonicTime deadline = start_time + kRequestTimeout;
   proto::Command command;
   command.mutable_write_rows()->mutable_upsert_ids()->Add(ids.begin(),
                                                           ids.end());
-  co_return co_await CallWithCollection(
+  auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ProposeWrite(context_, *collection, command, vectors, identity,
                             deadline);
       });
+  metrics_.upserts.Record(result.status(), ids.size(),
+                          context_.loop.GetTime() - start_time);
+  co_return result;
 }
 
 Service::Result<LogIndex> Coordinator::DeleteRows(
     std::string name, std::vector<RowId> ids,
     std::optional<WriteIdentity> identity) {
-  const MonotonicTime deadline = GetRequestDeadline();
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const MonotonicTime deadline = start_time + kRequestTimeout;
   proto::Command command;
   command.mutable_write_rows()->mutable_delete_ids()->Add(ids.begin(),
                                                           ids.end());
   const RequestVectors no_vectors;
-  co_return co_await CallWithCollection(
+  auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ProposeWrite(context_, *collection, command, no_vectors,
                             identity, deadline);
       });
+  metrics_.deletes.Record(result.status(), ids.size(),
+                          context_.loop.GetTime() - start_time);
+  co_return result;
 }
 
 Service::Result<RowBatch> Coordinator::GetRows(std::string name,
                                                std::vector<RowId> ids) {
-  const MonotonicTime deadline = GetRequestDeadline();
-  co_return co_await CallWithCollection(
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const MonotonicTime deadline = start_time + kRequestTimeout;
+  auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ReadFreshSnapshot(
             fanout_, *collection, deadline, [&](const ReadScope& scope) {
               return LookUpRows(search_context_, scope, ids);
             });
       });
+  metrics_.gets.Record(result.status(), ids.size(),
+                       context_.loop.GetTime() - start_time);
+  co_return result;
 }
 
 Service::Result<std::vector<SearchResult>> Coordinator::Search(
     std::string name, SearchRequest request) {
   const MonotonicTime deadline = request.arrival_time + request.options.timeout;
-  co_return co_await CallWithCollection(
+  auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return CheckAndSearch(batcher_, collection, request, deadline);
       });
+  metrics_.searches.Record(result.status(), request.queries.sizes.size(),
+                           context_.loop.GetTime() - request.arrival_time);
+  co_return result;
 }
 
 }  // namespace sivf

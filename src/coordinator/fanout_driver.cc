@@ -11,6 +11,21 @@
 #include "metadata/worker_methods.h"
 
 namespace sivf {
+namespace {
+
+void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
+                  size_t index, FanoutMetrics& metrics) {
+  const std::optional<size_t> parent_index = attempts[index].parent_index;
+  if (!parent_index.has_value()) {
+    ++metrics.first_request_count;
+  } else if (attempts[*parent_index].state == SegmentFanout::State::kFailed) {
+    ++metrics.failover_count;
+  } else {
+    ++metrics.hedge_count;
+  }
+}
+
+}  // namespace
 
 // Outlives the read, since superseded attempts still reply.
 struct FanoutDriver::Inbox {
@@ -32,7 +47,7 @@ absl::Status MakeMissingSegmentsError(
       absl::StrFormat("%d segments did not answer before the deadline",
                       missing_segment_ids.size());
   return AttachMissingSegmentIds(
-      last_error.ok() || absl::IsDeadlineExceeded(last_error)
+      IsSegmentTimeout(last_error)
           ? absl::DeadlineExceededError(message)
           : absl::UnavailableError(
                 absl::StrFormat("%s; %s", message, last_error.message())),
@@ -68,6 +83,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
         }
       }
       set_operation(attempts[i].targets, request);
+      CountAttempt(attempts, i, metrics_.fanout);
       SendRequest(attempts[i], i, request, deadline, inbox);
       outcome.requests.push_back({attempts[i].node_id, attempts[i].targets,
                                   attempts[i].parent_index.has_value()});
@@ -92,6 +108,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       if (absl::IsOutOfRange(response.status()) && !fanout.IsComplete() &&
           (now - start_time < Collection::kSnapshotRetention ||
            !fanout.HasOutstandingAttempt())) {
+        ++metrics_.fanout.expired_snapshot_count;
         co_return outcome.last_error;
       }
     }

@@ -7,6 +7,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "cluster/node_context.h"
+#include "coordinator/metrics.h"
 #include "coordinator/segment_fanout.h"
 #include "coordinator/worker_tracker.h"
 #include "metadata/snapshot.h"
@@ -37,6 +38,12 @@ struct SegmentReadOutcome {
   absl::Status last_error;
 };
 
+// Returns whether segments are missing because their holders were too slow,
+// rather than because they failed.
+inline bool IsSegmentTimeout(const absl::Status& last_error) {
+  return last_error.ok() || absl::IsDeadlineExceeded(last_error);
+}
+
 // Returns the refusal of a read that lacks `missing_segment_ids`.
 absl::Status MakeMissingSegmentsError(
     const std::vector<SegmentId>& missing_segment_ids,
@@ -54,8 +61,10 @@ class FanoutDriver {
   using SetOperation =
       absl::FunctionRef<void(const ReadTargets&, proto::ReadSegmentsRequest&)>;
 
-  explicit FanoutDriver(const NodeContext& context)
-      : loop_(context.loop), transport_(context.transport) {}
+  FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)
+      : loop_(context.loop), transport_(context.transport), metrics_(metrics) {}
+
+  StageTimer TimeReadIndex() { return {loop_, metrics_.stages.read_index}; }
 
   std::shared_ptr<const SegmentLayout> GetLayout(const Snapshot& snapshot) {
     return layouts_.GetLayout(snapshot.manifest);
@@ -77,6 +86,7 @@ class FanoutDriver {
 
   EventLoop& loop_;
   Transport& transport_;
+  CoordinatorMetrics& metrics_;
   WorkerTracker tracker_;
   SegmentLayoutCache layouts_;
 };

@@ -11,8 +11,10 @@ namespace sivf {
 
 // Yields a snapshot that includes every write acknowledged before this call,
 // NotFound if the collection is deleted in it, or else Unavailable.
-inline Task<absl::StatusOr<Snapshot>> PinFreshSnapshot(Collection& collection,
+inline Task<absl::StatusOr<Snapshot>> PinFreshSnapshot(FanoutDriver& fanout,
+                                                       Collection& collection,
                                                        MonotonicTime deadline) {
+  const StageTimer timer = fanout.TimeReadIndex();
   absl::StatusOr<Snapshot> snapshot =
       co_await collection.GetFreshSnapshot(deadline);
   if (!snapshot.ok()) {
@@ -34,8 +36,9 @@ std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
     FanoutDriver& fanout, Collection& collection, MonotonicTime deadline,
     Read read) {
   while (true) {
-    SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
-                             co_await PinFreshSnapshot(collection, deadline));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const Snapshot snapshot,
+        co_await PinFreshSnapshot(fanout, collection, deadline));
     const ReadScope scope{collection.GetId(), snapshot,
                           fanout.GetLayout(snapshot), deadline};
     auto result = co_await read(scope);

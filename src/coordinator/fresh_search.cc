@@ -54,7 +54,7 @@ Task<std::optional<SearchOutcomes>> SearchEarly(const SearchContext& context,
   const ReadScope scope{collection.GetId(), early,
                         context.fanout.GetLayout(early), deadline};
   const Promise<absl::StatusOr<Snapshot>> pinned(context.loop);
-  Spawn(context.loop, PinFreshSnapshot(collection, deadline),
+  Spawn(context.loop, PinFreshSnapshot(context.fanout, collection, deadline),
         [pinned](absl::StatusOr<Snapshot> snapshot) {
           pinned.Resolve(std::move(snapshot));
         });

@@ -85,6 +85,12 @@ void SearchBatcher::StartPendingBatch(const Key& key) {
 
 Task<> SearchBatcher::RunBatch(Key key, Batch batch) {
   const SearchOptions& options = key.second;
+  context_.metrics.batch_sizes.Record(static_cast<double>(batch.query_count));
+  const MonotonicTime start_time = context_.loop.GetTime();
+  for (const Batch::Request& request : batch.requests) {
+    context_.metrics.stages.batch_wait.Record(start_time -
+                                              request.arrival_time);
+  }
   const Duration reserved_time =
       std::min(kMaxReservedTime, options.timeout / kReservedTimeDivisor);
   const size_t dimension =

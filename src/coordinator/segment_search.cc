@@ -94,6 +94,8 @@ Task<absl::StatusOr<std::vector<QueryPlan>>> RouteQueries(
   const bool may_seed = search.context.seeds_thresholds &&
                         layout.GetWorkerCount() >= kMinSeededWorkerCount &&
                         probe_count < layout.GetMaxListCount();
+  const StageTimer timer(search.context.loop,
+                         search.context.metrics.stages.routing);
   const bool is_finished = co_await RunQueryChunks(
       search.context.loop, search.context.executor, query_indexes.size(),
       search.scope.deadline, [&](size_t begin, size_t count) {
@@ -147,7 +149,9 @@ Task<absl::Status> ProbeLists(Search& search,
     if (!query.lists.empty()) seed_round.queries.push_back(query);
     main_round.queries.push_back(query);
   }
+  SearchStageMetrics& stages = search.context.metrics.stages;
   if (!seed_round.queries.empty()) {
+    const StageTimer timer(search.context.loop, stages.seed_round);
     SIVF_CO_RETURN_IF_ERROR(
         co_await RunScanRound(search.context.fanout, scope, seed_round));
   }
@@ -164,6 +168,7 @@ Task<absl::Status> ProbeLists(Search& search,
     query.max_key =
         MergeCandidates(*query.matches, search.options.k).GetThreshold();
   }
+  const StageTimer timer(search.context.loop, stages.main_round);
   co_return co_await RunScanRound(search.context.fanout, scope, main_round);
 }
 
@@ -247,7 +252,9 @@ Task<absl::Status> ProbeUntilSufficient(Search& search) {
         next_count = std::max(
             next_count, std::min(probe_count * kWideningFactor, list_count));
       }
-      if (next_count > probe_count) pending[next_count].push_back(index);
+      if (next_count <= probe_count) continue;
+      pending[next_count].push_back(index);
+      ++search.context.metrics.widening_count;
     }
   }
   co_return absl::OkStatus();

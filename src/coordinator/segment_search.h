@@ -23,6 +23,7 @@ struct SearchContext {
   Executor& executor;
   FanoutDriver& fanout;
   ModelSource& models;
+  CoordinatorMetrics& metrics;
   bool seeds_thresholds = true;
 };
 

@@ -11,6 +11,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/types.h"
+#include "coordinator/metrics.h"
 #include "kernels/matrix.h"
 #include "sivf/cluster.pb.h"
 #include "sivf/manifest.pb.h"
@@ -174,6 +175,7 @@ struct CollectionHealth {
   std::string name;
   std::vector<NodeId> log_node_ids;
   uint64_t segment_count = 0;
+  uint64_t fingerprint_count = 0;
   uint64_t under_replicated_segment_count = 0;
   std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
   std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
@@ -294,6 +296,8 @@ class Service {
 
   // Returns OK once this node has caught up, or else what it waits for.
   virtual absl::Status CheckReadiness() = 0;
+
+  virtual CoordinatorMetrics GetMetrics() = 0;
 };
 
 }  // namespace sivf

@@ -76,6 +76,23 @@ void MergeWithTail(const TailSnapshot& tail, MatrixView queries,
   if (options.includes_attributes) AddHitAttributes(tail, matches);
 }
 
+void CountQuery(const SegmentMatches& matches, const SearchOptions& options,
+                CoordinatorMetrics& metrics) {
+  if (matches.result.is_routing_shared) {
+    ++metrics.shared_routing_count;
+  } else if (options.force_per_segment_routing) {
+    ++metrics.requested_per_segment_routing_count;
+  } else {
+    ++metrics.fallback_routing_count;
+  }
+  if (!options.allow_partial || matches.result.missing_segment_ids.empty()) {
+    return;
+  }
+  ++(IsSegmentTimeout(matches.outcomes.back()->last_error)
+         ? metrics.timeout_partial_count
+         : metrics.unavailable_partial_count);
+}
+
 }  // namespace
 
 Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
@@ -95,6 +112,7 @@ Task<SearchOutcomes> CompleteSearch(const SearchContext& context,
                                     const SearchOptions& options,
                                     std::vector<SegmentMatches> matches,
                                     MonotonicTime deadline) {
+  const StageTimer timer(context.loop, context.metrics.stages.tail_merge);
   const auto is_refused = [&](const SegmentMatches& query_matches) {
     return !options.allow_partial &&
            !query_matches.result.missing_segment_ids.empty();
@@ -114,6 +132,7 @@ Task<SearchOutcomes> CompleteSearch(const SearchContext& context,
   std::vector<absl::StatusOr<SearchResult>> results;
   results.reserve(matches.size());
   for (SegmentMatches& query_matches : matches) {
+    CountQuery(query_matches, options, context.metrics);
     if (is_refused(query_matches)) {
       results.emplace_back(
           MakeMissingSegmentsError(query_matches.result.missing_segment_ids,

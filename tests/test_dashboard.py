@@ -1,0 +1,144 @@
+"""The dashboard in a headless Chromium. A test leaves a screenshot in its temporary directory."""
+
+import contextlib
+import json
+import subprocess
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+
+from support.client import get_hits
+from support.cluster import BINARY
+from support.oracle import generate_vectors
+from support.ports import reserve_ports
+from support.waiting import wait_until
+from support.workload import DIMENSION, import_vectors, populate_collection
+
+ALL_ROLES = "coordinator, worker, log, controller"
+MARKUP = "<img/src=x/onerror=alert(1)>&amp;<b>bold</b>"
+
+
+class Dashboard:
+    def __init__(self, browser: webdriver.Chrome) -> None:
+        self.browser = browser
+
+    def get_text(self, element_id: str) -> str:
+        return self.browser.find_element(By.ID, element_id).text
+
+    def get_rows(self, table_id: str) -> list[list[str]]:
+        """Returns the cells below the heading, read at one instant."""
+        return self.browser.execute_script(
+            "return [...document.getElementById(arguments[0]).rows].slice(1)"
+            ".map((row) => [...row.cells].map((cell) => cell.textContent))",
+            table_id,
+        )
+
+    def submit_search(self, request: dict, row_id: str = "") -> None:
+        for element_id, text in (("request", json.dumps(request)), ("row-id", row_id)):
+            field = self.browser.find_element(By.ID, element_id)
+            field.clear()
+            field.send_keys(text)
+        self.browser.find_element(By.ID, "search").click()
+
+    def wait_for_text(self, element_id: str, text: str) -> None:
+        wait_until(lambda: text in self.get_text(element_id), f"#{element_id} shows {text!r}")
+
+
+@pytest.fixture
+def dashboard(tmp_path) -> Iterator[Dashboard]:
+    options = webdriver.ChromeOptions()
+    # Chromium's sandbox does not start as root, which containers usually are.
+    for argument in ("--headless", "--no-sandbox", "--disable-dev-shm-usage"):
+        options.add_argument(argument)
+    options.add_argument("--window-size=1200,1000")
+    # Only the nodes' address resolves, so the page cannot depend on another host.
+    options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
+    with webdriver.Chrome(options, webdriver.ChromeService("/usr/bin/chromedriver")) as browser:
+        yield Dashboard(browser)
+        browser.save_screenshot(tmp_path / "dashboard.png")
+        # The tests cause error responses, but no exception or policy violation.
+        assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+
+
+def test_dashboard_follows_the_cluster(start_cluster, dashboard):
+    cluster = start_cluster(serve_arguments=("--repair-delay-s", 3600))
+    collection = cluster.get_collection("items")
+    dashboard.browser.get(collection.client.endpoint)
+    dashboard.wait_for_text("summary", "node n0 · 3 of 3 nodes live")
+    assert dashboard.get_rows("nodes") == [
+        [name, "active", f"127.0.0.1:{cluster.port + 10 * index}", ALL_ROLES]
+        for index, name in enumerate(cluster.node_ids)
+    ]
+
+    populate_collection(collection, 3)
+    vectors = generate_vectors(100, DIMENSION, seed=1)
+    import_vectors(collection, vectors, "--first-id", 5000, centroids=vectors[:4])
+    dashboard.wait_for_text("settings", "3,100 rows")
+    assert [row[1:] for row in dashboard.get_rows("fingerprints")] == [["3", "3,000"], ["1", "100"]]
+    assert [(row[0], row[3], row[4]) for row in dashboard.get_rows("segments")] == [
+        (segment["segment_id"], segment["fingerprint"][:12], ", ".join(segment["node_ids"]))
+        for segment in collection.describe()["segments"]
+    ]
+
+    def is_latency_shown() -> bool:
+        collection.search(vectors[0])
+        rows = {row[0]: row[2:] for row in dashboard.get_rows("latencies")}
+        return "search stage: main_round" in rows and "search" in rows
+
+    wait_until(is_latency_shown, "the latency of searches is shown")
+    for row in dashboard.get_rows("latencies"):
+        assert 0 < float(row[2].replace(",", "")) <= float(row[3].replace(",", ""))
+    assert dashboard.browser.find_element(By.ID, "chart-p99").get_attribute("d").startswith("M")
+
+    cluster.kill("n2")
+    dashboard.wait_for_text("summary", "2 of 3 nodes live")
+    assert dashboard.get_rows("nodes")[0][:2] == ["n2", "down"]
+    dashboard.wait_for_text("collections", "under-replicated")
+
+    cluster.kill("n0")
+    dashboard.wait_for_text("cluster-error", "Failed to fetch")
+    cluster.start()
+    dashboard.wait_for_text("summary", "3 of 3 nodes live")
+    wait_until(lambda: dashboard.get_text("cluster-error") == "", "the error disappears")
+    assert "-" not in dashboard.get_text("rates")
+
+
+def test_console_searches_and_shows_user_text_as_text(start_cluster, dashboard, tmp_path):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    collection.create(2, attributes={"title": "keyword", "serial": "integer"})
+    attributes = {"serial": 2**62 + 1, "title": MARKUP}
+    rows = [{"id": str(2**64 - 1), "vector": [1, 2], "attributes": attributes}]
+    collection.post("upsert", rows=[*rows, {"id": "7", "vector": [1, 2.5]}])
+    with contextlib.ExitStack() as stack:
+        port = reserve_ports(2, stack)
+        command = [BINARY, "serve", "--node-id", MARKUP, "--data-dir", tmp_path / "gateway"]
+        command += ["--etcd-endpoints", f"http://127.0.0.1:{cluster.port + 8}", "--threads", "1"]
+        command += ["--http-address", f"127.0.0.1:{port}", "--rpc-address", f"127.0.0.1:{port + 1}"]
+        process = stack.enter_context(subprocess.Popen([*command, "--roles", "coordinator"]))
+        stack.callback(process.kill)
+        dashboard.browser.get(collection.client.endpoint)
+        dashboard.wait_for_text("nodes", MARKUP)
+    dashboard.wait_for_text("settings", "2 rows")
+
+    dashboard.submit_search({"vector": [1, 3]})
+    dashboard.wait_for_text("search-stats", "top 2 in")
+    hits = [(int(row[0]), float(row[1])) for row in dashboard.get_rows("hits")]
+    assert hits == get_hits(collection.search(np.array([1, 3])))
+
+    dashboard.submit_search({MARKUP: 1})
+    dashboard.wait_for_text("search-error", MARKUP)
+    assert dashboard.get_rows("hits") == []
+    dashboard.submit_search({}, row_id="8")
+    dashboard.wait_for_text("search-error", "collection items has no row 8")
+
+    request = {"include_attributes": True, "filter": {"field": "serial", "eq": 2**62 + 1}}
+    dashboard.submit_search(request, row_id="7")
+    dashboard.wait_for_text("search-stats", "top 1 in")
+    [(row_id, distance, text)] = dashboard.get_rows("hits")
+    assert (row_id, distance, json.loads(text)) == (rows[0]["id"], "0.25", attributes)
+    assert dashboard.browser.find_elements(By.CSS_SELECTOR, "img, b") == []
