@@ -4,6 +4,8 @@ import asyncio
 import json
 import multiprocessing
 import pickle
+import ssl
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -12,6 +14,7 @@ import pytest
 import sivf
 from sivf.aio import AsyncClient
 from support.client import MAX_TIMEOUT_MS
+from support.http_proxy import HttpProxy
 from support.oracle import generate_vectors
 
 EXACT = {"precision": "exact", "nprobe": 1 << 20, "timeout_ms": MAX_TIMEOUT_MS}
@@ -180,6 +183,20 @@ def test_writes_share_a_session_and_have_distinct_sequence_numbers(proxy, name):
     writes = [json.loads(body) for body in proxy.get_bodies("/upsert", "/delete")]
     assert len({write["session_id"] for write in writes}) == 1
     assert len({write["sequence_number"] for write in writes}) == 101
+
+
+def test_api_key_is_sent_only_to_a_trusted_certificate(connect, shared_cluster, tmp_path):
+    command = "openssl req -x509 -newkey rsa:2048 -nodes -keyout key.pem -out certificate.pem"
+    command += " -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(ca_file := tmp_path / "certificate.pem", tmp_path / "key.pem")
+    with HttpProxy(shared_cluster.get_client(), context) as proxy:
+        with pytest.raises(sivf.ConnectionFailedError, match="certificate verify failed"):
+            connect(proxy.endpoint, api_key="secret", retry_timeout_s=0).list_collections()
+        assert proxy.last_authorization is None
+        connect(proxy.endpoint, api_key="secret", ca_file=ca_file).list_collections()
+        assert proxy.last_authorization == "Bearer secret"
 
 
 def test_concurrent_coroutines_get_their_own_results(shared_cluster, name):

@@ -1,6 +1,7 @@
 """An HTTP proxy in front of one node, which records requests and can lose responses."""
 
 import contextlib
+import ssl
 import threading
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,8 +16,9 @@ class HttpProxy:
     it returns true, the proxy closes the connection instead of answering.
     """
 
-    def __init__(self, node: Client) -> None:
+    def __init__(self, node: Client, tls_context: ssl.SSLContext | None = None) -> None:
         self.requests: list[tuple[str, bytes]] = []  # Path and body.
+        self.last_authorization: str | None = None
         self.drops_response: Callable[[str, str], bool] = lambda method, path: False
         proxy = self
 
@@ -27,6 +29,7 @@ class HttpProxy:
             def forward_request(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 proxy.requests.append((self.path, body))
+                proxy.last_authorization = self.headers["Authorization"]
                 response = node.send(self.command, self.path, body)
                 if proxy.drops_response(self.command, self.path):
                     self.close_connection = True
@@ -40,7 +43,11 @@ class HttpProxy:
             do_GET = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
 
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
-        self.endpoint = f"http://127.0.0.1:{self._server.server_port}"
+        if tls_context is not None:
+            self._server.socket = tls_context.wrap_socket(self._server.socket, server_side=True)
+        self.endpoint = (
+            f"{'https' if tls_context else 'http'}://127.0.0.1:{self._server.server_port}"
+        )
 
     def __enter__(self) -> "HttpProxy":
         threading.Thread(target=self._server.serve_forever).start()
