@@ -9,7 +9,6 @@
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 #include "worker/garbage_collector.h"
-#include "worker/page_cache_warmer.h"
 #include "worker/peer_methods.h"
 #include "worker/reconciler.h"
 #include "worker/row_access.h"
@@ -118,7 +117,6 @@ class WorkerImpl final : public Worker {
     reconciler->Start();
     Spawn(node_.loop, RunGarbageCollector(context));
     Spawn(node_.loop, RunScrubber(context, options_));
-    Spawn(node_.loop, WarmPageCache(context, reconciler));
   }
 
   Task<> RemoveFiles(CollectionId collection_id) {
