@@ -131,6 +131,9 @@ Projection::Projection(Metric metric, MatrixView rows, size_t output_dimension)
     if (iteration == kPowerIterations) break;
     const std::vector<float> weights =
         MultiplyMatrices(sample, {basis_, output_dimension});
+    if (const double total = ComputeProduct(values, values); total > 0) {
+      variance_share_ = ComputeProduct(weights, weights) / total;
+    }
     const std::vector<float> product = MultiplyMatrices(
         {columns, sample.GetRowCount()}, {weights, output_dimension});
     axes = TransposeMatrix({product, output_dimension});

@@ -23,6 +23,9 @@ class Projection {
 
   size_t GetOutputDimension() const { return output_dimension_; }
 
+  // Returns the share of a typical residual's squared norm that is kept.
+  double GetVarianceShare() const { return variance_share_; }
+
   // Writes the projection of a valid `vector` to `output` and returns a bound
   // of its rounding error. If that is infinite, `output` is zero. `residual` is
   // scratch memory of the size of `vector`.
@@ -40,7 +43,8 @@ class Projection {
   const size_t output_dimension_;
   std::vector<float> center_;
   std::vector<float> basis_;  // [input component][output component]
-  double stretch_ = 0;        // At least the spectral norm of `basis_`.
+  double variance_share_ = 1;
+  double stretch_ = 0;  // At least the spectral norm of `basis_`.
 };
 
 }  // namespace sivf

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstring>
 #include <numeric>
+#include <utility>
 
 #include "kernels/instruction_set.h"
 #include "kernels/prefetch.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr size_t kMinRowCount = 2048;
 constexpr size_t kMinDimension = 2 * kProjectionDimensionStep;
 constexpr size_t kDimensionsPerCode = 4;
+constexpr double kMinVarianceShare = 0.8;
 
 // The scale covers this many rows; the components of others are clamped.
 constexpr size_t kScaleSampleRows = 256;
@@ -57,14 +59,15 @@ std::unique_ptr<const ProjectionFilter> ProjectionFilter::Create(
       std::clamp(rows.dimension / kDimensionsPerCode /
                      kProjectionDimensionStep * kProjectionDimensionStep,
                  kProjectionDimensionStep, kMaxProjectionDimension);
+  Projection projection(metric, rows, code_count);
+  if (projection.GetVarianceShare() < kMinVarianceShare) return nullptr;
   return std::unique_ptr<const ProjectionFilter>(
-      new ProjectionFilter(metric, rows, codes, code_count));
+      new ProjectionFilter(std::move(projection), rows, codes));
 }
 
-ProjectionFilter::ProjectionFilter(Metric metric, MatrixView rows,
-                                   const ScreenRowCodes& screen_codes,
-                                   size_t code_count)
-    : projection_(metric, rows, code_count),
+ProjectionFilter::ProjectionFilter(Projection projection, MatrixView rows,
+                                   const ScreenRowCodes& screen_codes)
+    : projection_(std::move(projection)),
       screen_code_count_(screen_codes.GetTile(0, 1).group_count *
                          kScreenGroupComponents),
       row_byte_count_((screen_code_count_ + kCacheLineByteCount - 1) /
@@ -83,7 +86,8 @@ ProjectionFilter::ProjectionFilter(Metric metric, MatrixView rows,
   inverse_scale_ = INT8_MAX / magnitude;
 
   const size_t block_count = rows.GetRowCount() / kScreenBlockRows;
-  const size_t group_count = code_count / kScreenGroupComponents;
+  const size_t group_count =
+      projection_.GetOutputDimension() / kScreenGroupComponents;
   FilterNorms padding;
   padding.values.fill(kPaddingHalfNorm);
   half_norms_.assign((block_count + kScreenTileBlocks - 1) / kScreenTileBlocks *

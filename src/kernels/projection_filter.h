@@ -22,8 +22,9 @@ namespace sivf {
 // in row-major order. Covers the complete blocks. Thread-safe.
 class ProjectionFilter {
  public:
-  // Returns null if a filter cannot repay its cost: under kDot, for few rows or
-  // for a low dimension. Requires that `codes` has encoded `rows`.
+  // Returns null if a filter cannot repay its cost: under kDot, for few rows,
+  // for a low dimension, or if the projection loses too much variance. Requires
+  // that `codes` has encoded `rows`.
   static std::unique_ptr<const ProjectionFilter> Create(
       Metric metric, MatrixView rows, const ScreenRowCodes& codes);
 
@@ -55,8 +56,8 @@ class ProjectionFilter {
     int32_t squared_norm = 0;
   };
 
-  ProjectionFilter(Metric metric, MatrixView rows,
-                   const ScreenRowCodes& screen_codes, size_t code_count);
+  ProjectionFilter(Projection projection, MatrixView rows,
+                   const ScreenRowCodes& screen_codes);
 
   void CopyScreenCodes(const ScreenRowCodes& codes, size_t block_count);
 

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <numeric>
+#include <optional>
 
 #include "kernels/exact_search.h"
 #include "kernels/search_problem.h"
@@ -21,10 +22,13 @@ struct FilterCounts {
   size_t kept_count = 0;
 };
 
-FilterCounts CheckFilter(Metric metric, MatrixView rows, MatrixView queries) {
+// Returns nothing if the rows get no filter.
+std::optional<FilterCounts> CheckFilter(Metric metric, MatrixView rows,
+                                        MatrixView queries) {
   ScreenRowCodes codes(metric, rows.dimension, rows.GetRowCount());
   codes.EncodeNewBlocks(rows);
   const auto filter = ProjectionFilter::Create(metric, rows, codes);
+  if (filter == nullptr) return std::nullopt;
   const size_t query_count = queries.GetRowCount();
   std::vector<uint8_t> levels(query_count * filter->GetLevelCount());
   std::vector<double> errors(query_count);
@@ -54,21 +58,25 @@ FilterCounts CheckFilter(Metric metric, MatrixView rows, MatrixView queries) {
 // The projection keeps the whole distance of low-rank rows, so only the margins
 // separate the bound from the separation.
 TEST(ProjectionFilterTest, KeepsEveryRowAtItsOwnSeparation) {
+  size_t filter_count = 0;
   for (int i = 0; i < static_cast<int>(Distribution::kCount); ++i) {
     for (const size_t dimension : {67, 256}) {
       const std::vector<float> values = GenerateLowRankRows(
           static_cast<Distribution>(i), kRowCount + 4, dimension, /*seed=*/1);
       const MatrixView rows = {values, dimension};
       for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
-        EXPECT_EQ(CheckFilter(metric, rows.GetRows(0, kRowCount),
-                              rows.GetRows(kRowCount - 3, 7))
-                      .violation_count,
-                  0)
+        const auto counts = CheckFilter(metric, rows.GetRows(0, kRowCount),
+                                        rows.GetRows(kRowCount - 3, 7));
+        if (!counts) continue;
+        ++filter_count;
+        EXPECT_EQ(counts->violation_count, 0)
             << GetMetricName(metric) << " distribution=" << i
             << " dimension=" << dimension;
       }
     }
   }
+  // Rounding gives some distributions full rank.
+  EXPECT_GE(filter_count, 24);
 }
 
 TEST(ProjectionFilterTest, DiscardsMostRowsDespiteLargeOffset) {
@@ -76,8 +84,19 @@ TEST(ProjectionFilterTest, DiscardsMostRowsDespiteLargeOffset) {
   const std::vector<float> values = GenerateLowRankRows(
       Distribution::kLargeOffset, kRowCount, kDimension, /*seed=*/1);
   const MatrixView rows = {values, kDimension};
-  EXPECT_LT(CheckFilter(Metric::kL2, rows, rows.GetRows(0, 1)).kept_count,
-            kRowCount / 50);
+  EXPECT_LT(
+      CheckFilter(Metric::kL2, rows, rows.GetRows(0, 1)).value().kept_count,
+      kRowCount / 50);
+}
+
+TEST(ProjectionFilterTest, IsAbsentForIsotropicRows) {
+  constexpr size_t kDimension = 128;
+  const std::vector<float> values = GenerateTestRows(
+      Distribution::kNormal, kRowCount, kDimension, /*seed=*/1);
+  ScreenRowCodes codes(Metric::kL2, kDimension, kRowCount);
+  codes.EncodeNewBlocks({values, kDimension});
+  EXPECT_EQ(ProjectionFilter::Create(Metric::kL2, {values, kDimension}, codes),
+            nullptr);
 }
 
 void ExpectBruteForceResults(Metric metric, const RowBatch& rows,
@@ -118,8 +137,19 @@ TEST(ProjectionFilterTest,
 }
 
 RC_GTEST_PROP(ProjectionFilterTest, IndexMatchesBruteForceWithOutliers, ()) {
-  const SearchProblem problem =
+  constexpr size_t kRank = 8;
+  SearchProblem problem =
       GenerateSearchProblem(kRowCount + 64, kRowCount, {64, 67});
+  // Rows of full rank would get no filter. Queries keep theirs, except the
+  // last.
+  const size_t dimension = problem.rows.dimension;
+  for (const std::span<float> values :
+       {std::span(problem.rows.values),
+        std::span(problem.query_values).last(dimension)}) {
+    for (size_t i = 0; i < values.size(); ++i) {
+      values[i] = values[i - i % dimension + i % dimension % kRank];
+    }
+  }
   ExpectBruteForceResults(problem.metric, problem.rows, problem.GetQueries(),
                           problem.k);
 }
