@@ -75,7 +75,7 @@ What did not help:
 | The same, batch 32 | 31–35 | 53–82 | 6–8 | |
 
 An upsert takes 0.53–0.60 µs, including its later drop. The tail is 7× as fast as Faiss. **Batched routing reaches
-2.6–3.5×, and misses the 4× target.**
+2.6–3.5×, and misses the 4× target.** `projection-filter.md` continues from here.
 
 Untried: seeding the threshold from the centroids around the nearest of a few representatives (estimate: 6–12 µs less),
 and loading a tail row's ID and liveness only when it is rescored (these loads are 19% of a 20,000-row scan).
