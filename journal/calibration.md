@@ -62,3 +62,23 @@ the sample grows to one row in 2,500, up to 4,096 queries, and above 2M rows the
 0.952. On 3M × 64 rows with 8,192 lists (1,200 queries) it chose `nprobe` 68; unseen queries under writes then had a
 recall of 0.954 (567 queries) and 0.957 (200 queries). The full 4,096 queries are not measured; the estimate is 0.954.
 A smaller margin would fail checks that use only 1,000 queries, whose own standard error is about 0.002.
+
+## Drift
+
+The rule above assumed that new rows resemble the old. `bench/measure_recall.py` adds rows from another subspace to 100,000
+clustered rows. Recall@50 of queries like the new rows:
+
+| New rows | Policy | `l2` | `cosine` | `dot` |
+|---|---|---|---|---|
+| 10% | Calibrate after 25% growth | 0.985 | 0.713 | 0.080 |
+| 50% | The same, so calibrated again | 0.990 | 0.917, `nprobe` 11 → 21 | 0.901, `nprobe` 12 → 100 |
+| 10% | Calibrate after 5%, retrain if `nprobe` rose by half | 0.974 | 0.982 | 0.983 |
+| 50% | The same | 0.985 | 0.990 | 0.989 |
+| 3% | The same, so nothing happens | 0.946 | 0.563 | 0.027 |
+
+Under `dot`, such rows are assigned by L2 to short centroids, which a query ranks last. Calibration alone only buys recall
+with many lists, but its rise is a free detector of drift. The trigger counts added rows, not growth, so that replacing
+vectors counts too.
+
+Below the trigger, the mean recall over all queries falls by up to the share of drifted rows: to 0.934 in the last row
+under `dot`. A trigger of 1% would close that gap, but would calibrate a collection of 3M rows after every flush.
