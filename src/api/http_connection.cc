@@ -202,6 +202,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void DispatchRequest() {
+    ++context_.call_count;
     deadline_ = MonotonicTime::max();
     arrival_time_ = Clock::now();
     keeps_alive_ = parser_->keep_alive();
@@ -228,6 +229,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Runs on the event loop.
   void EncodeReply(Reply reply) {
+    --context_.call_count;
     const auto encode = [this](Reply& encoded) {
       return encoded.encode(Clock::now() - arrival_time_);
     };

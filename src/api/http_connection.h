@@ -24,6 +24,7 @@ struct HttpServerContext {
   Executor* large_body_executor = nullptr;
   HttpLimits limits;
   std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> call_count = 0;  // Requests that await their reply.
   std::atomic<size_t> in_flight_bytes = 0;
 };
 

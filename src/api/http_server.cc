@@ -28,6 +28,12 @@ constexpr Duration kAcceptRetryDelay = 200ms;
 // With one thread, a 64 MiB body would delay every other large one.
 constexpr size_t kMinLargeBodyThreadCount = 2;
 
+// Waking this thread and the event loop costs more than decoding a search. With
+// this many calls in progress, latency is several milliseconds anyway, so the
+// thread lets events accumulate. See journal/one-machine-throughput.md.
+constexpr size_t kMinCoalescingCallCount = 32;
+constexpr Duration kCoalescingDelay = 500us;
+
 class BeastHttpServer final : public HttpServer {
  public:
   BeastHttpServer(size_t thread_count, EventLoop& loop, Service& service,
@@ -57,10 +63,9 @@ class BeastHttpServer final : public HttpServer {
     port_ = acceptor_.local_endpoint().port();
     AcceptConnection();
     for (asio::io_context& io_context : io_contexts_) {
-      threads_.emplace_back([&io_context] {
+      threads_.emplace_back([this, &io_context] {
         pthread_setname_np(pthread_self(), "http");
-        const auto work_guard = asio::make_work_guard(io_context);
-        io_context.run();
+        RunHandlers(io_context);
       });
     }
   }
@@ -73,6 +78,17 @@ class BeastHttpServer final : public HttpServer {
       io_contexts.emplace_back(/*concurrency_hint=*/1);
     }
     return io_contexts;
+  }
+
+  // Returns once `io_context` is stopped.
+  void RunHandlers(asio::io_context& io_context) const {
+    const auto work_guard = asio::make_work_guard(io_context);
+    while (io_context.run_one() > 0) {
+      io_context.poll();
+      if (context_.call_count >= kMinCoalescingCallCount) {
+        std::this_thread::sleep_for(kCoalescingDelay);
+      }
+    }
   }
 
   void AcceptConnection() {
