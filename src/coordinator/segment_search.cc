@@ -26,7 +26,7 @@ constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
 // worthwhile only if the threshold spares several workers their own top k. See
 // journal/threshold-seeding.md.
 constexpr size_t kListsPerSeedList = 32;
-constexpr size_t kMinSeededWorkerCount = 6;
+constexpr size_t kMinSeededWorkerCount = 4;
 
 // The seed round may use this fraction of the remaining time, so that the other
 // workers are asked even if a group does not answer.
