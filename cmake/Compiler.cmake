@@ -16,6 +16,8 @@ option(SIVF_FUZZERS "Build the libFuzzer targets; requires a sanitizer")
 if(SIVF_SANITIZERS)
   add_compile_options(-fsanitize=${SIVF_SANITIZERS} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer)
+  # Instrumentation prevents the vectorization that `#pragma clang loop` requests.
+  add_compile_options(-Wno-pass-failed)
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
   add_link_options(-fsanitize=${SIVF_SANITIZERS})
 else()
