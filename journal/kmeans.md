@@ -50,3 +50,29 @@ Training on 3M rows took 196 core-seconds, in one run. Against the true neighbor
 Lists are numbered by recursive 2-means, with each pair of halves oriented toward the adjacent ranges. With 40 equal ID
 ranges, the 65 nearest lists of a query lie in 11.6 ranges. With 2,048 lists, the 27 nearest lie in 11.0 ranges, against
 20.0 without the numbering.
+
+## Assignment by int8 scores
+
+K-means does not need the nearest centroid. A new kernel keeps the lowest screen score per lane, with no selection and no
+rescoring. Query codes stay within ±64 on every instruction set, so the model is still the same everywhere. If the bounds
+of the winner differ by more than 25%, as for far-apart clusters or extreme magnitudes, the row is assigned exactly.
+Candidates are chosen, and small lists repaired, only every few iterations.
+
+2,048 lists on 524,288 rows of catalog seed 2, so the errors are not comparable with those above. One run each, at a load
+average of 50:
+
+| Variant | Core-seconds | Squared error |
+|---|---|---|
+| Exact assignment, 12 iterations, 64 neighbors | 12.0 | 19.231 |
+| Int8 scores, 12 iterations, candidates every 3 | 5.1 | 19.277 |
+| 16 iterations, every 4 | 7.1 | 19.220 |
+| 24 iterations, every 4; every 3 | 9.6; 8.4 | 19.160; 19.162 |
+| 24 iterations, 32 neighbors; 128 neighbors | 9.1; 8.9 | 19.263; 19.096 |
+| 40 iterations | 15.7 | 19.109 |
+
+The neighbor count was the cheaper lever, because fetching and encoding a row cost more than multiplying it. The choice
+is 16 iterations and 96 neighbors. Side by side with three seeds, it took 8.1–10.0 s against 14.3–15.1 s, for an error of
+19.16–19.18 against 19.23–19.26. With 65,536 lists on 3M rows it took 116 s against 170 s, for 13.497 against 13.520, in
+single runs under different load. The effect on scanned rows was not measured; by the first table it is about 2%.
+
+Fetching rows is now 23% of the profile, the kernel 26%, encoding 12% and the centroid update 10%.
