@@ -19,11 +19,26 @@ constexpr Duration kStoreTimeout = 2s;
 constexpr Duration kRetryDelay = 50ms;
 // A watch on a paused member of the store is silent, so it is replaced often.
 constexpr Duration kWatchTimeout = 1s;
-// A read of the view costs the store time proportional to the node count, so
-// the intervals between a node's reads grow with that count. The longest one
-// bounds the time to notice a regression of the store, which no watch reports.
-constexpr Duration kMinReadIntervalPerNode = 1ms;
-constexpr Duration kMaxReadIntervalPerNode = 200ms;
+// Every node watches each change, so in a large cluster it waits between two
+// watches, and the next one yields the changes of that time together.
+constexpr Duration kWatchIntervalPerNode = 1ms;
+// Only a read reveals a regression of the store. It costs the store time
+// proportional to the node count, so the interval grows with that count.
+constexpr Duration kReadIntervalPerNode = 200ms;
+
+KeyValueStore::Range ApplyChanges(KeyValueStore::Range range,
+                                  KeyValueStore::Changes changes) {
+  range.revision = changes.revision;
+  for (KeyValue& change : changes.entries) {
+    auto entry =
+        std::ranges::lower_bound(range.entries, change.key, {}, &KeyValue::key);
+    if (entry != range.entries.end() && entry->key == change.key) {
+      entry = range.entries.erase(entry);
+    }
+    if (change.revision != 0) range.entries.insert(entry, std::move(change));
+  }
+  return range;
+}
 
 class StoreBackedDirectory final : public ClusterDirectory {
  public:
@@ -133,8 +148,9 @@ class StoreBackedDirectory final : public ClusterDirectory {
   }
 
   // Applies `write` unless its key has changed since the last read. Only a new
-  // read tells the outcome, because a failed write may have applied.
-  Task<> AttemptWrite(Write write, MonotonicTime deadline) {
+  // read tells the outcome, because a failed write may have applied. Yields
+  // true if the key is known to have changed.
+  Task<bool> AttemptWrite(Write write, MonotonicTime deadline) {
     const KeyValue* stored = FindStoredKey(write.key);
     const absl::StatusOr<int64_t> revision = co_await store_.CompareAndSwap(
         std::move(write.key), stored != nullptr ? stored->revision : 0,
@@ -144,6 +160,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
         loop_.GetTime() + kRetryDelay < deadline) {
       co_await SleepFor(loop_, kRetryDelay);
     }
+    co_return absl::IsAborted(revision.status());
   }
 
   // Performs the requested reads one at a time, so that views never go back.
@@ -189,22 +206,38 @@ class StoreBackedDirectory final : public ClusterDirectory {
     for (const auto& subscriber : subscribers_) subscriber();
   }
 
+  int64_t GetNodeCount() const { return std::ssize(view_->members); }
+
   Task<> FollowStore() {
     while (true) {
       (co_await RefreshView(MonotonicTime::max())).IgnoreError();
-      const auto node_count = static_cast<int64_t>(view_->members.size());
+      // The random part spreads the reads of nodes that started together.
+      const Duration interval = kReadIntervalPerNode * (GetNodeCount() + 1);
       const MonotonicTime next_read_time =
-          loop_.GetTime() + kMaxReadIntervalPerNode * node_count;
-      co_await SleepFor(loop_, kMinReadIntervalPerNode * node_count);
+          loop_.GetTime() + interval / 2 +
+          Duration(loop_.GenerateRandomBits() % interval.count());
       absl::Status status;
-      do {
-        status = co_await store_.WaitForChange(std::string(kClusterKeyPrefix),
-                                               range_.revision,
-                                               loop_.GetTime() + kWatchTimeout);
-      } while (absl::IsDeadlineExceeded(status) &&
-               loop_.GetTime() < next_read_time);
-      if (absl::IsUnavailable(status)) co_await SleepFor(loop_, kRetryDelay);
+      while (!absl::IsOutOfRange(status) && loop_.GetTime() < next_read_time) {
+        status = co_await ApplyNextChanges();
+        if (absl::IsDeadlineExceeded(status)) continue;
+        co_await SleepFor(loop_, (kWatchIntervalPerNode * GetNodeCount()) +
+                                     (status.ok() ? 0ms : kRetryDelay));
+      }
     }
+  }
+
+  Task<absl::Status> ApplyNextChanges() {
+    const int64_t revision = range_.revision;
+    SIVF_CO_ASSIGN_OR_RETURN(
+        KeyValueStore::Changes changes,
+        co_await store_.WatchPrefix(std::string(kClusterKeyPrefix), revision,
+                                    loop_.GetTime() + kWatchTimeout));
+    // The result of a read in progress may be older than `changes`.
+    if (is_reading_) co_await read_completed_.WaitUntil(GetStoreDeadline());
+    if (!is_reading_ && range_.revision == revision) {
+      ApplyRange(ApplyChanges(range_, std::move(changes)));
+    }
+    co_return absl::OkStatus();
   }
 
   Task<> MaintainLease() {
@@ -261,7 +294,15 @@ class StoreBackedDirectory final : public ClusterDirectory {
   Task<> PublishMissingKeys() {
     while (true) {
       if (std::optional<Write> write = FindMissingWrite()) {
-        co_await AttemptWrite(*std::move(write), MonotonicTime::max());
+        const int64_t revision = range_.revision;
+        const bool is_outdated =
+            co_await AttemptWrite(*std::move(write), MonotonicTime::max());
+        // The losers of an election must not all read: the watch informs them.
+        if (is_outdated &&
+            (range_.revision != revision ||
+             co_await state_changed_.WaitUntil(GetStoreDeadline()))) {
+          continue;
+        }
         (co_await RefreshView(MonotonicTime::max())).IgnoreError();
       } else {
         co_await state_changed_.WaitUntil(MonotonicTime::max());
@@ -275,7 +316,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
   const proto::NodeRegistration registration_;
   std::deque<std::function<void()>> subscribers_;
 
-  KeyValueStore::Range range_;  // The result of the last read.
+  KeyValueStore::Range range_;  // The last read, and later changes.
   std::shared_ptr<const ClusterView> view_;
   // The entries of `view_` that `range_` lacks, or has without the tombstone.
   std::vector<CollectionId> lost_collection_ids_;

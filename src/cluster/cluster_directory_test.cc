@@ -164,6 +164,23 @@ TEST(ClusterDirectoryTest, ConcurrentRefreshesShareReads) {
   EXPECT_LT(cluster.GetStore().GetRequestCount() - initial_count, 10);
 }
 
+TEST(ClusterDirectoryTest, ElectionCausesFewerReadsThanThereAreNodes) {
+  constexpr size_t kNodeCount = 100;
+  DirectoryCluster cluster(/*seed=*/1, kNodeCount);
+  cluster.RunFor(60s);
+  const size_t paused = cluster.GetControllerIndex();
+  const uint64_t initial_count = cluster.GetStore().GetPrefixReadCount();
+  cluster.PauseNode(paused);
+  cluster.RunFor(4s);
+  cluster.ResumeNode(paused);
+  cluster.RunFor(1s);
+  cluster.ExpectConvergence();
+  EXPECT_NE(cluster.GetControllerIndex(), paused);
+  // The periodic reads are 5 per second.
+  EXPECT_LT(cluster.GetStore().GetPrefixReadCount() - initial_count,
+            kNodeCount / 2);
+}
+
 TEST(ClusterDirectoryTest, RestoresTheCatalogAfterTheStoreRegresses) {
   for (const bool is_wiped : {false, true}) {
     DirectoryCluster cluster;

@@ -29,11 +29,15 @@ const json::value& FindJsonValue(const json::value& message,
   return value != nullptr ? *value : absent;
 }
 
-// Parses the last message of `response`. A stream has one message per line.
-absl::StatusOr<json::value> ParseResponse(const HttpResponse& response) {
+// Parses the last of the first `message_count` messages of `response`. A stream
+// has one message per line.
+absl::StatusOr<json::value> ParseResponse(const HttpResponse& response,
+                                          size_t message_count) {
   std::string_view text = response.body;
-  text = text.substr(0, text.rfind('\n'));
-  text.remove_prefix(text.rfind('\n') + 1);
+  for (size_t i = 1; i < message_count; ++i) {
+    text.remove_prefix(text.find('\n') + 1);
+  }
+  text = text.substr(0, text.find('\n'));
   json::error_code error;
   json::value message = json::parse(text, error);
   const bool has_error = !FindJsonValue(message, "/error").is_null();
@@ -92,15 +96,16 @@ Task<absl::StatusOr<json::value>> EtcdGateway::ReadStream(
                              return std::cmp_greater_equal(
                                  std::ranges::count(body, '\n'), message_count);
                            }},
-                      deadline);
+                      deadline, message_count);
 }
 
 Task<absl::StatusOr<json::value>> EtcdGateway::SendToMember(
-    size_t member_index, HttpRequest request, MonotonicTime deadline) {
+    size_t member_index, HttpRequest request, MonotonicTime deadline,
+    size_t message_count) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const HttpResponse response,
       co_await members_[member_index]->Send(std::move(request), deadline));
-  co_return ParseResponse(response);
+  co_return ParseResponse(response, message_count);
 }
 
 Task<absl::StatusOr<EtcdGateway::Response>> EtcdGateway::SendWithHedging(

@@ -49,9 +49,9 @@ class EtcdGateway {
 
   explicit EtcdGateway(AsioEventLoop& loop) : loop_(loop) {}
 
-  Task<absl::StatusOr<boost::json::value>> SendToMember(size_t member_index,
-                                                        HttpRequest request,
-                                                        MonotonicTime deadline);
+  Task<absl::StatusOr<boost::json::value>> SendToMember(
+      size_t member_index, HttpRequest request, MonotonicTime deadline,
+      size_t message_count = 1);
   Task<absl::StatusOr<Response>> SendWithHedging(HttpRequest request,
                                                  MonotonicTime deadline);
 

@@ -32,6 +32,30 @@ absl::StatusOr<std::string> DecodeBytes(const json::value& message,
       absl::StrFormat("etcd responded with invalid base64 in %s", pointer));
 }
 
+absl::StatusOr<KeyValue> DecodeKeyValue(const json::value& message,
+                                        const std::string& pointer) {
+  KeyValue entry{.revision =
+                     GetJsonInteger(message, pointer + "/mod_revision")};
+  SIVF_ASSIGN_OR_RETURN(entry.key, DecodeBytes(message, pointer + "/key"));
+  SIVF_ASSIGN_OR_RETURN(entry.value, DecodeBytes(message, pointer + "/value"));
+  return entry;
+}
+
+absl::StatusOr<KeyValueStore::Changes> DecodeChanges(
+    const json::value& message) {
+  KeyValueStore::Changes changes;
+  for (const json::value& event : GetJsonArray(message, "/result/events")) {
+    SIVF_ASSIGN_OR_RETURN(KeyValue entry, DecodeKeyValue(event, "/kv"));
+    changes.revision = entry.revision;
+    if (GetJsonString(event, "/type") == "DELETE") entry.revision = 0;
+    changes.entries.push_back(std::move(entry));
+  }
+  if (!changes.entries.empty()) return changes;
+  return absl::OutOfRangeError(absl::StrFormat(
+      "etcd ended a watch without events; its compact_revision is %d",
+      GetJsonInteger(message, "/result/compact_revision")));
+}
+
 class EtcdStore final : public KeyValueStore {
  public:
   explicit EtcdStore(EtcdGateway gateway) : gateway_(std::move(gateway)) {}
@@ -78,16 +102,19 @@ class EtcdStore final : public KeyValueStore {
                                            key, expected_revision));
   }
 
-  Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
-                                   MonotonicTime deadline) override {
+  Task<absl::StatusOr<Changes>> WatchPrefix(std::string prefix,
+                                            int64_t revision,
+                                            MonotonicTime deadline) override {
     json::object watch = SelectPrefix(prefix);
     watch["start_revision"] = std::to_string(revision + 1);
     const json::object request = {{"create_request", std::move(watch)}};
-    // The first message confirms the watch. The second holds events, or reports
-    // that `revision` has been compacted.
-    co_return (co_await gateway_.ReadStream("/v3/watch", request,
-                                            /*message_count=*/2, deadline))
-        .status();
+    // The first message confirms the watch. The second holds the events of
+    // whole revisions, or reports that `revision` has been compacted.
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const json::value message,
+        co_await gateway_.ReadStream("/v3/watch", request, /*message_count=*/2,
+                                     deadline));
+    co_return DecodeChanges(message);
   }
 
   Task<absl::StatusOr<LeaseId>> GrantLease(Duration time_to_live,
@@ -124,10 +151,8 @@ class EtcdStore final : public KeyValueStore {
       co_return absl::UnavailableError("etcd responded without a revision");
     }
     for (const json::value& message : GetJsonArray(response.body, "/kvs")) {
-      KeyValue& entry = range.entries.emplace_back();
-      SIVF_CO_ASSIGN_OR_RETURN(entry.key, DecodeBytes(message, "/key"));
-      SIVF_CO_ASSIGN_OR_RETURN(entry.value, DecodeBytes(message, "/value"));
-      entry.revision = GetJsonInteger(message, "/mod_revision");
+      SIVF_CO_ASSIGN_OR_RETURN(range.entries.emplace_back(),
+                               DecodeKeyValue(message, ""));
     }
     co_return range;
   }

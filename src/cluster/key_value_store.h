@@ -31,6 +31,13 @@ class KeyValueStore {
     std::vector<KeyValue> entries;  // In ascending key order.
   };
 
+  // What turns the entries at an earlier revision into those at `revision`.
+  struct Changes {
+    int64_t revision = 0;
+    // To be applied in order. A deleted key has the revision 0.
+    std::vector<KeyValue> entries;
+  };
+
   virtual ~KeyValueStore() = default;
 
   virtual Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
@@ -47,10 +54,12 @@ class KeyValueStore {
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) = 0;
 
-  // Yields OK once a key with `prefix` may have changed after `revision`, or
-  // DeadlineExceeded.
-  virtual Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
-                                           MonotonicTime deadline) = 0;
+  // Yields the changes of the keys with `prefix` after `revision`, once there
+  // are any. They may end before the store's current revision. Yields
+  // OutOfRange if the store has compacted them.
+  virtual Task<absl::StatusOr<Changes>> WatchPrefix(std::string prefix,
+                                                    int64_t revision,
+                                                    MonotonicTime deadline) = 0;
 
   virtual Task<absl::StatusOr<LeaseId>> GrantLease(Duration time_to_live,
                                                    MonotonicTime deadline) = 0;

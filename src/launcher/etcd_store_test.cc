@@ -41,19 +41,28 @@ TEST_F(EtcdStoreTest, WatchReportsPastAndFutureChangesOfItsPrefixOnly) {
   CreateKey("p/a");
   ASSERT_OK_AND_ASSIGN(const KeyValueStore::Range range,
                        loop_.RunTask(store_->ReadPrefix("p/", GetDeadline())));
-  EXPECT_OK(loop_.RunTask(
-      store_->WaitForChange("p/", range.revision - 1, GetDeadline())));
-  const Promise<absl::Status> change(loop_);
-  Spawn(loop_, store_->WaitForChange("p/", range.revision, GetDeadline()),
-        [change](const absl::Status& status) { change.Resolve(status); });
+  const auto watch = [&](int64_t revision, MonotonicTime deadline) {
+    return store_->WatchPrefix("p/", revision, deadline);
+  };
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::Changes past,
+                       loop_.RunTask(watch(range.revision - 1, GetDeadline())));
+  EXPECT_EQ(past.revision, range.revision);
+  EXPECT_EQ(past.entries, range.entries);
+  const Promise<absl::StatusOr<KeyValueStore::Changes>> change(loop_);
+  Spawn(loop_, watch(range.revision, GetDeadline()),
+        [change](const auto& changes) { change.Resolve(changes); });
   CreateKey("q");
-  EXPECT_THAT(loop_.RunTask(store_->WaitForChange("p/", range.revision,
-                                                  GetDeadline(300ms))),
+  EXPECT_THAT(loop_.RunTask(watch(range.revision, GetDeadline(300ms))),
               IsError(StatusCode::kDeadlineExceeded, ""));
   EXPECT_FALSE(change.await_ready());
+
   CreateKey("p/b");
-  EXPECT_OK(
+  CreateKey("p/c");
+  ASSERT_OK_AND_ASSIGN(
+      const KeyValueStore::Changes next,
       loop_.RunTask(change.WaitUntil(GetDeadline(), absl::UnknownError(""))));
+  EXPECT_EQ(next.entries.at(0),
+            (KeyValue{"p/b", "present", range.revision + 2}));
 }
 
 TEST_F(EtcdStoreTest, DeletesAKeyWhenItsLeaseExpires) {
@@ -65,9 +74,15 @@ TEST_F(EtcdStoreTest, DeletesAKeyWhenItsLeaseExpires) {
   };
   create_key().IgnoreError();
   EXPECT_OK(loop_.RunTask(store_->RenewLease(lease_id, GetDeadline())));
-  EXPECT_EQ(ReadValue("a"), "leased");
-  EXPECT_TRUE(
-      PollUntil([&] { return ReadValue("a") == "absent"; }, GetDeadline()));
+  ASSERT_OK_AND_ASSIGN(const std::optional<KeyValue> leased,
+                       loop_.RunTask(store_->ReadKey("a", GetDeadline())));
+  ASSERT_TRUE(leased.has_value());
+  ASSERT_OK_AND_ASSIGN(
+      const KeyValueStore::Changes changes,
+      loop_.RunTask(store_->WatchPrefix("a", leased->revision, GetDeadline())));
+  EXPECT_EQ(changes.revision, leased->revision + 1);
+  EXPECT_THAT(changes.entries, testing::ElementsAre(KeyValue{"a"}));
+  EXPECT_EQ(ReadValue("a"), "absent");
   EXPECT_THAT(loop_.RunTask(store_->RenewLease(lease_id, GetDeadline())),
               IsError(StatusCode::kNotFound, "expired"));
   EXPECT_THAT(create_key(), IsError(StatusCode::kNotFound, "lease"));

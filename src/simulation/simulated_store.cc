@@ -25,6 +25,7 @@ class SimulatedStore::Client final : public KeyValueStore {
 
   Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
                                          MonotonicTime deadline) override {
+    ++store_.prefix_read_count_;
     return SendRequest<absl::StatusOr<Range>>(
         deadline,
         [prefix = std::move(prefix)](SimulatedStore& store, auto respond) {
@@ -42,17 +43,16 @@ class SimulatedStore::Client final : public KeyValueStore {
         });
   }
 
-  Task<absl::Status> WaitForChange(std::string prefix, int64_t revision,
-                                   MonotonicTime deadline) override {
+  Task<absl::StatusOr<Changes>> WatchPrefix(std::string prefix,
+                                            int64_t revision,
+                                            MonotonicTime deadline) override {
     const MonotonicTime expiry_time =
         store_.simulator_.GetTime() +
         ComputeCallTimeout(loop_.GetTime(), deadline);
-    return SendRequest<absl::Status>(
+    return SendRequest<absl::StatusOr<Changes>>(
         deadline, [prefix = std::move(prefix), revision, expiry_time](
                       SimulatedStore& store, auto respond) {
-          store.AddWatch(
-              {prefix, expiry_time, [respond] { respond(absl::OkStatus()); }},
-              revision);
+          store.AddWatch({prefix, revision, expiry_time, respond});
         });
   }
 
@@ -158,23 +158,36 @@ absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
   if (entry.lease_id != 0 && !image_.leases.contains(entry.lease_id)) {
     return absl::NotFoundError("the lease has expired");
   }
-  RecordChange(key);
+  image_.change_revisions[key] = ++image_.revision;
   entry.key_value.revision = image_.revision;
   image_.entries[key] = std::move(entry);
+  NotifyWatches();
   return image_.revision;
 }
 
-void SimulatedStore::AddWatch(Watch watch, int64_t revision) {
-  for (auto change = image_.change_revisions.lower_bound(watch.prefix);
-       change != image_.change_revisions.end() &&
-       change->first.starts_with(watch.prefix);
-       ++change) {
-    if (change->second > revision) return watch.notify();
-  }
+void SimulatedStore::AddWatch(Watch watch) {
   watches_.remove_if([&](const Watch& other) {
     return other.expiry_time < simulator_.GetTime();
   });
-  watches_.push_back(std::move(watch));
+  if (!NotifyWatch(watch)) watches_.push_back(std::move(watch));
+}
+
+bool SimulatedStore::NotifyWatch(Watch& watch) const {
+  KeyValueStore::Changes changes{.revision = image_.revision};
+  for (const auto& [key, revision] : image_.change_revisions) {
+    if (revision <= watch.revision || !key.starts_with(watch.prefix)) continue;
+    const auto entry = image_.entries.find(key);
+    changes.entries.push_back(entry != image_.entries.end()
+                                  ? entry->second.key_value
+                                  : KeyValue{key});
+  }
+  if (changes.entries.empty()) return false;
+  watch.notify(std::move(changes));
+  return true;
+}
+
+void SimulatedStore::NotifyWatches() {
+  watches_.remove_if([this](Watch& watch) { return NotifyWatch(watch); });
 }
 
 KeyValueStore::LeaseId SimulatedStore::GrantLease(Duration time_to_live) {
@@ -210,18 +223,10 @@ void SimulatedStore::ExpireLease(KeyValueStore::LeaseId lease_id) {
   image_.leases.erase(lease);
   std::erase_if(image_.entries, [&](const auto& entry) {
     if (entry.second.lease_id != lease_id) return false;
-    RecordChange(entry.first);
+    image_.change_revisions[entry.first] = ++image_.revision;
     return true;
   });
-}
-
-void SimulatedStore::RecordChange(const std::string& key) {
-  image_.change_revisions[key] = ++image_.revision;
-  watches_.remove_if([&](Watch& watch) {
-    if (!key.starts_with(watch.prefix)) return false;
-    watch.notify();
-    return true;
-  });
+  NotifyWatches();
 }
 
 }  // namespace sivf

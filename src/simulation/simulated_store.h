@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "absl/functional/any_invocable.h"
 #include "base/async.h"
 #include "cluster/key_value_store.h"
 #include "simulation/simulator.h"
@@ -58,25 +59,30 @@ class SimulatedStore {
 
   // Returns the number of requests so far.
   uint64_t GetRequestCount() const { return request_count_; }
+  // Returns the number of those that read a whole prefix.
+  uint64_t GetPrefixReadCount() const { return prefix_read_count_; }
 
  private:
   class Client;
 
   struct Watch {
     std::string prefix;
+    int64_t revision = 0;
     MonotonicTime expiry_time;
-    Closure notify;
+    absl::AnyInvocable<void(KeyValueStore::Changes)> notify;
   };
 
   KeyValueStore::Range ReadPrefix(const std::string& prefix) const;
   absl::StatusOr<int64_t> CompareAndSwap(Entry entry,
                                          int64_t expected_revision);
-  void AddWatch(Watch watch, int64_t revision);
+  void AddWatch(Watch watch);
+  // Returns false, and does not notify, if there is no change for `watch`.
+  bool NotifyWatch(Watch& watch) const;
+  void NotifyWatches();
   KeyValueStore::LeaseId GrantLease(Duration time_to_live);
   absl::Status RenewLease(KeyValueStore::LeaseId lease_id);
   void RenewAllLeases();
   void ExpireLease(KeyValueStore::LeaseId lease_id);
-  void RecordChange(const std::string& key);
 
   Simulator& simulator_;
   Image image_;
@@ -86,6 +92,7 @@ class SimulatedStore {
   std::set<NodeId> unreachable_node_ids_;
   KeyValueStore::LeaseId last_lease_id_ = 0;
   uint64_t request_count_ = 0;
+  uint64_t prefix_read_count_ = 0;
 };
 
 }  // namespace sivf

@@ -38,10 +38,13 @@ TEST_F(SimulatedStoreTest, WritesOnlyAtTheExpectedRevision) {
 TEST_F(SimulatedStoreTest, WatchIgnoresOlderChangesAndOtherPrefixes) {
   ASSERT_OK_AND_ASSIGN(const int64_t revision, Write("p/a", 0));
   ASSERT_OK(Write("q", 0));
-  EXPECT_OK(simulator_.RunTask(
-      client_->WaitForChange("p/", revision - 1, GetDeadline())));
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::Changes changes,
+                       simulator_.RunTask(client_->WatchPrefix(
+                           "p/", revision - 1, GetDeadline())));
+  EXPECT_THAT(changes.entries,
+              testing::ElementsAre(KeyValue{"p/a", "value", revision}));
   EXPECT_THAT(
-      simulator_.RunTask(client_->WaitForChange("p/", revision, GetDeadline())),
+      simulator_.RunTask(client_->WatchPrefix("p/", revision, GetDeadline())),
       IsError(StatusCode::kDeadlineExceeded, ""));
 }
 
