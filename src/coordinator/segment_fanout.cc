@@ -30,6 +30,9 @@ void SegmentFanout::HandleOutcome(size_t attempt_index, bool is_success,
     failure_times_[attempt.node_id] = now;
     return;
   }
+  // One hedge becomes a request per other holder, so if their responses earned
+  // credit, hedges would pay for further hedges.
+  if (!attempt.parent_index.has_value()) tracker_.AddHedgeCredit();
   for (size_t index = attempt_index; index < attempts_.size(); ++index) {
     if (!IsAncestor(attempt_index, index)) continue;
     Attempt& descendant = attempts_[index];

@@ -97,6 +97,20 @@ TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
   EXPECT_EQ(GetAskedNodes(fanout), "ab");
 }
 
+TEST_F(SegmentFanoutTest, OnlyResponsesToFirstAttemptsEarnHedges) {
+  while (tracker_.TryChargeHedge()) {
+  }
+  for (size_t i = 0; i < WorkerTracker::kRequestsPerHedge; ++i) {
+    EXPECT_FALSE(tracker_.TryChargeHedge());
+    SegmentFanout fanout = StartFanout({"ab"});
+    fanout.HandleTimeout(kStart + 250ms);
+    fanout.HandleOutcome(1, /*is_success=*/true, kStart + 250ms);
+    fanout.HandleOutcome(0, /*is_success=*/true, kStart + 250ms);
+  }
+  EXPECT_TRUE(tracker_.TryChargeHedge());
+  EXPECT_FALSE(tracker_.TryChargeHedge());
+}
+
 // Nodes a and b never reply; the others fail or reply at random times.
 TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
   const std::vector<std::string> holders = {"ab", "ac", "bd",  "cd",

@@ -53,8 +53,6 @@ void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
   mean_overhead_ += error / kOverallSampleCount;
   mean_deviation_ +=
       (std::chrono::abs(error) - mean_deviation_) / kOverallSampleCount;
-  hedge_credit_ =
-      std::min(hedge_credit_ + 1, kMaxHedgeBurst * kRequestsPerHedge);
 
   WorkerState& worker = workers_[node_id];
   worker.outstanding_work -= work;
@@ -74,6 +72,11 @@ void WorkerTracker::RecordFailure(const NodeId& node_id, Duration work,
 Duration WorkerTracker::GetHedgeDelay() const {
   return std::clamp(mean_overhead_ + (kDeviationFactor * mean_deviation_),
                     kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+void WorkerTracker::AddHedgeCredit() {
+  hedge_credit_ =
+      std::min(hedge_credit_ + 1, kMaxHedgeBurst * kRequestsPerHedge);
 }
 
 bool WorkerTracker::TryChargeHedge() {

@@ -38,6 +38,9 @@ class WorkerTracker {
   // Returns an overhead that few recent responses exceeded.
   Duration GetHedgeDelay() const;
 
+  // Adds one request's share to the hedge budget.
+  void AddHedgeCredit();
+
   // Returns whether the budget allows a hedge, and charges it if so.
   bool TryChargeHedge();
 
