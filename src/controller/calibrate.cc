@@ -27,6 +27,9 @@ constexpr uint64_t kRowsPerQuery = 2500;
 // Small batches keep the delay that other queries see short.
 constexpr size_t kQueryBatchSize = 16;
 constexpr size_t kWorkersPerConcurrentBatch = 4;
+// A batch may involve every worker, so without a limit the responses that one
+// node awaits would grow with the square of the worker count.
+constexpr size_t kMaxConcurrentBatchCount = 16;
 
 // Leaves kRecallDepth rows after the excluded ones are removed.
 constexpr uint32_t kTruthK = 200;
@@ -151,7 +154,8 @@ class RecallMeter {
     SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
         scope_.term.GetLoop(),
         (results.size() + kQueryBatchSize - 1) / kQueryBatchSize,
-        std::max<size_t>(1, worker_count / kWorkersPerConcurrentBatch),
+        std::clamp<size_t>(worker_count / kWorkersPerConcurrentBatch, 1,
+                           kMaxConcurrentBatchCount),
         [&](size_t batch_index) {
           return SearchQueries(batch_index * kQueryBatchSize, k, probe_count,
                                results);
