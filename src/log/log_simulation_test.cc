@@ -373,10 +373,15 @@ class FaultRun {
   proto::LogEpochRecord lost_record_;  // By the last regression of the store.
 };
 
-TEST(LogSimulationTest, UpholdsInvariantsUnderRandomFaults) {
+// The parameter is the shard index.
+using LogSimulationTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, LogSimulationTest,
+                         testing::Range(0, kSeedShardCount));
+
+TEST_P(LogSimulationTest, UpholdsInvariantsUnderRandomFaults) {
   Coverage coverage;
-  const uint64_t seed_count =
-      RunSeeds(kDefaultSeedCount, [&](uint64_t seed, bool is_verbose) {
+  const bool is_full_run = RunSeeds(
+      kDefaultSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
         FaultRun(seed, is_verbose, coverage).Run();
       });
   for (const auto& [name, count] : std::map<std::string_view, size_t>{
@@ -388,17 +393,15 @@ TEST(LogSimulationTest, UpholdsInvariantsUnderRandomFaults) {
            {"store regressions", coverage.store_regression_count},
            {"restored checkpoints", coverage.restore_count}}) {
     std::cout << name << ": " << count << '\n';
-    EXPECT_TRUE(count > 0 || seed_count < kDefaultSeedCount) << "no " << name;
+    EXPECT_TRUE(count > 0 || !is_full_run) << "no " << name;
   }
 }
 
-TEST(LogSimulationTest, ReplaysASeedIdentically) {
+TEST_P(LogSimulationTest, ReplaysASeedIdentically) {
   Coverage coverage;
-  for (uint64_t seed = 0; seed < 10; ++seed) {
-    EXPECT_EQ(FaultRun(seed, /*is_verbose=*/false, coverage).Run(),
-              FaultRun(seed, /*is_verbose=*/false, coverage).Run())
-        << "seed " << seed;
-  }
+  const uint64_t seed = GetParam();
+  EXPECT_EQ(FaultRun(seed, /*is_verbose=*/false, coverage).Run(),
+            FaultRun(seed, /*is_verbose=*/false, coverage).Run());
 }
 
 }  // namespace

@@ -338,10 +338,15 @@ class ClusterFaultRun {
   std::optional<size_t> lost_node_;
 };
 
-TEST(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
+// The parameter is the shard index.
+using ClusterSimulationTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, ClusterSimulationTest,
+                         testing::Range(0, kSeedShardCount));
+
+TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
   Coverage coverage;
-  const uint64_t seed_count =
-      RunSeeds(kDefaultSeedCount, [&](uint64_t seed, bool is_verbose) {
+  const bool is_full_run = RunSeeds(
+      kDefaultSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
         SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
         ClusterFaultRun(seed, coverage).Run();
       });
@@ -358,18 +363,16 @@ TEST(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
            {"checkpoints", coverage.checkpoint_count},
            {"automatic flushes", coverage.automatic_flush_count}}) {
     std::cout << name << ": " << count << '\n';
-    EXPECT_TRUE(count > 0 || seed_count < kDefaultSeedCount) << "no " << name;
+    EXPECT_TRUE(count > 0 || !is_full_run) << "no " << name;
   }
 }
 
-TEST(ClusterSimulationTest, ReplaysSeedIdentically) {
+TEST_P(ClusterSimulationTest, ReplaysSeedIdentically) {
   SetMinimumSeverity(Severity::kFatal);
   Coverage coverage;
-  for (uint64_t seed = 0; seed < 10; ++seed) {
-    EXPECT_EQ(ClusterFaultRun(seed, coverage).Run(),
-              ClusterFaultRun(seed, coverage).Run())
-        << "seed=" << seed;
-  }
+  const uint64_t seed = GetParam();
+  EXPECT_EQ(ClusterFaultRun(seed, coverage).Run(),
+            ClusterFaultRun(seed, coverage).Run());
 }
 
 }  // namespace

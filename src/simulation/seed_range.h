@@ -21,23 +21,32 @@ inline uint64_t ReadEnvironmentNumber(const char* name,
   return value;
 }
 
-// Calls `run_seed(seed, is_verbose)` for SIVF_SEED_COUNT seeds, by default
-// `default_count`, from SIVF_FIRST_SEED until the test fails. A single seed is
-// verbose. Returns the number of seeds that passed.
-inline uint64_t RunSeeds(uint64_t default_count,
-                         absl::FunctionRef<void(uint64_t, bool)> run_seed) {
+// A simulation is one parameterized test per shard, which CTest runs in
+// parallel.
+inline constexpr int kSeedShardCount = 10;
+
+// Calls `run_seed(seed, is_verbose)` until the test fails, for the part
+// `shard_index` of the SIVF_SEED_COUNT seeds, by default `default_count`, that
+// start at SIVF_FIRST_SEED. A single seed is verbose. Returns true if at least
+// the default number of seeds ran and passed.
+inline bool RunSeeds(uint64_t default_count, int shard_index,
+                     absl::FunctionRef<void(uint64_t, bool)> run_seed) {
   const uint64_t first_seed = ReadEnvironmentNumber("SIVF_FIRST_SEED", 0);
   const uint64_t count =
       ReadEnvironmentNumber("SIVF_SEED_COUNT", default_count);
-  for (uint64_t i = 0; i < count; ++i) {
-    run_seed(first_seed + i, count == 1);
+  const auto get_shard_start = [&](int index) {
+    return first_seed + (count * index / kSeedShardCount);
+  };
+  for (uint64_t seed = get_shard_start(shard_index);
+       seed < get_shard_start(shard_index + 1); ++seed) {
+    run_seed(seed, count == 1);
     if (testing::Test::HasFailure()) {
-      ADD_FAILURE() << "replay with SIVF_FIRST_SEED=" << first_seed + i
+      ADD_FAILURE() << "replay all shards with SIVF_FIRST_SEED=" << seed
                     << " SIVF_SEED_COUNT=1";
-      return i;
+      return false;
     }
   }
-  return count;
+  return count >= default_count;
 }
 
 }  // namespace sivf
