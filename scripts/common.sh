@@ -16,6 +16,7 @@ readonly BUILD_PACKAGES=(
   "${LINKED_PACKAGES[@]}" clang-19 lld-19 cmake ninja-build protobuf-compiler
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
 )
+readonly SANITIZER_PACKAGES=(libclang-rt-19-dev llvm-19)
 
 # The peak memory of compiling a source file that includes Beast, with slack.
 readonly JOB_MEMORY_BYTES=$((1536 << 20))
@@ -117,14 +118,19 @@ get_job_count() {
 }
 
 # Builds in build/$1 for the CMake preset $1. The other arguments go to Ninja.
+# Waits for any other call that builds in the same directory.
 build_targets() {
   local preset=$1 build_directory=$REPOSITORY/build/$1
   shift
   install_packages "${BUILD_PACKAGES[@]}"
-  [[ $preset == release ]] || install_packages libclang-rt-19-dev llvm-19
-  if [[ ! -f $build_directory/build.ninja ]]; then
-    cmake -S "$REPOSITORY" --preset "$preset" --log-level=WARNING >&2
-  fi
-  install_etcd "$build_directory"
-  ninja -C "$build_directory" -j "$(get_job_count)" "$@" >&2
+  [[ $preset == release ]] || install_packages "${SANITIZER_PACKAGES[@]}"
+  mkdir -p "$REPOSITORY/build"
+  {
+    flock 3
+    if [[ ! -f $build_directory/build.ninja ]]; then
+      cmake -S "$REPOSITORY" --preset "$preset" --log-level=WARNING >&2
+    fi
+    install_etcd "$build_directory"
+    ninja -C "$build_directory" -j "$(get_job_count)" "$@" >&2
+  } 3>"$build_directory.lock"
 }
