@@ -19,6 +19,31 @@ constexpr size_t kMaxChunkRows = 8192;
 // The ID table shrinks when it has this many slots per live row.
 constexpr size_t kMaxSlotsPerRow = 8;
 
+// Evaluates a filter at most once per row of a chunk, for all queries of a
+// scan.
+class ChunkMatcher {
+ public:
+  // A null `filter` matches every row.
+  ChunkMatcher(const proto::Filter* filter, const TailChunk& chunk)
+      : filter_(filter),
+        chunk_(chunk),
+        outcomes_(filter == nullptr ? 0 : chunk.GetCapacity()) {}
+
+  bool MatchesRow(size_t row_index) {
+    if (filter_ == nullptr) return true;
+    std::optional<bool>& outcome = outcomes_[row_index];
+    if (!outcome.has_value()) {
+      outcome = MatchesFilter(*filter_, chunk_.GetAttributeRecord(row_index));
+    }
+    return *outcome;
+  }
+
+ private:
+  const proto::Filter* filter_;
+  const TailChunk& chunk_;
+  std::vector<std::optional<bool>> outcomes_;
+};
+
 }  // namespace
 
 void TailSnapshot::VisitChunks(
@@ -44,14 +69,13 @@ void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results,
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
     const bool is_full = end == chunk.GetCapacity();
     if (is_full && !has_built_filter) has_built_filter = chunk.BuildFilter();
+    ChunkMatcher matcher(attribute_filter, chunk);
     search.ScanRows(
         chunk.GetVectors(end), chunk.GetCodes(),
         [&](size_t row_index) -> std::optional<RowId> {
           const TailRow& row = chunk.GetRow(row_index);
-          if (row_index < begin || !row.IsLiveAt(index_) ||
-              (attribute_filter != nullptr &&
-               !MatchesFilter(*attribute_filter,
-                              chunk.GetAttributeRecord(row_index)))) {
+          if (row_index < begin || !matcher.MatchesRow(row_index) ||
+              !row.IsLiveAt(index_)) {
             return std::nullopt;
           }
           return row.id;
