@@ -8,7 +8,6 @@ selector, and gets the fastest of its settings that reaches the recall on these 
 import argparse
 import base64
 import json
-import os
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -20,8 +19,10 @@ from typing import Any
 import faiss
 import numpy as np
 from numpy.typing import NDArray
+from workload import RESULT_COUNT, RowIds, Vectors, Workload
 
-RESULT_COUNT = 50
+DIMENSION = 128
+QUERY_COUNT = 300
 MIN_RECALL = 0.95
 SELECTIVITIES = (0.5, 0.1, 0.01, 0.001, 0.0001)
 BATCH_SIZE = 50
@@ -32,8 +33,6 @@ REFINEMENT_FACTORS = (2, 4)
 PROBE_GROWTH = 1.25
 COLLECTION_PATH = "/v1/collections/filter_benchmark"
 
-Vectors = NDArray[np.float32]
-RowIds = NDArray[np.int64]
 Ranks = dict[str, RowIds]
 
 
@@ -167,12 +166,13 @@ class FaissPeer:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path, help="of `sivf up`")
-    parser.add_argument("rows", type=Path, help="a float32 .npy file")
-    parser.add_argument("queries", type=Path, help="a float32 .npy file")
+    parser.add_argument("program", type=Path, help="engine_benchmark, which generates the rows")
+    parser.add_argument("--rows", type=int, default=1_000_000)
     parser.add_argument("--without-faiss", action="store_true")
     arguments = parser.parse_args()
-    faiss.omp_set_num_threads(min(BUILD_THREAD_COUNT, os.cpu_count() or 1))
-    rows, queries = np.load(arguments.rows), np.load(arguments.queries)
+    faiss.omp_set_num_threads(BUILD_THREAD_COUNT)
+    workload = Workload(arguments.program, arguments.data_directory, DIMENSION, arguments.rows)
+    rows, queries = np.asarray(workload.rows), workload.queries[:QUERY_COUNT]
     cluster = LocalCluster(
         json.loads((arguments.data_directory / "cluster.json").read_text())["nodes"]
     )
