@@ -27,6 +27,7 @@ class SurvivorBuffer {
 
   // Starts loading the memory to which rows are added.
   void PrefetchEnd() const {
+    if (lower_bounds_.empty()) return;
     PrefetchBytes(lower_bounds_.data() + size_, kCacheLineByteCount);
     PrefetchBytes(row_indexes_.data() + size_, kCacheLineByteCount);
   }
