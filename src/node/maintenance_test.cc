@@ -234,15 +234,16 @@ TEST(ImportTest, PublishesNothingWhenAPartIsLost) {
   }
 }
 
-TEST(ImportTest, AbandonedUploadBlocksNoJobAndFailsAfterTwoMinutes) {
+TEST(ImportTest, AbandonedUploadBlocksNoJobAndFailsAfterAnHour) {
   MaintainedCollection collection({});
   const auto job_id = collection.UploadParts(collection.GetClientIndex(),
                                              {collection.GenerateRows(0, 10)});
   const MonotonicTime start_time = collection.GetNodes().GetTime();
   WriteSegmentsAndTail(collection);
+  collection.GetNodes().RunFor(55min);
   EXPECT_THAT(collection.WaitForJob(job_id),
-              IsError(absl::StatusCode::kDeadlineExceeded, "for 120 s"));
-  EXPECT_EQ((collection.GetNodes().GetTime() - start_time + 1s) / 1min, 2);
+              IsError(absl::StatusCode::kDeadlineExceeded, "for 3600 s"));
+  EXPECT_EQ((collection.GetNodes().GetTime() - start_time + 1s) / 1min, 60);
 }
 
 TEST(ImportTest, CancelledJobPublishesNothingAndReleasesItsLocks) {
