@@ -19,7 +19,7 @@ struct CoordinatorOptions {
   // How long a search may wait for others to share its messages.
   Duration max_batch_delay = 24ms;
   // The mean latency above which a node sheds load.
-  Duration target_latency = 55ms;
+  Duration target_latency = 60ms;
   // Scans the nearest lists first, and sends their threshold with the others.
   bool seeds_thresholds = true;
 };

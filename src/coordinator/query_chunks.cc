@@ -11,7 +11,7 @@ namespace {
 
 // Enough queries to amortize reading a tile of centroids or tail rows, and few
 // enough that other requests get a thread soon.
-constexpr size_t kChunkQueryCount = 32;
+constexpr size_t kChunkQueryCount = 16;
 
 // Runs one chunk at a time, so that each waits behind other requests' work.
 Task<bool> RunRemainingChunks(EventLoop& loop, Executor& executor,

@@ -48,13 +48,15 @@ MonotonicTime SegmentFanout::HandleTimeout(MonotonicTime now) {
   for (size_t index = 0; index < attempts_.size(); ++index) {
     if (attempts_[index].unretried_targets.empty()) continue;
     if (attempts_[index].retry_time <= now) {
-      if (attempts_[index].state == State::kFailed ||
-          TryChargeHedge(attempts_[index], now)) {
+      const bool is_retried = attempts_[index].state == State::kFailed ||
+                              TryChargeHedge(attempts_[index], now);
+      if (is_retried) {
         ReadTargets unassigned = AddAttempts(
             std::exchange(attempts_[index].unretried_targets, {}), index, now);
         attempts_[index].unretried_targets = std::move(unassigned);
       }
-      attempts_[index].retry_time = now + kRetryInterval;
+      attempts_[index].retry_time =
+          now + (is_retried ? kRetryInterval : WorkerTracker::kMinHedgeDelay);
     }
     next_time = std::min(next_time, attempts_[index].retry_time);
   }
@@ -84,7 +86,7 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
   struct Assignment {
     WorkerTracker::Cost GetCost() const {
       return {cost.first,
-              cost.second + (targets.empty() ? kMessageWork : work)};
+              cost.second + (targets.empty() ? kNewWorkerPenalty : work)};
     }
 
     bool is_eligible = false;
@@ -152,7 +154,19 @@ bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
   // and their polling would drain the budget without sending anything.
   return attempt.parent_index.has_value() ||
          now - attempt.start_time >= unconditional_hedge_age_ ||
-         tracker_.TryChargeHedge();
+         (!IsCongested() && tracker_.TryChargeHedge());
+}
+
+// When the network or this node stalls, hedges only add to the backlog.
+bool SegmentFanout::IsCongested() const {
+  constexpr size_t kMinStragglerLimit = 2;
+  constexpr size_t kAttemptsPerStraggler = 10;
+  const size_t outstanding_count =
+      std::ranges::count_if(attempts_, [](const Attempt& attempt) {
+        return !attempt.parent_index && !attempt.unretried_targets.empty();
+      });
+  return outstanding_count >
+         std::max(kMinStragglerLimit, attempts_.size() / kAttemptsPerStraggler);
 }
 
 bool SegmentFanout::IsAncestor(size_t ancestor_index,

@@ -52,9 +52,12 @@ class SegmentFanout {
   // A worker that failed is not asked again within this time.
   static constexpr Duration kRetryInterval = 10ms;
 
-  // What one more request costs both sides, which makes small reads prefer few
-  // workers.
+  // The work of a request without any target.
   static constexpr Duration kMessageWork = 200us;
+
+  // A read accepts this much imbalance to ask one worker less. Every message
+  // also delays the others on the network. See journal/cluster-throughput.md.
+  static constexpr Duration kNewWorkerPenalty = 2ms;
 
   // The groups and `tracker` must outlive this object.
   SegmentFanout(ReadTargets targets, WorkerTracker& tracker, MonotonicTime now,
@@ -88,6 +91,9 @@ class SegmentFanout {
 
   // Returns whether an outstanding attempt may be hedged now.
   bool TryChargeHedge(const Attempt& attempt, MonotonicTime now);
+
+  // Returns whether too many attempts are outstanding to call one a straggler.
+  bool IsCongested() const;
 
   bool IsAncestor(size_t ancestor_index, size_t attempt_index) const;
 

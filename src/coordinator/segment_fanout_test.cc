@@ -87,6 +87,16 @@ TEST_F(SegmentFanoutTest, LateResponseSupersedesItsHedges) {
   EXPECT_EQ(fanout.GetAttempts()[1].state, State::kSuperseded);
 }
 
+TEST_F(SegmentFanoutTest, HedgesOnlyOnceOtherWorkersHaveAnswered) {
+  SegmentFanout fanout = StartFanout({"aw", "bx", "cy", "dz"});
+  fanout.HandleTimeout(kHedgeTime);
+  ASSERT_EQ(GetAskedNodes(fanout), "abcd");
+  fanout.HandleOutcome(0, /*is_success=*/true, kHedgeTime);
+  fanout.HandleOutcome(1, /*is_success=*/true, kHedgeTime);
+  fanout.HandleTimeout(kHedgeTime + WorkerTracker::kMinHedgeDelay);
+  EXPECT_EQ(GetAskedNodes(fanout), "abcdyz");
+}
+
 TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
   while (tracker_.TryChargeHedge()) {
   }

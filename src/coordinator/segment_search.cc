@@ -22,10 +22,10 @@ constexpr uint32_t kWideningFactor = 4;
 // Queries are divided among fan-outs so that no message is larger than this.
 constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
 
-// The groups of the nearest 1/32 of the lists form the seed round, which is
+// The groups of the nearest 1/128 of the lists form the seed round, which is
 // worthwhile only if the threshold spares several workers their own top k. See
 // journal/threshold-seeding.md.
-constexpr size_t kListsPerSeedList = 32;
+constexpr size_t kListsPerSeedList = 128;
 constexpr size_t kMinSeededWorkerCount = 4;
 
 // The seed round may use this fraction of the remaining time, so that the other

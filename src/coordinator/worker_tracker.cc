@@ -9,7 +9,7 @@ namespace {
 // The hedge delay is TCP's retransmission timeout (RFC 6298), with a longer
 // memory.
 constexpr int kOverallSampleCount = 128;
-constexpr int kDeviationFactor = 4;
+constexpr int kDeviationFactor = 5;
 
 constexpr int kWorkerSampleCount = 8;
 

@@ -22,7 +22,7 @@ constexpr uint64_t kListLookupBytes = 128;
 constexpr uint64_t kCodeOverheadBytesPerRow = 8;
 
 // Less work than this does not repay waking another thread.
-constexpr uint64_t kMinShardBytes = uint64_t{2} << 20;
+constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
 
 // Bounds the list IDs that one routing call returns.
 constexpr uint64_t kMaxQueriesPerStep = 64;
