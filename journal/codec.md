@@ -7,7 +7,8 @@ instruction set. Recall below is relative to an exact scan of the same lists.
 ## Decisions
 
 - **RaBitQ rather than 4-bit PQ.** PQ needs training per model, has no error bound, and its usual 64 × 4 bits are 32
-  bytes against 20 in a scan that memory bandwidth limits. PQ was not built, so this is an argument, not a measurement.
+  bytes against 20 in a scan that memory bandwidth limits. PQ was not built here;
+  [faiss-comparison.md](faiss-comparison.md) measures Faiss's, which wins at 768 dimensions.
 - **The query is quantized per list.** The published form rotates the query once and folds the centroid into the row's
   factors, which cancels badly at a large common offset. Subtracting the centroid in float64 and rotating per list costs
   about 8% of a batched query, and needs no rotated centroids or other state per model.
@@ -59,3 +60,24 @@ was chosen. With it:
 | Gaussian, 100,000 × 2 | 1.0000 | 1.0000 | 1.0000 |
 
 Low dimensions need no special case: they are padded to 64 before the rotation.
+
+## Real and awkward data
+
+With [sub-lists](sub-lists.md), 500 unseen queries, and 64 or 128 lists of which an eighth or a quarter are probed.
+MiniLM is 114,230 all-MiniLM-L6-v2 embeddings of WordNet definitions, of dimension 384. Cells give recall at k = 50; at
+k = 1 and 10 it was at least 0.9978 in every case.
+
+| Data | MiniLM `l2` | MiniLM `cosine` | MiniLM `dot` | Fashion-MNIST `l2` |
+|---|---|---|---|---|
+| Unchanged | 0.9996 | 0.9996 | 0.9996 | 0.9997 |
+| 1,000 added to each component | 0.9993 | 0.9994 | 1.0000 | 0.9996 |
+| Rows drawn by Zipf(1.3), so mostly duplicates | 0.9991 | 0.9992 | 0.9999 | 0.9999 |
+| Log-normal norms | 0.9994 | 0.9995 | 0.9996 | 0.9997 |
+| Queries and half the rows shifted, unseen in training | 0.9998 | 0.9985 | 0.9991 | 0.9995 |
+| Queries 10 times as far from the mean | 0.9994 | 0.9996 | 0.9992 | 0.9997 |
+| Queries with noise of 10 standard deviations | 0.9980 | 0.9987 | 0.9980 | 0.9992 |
+| Queries that nearly equal a row | 0.9992 | 0.9994 | 0.9993 | 0.9996 |
+
+Fashion-MNIST gave 0.9996 under `cosine` and 1.0000 under `dot`. Unchanged data took 220 to 250 µs per single query for
+MiniLM and 90 to 180 for Fashion-MNIST, on a loaded machine. Routing loses far more than the codes under `dot`: a quarter
+of the lists held only 0.66 of MiniLM's neighbors with the offset, 0.73 with varying norms and 0.83 with duplicates.

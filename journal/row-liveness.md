@@ -62,4 +62,4 @@ either.
 
 Lookups, counts and new bitmaps read the same array, and have no row checksum to fall back on. On a running cluster,
 zeroing one 4 KiB page of it in one copy made `get` return 990 of 1,000 stored rows, without an error. The IDs and their
-index must be copied into memory when they are verified, at 12 bytes per row.
+index are therefore verified on use; see [segment-format.md](segment-format.md).

@@ -59,7 +59,41 @@ One float64 distance per row and query costs 15 ns at 128 dimensions. When at le
 are encoded for the int8 screen of the tail, which has a proven bound: 2.2 ns per pair with 500 queries. With 13 queries
 per list it gains nothing, because encoding a row costs about as much as their distances.
 
+## The pipeline
+
+With [sub-lists](sub-lists.md), the queries of a list read different rows, so the kernel for four queries was removed.
+Each probe now passes four stages, one probe apart: find its runs, select sub-lists, scan, refine. A query that arrives
+with a threshold skips the first phase. Each row below changes one thing, in CPU µs per query. The machine had a load of
+45 to 75, so cells give the fastest of 7 interleaved rounds (5 at 768), and differences under 10% are unresolved.
+
+| Change | 4M × 128: single | Batch of 1,000 | 16 with `max_key` | 500k × 768: single | Batch of 1,000 |
+|---|---|---|---|---|---|
+| None (89,000 and 22,000 probed rows) | 129 | 98 | 105 | 294 | 240 |
+| No sub-list is skipped | 163 | 128 | 143 | 314 | 247 |
+| No refinement stage | 127 | 115 | 121 | 275 | 236 |
+| No prefetch of codes | 177 | 104 | 152 | 328 | 219 |
+| Probes not grouped by list | 136 | 118 | 101 | 346 | 318 |
+| AVX2 | 188 | 145 | 148 | 398 | 338 |
+
+- **Huge pages,** as two processes that shared a core: 196, 155 and 170 µs with them; 274, 181 and 235 without.
+- **The refinement stage gains nothing at 768 dimensions** while rows are cached, since one bit is then nearly enough. It
+  stays, because each row that it discards is a disk read otherwise.
+- **Refining through the scan kernel,** by gathering 64 rows into blocks, replaced scalar popcounts: 130 to 124 µs single
+  and 103 to 95 batched. Prefetching each query's state and a one-pass heap update took a batch from 106 to 97.
+- **Preparing a query** was 28% of a 768-d query. Tables by byte shuffles, three Hadamard stages per pass and fewer
+  float64 passes took the query from 311 to 272 µs. A second accumulator in the kernel showed no measurable gain.
+- **Lists of 7.3 rows** (1.8M rows, 8,192 lists, 30 segments, 64 probes), old and new program sharing a core, two runs:
+  230 and 274 µs became 246 and 284 alone, and 121 and 164 became 155 and 223 in a batch of 1,000. That is a
+  **regression**: eight queries per list used to share its plan and the kernel's loads.
+- **Liveness checks** now run in a loop of their own, behind a Bloom filter. Their gain was not measured.
+
+## Rows on disk
+
+With all records evicted from the page cache, 100 single queries took 18.2, 21.1 and 22.1 ms each, as every row was a
+synchronous page fault. After a round that is that slow, the next rounds now request all their pages first: 3.2, 4.8 and
+5.5 ms, of which 2.2 is CPU. Doing so always would add a system call to every cached row. A memory limit was not set.
+
 ## Not tried
 
-Sub-lists would cut the stream, which is half of a single query. Refinement and reranking still take about twice their
-limits, because their misses do not overlap the scan.
+Rotating a query once instead of once per list needs rotated centroids, and cancels at a large offset. A kernel for
+several queries could return for the sub-lists that they share.

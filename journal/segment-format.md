@@ -12,19 +12,25 @@ below were made by arithmetic; only the figures under "Measured" are timings.
 | Row ID | A separate array costs a reranked row one more cache and TLB miss. | Stored twice: in the record for scans, and in an array for lookups. `GetVector` compares them. |
 | Section table | At the start, the writer would have to seek back and could not compute the file's checksum as it goes. | At the end. Truncation then fails the trailer's checksum. |
 | Copied fingerprint | Reassigning 32 rows notices two swapped centroids out of 2,048 about 3% of the time, and a changed bit almost never. | The sample, and also a checksum of the centroids that encoded the rows. |
-| Tiny segments | A shared arena needs a free list and fragments as segments are merged. | Huge pages from 2 MiB of codes (48,000 rows); ordinary allocation below. |
+| Tiny segments | A shared arena needs a free list and fragments as segments are merged. | Huge pages from 2 MiB of codes (45,000 rows); ordinary allocation below. |
 
 Opening computes checksums with `ReadAt`. The first version read the mapping, which is advised as random and so would
 load an uncached section one page at a time. Record writes end at multiples of 2 MiB, because the page cache maps a
 2 MiB folio with one TLB entry; with unaligned 8 MiB writes, `FilePmdMapped` showed 4.0 GB of 5.4 GB.
 
-**The memory target is missed: 56 bytes per row, not 48.** The row IDs and their index (12 bytes) were mapped at first,
-and verified only on opening, so corruption after that made lookups omit rows. They are now copied into memory. Mapping
-them again needs a checksum per block that `FindRow` and `GetRowId` verify, and an error result for both.
+## Row IDs
+
+The row IDs and their index (12 bytes) were mapped at first and verified only on opening, so corruption after that made
+lookups omit rows. Copying them into memory fixed that at 56 resident bytes per row, against a target of 48.
+
+They are now mapped again. Opening reads both sections anyway, and keeps a CRC of each 256-byte block: 0.19 bytes per
+row, with no change of format. A binary search would verify about 40 blocks, so it runs unverified, and then verifies
+the one or two entries between which it ended. Those prove the result, whatever it read before. With the sub-list
+centroids, a 128-d row takes **46.2 bytes**: 20 of code, 24 of refinement, 2.0 of centroids and 0.2 of checksums.
 
 ## Measured
 
-`segment_benchmark DIRECTORY 10000000 128 2048 20 27`, one core of a shared Zen 5 virtual machine, ext4, no sync.
+Before [sub-lists](sub-lists.md): `segment_benchmark` on 10M × 128 in 2,048 lists and 20 segments, one core of a shared Zen 5 virtual machine, ext4, no sync.
 
 | Operation | Three runs |
 |---|---|

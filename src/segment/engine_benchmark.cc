@@ -12,6 +12,7 @@
 // with a line of the CPU seconds and the K row IDs of each query.
 
 #include <algorithm>
+#include <cstdlib>
 #include <ctime>
 #include <iostream>
 #include <string>
@@ -96,7 +97,11 @@ void TrainModel(Arguments arguments) {
 void SelectInstructionSet(std::string_view name) {
   const std::vector<InstructionSet> sets = GetSupportedInstructionSets();
   const auto set = std::ranges::find(sets, name, GetInstructionSetName);
-  SIVF_CHECK(set != sets.end());
+  if (set == sets.end()) {
+    std::cerr << "this CPU lacks the instruction set " << name
+              << "; pass others to --instruction-sets\n";
+    std::_Exit(1);
+  }
   SetInstructionSet(*set);
 }
 
