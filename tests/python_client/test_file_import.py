@@ -60,8 +60,9 @@ def shard_directory(tmp_path, monkeypatch):
 @pytest.fixture
 def start_import(proxy, name):
     def start(*arguments: str) -> subprocess.Popen[str]:
-        command = [sys.executable, "-m", "sivf._import_command", *arguments]
-        command += ["--endpoint", proxy.endpoint, "--collection", name]
+        # A shell starts background jobs with SIGINT ignored, which the import would inherit.
+        command = ["env", "--default-signal=INT", sys.executable, "-m", "sivf._import_command"]
+        command += [*arguments, "--endpoint", proxy.endpoint, "--collection", name]
         environment = {**os.environ, "PYTHONPATH": str(Path(sivf.__file__).parents[1])}
         return subprocess.Popen(
             command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
