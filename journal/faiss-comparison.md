@@ -1,0 +1,47 @@
+# One core against Faiss
+
+**Problem.** The target is twice the best Faiss configuration at equal recall. "Best" is easy to understate, so the
+sweep covers codecs, list counts, refinement factors, kernels and coarse quantizers. The final figures are in
+[docs/benchmarks.md](../docs/benchmarks.md), and they miss the target.
+
+## The sweep
+
+Queries per CPU second at recall 0.95 on the tuning queries, as batch of 1,000 / single, with AVX-512. These were tuned
+in parallel at a load of 40 to over 200 on 32 cores, and are not interleaved: differences under 40% are unresolved.
+
+| 10M × 128 | 2,048 lists | 8,192 | 32,768 |
+|---|---|---|---|
+| sivf, before the faster query preparation | 6,338 / 4,892 | 4,633 / 4,074 | 4,862 / 3,851 |
+| `PCAR64,PQ64x4fs` | 2,982 / 1,735 | 3,227 / 2,329 | 4,379 / 1,601 |
+| `PQ64x4fs` | 2,583 / 1,224 | 3,292 / 2,011 | 3,268 / 1,457 |
+| `PQ64x4fsr`, of residuals | 2,164 / 1,345 | 2,965 / 1,318 | 919 / 1,073 |
+| `PQ32x4fs` | | 2,735 / 1,674 | |
+| RaBitQ fast scan, 1 bit; 2 bits | | 873 / 789; 1,036 / 689 | |
+| `SQ8`, not refined | 386 / 357 | 765 / 700 | 1,087 / 821 |
+
+| 1M × 768 | 512 lists | 2,048 | 8,192 |
+|---|---|---|---|
+| sivf, before the faster query preparation | 2,009 / 1,601 | 2,631 / 2,122 | 1,872 / 1,595 |
+| `PCAR128,PQ128x4fs` | 5,158 / 2,263 | 5,993 / 2,711 | 4,744 / 2,121 |
+| `PQ192x4fs` | 3,225 / 1,775 | 4,502 / 1,946 | 4,162 / 1,558 |
+| `PQ384x4fs` | | 3,194 / 1,380 | |
+| `PQ384x4fsr`, of residuals | | 921 / 652 | |
+| RaBitQ fast scan, 1 bit; 2 bits | | 1,055 / 667; 961 / 531 | |
+| `SQ8`, not refined | 173 / 199 | 422 / 326 | 590 / 503 |
+| `HNSW24`, which has no lists | | 1,649 / 1,527 | |
+
+The sweep was stopped before its timed rounds. Its best settings were then timed by the same code in a second process.
+HNSW's build time at 768 was lost with it, and at 10M × 128 the build had not finished after 50 CPU minutes.
+
+## Findings
+
+- **Wrong guess: plain PQ is the peer to beat.** `catalog` has a low intrinsic dimension, so PCA in front of PQ is
+  Faiss's best at both sizes. At 768 it scans 64 bytes per row against our 100, and builds one table per query.
+- **RaBitQ against 4-bit PQ.** Within Faiss, PQ is 3 to 4 times faster at both dimensions. Our RaBitQ is ahead of its PQ
+  at 128, and level with `PQ192x4fs` in a batch at 768. No PQ was built here, nor was Faiss run without refinement.
+- **What limits 768 dimensions.** In a batch, the sign kernel takes 26%, reranking 24%, preparing a query for each list
+  20% and refinement 7%. Twice Faiss would be 90 µs, about what reranking alone takes. Matching it would take a learned
+  projection in the routing model, so that the first stage reads 128 dimensions instead of 768.
+- **More lists help Faiss, but not us.** Sub-lists already give the finer partition, without a query preparation each.
+- **A run on a quiet machine failed** when the engine's process aborted. The likely cause is a CPU without AVX-512,
+  which the program now reports by name. The quiet figures remain to be measured.
