@@ -26,7 +26,7 @@ function(sivf_add_module name)
     target_link_libraries(${name}_test PRIVATE sivf_${name}
       ${argument_TEST_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
-                         PROPERTIES TIMEOUT 900)
+                         PROPERTIES TIMEOUT 900 LABELS ${name})
   endif()
 
   foreach(source IN LISTS benchmark_sources)
