@@ -15,6 +15,11 @@ namespace {
 // pipeline, so batches grow with the load.
 constexpr size_t kMaxPendingCallCount = 4;
 
+// A batch costs every node messages and wake-ups, and each replica a sync, so
+// concurrent writes share one per interval. A sequential writer never waits.
+// See journal/one-machine-throughput.md.
+constexpr Duration kGroupCommitInterval = 4ms;
+
 // How often the leader checks that the store has neither regressed nor recorded
 // a later candidate.
 constexpr Duration kPublishInterval = 2s;
@@ -88,7 +93,8 @@ Task<> Leader::Run() {
     if (HasResponsiveQuorum()) {
       context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
     }
-    MonotonicTime wake_time = context_.GetTime() + kHeartbeatInterval;
+    MonotonicTime wake_time =
+        std::min(context_.GetTime() + kHeartbeatInterval, ReleaseEntries());
     for (const auto& [node_id, peer] : peers_) {
       SendEntries(node_id, *peer);
       SendHeartbeat(node_id, *peer);
@@ -233,12 +239,23 @@ std::string Leader::FindRefusal(const proto::LogProposeRequest& request) const {
       byte_count, context_.options.max_pending_bytes);
 }
 
+MonotonicTime Leader::ReleaseEntries() {
+  const LogIndex last_index = replica_.GetLog().GetLastIndex();
+  if (released_index_ == last_index) return MonotonicTime::max();
+  if (context_.GetTime() < next_release_time_) return next_release_time_;
+  released_index_ = last_index;
+  if (last_index > replica_.GetCommitIndex() + 1) {
+    next_release_time_ = context_.GetTime() + kGroupCommitInterval;
+  }
+  return MonotonicTime::max();
+}
+
 void Leader::SendEntries(const NodeId& node_id, Peer& peer) {
   const EntryLog& log = replica_.GetLog();
   if (peer.sent_index < log.GetBase().index) peer.is_probing = true;
   while (!peer.is_probing && peer.pending_batch_count < kMaxPendingCallCount &&
-         peer.sent_index < log.GetLastIndex()) {
-    const EntryRange range = log.GetRange(peer.sent_index, log.GetLastIndex(),
+         peer.sent_index < released_index_) {
+    const EntryRange range = log.GetRange(peer.sent_index, released_index_,
                                           context_.options.batch_bytes);
     peer.sent_index += range.entries.size();
     SendAppend(node_id, peer, range);

@@ -71,6 +71,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
   bool IsLeaving() const;
   std::string FindRefusal(const proto::LogProposeRequest& request) const;
 
+  // Advances `released_index_` if a batch is due. Returns when to call it again
+  // for the entries that it withheld.
+  MonotonicTime ReleaseEntries();
   void SendEntries(const NodeId& node_id, Peer& peer);
   void SendHeartbeat(const NodeId& node_id, Peer& peer);
   void SendAppend(const NodeId& node_id, Peer& peer, const EntryRange& range);
@@ -81,6 +84,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   LogContext& context_;
   Replica& replica_;
   const Epoch epoch_;
+  LogIndex released_index_ = 0;  // The last entry that may be sent to peers.
+  MonotonicTime next_release_time_ = MonotonicTime::min();
   // Shared with pending calls, which may outlive a peer's membership.
   std::map<NodeId, std::shared_ptr<Peer>> peers_;
   std::map<uint64_t, ProposerState> proposers_;
