@@ -148,7 +148,8 @@ def test_paused_query_finishes_on_one_snapshot(start_cluster):
 
 def test_training_under_load_removes_the_skew_of_a_new_distribution(collection):
     oracle = populate_collection(collection, 2)
-    shifted = generate_vectors(10_100, DIMENSION, seed=1) + 50
+    shifted = generate_vectors(11_000, DIMENSION, seed=1) + 50
+    # The mean recall of fewer queries has a sampling error near the calibration's margin.
     queries = shifted[10_000:]
     for target in (collection, oracle):
         target.upsert(range(2000, 12_000), shifted[:10_000])
