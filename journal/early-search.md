@@ -28,3 +28,11 @@ for it at once always does, and would make its whole batch repeat.
 
 Three kinds of search keep the sequential path. A partial result arrives at the deadline, too late to repeat. Attribute
 records would be those of the older row. A filter's probe count depends on the number of matching rows.
+
+## Defects found in review
+
+| Defect | Test | Fix |
+|---|---|---|
+| Only the early path asked for `k` + 2 rows. Sub-list bounds, added at the same time, depend on the bit width of that number. So for `k` = 3, 7, 15 and 31, the two paths differed for 2, 6, 5 and 17 of 1,000 queries on one snapshot, and timing chooses the path. The existing comparison used `k` = 10 and lists too short to be divided. | `SubListSearchTest` | Every search asks for `k` + 2. Sending both numbers to the workers would also do, for one more field through four layers. |
+| `sivf node recover` discards segments without a commit. For 100 ms afterwards, a search used the snapshot that still had them, and was refused at its deadline for segments that no longer exist. | `RecoveryDiscardsExactlyTheSegmentsOfTwoLostHolders` | Discarding sets `commit_index`. |
+| A node that had applied a delete which a forced recovery discarded searched its own old snapshot, and returned a result without the revived row under the new `snapshot_version`. | `NodeThatAppliedLostDeletesSearchesTheSurvivingHistory` | The search is repeated if the log index has jumped. |

@@ -9,15 +9,13 @@
 #include "base/bytes.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/query_chunks.h"
+#include "log/replicated_log.h"
 
 namespace sivf {
 namespace {
 
 // Longer than the log takes to reach a worker around a paused relay.
 constexpr Duration kEarlySnapshotAge = 100ms;
-
-// The candidates that may disappear before a search must be repeated.
-constexpr uint32_t kSpareCandidateCount = 2;
 
 bool CanSearchEarly(const Collection& collection,
                     const SearchOptions& options) {
@@ -27,6 +25,13 @@ bool CanSearchEarly(const Collection& collection,
          !collection.GetLatestSnapshot().manifest->segments().empty() &&
          !options.allow_partial && !options.includes_attributes &&
          options.compiled_filter.empty();
+}
+
+// A forced recovery may revive rows, because it discards changes.
+bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
+  return fresh.manifest->commit_index() == early.manifest->commit_index() &&
+         fresh.index / kForcedRecoveryIndexGap ==
+             early.index / kForcedRecoveryIndexGap;
 }
 
 // Turns matches at `early_index` into those at `snapshot`; they then point into
@@ -58,12 +63,11 @@ Task<std::optional<SearchOutcomes>> SearchEarly(const SearchContext& context,
         [pinned](absl::StatusOr<Snapshot> snapshot) {
           pinned.Resolve(std::move(snapshot));
         });
-  absl::StatusOr<std::vector<SegmentMatches>> matches = co_await SearchSegments(
-      context, scope, queries, options, kSpareCandidateCount);
+  absl::StatusOr<std::vector<SegmentMatches>> matches =
+      co_await SearchSegments(context, scope, queries, options);
   const absl::StatusOr<Snapshot> fresh = co_await pinned;
   if (!fresh.ok()) co_return fresh.status();
-  if (fresh->manifest->commit_index() !=
-          scope.snapshot.manifest->commit_index() ||
+  if (!CanRowsOnlyDisappear(scope.snapshot, *fresh) ||
       absl::IsOutOfRange(matches.status())) {
     co_return std::nullopt;
   }

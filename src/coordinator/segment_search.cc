@@ -277,11 +277,11 @@ TopK MergeCandidates(const SegmentMatches& matches, size_t k) {
 
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options, uint32_t spare_count) {
+    const SearchOptions& options) {
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   const SegmentLayout& layout = *scope.layout;
   Search search{context, scope, queries, options, options.k};
-  search.options.k += spare_count;
+  search.options.k += kSpareCandidateCount;
   SegmentMatches initial;
   initial.result.snapshot_version = scope.snapshot.index;
   initial.result.stats.segment_count = manifest.segments_size();

@@ -17,6 +17,11 @@
 
 namespace sivf {
 
+// The candidates that may disappear before an early search must be repeated.
+// Every search asks for them, because a row's key depends on the number of
+// candidates (see SubListTable), and timing decides which search is early.
+inline constexpr uint32_t kSpareCandidateCount = 2;
+
 // The services on which a search runs.
 struct SearchContext {
   EventLoop& loop;
@@ -51,9 +56,9 @@ TopK MergeCandidates(const SegmentMatches& matches, size_t k);
 // route. While the segments yield fewer than k rows for a query, multiplies its
 // probe count by 4 and searches again, up to all lists. With a filter, the
 // default probe count also grows as FilteredProbing decides. The matches
-// include the lowest k + `spare_count` candidates of the probed lists.
+// include the lowest k + kSpareCandidateCount candidates of the probed lists.
 Task<absl::StatusOr<std::vector<SegmentMatches>>> SearchSegments(
     const SearchContext& context, const ReadScope& scope, MatrixView queries,
-    const SearchOptions& options, uint32_t spare_count = 0);
+    const SearchOptions& options);
 
 }  // namespace sivf

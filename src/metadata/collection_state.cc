@@ -169,6 +169,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kCommitTransactions:
       return Commit(command.commit_transactions(), manifest);
     case proto::Command::kDiscardSegments:
+      manifest.set_commit_index(index_);
       return DiscardSegments(command.discard_segments(), manifest);
     case proto::Command::kSubmitJob:
       return SubmitJob(command.submit_job(), index_, manifest);

@@ -99,9 +99,36 @@ TEST_P(OperationsTest, RecoveryDiscardsExactlyTheSegmentsOfTwoLostHolders) {
     discarded_ids.push_back(segment.segment_id());
   }
   EXPECT_EQ(discarded_ids, expected_ids);
+  // This search must not use the snapshot from just before the recovery.
+  EXPECT_OK(nodes_.Search(survivor, kName,
+                          collection_.GenerateRows(0, 1).GetVectors(),
+                          {.k = 10, .probe_count = kMaxListCount}));
   ASSERT_TRUE(nodes_.WaitUntilReady());
   EXPECT_EQ(GetRowCount(survivor), kRowCount - CountDiscardedRows(recovery));
   EXPECT_OK(nodes_.Compact(survivor, kName, /*is_full=*/true));
+}
+
+TEST_P(OperationsTest, LogWaitsAfterLeaderRestartsBesideALostReplica) {
+  const auto replica_ids =
+      collection_.GetCollection().GetLog().GetStatus().replica_node_ids;
+  const size_t leader = GetNodeIndex(replica_ids[0]);
+  const size_t lost = GetNodeIndex(replica_ids[1]);
+  const size_t reader = GetNodeIndex(replica_ids[2]);
+  nodes_.CrashNode(lost);
+  nodes_.GetFileSystem(lost).Wipe();
+  ASSERT_OK(nodes_.UpsertRows(reader, kName,
+                              collection_.GenerateRows(kRowCount, 10)));
+  nodes_.RestartNode(leader);
+  nodes_.RunFor(10min);
+  EXPECT_THAT(nodes_.Call(reader, &Service::DescribeCollection, kName),
+              IsError(absl::StatusCode::kUnavailable, ""));
+  EXPECT_THAT(nodes_.GetService(leader).CheckReadiness().ToString(),
+              HasSubstr("--accept-data-loss"));
+
+  // A node that takes the lost one's ID ends the wait without an operator.
+  nodes_.StartNode(lost);
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  EXPECT_EQ(GetRowCount(reader), kRowCount + 10);
 }
 
 TEST_P(OperationsTest, NodeThatAppliedLostWritesAgreesAfterRecovery) {
@@ -142,6 +169,34 @@ TEST_P(OperationsTest, NodeThatAppliedLostWritesAgreesAfterRecovery) {
                   .segment_id,
               kForcedRecoveryIndexGap);
   }
+}
+
+TEST_P(OperationsTest, NodeThatAppliedLostDeletesSearchesTheSurvivingHistory) {
+  // Node 1 holds every segment, and retains the snapshot with the lost delete.
+  ASSERT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                             SettingsUpdate{.replication_factor = kNodeCount}));
+  nodes_.RunFor(10s);
+  const RowBatch query = collection_.GenerateRows(0, 1);
+  const std::vector<Hit> expected =
+      collection_.FindNearestRows(query.values, 1);
+  for (const size_t node : {2, 3, 4}) nodes_.CrashNode(node);
+  ASSERT_OK(nodes_.Call(1, &Service::DeleteRows, kName,
+                        std::vector{expected[0].id}, std::nullopt));
+  nodes_.RunFor(1s);
+  nodes_.CrashNode(0);
+  nodes_.IsolateNode(1);
+  nodes_.PauseNode(1);
+  for (const size_t node : {2, 3, 4}) nodes_.StartNode(node);
+  nodes_.RunFor(10s);
+  ASSERT_OK(Recover(2).error);
+
+  nodes_.HealPartitions();
+  nodes_.ResumeNode(1);
+  ASSERT_OK_AND_ASSIGN(
+      const auto results,
+      nodes_.Search(1, kName, query.GetVectors(),
+                    {.k = 1, .probe_count = kMaxListCount, .timeout = 30s}));
+  EXPECT_EQ(results[0].hits, expected);
 }
 
 TEST_P(OperationsTest, NodeStartsAndServesReadsWhileAllDisksAreFull) {

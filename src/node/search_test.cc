@@ -1,9 +1,12 @@
 // Searches of list-range segments on enough workers for a seed round.
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <set>
 #include <vector>
 
+#include "base/async.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
 
@@ -101,6 +104,52 @@ TEST_F(SeededSearchTest, EqualsSearchOfFreshSnapshotRightAfterDeletes) {
   }
 }
 
+// The coordinator pauses at each phase of a search in turn, while a hit is
+// deleted and compacted away. After the longer pause, the workers have removed
+// the files of the old snapshot.
+TEST_F(SeededSearchTest, FinishesOnOneSnapshotWhenPausedBetweenPhases) {
+  SimulatedNodes& nodes = collection_.GetNodes();
+  const size_t coordinator = (collection_.GetClientIndex() + 1) % kNodeCount;
+  const SearchOptions options{.k = 10, .probe_count = 12, .timeout = 60s};
+  const MatrixView query = queries_.GetVectors().GetRows(0, 1);
+  size_t old_snapshot_count = 0;
+  size_t new_snapshot_count = 0;
+  bool was_finished = false;
+  for (int step = 0; !was_finished; ++step) {
+    SCOPED_TRACE(step);
+    ASSERT_TRUE(nodes.WaitUntilReady());
+    nodes.RunFor(1s);
+    const SearchResult before = Search(options).at(0);
+    std::optional<absl::StatusOr<std::vector<SearchResult>>> results;
+    Spawn(nodes.GetContext(coordinator).loop,
+          nodes.GetService(coordinator)
+              .Search(MaintainedCollection::kName,
+                      {MakeRequestVectors(query), options,
+                       nodes.GetContext(coordinator).loop.GetTime()}),
+          [&](absl::StatusOr<std::vector<SearchResult>> outcome) {
+            results = std::move(outcome);
+          });
+    nodes.RunFor(step * 200us);
+    was_finished = results.has_value();
+    nodes.PauseNode(coordinator);
+    collection_.DeleteRows(before.hits[0].id, 1);
+    const LogIndex delete_index =
+        collection_.GetCollection().GetLatestSnapshot().index;
+    ASSERT_OK(collection_.Compact(/*is_full=*/true));
+    nodes.RunFor(step % 2 * 2 * Collection::kSnapshotRetention);
+    const SearchResult after = Search(options).at(0);
+    nodes.ResumeNode(coordinator);
+    ASSERT_TRUE(nodes.RunUntil([&] { return results.has_value(); }, 1min));
+    ASSERT_OK(*results);
+    const SearchResult& result = (*results)->at(0);
+    const bool is_old = result.snapshot_version < delete_index;
+    EXPECT_EQ(result.hits, is_old ? before.hits : after.hits);
+    if (!was_finished) ++(is_old ? old_snapshot_count : new_snapshot_count);
+  }
+  EXPECT_GT(old_snapshot_count, 0);
+  EXPECT_GT(new_snapshot_count, 0);
+}
+
 TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedLists) {
   for (const SearchResult& result : Search({.k = 1, .probe_count = 1})) {
     EXPECT_EQ(result.stats.worker_count, 1);
@@ -134,6 +183,30 @@ TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   }
   EXPECT_GT(partial_count, 0);
   EXPECT_LT(partial_count, queries_.ids.size());
+}
+
+// The bounds of sub-lists depend on the number of candidates that a worker is
+// asked for. Timing decides whether a search uses an earlier snapshot.
+TEST(SubListSearchTest, EarlySearchEqualsSearchOfFreshSnapshot) {
+  MaintainedCollection collection({.segment_rows = kRowCount});
+  ASSERT_OK(collection.WaitForJob(collection.StartImport(
+      {collection.GenerateRows(0, kRowCount)}, collection.GenerateRows(0, 4))));
+  const RowBatch queries = collection.GenerateRows(0, 1000);
+  const auto search = [&](uint32_t k, bool allow_partial) {
+    return collection.GetNodes().Search(
+        collection.GetClientIndex(), MaintainedCollection::kName,
+        queries.GetVectors(),
+        {.k = k, .probe_count = 4, .allow_partial = allow_partial});
+  };
+  for (const uint32_t k : {1, 3, 7, 15, 31}) {
+    ASSERT_OK_AND_ASSIGN(const auto actual, search(k, false));
+    ASSERT_OK_AND_ASSIGN(const auto expected, search(k, true));
+    EXPECT_EQ(std::ranges::count_if(
+                  std::views::iota(size_t{0}, actual.size()),
+                  [&](size_t i) { return actual[i].hits != expected[i].hits; }),
+              0)
+        << "k=" << k;
+  }
 }
 
 }  // namespace
