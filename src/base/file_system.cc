@@ -2,6 +2,13 @@
 
 namespace sivf {
 
+absl::Status UnreadablePageCheck::CheckPages() const {
+  const uint64_t count = file_system_.GetUnreadablePageCount() - initial_count_;
+  if (count == 0) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrFormat("%d pages of mapped files became unreadable", count));
+}
+
 absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
                                           const Path& path) {
   SIVF_ASSIGN_OR_RETURN(

@@ -22,7 +22,9 @@ namespace sivf {
 using Path = std::filesystem::path;
 
 // A read-only view of a whole file, aligned to at least 64 bytes. It stays
-// valid after the file is closed, renamed or removed.
+// valid after the file is closed, renamed or removed. A page that cannot be
+// read, after a truncation or a disk error, becomes zeros; see
+// UnreadablePageCheck.
 class MappedFile {
  public:
   virtual ~MappedFile() = default;
@@ -89,6 +91,25 @@ class FileSystem {
 
   // Returns the space that remains for new files in `directory`.
   virtual absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) = 0;
+
+  // Returns how many pages of mapped files have become zeros so far.
+  virtual uint64_t GetUnreadablePageCount() const = 0;
+};
+
+// Checksums reveal a page that became zeros before they were verified. This
+// reveals one that did so between the verification and the use of its bytes.
+class UnreadablePageCheck {
+ public:
+  explicit UnreadablePageCheck(const FileSystem& file_system)
+      : file_system_(file_system),
+        initial_count_(file_system.GetUnreadablePageCount()) {}
+
+  // Returns Unavailable if any page became zeros since the construction.
+  absl::Status CheckPages() const;
+
+ private:
+  const FileSystem& file_system_;
+  const uint64_t initial_count_;
 };
 
 // Returns the operating system's file system.

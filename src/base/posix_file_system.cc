@@ -9,6 +9,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "base/file_system.h"
+#include "base/mapping_guard.h"
 
 namespace sivf {
 namespace {
@@ -20,9 +21,13 @@ absl::Status MakeErrnoError(std::string_view operation, const Path& path) {
 class PosixMappedFile final : public MappedFile {
  public:
   PosixMappedFile(void* address, size_t byte_count)
-      : address_(address), byte_count_(byte_count) {}
+      : address_(address), byte_count_(byte_count) {
+    if (byte_count_ > 0) AddGuardedMapping(GetBytes());
+  }
   ~PosixMappedFile() override {
-    if (byte_count_ > 0) munmap(address_, byte_count_);
+    if (byte_count_ == 0) return;
+    RemoveGuardedMapping(GetBytes());
+    munmap(address_, byte_count_);
   }
 
   std::string_view GetBytes() const override {
@@ -168,6 +173,10 @@ class PosixFileSystem final : public FileSystem {
         std::filesystem::space(directory, error).available;
     if (error) return MakeFileError("examine", directory, error);
     return byte_count;
+  }
+
+  uint64_t GetUnreadablePageCount() const override {
+    return GetReplacedPageCount();
   }
 
   absl::Status SyncDirectory(const Path& directory) override {

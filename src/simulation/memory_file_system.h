@@ -41,6 +41,7 @@ class MemoryFileSystem final : public FileSystem {
       const Path& directory) override;
   absl::Status SyncDirectory(const Path& directory) override;
   absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) override;
+  uint64_t GetUnreadablePageCount() const override { return 0; }
 
   void LosePower(UnsyncedChanges changes = UnsyncedChanges::kKeepRandomSubset);
 

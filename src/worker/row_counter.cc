@@ -42,8 +42,10 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
         cached && cached->CanExtendTo(*segment.info, read.snapshot.index);
     dead_rows.push_back(is_usable ? cached : nullptr);
   }
+  const UnreadablePageCheck page_check(read.node.file_system);
   auto counts =
       co_await AwaitOnQueryExecutor(read.node, UpdateAndCount(read, dead_rows));
+  SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
   // Keeps the progress of an expired request too, so that retries converge.
   for (size_t index = 0; index < dead_rows.size(); ++index) {
     auto& cached = cached_dead_rows_[read.segments[index].info->segment_id()];

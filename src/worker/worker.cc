@@ -160,8 +160,11 @@ class WorkerImpl final : public Worker {
     SIVF_CO_ASSIGN_OR_RETURN(
         const OpenedCollection opened,
         co_await Resolve(request.collection_id(), deadline));
-    co_return co_await segment_reader_.ReadSegments(
+    const UnreadablePageCheck page_check(node_.file_system);
+    auto response = co_await segment_reader_.ReadSegments(
         *opened.context, *opened.row_counter, request, deadline);
+    SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
+    co_return response;
   }
 
   Task<absl::StatusOr<proto::ReadFileResponse>> ReadFile(
@@ -201,7 +204,9 @@ class WorkerImpl final : public Worker {
     std::optional<Semaphore::Permit> slot;
     if (slots != nullptr) slot.emplace(co_await slots->Acquire());
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+    const UnreadablePageCheck page_check(node_.file_system);
     absl::StatusOr<Response> response = co_await handler(task, request);
+    SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
     // Once the owner has ended, garbage collection may have removed the task's
     // inputs and outputs.
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
