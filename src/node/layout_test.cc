@@ -9,6 +9,7 @@
 #include "controller/shards.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
+#include "node/simulated_files.h"
 
 namespace sivf {
 namespace {
@@ -214,6 +215,48 @@ TEST(DrainTest, EmptiesEachNodeUnderWritesAndRefillsItWhenActive) {
     EXPECT_TRUE(IsSharded(collection.GetManifest()));
     collection.VerifyRows();
   }
+}
+
+// The crash of the controller aborts its move at each step in turn.
+// Searches continue until garbage collection has removed the new copies.
+TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
+  size_t aborted_copy_count = 0;
+  bool was_committed = false;
+  for (int step = 0; !was_committed; ++step) {
+    SCOPED_TRACE(step);
+    MaintainedCollection collection({});
+    SimulatedNodes& nodes = collection.GetNodes();
+    collection.UpsertRows(0, 6000);
+    ASSERT_OK(collection.Compact());
+    const size_t controller = collection.FindController().value();
+    const size_t source = (controller + 2) % nodes.GetNodeCount();
+    const size_t destination = collection.GetClientIndex();
+    const size_t file_count = ReadWorkerFiles(nodes, destination).size();
+    const LogIndex commit_index = collection.GetManifest().commit_index();
+    nodes.GetNetwork().GetConditions().delay = {40ms, 60ms};
+
+    ASSERT_OK(SetNodeState(collection, source, proto::NodeIntent::DRAINING));
+    ASSERT_TRUE(collection.WaitForManifest(
+        [](const auto& manifest) { return !manifest.transactions().empty(); },
+        1min));
+    ASSERT_OK(SetNodeState(collection, source, proto::NodeIntent::ACTIVE));
+    nodes.RunFor(step * 50ms);
+    nodes.CrashNode(controller);
+    nodes.RunFor(1s);
+    was_committed = collection.GetManifest().commit_index() != commit_index;
+    aborted_copy_count +=
+        !was_committed &&
+        ReadWorkerFiles(nodes, destination).size() > file_count;
+    const MonotonicTime end_time = nodes.GetTime() + 20s;
+    while (nodes.GetTime() < end_time) {
+      ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
+    }
+    if (!was_committed) {
+      EXPECT_EQ(collection.GetManifest().commit_index(), commit_index);
+      EXPECT_EQ(ReadWorkerFiles(nodes, destination).size(), file_count);
+    }
+  }
+  EXPECT_GT(aborted_copy_count, 0);
 }
 
 TEST(DrainTest, ReplacesADeadNodeWithoutTheRepairDelayAndForgetsIt) {
