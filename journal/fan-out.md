@@ -24,7 +24,7 @@ The missing segments are then simply the leaves without an accepted ancestor.
 The delay is TCP's retransmission estimator over the latency that exceeds the expected scan time, clamped to 4–20 ms.
 Subtracting the expected scan time matters: without it, every exact search over all lists would be sent twice.
 
-A budget of one hedge per twenty responses keeps an overloaded cluster from doubling its own load. A budget alone would let
+A budget of one hedge per twenty [first attempts](scaling.md) keeps an overloaded cluster from doubling its own load. A budget alone would let
 a paused worker cause refusals once the budget is spent, so an attempt is hedged unconditionally after a quarter of its
 timeout. Replica choice keeps that case rare: a worker with outstanding requests that has been silent for one hedge delay
 is avoided, so only the requests of the first few milliseconds of a pause need a hedge.
