@@ -16,6 +16,12 @@ constexpr uint64_t kFlushRowCount = 30'000;
 constexpr uint64_t kFlushByteCount = uint64_t{64} << 20;
 constexpr Duration kFlushAge = 30s;
 
+// A flush into many shards disturbs the queries of the whole cluster for a
+// moment, so it waits for more rows. See journal/cluster-throughput.md.
+constexpr int kManyShardsCount = 64;
+constexpr uint64_t kManyShardsFlushRowCount = 80'000;
+constexpr Duration kManyShardsFlushAge = 60s;
+
 // Smaller segments count as this size: rewriting them costs next to nothing.
 constexpr uint64_t kMinTierRowCount = 1000;
 
@@ -200,9 +206,13 @@ bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
   }
   const uint64_t byte_count =
       tail.stored_row_count * manifest.settings().dimension() * sizeof(float);
-  return tail.stored_row_count >= kFlushRowCount ||
+  const bool has_many_shards =
+      manifest.shard_map().boundaries_size() > kManyShardsCount;
+  return tail.stored_row_count >=
+             (has_many_shards ? kManyShardsFlushRowCount : kFlushRowCount) ||
          byte_count >= kFlushByteCount ||
-         (tail.live_row_count > 0 && tail.age >= kFlushAge);
+         (tail.live_row_count > 0 &&
+          tail.age >= (has_many_shards ? kManyShardsFlushAge : kFlushAge));
 }
 
 std::vector<Segments> PlanMerges(const proto::Manifest& manifest,

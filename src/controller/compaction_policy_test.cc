@@ -49,6 +49,10 @@ TEST(FlushPolicyTest, FlushesByStoredRowsBytesOrAge) {
   EXPECT_FALSE(ShouldFlush(manifest, {29'999, 29'999, 29s}));
   EXPECT_TRUE(ShouldFlush(manifest, {0, 30'000, 0s}));
   EXPECT_TRUE(ShouldFlush(manifest, {1, 1, 30s}));
+  proto::Manifest sharded = manifest;
+  sharded.mutable_shard_map()->mutable_boundaries()->Resize(161, 0);
+  EXPECT_FALSE(ShouldFlush(sharded, {79'999, 79'999, 59s}));
+  EXPECT_TRUE(ShouldFlush(sharded, {1, 1, 60s}));
   EXPECT_FALSE(ShouldFlush(manifest, {0, 1, 1h}));
   manifest.mutable_settings()->set_dimension(4096);
   EXPECT_TRUE(ShouldFlush(manifest, {4096, 4096, 0s}));
