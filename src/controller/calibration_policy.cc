@@ -21,6 +21,11 @@ constexpr double kTrainingRowBias = 0.003;
 
 constexpr double kStandardErrorCount = 2;
 
+// With that margin, about one calibration in a hundred misses the target. Below
+// this size, the lists that a wider margin adds are cheap to scan.
+constexpr uint64_t kSmallRowCount = 50'000;
+constexpr double kSmallStandardErrorCount = 4;
+
 // Recall falls when rows are deleted, since the neighbors then span more lists.
 constexpr double kShrinkFactor = 0.75;
 
@@ -99,7 +104,10 @@ bool IsRecallSufficient(std::span<const double> recalls, uint64_t row_count) {
   for (double recall : recalls) square_sum += (recall - mean) * (recall - mean);
   const double standard_error = std::sqrt(square_sum / (count - 1) / count);
   const double bias = row_count <= kMaxBiasedRowCount ? kTrainingRowBias : 0;
-  return mean - bias - kStandardErrorCount * standard_error >= kTargetRecall;
+  const double error_count = row_count < kSmallRowCount
+                                 ? kSmallStandardErrorCount
+                                 : kStandardErrorCount;
+  return mean - bias - error_count * standard_error >= kTargetRecall;
 }
 
 bool ProbeCountSearch::IsFinished() const {

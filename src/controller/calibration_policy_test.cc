@@ -63,6 +63,13 @@ TEST(CalibrationPolicyTest, RequiresALargerMarginForNoisierRecalls) {
   EXPECT_FALSE(IsRecallSufficient({}, 100'000));
 }
 
+TEST(CalibrationPolicyTest, RequiresALargerMarginForSmallCollections) {
+  std::vector<double> recalls(250, 1.0);
+  recalls.resize(500, 0.92);  // Mean 0.96, standard error 0.0018.
+  EXPECT_TRUE(IsRecallSufficient(recalls, 50'000));
+  EXPECT_FALSE(IsRecallSufficient(recalls, 49'999));
+}
+
 TEST(ProbeCountSearchTest, FindsASufficientCountNearTheSmallestInFewSteps) {
   for (const uint32_t max_probe_count : {1, 2, 7, 141, 2048}) {
     for (uint32_t smallest = 1; smallest <= max_probe_count; ++smallest) {
