@@ -41,7 +41,7 @@ linear, but it is the largest idle cost after the nodes' own 8 ms/s.
 had about 3,800 first attempts. A hedge cost 20 credits and each response earned one. But the 15 segments of a request have
 up to 15 other holders, so a hedge earned back 15 credits, and with 20 segments per request there would be no limit at all.
 
-Only first attempts now earn credit. The counts became 977, 767, 3,219 and 5,664 at 50 to 400 nodes, which is 5% of the
+Only first attempts now earn credit. The counts became 977, 767, 3,219 and 6,999 at 50 to 400 nodes, which is 5% of the
 requests times 15 messages: on this machine nearly every response is late, so the budget is always spent. The 59 was a
 quieter moment. Charging each message instead was not tried. It would make the hedge of a large request unaffordable for
 a coordinator with little traffic.
@@ -51,10 +51,21 @@ a coordinator with little traffic.
 It ran one batch per four workers concurrently, and in the row-range layout each batch asks nearly every worker. It now
 runs at most 16, which changes nothing up to 67 workers. The controller's CPU time for the import, of which a profile
 showed mostly the fan-out of these searches, was 5.1, 14.6 and 40 s at 50, 100 and 200 nodes, and 44 s at 200 with change 1
-alone. With changes 2 and 3 it is 3.8, 8.1 and 16 s. Those two were not measured separately.
+alone. With changes 2 and 3 it is 3.8, 8.1 and 16 s, and 55 s at 400 nodes. Those two were not measured
+separately. It still grows faster than the node count until the query count reaches its limit, at 10 million rows.
 
 ## What the script got wrong
 
 After the pause it asked each node in turn until that node saw all others live. The first run with 400 nodes got too
 little CPU time to renew all leases, 610 of which expired, and that wait took minutes. No search failed or changed. The
 script now waits only for the coordinator.
+
+| 400 nodes | First run | Second run, in the documentation |
+|---|---:|---:|
+| Expired leases | 610 | 2 |
+| Median search under load, ms | 136 | 48 |
+| Slowest search during the pause, ms | 308 | 66 |
+| Import, s | 187 | 109 |
+| Bytes that etcd sent while the nodes started, MB | 61 | 182 |
+
+The last difference is unexplained; slow reads that were hedged to other etcd members are a guess.
