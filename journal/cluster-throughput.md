@@ -1,0 +1,83 @@
+# Throughput on 40 machines
+
+## Problem
+
+The target is 100,000 queries/s at p99 < 80 ms on 40 machines of 4 cores, with 300M rows. The estimate before any run was
+1.2 ms of CPU per query, so we expected CPU to be the limit. It is not: the latency limit is reached with a third of the CPU
+idle. The machines are virtual, their traffic is tunneled through their own cores, and other tenants took up to 0.45 of
+a server's cores at times. Unless a duration is given, each figure is one run of 10 to 25 s, so differences of a few
+milliseconds are noise.
+
+## The path
+
+| Step | Setting | Result |
+|---|---|---|
+| First version | 4 machines, 10M rows, row ranges | 4,800 queries/s; 300 per core |
+| Row ranges at full size | 40 machines, 600 segments, 38 workers per query | p50 23 ms at 3,000 queries/s; overloaded at 6,000 |
+| List ranges and a [seed round](threshold-seeding.md) | 10 machines, 30M rows | About 22,000 queries/s at p50 46–51 ms |
+| Plus sub-lists and the [early search](early-search.md) | 40 machines | p99 58 ms at 30,000; 75 ms at best at 50,000; 105 ms at 60,000 |
+
+Row ranges collapse sooner than the 17,000 that message costs predict, and batching does not rescue them. Our explanation,
+not confirmed by a profile: every worker prepares the query for all 60 lists and builds its own top 50. On the idle cluster,
+one search took 6–9 ms with shared routing and 8–10 ms with 602 rankings, and returned the same hits.
+
+## Where the time goes
+
+At 60,000 queries/s, per node:
+
+| CPU, cores | | Mean latency, ms | |
+|---|---|---|---|
+| Scans, routing, tail | 1.25 | Waiting for the batch | 13 |
+| The tunnel | 1.0 | Routing 36 queries | 5 |
+| Event loop | 0.38 | Seed round | 13 |
+| HTTP | 0.1 | Main round | 15 |
+| Idle | 1.2 | Tail and merge | 2 |
+
+A round's scans take about 1 ms per worker. The rest is the network: a read index, one exchange with two replicas and no
+scan, took 11 ms under this load, and TCP's smoothed round trip had a median of 9 ms against a minimum of 1 ms. It grows with
+the cluster's message rate.
+
+## Experiments
+
+One parameter at a time, changed at run time under constant load:
+
+| Change | Expected | Observed |
+|---|---|---|
+| Hedge early and often (10 ms, 25% budget) | Shorter rounds | Rounds of 31 and 40 ms instead of 13 and 15; p50 from 57 to 135 ms |
+| A moderate version (2 deviations, 12%) | The same | p50 +3 ms, and one window at 615 ms |
+| Batch delay 16 ms instead of 24 | −4 ms | +4 ms: a fifth more messages |
+| Batch delay 32 or 40 ms | More capacity | p50 +2 to +4 ms; p99 about equal |
+| Only 20 nodes as coordinators | Half the messages | Worse, 100 against 83 ms at 75,000: their tunnels queue |
+| Scan threads as `SCHED_IDLE` | Faster wake-ups of the tunnel and the loop | No change. Guest scheduling was our main suspect, wrongly. |
+| Not splitting a worker's request among threads | Fewer wake-ups | 0 to −4 ms |
+| Routing in chunks of 16 or 12 instead of 32 | −2 ms | −1 ms |
+| Weighing a worker's latency 4 times more, or less | Better balance | Within noise |
+| Accepting 0.5–3 ms of imbalance to ask one worker less | Fewer messages | p50 from 50 to 43 ms at 55,000; 65,000 reached p99 77 ms in calm windows |
+
+Every change that added messages lost, including those meant to cut latency. Two spikes remained in the 5-second windows.
+
+**Hedge storms.** Half-second samples of all nodes showed one cluster-wide second in which idle time halved and rounds took
+50 ms, with no maintenance commit near it. Hedges ran at five times their usual rate: a stall makes every request late, and each
+hedge fans out to up to four other holders. A request is now hedged only when at most a tenth of its round is outstanding.
+Windows of 300–600 ms did not recur in the long runs.
+
+**Flushes.** In a 3-minute run at 48,000 queries/s, p99 was 98 ms although two thirds of the windows were below 80. The others, at
+up to 147 ms, came every 19 s, the flush period. A commit makes the batches in flight repeat, and every node copies a manifest
+of 1,200 segments and opens its new ones; we did not separate these. A sharded collection of this size now flushes at 80,000
+rows. That makes the spike rarer and does not remove it.
+
+## What was not tried
+
+In order of expected gain:
+
+1. **Fewer packets from clients.** Each query is its own HTTP exchange, which is over a third of a node's messages. A
+   multiplexed protocol would let one packet carry a batch's responses.
+2. **Completing queries individually.** A batch waits for the slowest of about 30 workers twice, although a query needs 1 and
+   then 12 of them.
+3. **Routing during the batch delay**, for about 4 ms.
+4. **Removing the flush spike**, by opening and indexing a manifest's changes only.
+
+Even with no latency limit, the CPU figures above extrapolate to about 85,000 queries/s. The target also needs a cheaper scan.
+
+Spreading a tail backlog over the workers was not built. Every node already holds the tail and is a coordinator, so the total
+work would be the same, and it would add a full fan-out. It would only shorten a single query on an idle cluster.
