@@ -40,6 +40,18 @@ Both kinds were errors in the new fault model, which exceeded one failure at a t
 2. Seed 496: one copy of a segment was corrupted, and the other 3 s later, before a scrub. The wait for the first repair
    had examined only the files in that node's manifest. It now covers every corrupted file.
 
+An independent review of that change found no hidden defect, but the change excluded more than its two reasons required:
+
+| Part | Verdict | Now |
+|---|---|---|
+| No restart while a log replica is lost | Correct: a restarted replica must not trust its disk. But no test asserted it, and the guarantees did not list it. | `LogWaitsAfterLeaderRestartsBesideALostReplica` and docs/guarantees.md |
+| No crash or restart while *any* node is lost | Too wide: a node that holds only segments must not stop the log. | Restored, unless the lost node is a log replica |
+| Waiting until every corrupted file is repaired | Correct: two corrupt copies exceed one failure at a time. | Kept |
+| No corruption of temporary files | Too wide: they only escaped the wait by being renamed. | Restored. Random times hit 9 in 1,000 seeds, so the fault now waits for one, and hits 95. |
+| A shorter sweep in the restart fence test | Weaker, and already reverted. | |
+
+Seeds 0 to 999 pass with the restored faults.
+
 Message loss needed a model: a call whose request, response or server is lost now fails after the silence timeout of the
 TCP transport (3 s, or 10 s for bulk calls). Before, it waited for its deadline, which is at least a minute for a task.
 

@@ -38,11 +38,25 @@ NodeOptions MakeNodeOptions(uint64_t seed) {
   return options;
 }
 
+bool IsPublished(const proto::Manifest& manifest, std::string_view file_name) {
+  const auto has_name = [&](const proto::FileReference& file) {
+    return GetFileKey(file).GetFileName() == file_name;
+  };
+  return std::ranges::any_of(manifest.models(), has_name,
+                             &proto::ModelInfo::file) ||
+         std::ranges::any_of(manifest.segments(), [&](const auto& segment) {
+           return has_name(segment.file()) ||
+                  (segment.has_delete_bitmap() &&
+                   has_name(segment.delete_bitmap()));
+         });
+}
+
 // How often the runs reached the states that the checks depend on.
 struct Coverage {
   SimulatedClients::Counts clients;
   size_t replaced_node_count = 0;
   size_t corrupt_file_count = 0;
+  size_t corrupt_temporary_file_count = 0;
   size_t checkpoint_count = 0;
   size_t automatic_flush_count = 0;
 };
@@ -107,7 +121,9 @@ class ClusterFaultRun {
     // While a log replica is lost, the restart of another one leaves no
     // recovered majority. The log then waits for an operator, as specified.
     const bool stops_process = fault <= 2;
-    if (lost_node_ && (stops_process || node == lost_node_)) AwaitRepair();
+    if (node == lost_node_ || (stops_process && is_log_replica_lost_)) {
+      AwaitRepair();
+    }
     switch (fault) {
       case 0:
         ReportFault("crash", node);
@@ -121,7 +137,7 @@ class ClusterFaultRun {
       case 2:
         ReportFault("restart all", node);
         for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
-          nodes_.RestartNode(i, ChooseCrashMode());
+          if (i != lost_node_) nodes_.RestartNode(i, ChooseCrashMode());
         }
         break;
       case 3:
@@ -183,10 +199,29 @@ class ClusterFaultRun {
     if (const auto node = std::exchange(corrupt_node_, std::nullopt)) {
       WaitUntil("the corrupt files are repaired or removed", [&] {
         const auto files = ReadWorkerFiles(nodes_, *node);
-        return std::ranges::find_first_of(files, corrupt_files_) ==
+        // The audit covers the published files.
+        std::erase_if(corrupt_temporary_names_, [&](const std::string& name) {
+          return IsPublished(GetManifest(*node), name) ||
+                 (!files.contains(name) && !files.contains(name + ".tmp"));
+        });
+        return corrupt_temporary_names_.empty() &&
+               std::ranges::find_first_of(files, corrupt_files_) ==
                    files.end() &&
                AuditFiles(nodes_, *node, GetManifest(*node)).missing_count == 0;
       });
+    }
+  }
+
+  // A file is written within milliseconds, so a random time would rarely hit
+  // one.
+  void WaitForTemporaryFile(size_t node) {
+    const auto is_temporary = [](const auto& file) {
+      return file.first.ends_with(".tmp") && !file.second.empty();
+    };
+    const MonotonicTime deadline = nodes_.GetTime() + 1s;
+    while (nodes_.GetTime() < deadline &&
+           std::ranges::none_of(ReadWorkerFiles(nodes_, node), is_temporary)) {
+      nodes_.RunFor(2ms);
     }
   }
 
@@ -195,20 +230,24 @@ class ClusterFaultRun {
   void CorruptFiles(size_t node) {
     BeginDamage();
     const bool restarts = random_.GenerateBool();
+    if (!restarts) WaitForTemporaryFile(node);
     ReportFault(restarts ? "corrupt and restart" : "corrupt", node);
     corrupt_node_ = node;
     if (restarts) nodes_.CrashNode(node);
     MemoryFileSystem& disk = nodes_.GetFileSystem(node);
     const auto intact_files = ReadWorkerFiles(nodes_, node);
     for (const auto& [path, bytes] : disk.SaveImage()) {
-      const bool is_eligible =
-          (path.starts_with("/data/files/") && !path.ends_with(".tmp")) ||
-          (restarts && path.starts_with("/data/logs/"));
+      const bool is_eligible = path.starts_with("/data/files/") ||
+                               (restarts && path.starts_with("/data/logs/"));
       if (!is_eligible || !bytes || bytes->empty() || random_.GenerateBool()) {
         continue;
       }
       EXPECT_OK(disk.CorruptByte(path, random_.GenerateIndex(bytes->size())));
       ++coverage_.corrupt_file_count;
+      if (path.starts_with("/data/files/") && path.ends_with(".tmp")) {
+        corrupt_temporary_names_.push_back(Path(path).stem());
+        ++coverage_.corrupt_temporary_file_count;
+      }
     }
     corrupt_files_ = ReadWorkerFiles(nodes_, node);
     std::erase_if(corrupt_files_, [&](const auto& file) {
@@ -225,6 +264,10 @@ class ClusterFaultRun {
     has_damaged_disk_ = true;
     ReportFault("lose", node);
     lost_node_ = node;
+    const LogStatus log = GetOnlyCollection(nodes_, node).GetLog().GetStatus();
+    is_log_replica_lost_ =
+        !log.is_stable ||
+        std::ranges::count(log.replica_node_ids, nodes_.GetNodeId(node)) > 0;
     nodes_.CrashNode(node);
     nodes_.GetFileSystem(node).Wipe();
   }
@@ -244,6 +287,7 @@ class ClusterFaultRun {
                                   });
     });
     ++coverage_.replaced_node_count;
+    is_log_replica_lost_ = false;
     nodes_.StartNode(*std::exchange(lost_node_, std::nullopt));
   }
 
@@ -335,7 +379,10 @@ class ClusterFaultRun {
   bool has_damaged_disk_ = false;
   std::optional<size_t> corrupt_node_;
   std::map<std::string, std::string> corrupt_files_;  // Of `corrupt_node_`.
+  // The final names of those that were still being written.
+  std::vector<std::string> corrupt_temporary_names_;
   std::optional<size_t> lost_node_;
+  bool is_log_replica_lost_ = false;
 };
 
 // The parameter is the shard index.
@@ -360,6 +407,7 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
            {"jobs", counts.job_count},
            {"replaced nodes", coverage.replaced_node_count},
            {"corrupt files", coverage.corrupt_file_count},
+           {"corrupt temporary files", coverage.corrupt_temporary_file_count},
            {"checkpoints", coverage.checkpoint_count},
            {"automatic flushes", coverage.automatic_flush_count}}) {
     std::cout << name << ": " << count << '\n';
