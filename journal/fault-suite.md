@@ -60,7 +60,13 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
 - Random durations made the only round in CI too weak: 0.2 s ends before any election. The first round now uses 4.5 s.
 - The repair tests observe a second collection, because the load's training rewrites all segments every few seconds and
   would hide a missing repair. That collection needs `auto_compaction` off: a background shuffle once rewrote it during
-  the test that expects no data to move.
+  the test that expects no data to move. An independent review confirmed that the shuffle is due 10 s after any import,
+  with or without a fault, and that repair and rebalancing do not depend on the setting. But the test no longer showed that
+  a short absence causes no reshuffle, whose shard count depends on the live workers. It now also runs on a collection that
+  is already in shards, with the setting on.
+- The load never reached a search of list-range shards with shared routing. Its 5,120 rows made at most two shards, and its
+  only full compaction came while two fingerprints existed. It now has 9,984 rows, a second full compaction and filters. The
+  checker counts the searches with a seed round, and a schedule on six nodes requires some.
 
 ## Runs
 

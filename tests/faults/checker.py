@@ -17,10 +17,11 @@ from availability import (
     measure_outages,
 )
 from read_checks import ReadChecker, list_search_results
-from record import Call, Record, read_record
+from record import LIST_COUNT, Call, Record, read_record
 from violation import Promise, Violation
 
 MAX_PRINTED_VIOLATION_COUNT = 20
+MIN_SEEDED_WORKER_COUNT = 6
 
 
 @dataclass
@@ -48,7 +49,7 @@ class Report:
 def check_determinism(calls: list[Call], counts: Counter[str]) -> Iterator[Violation]:
     first_results = {}
     for call in calls:
-        options = tuple(call.request.get(name) for name in ("k", "nprobe", "precision"))
+        options = str([call.request.get(name) for name in ("k", "nprobe", "precision", "filter")])
         results = [
             ((result["snapshot_version"], options, *query), result["hits"])
             for query, result in list_search_results(call)
@@ -64,6 +65,17 @@ def check_determinism(calls: list[Call], counts: Counter[str]) -> Iterator[Viola
                 yield Violation(Promise.DETERMINISM, message, call)
 
 
+def has_seed_round(result: dict, segments: list[dict]) -> bool:
+    """Returns whether a search of some lists asked several of enough workers with shards."""
+    return (
+        len({node_id for s in segments for node_id in s["node_ids"]}) >= MIN_SEEDED_WORKER_COUNT
+        and result["routing"] == "shared"
+        and result["stats"]["worker_count"] > 1
+        and result["stats"]["nprobe"] < LIST_COUNT
+        and all(2 * (s["list_end"] - s["list_begin"]) <= LIST_COUNT for s in segments)
+    )
+
+
 def check_segment_claims(calls: list[Call], counts: Counter[str]) -> Iterator[Violation]:
     """Checks `partial`, `missing_segment_ids` and `routing`."""
     manifests = {
@@ -76,6 +88,8 @@ def check_segment_claims(calls: list[Call], counts: Counter[str]) -> Iterator[Vi
             segments = manifests.get(result["snapshot_version"])
             missing_ids = set(result["missing_segment_ids"])
             counts["partial results"] += result["partial"]
+            counts["filtered searches"] += "filter" in call.request
+            counts["searches with a seed round"] += has_seed_round(result, segments or [])
             if (
                 result["partial"] != bool(missing_ids)
                 or (result["partial"] and not call.request.get("allow_partial"))

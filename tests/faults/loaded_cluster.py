@@ -49,11 +49,12 @@ class LoadedCluster:
             if exception_type is None:
                 for node_index in self._list_remaining_indexes():
                     self.recorder.read_all_rows(node_index)
-        report = check_record(read_record([self._record_path]))
+        self.report = report = check_record(read_record([self._record_path]))
         print(f"{self._record_path}:\n{report}")
         if exception_type is None:
             assert not report.violations, str(report)
             assert report.counts["results compared across nodes"] > 0
+            assert report.counts["filtered searches"] > 0
             self._record_path.unlink()
 
     def get_description(self, collection: str = COLLECTION) -> dict:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 from history import History
-from record import ALL_LISTS, DIMENSION, GROUP_COUNT, GROUP_SIZE, ROW_COUNT, Call
+from record import ALL_LISTS, DIMENSION, GROUP_COUNT, GROUP_SIZE, ROW_COUNT, Call, compute_ranks
 from violation import Promise, Violation
 
 # Allows for another summation order in float64. A float32 error is 10^5 times larger.
@@ -119,7 +119,10 @@ class ReadChecker:
             differences = self._history.vectors[states] - np.array(query, np.float64)
             distances = np.einsum("srd,srd->sr", differences, differences)
             errors = np.abs(distances - returned_distances[self._history.groups[states]])
-            return errors <= DISTANCE_TOLERANCE * distances, distances < threshold
+            ranks = compute_ranks(self._history.write_ids[states])
+            is_match = ranks < request.get("filter", {}).get("lt", GROUP_SIZE)
+            is_equal = errors <= DISTANCE_TOLERANCE * distances
+            return is_equal & is_match, (distances < threshold) & is_match
 
         yield from self._check_rows(call, row_ids, compare_rows)
 

@@ -15,12 +15,18 @@ DIMENSION = 16
 # Row `id` belongs to group `id // GROUP_SIZE`. A write replaces or deletes whole groups, so a
 # read that returns rows of two writes in one group has seen half of a write.
 GROUP_SIZE = 16
-GROUP_COUNT = 320
+# The live rows fill three shards, and one search can still return all rows.
+GROUP_COUNT = 624
 ROW_COUNT = GROUP_SIZE * GROUP_COUNT
+LIST_COUNT = 32
 # An `nprobe` that the server clamps to the list count.
 ALL_LISTS = 10_000
 # Components are far from zero, so that float32 arithmetic gives visibly wrong distances.
 COMPONENT_OFFSET = 100.0
+
+# The attribute `rank` of each row of a write is a permutation of range(GROUP_SIZE) that depends on
+# the write, so a filter that saw the attributes of another write returns other rows.
+RANK_ATTRIBUTE = "rank"
 
 # Values of Call.status when there is no HTTP status.
 NOT_SENT = -1
@@ -94,6 +100,11 @@ def read_record(paths: Iterable[Path]) -> Record:
 
 def get_row_ids(groups: Iterable[int]) -> list[int]:
     return [group * GROUP_SIZE + offset for group in groups for offset in range(GROUP_SIZE)]
+
+
+def compute_ranks(write_ids: np.ndarray | int) -> np.ndarray:
+    """Returns the `rank` attributes that each write stores in a group, along a new last axis."""
+    return np.add.outer(write_ids, np.arange(GROUP_SIZE)) % GROUP_SIZE
 
 
 def generate_vectors(write_id: int, group: int) -> np.ndarray:

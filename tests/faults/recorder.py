@@ -7,6 +7,7 @@ one runs imports, compactions and trainings. Needs only NumPy.
 import argparse
 import base64
 import itertools
+import json
 import random
 import signal
 import struct
@@ -23,16 +24,24 @@ from record import (
     ALL_LISTS,
     DIMENSION,
     GROUP_COUNT,
+    LIST_COUNT,
     NO_RESPONSE,
+    RANK_ATTRIBUTE,
     ROW_COUNT,
     Call,
     RecordWriter,
+    compute_ranks,
     generate_vectors,
     get_row_ids,
 )
 from recording_client import RecordingClient
 
-COLLECTION_SETTINGS = {"dimension": DIMENSION, "segment_rows": 1000, "list_count": 32}
+COLLECTION_SETTINGS = {
+    "dimension": DIMENSION,
+    "segment_rows": 1000,
+    "list_count": LIST_COUNT,
+    "attributes": {RANK_ATTRIBUTE: "integer"},
+}
 SEARCH_TIMEOUT_MS = 500
 WRITE_INTERVAL_S = 0.08
 READ_INTERVAL_S = 0.03
@@ -42,6 +51,7 @@ JOB_INTERVAL_S = 0.5
 RETRY_INTERVAL_S = 0.05
 # All readers send the same search for this long, so that results of one snapshot can be compared.
 QUERY_LIFETIME_S = 0.2
+FILTER_PROBABILITY = 0.25
 SETUP_TIMEOUT_S = 60
 # An unacknowledged delete explains every later absence of its group. Deletes without a session,
 # which cannot be retried, are confined to these groups, so that all others are checked strictly.
@@ -49,6 +59,8 @@ SESSIONLESS_DELETE_GROUPS = range(GROUP_COUNT // 8)
 # More rows than one segment holds.
 IMPORT_GROUP_COUNT = 80
 IMPORT_PART_COUNT = 2
+# The first full compaction makes shards of one fingerprint, and the second meets two.
+JOB_CYCLE = ("full_compact", "compact", "import", "import_with_centroids", "full_compact", "train")
 
 
 def encode_vector(vector: np.ndarray) -> str:
@@ -57,6 +69,10 @@ def encode_vector(vector: np.ndarray) -> str:
 
 def concatenate_vectors(write_id: int, groups: list[int]) -> np.ndarray:
     return np.concatenate([generate_vectors(write_id, group) for group in groups])
+
+
+def list_attributes(write_id: int, groups: list[int]) -> list[dict]:
+    return len(groups) * [{RANK_ATTRIBUTE: rank} for rank in compute_ranks(write_id).tolist()]
 
 
 def encode_part(vectors: np.ndarray, row_ids: list[int]) -> bytes:
@@ -112,6 +128,7 @@ class Recorder:
     def read_all_rows(self, node_index: int) -> None:
         """Records a complete read through one node, unless it refuses for SETUP_TIMEOUT_S."""
         search = self._get_search() | {"k": ROW_COUNT, "precision": "exact", "nprobe": ALL_LISTS}
+        search.pop("filter", None)
         row_ids = get_row_ids(range(GROUP_COUNT))
         with self._create_client() as client:
             self._retry_until_success(lambda: client.send_request("search", node_index, search))
@@ -175,8 +192,9 @@ class Recorder:
         if operation == "delete":
             body = {"ids": get_row_ids(groups)}
         else:
-            rows = zip(get_row_ids(groups), concatenate_vectors(write_id, groups), strict=True)
-            body = {"rows": [{"id": i, "vector": encode_vector(vector)} for i, vector in rows]}
+            vectors = map(encode_vector, concatenate_vectors(write_id, groups))
+            rows = zip(get_row_ids(groups), vectors, list_attributes(write_id, groups), strict=True)
+            body = {"rows": [{"id": i, "vector": v, "attributes": a} for i, v, a in rows]}
         if operation == "invalid_upsert":
             body["rows"].append({"id": 0, "vector": [1.0]})
         elif session_id is not None:
@@ -226,6 +244,8 @@ class Recorder:
             } | generator.choice(
                 [{}, {"nprobe": 4}, *2 * [{"precision": "exact", "nprobe": ALL_LISTS}]]
             )
+            if generator.random() < FILTER_PROBABILITY:
+                search["filter"] = {"field": RANK_ATTRIBUTE, "lt": generator.choice([1, 8])}
             self._search = (time.monotonic() + QUERY_LIFETIME_S, search)
         return search
 
@@ -253,9 +273,7 @@ class Recorder:
             self._remember_call(client.send_request(operation, node_index, body))
 
     def _run_jobs(self, client: RecordingClient, generator: random.Random) -> None:
-        for job in itertools.cycle(
-            ["compact", "import", "import_with_centroids", "full_compact", "train"]
-        ):
+        for job in itertools.cycle(JOB_CYCLE):
             if self._is_stopped.wait(JOB_INTERVAL_S):
                 return
             if job.startswith("import"):
@@ -304,6 +322,7 @@ class Recorder:
         for index in range(IMPORT_PART_COUNT):
             part_groups = groups[index::IMPORT_PART_COUNT]
             part = encode_part(concatenate_vectors(write_id, part_groups), get_row_ids(part_groups))
+            part += json.dumps(list_attributes(write_id, part_groups)).encode()
             requests.append(("PUT", f"parts/{index}", part))
         commit = {"part_count": IMPORT_PART_COUNT}
         if has_centroids:

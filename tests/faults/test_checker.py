@@ -82,7 +82,10 @@ class RecordBuilder:
         return self.add_call("search", 200, request, response)
 
     def add_description(self, row_count: int, fingerprints: str = "aa") -> Call:
-        segments = [{"segment_id": str(i), "fingerprint": f} for i, f in enumerate(fingerprints)]
+        segments = [
+            {"segment_id": str(i), "fingerprint": fingerprint, "node_ids": ["n0", "n1"]}
+            for i, fingerprint in enumerate(fingerprints)
+        ]
         response = {"row_count": row_count, "segments": segments}
         return self.add_call(
             "describe", 200, {}, response | {"snapshot_version": str(self.version)}
@@ -233,6 +236,17 @@ def test_detects_different_approximate_results_of_one_snapshot(builder):
 def test_detects_wrong_hits(builder, edit_hits, promise):
     edit_hits(builder.add_search({0: 1, 1: 1}, k=100).response["hits"])
     assert builder.get_violated_promises() == {promise}
+
+
+@pytest.mark.parametrize(
+    ("offsets", "expected"),
+    [([15], set()), ([], {Promise.COMPLETENESS}), ([0], {Promise.VALUES})],
+)
+def test_checks_filtered_search(builder, offsets, expected):
+    """Write 1 gives rank 0 to the last row of each group."""
+    response = builder.add_search({0: 1, 1: 1}, filter={"field": "rank", "lt": 1}).response
+    response["hits"] = [h for h in response["hits"] if int(h["id"]) % GROUP_SIZE in offsets]
+    assert builder.get_violated_promises() == expected
 
 
 def test_detects_dropped_segment_in_full_top_k(builder):

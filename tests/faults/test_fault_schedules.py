@@ -7,6 +7,7 @@ import contextlib
 import os
 
 import pytest
+from checker import MIN_SEEDED_WORKER_COUNT
 from fault_schedule import FaultSchedule
 from loaded_cluster import LoadedCluster
 from partition_proxy import PROXY_HOST, PartitionProxy
@@ -66,3 +67,19 @@ def test_keeps_promises_under_faults(start_cluster, name):
         LoadedCluster(cluster) as loaded,
     ):
         FaultSchedule(loaded, SEED, proxy).run_faults(FAULT_KINDS[name], ROUND_COUNT)
+
+
+def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
+    cluster = start_cluster(node_count=MIN_SEEDED_WORKER_COUNT)
+    with LoadedCluster(cluster) as loaded:
+        kinds = ["pause node", "kill node", "wipe node", "pause non_replicas"]
+        FaultSchedule(loaded, SEED).run_faults(kinds, ROUND_COUNT)
+    assert loaded.report.counts["searches with a seed round"] > 0
+
+
+def test_rolling_restart_causes_no_long_outage(start_cluster):
+    with LoadedCluster(start_cluster()) as loaded:
+        for node_id in loaded.cluster.node_ids:
+            with loaded.record_fault("restart node"):
+                loaded.cluster.restart(node_id)
+            loaded.wait_for_recovery()

@@ -80,9 +80,15 @@ def test_rebuilds_segments_and_log_replica_of_lost_nodes(start_cluster):
             assert search_all_rows(cluster, node_id) == expected_hits
 
 
-def test_moves_no_data_after_short_pause_or_restart(start_cluster):
+@pytest.mark.parametrize("has_shards", [False, True])
+def test_moves_no_data_after_short_pause_or_restart(start_cluster, has_shards):
     cluster = start_cluster(node_count=5)
     create_static_collection(cluster)
+    if has_shards:
+        # After its shuffle the collection is static with the default background work too.
+        collection = cluster.get_collection(STATIC_COLLECTION)
+        collection.post("compact", full=True)
+        collection.client.call("PATCH", collection.path, {"auto_compaction": True})
     with LoadedCluster(cluster) as loaded:
         expected_placement = get_placement(loaded)
         node_id = min(expected_placement["log"])
@@ -115,6 +121,25 @@ def test_scrub_repairs_flipped_byte_that_no_query_reads(start_cluster):
             )
         print(f"restored {len(expected_contents)} files in {time.monotonic() - start:.1f} s")
         assert search_all_rows(cluster, "n0") == expected_hits
+
+
+@pytest.mark.parametrize("kept_fraction", [0, 0.5])
+def test_repairs_segment_files_truncated_under_a_running_node(start_cluster, kept_fraction):
+    cluster = start_cluster()
+    create_static_collection(cluster)
+    expected_hits = search_all_rows(cluster, "n0")
+    paths = cluster.get_data_directory("n0").glob("files/*/*.segment")
+    expected_contents = {path: path.read_bytes() for path in paths}
+    assert expected_contents
+    for path, contents in expected_contents.items():
+        os.truncate(path, int(kept_fraction * len(contents)))
+
+    def is_repaired() -> bool:
+        for node_id in cluster.node_ids:
+            assert search_all_rows(cluster, node_id) == expected_hits
+        return all(path.read_bytes() == data for path, data in expected_contents.items())
+
+    wait_until(is_repaired, "all files are restored")
 
 
 def test_ready_node_has_repaired_its_rows_before_another_disk_is_lost(start_cluster):
