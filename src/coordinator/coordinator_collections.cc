@@ -17,6 +17,9 @@ namespace {
 // Bounds the delay that the check for a deleted collection adds to a refusal.
 constexpr Duration kDeletionCheckTimeout = 200ms;
 
+// Bounds the delay that a failed log replica adds to a collection's creation.
+constexpr Duration kNewReplicaTimeout = 2s;
+
 absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
 }
@@ -66,7 +69,7 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
-  (co_await registry_.ResolveName(name, deadline)).IgnoreError();
+  const bool is_new = !(co_await registry_.ResolveName(name, deadline)).ok();
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry requested,
       PlanCollection(name, std::move(settings), *directory_.GetView()));
@@ -75,6 +78,15 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
       co_await directory_.CreateCollection(requested, deadline));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeCollection(name));
+  if (is_new) {
+    // A replica that has not yet joined a new log counts as a lost disk, so one
+    // real loss would stop the log. Two replicas suffice to serve the log.
+    SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                             co_await registry_.ResolveName(name, deadline));
+    (co_await collection->GetLog().WaitUntilReplicasRecover(
+         std::min(deadline, context_.loop.GetTime() + kNewReplicaTimeout)))
+        .IgnoreError();
+  }
 
   using google::protobuf::util::MessageDifferencer;
   const proto::CollectionSettings& expected = requested.initial_settings();

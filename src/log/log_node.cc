@@ -9,6 +9,9 @@
 namespace sivf::replication {
 namespace {
 
+// A reachable replica of a new log recovers within a few syncs.
+constexpr Duration kRecoveryPollInterval = 10ms;
+
 Configuration MakeInitialConfiguration(const std::vector<NodeId>& node_ids) {
   SIVF_CHECK(node_ids.size() == kLogReplicaCount);
   Configuration configuration;
@@ -62,6 +65,26 @@ Task<absl::Status> LogNode::WaitUntilApplied(LogIndex index,
   const auto retained = shared_from_this();
   feed_client_.RequestIndex(index);
   co_return co_await applier_.WaitUntilApplied(index, deadline);
+}
+
+Task<absl::Status> LogNode::WaitUntilReplicasRecover(MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  while (!context_.is_dropped && context_.GetTime() < deadline) {
+    const std::vector<NodeId> node_ids =
+        GetMembers(context_.replica.GetConfiguration());
+    const auto are_all_recovered = [&](const StatusMap& statuses) {
+      return statuses.size() == node_ids.size() &&
+             std::ranges::all_of(statuses, [](const auto& status) {
+               return status.second.is_recovered();
+             });
+    };
+    const StatusMap statuses = co_await context_.CollectStatuses(
+        node_ids, kGetStatus, proto::LogStatusRequest(), are_all_recovered,
+        deadline - context_.GetTime());
+    if (are_all_recovered(statuses)) co_return absl::OkStatus();
+    co_await SleepFor(context_.node.loop, kRecoveryPollInterval);
+  }
+  co_return context_.MakeWaitError("all replicas to recover");
 }
 
 Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,

@@ -34,6 +34,7 @@ class LogNode final : public ReplicatedLog,
   Result<LogIndex> GetReadIndex(MonotonicTime deadline) override;
   Task<absl::Status> WaitUntilApplied(LogIndex index,
                                       MonotonicTime deadline) override;
+  Task<absl::Status> WaitUntilReplicasRecover(MonotonicTime deadline) override;
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
                                     MonotonicTime deadline) override;
   Result<std::optional<LogIndex>> ForceRecovery(

@@ -90,6 +90,11 @@ class ReplicatedLog {
   virtual Task<absl::Status> WaitUntilApplied(LogIndex index,
                                               MonotonicTime deadline) = 0;
 
+  // Yields OK once every replica reports that it has recovered. Until then, the
+  // log cannot elect a leader after the loss of the current leader's disk.
+  virtual Task<absl::Status> WaitUntilReplicasRecover(
+      MonotonicTime deadline) = 0;
+
   // Replaces one replica. Yields OK once the new configuration is stable.
   virtual Task<absl::Status> ReplaceReplica(NodeId old_node_id,
                                             NodeId new_node_id,

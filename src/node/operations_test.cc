@@ -13,6 +13,30 @@ using testing::IsEmpty;
 
 constexpr const char* kName = MaintainedCollection::kName;
 
+TEST(CreationTest, SurvivesTheLossOfADiskAfterAReplicaJoinedLate) {
+  SetMinimumSeverity(Severity::kError);
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SimulatedNodes nodes(seed, 3);
+    ASSERT_TRUE(nodes.WaitUntilReady());
+    nodes.PauseNode(1);
+    EventLoop& loop = nodes.GetContext(0).loop;
+    loop.StartTimer(loop.GetTime() + 500ms, [&] { nodes.ResumeNode(1); });
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
+    RowBatch rows{2};
+    rows.AppendRow(7, std::vector{1.0F, 2.0F});
+    ASSERT_OK(nodes.UpsertRows(0, kName, rows));
+
+    nodes.CrashNode(0);
+    nodes.GetFileSystem(0).Wipe();
+    nodes.ResumeNode(1);
+    nodes.StartNode(0);
+
+    EXPECT_TRUE(nodes.WaitUntilReady()) << "seed=" << seed;
+  }
+}
+
 class OperationsTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kNodeCount = 5;
