@@ -231,7 +231,8 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     const size_t controller = collection.FindController().value();
     const size_t source = (controller + 2) % nodes.GetNodeCount();
     const size_t destination = collection.GetClientIndex();
-    const size_t file_count = ReadWorkerFiles(nodes, destination).size();
+    // These may include files of the compaction that await garbage collection.
+    const auto old_files = ReadWorkerFiles(nodes, destination);
     const LogIndex commit_index = collection.GetManifest().commit_index();
     nodes.GetNetwork().GetConditions().delay = {40ms, 60ms};
 
@@ -246,14 +247,17 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     was_committed = collection.GetManifest().commit_index() != commit_index;
     aborted_copy_count +=
         !was_committed &&
-        ReadWorkerFiles(nodes, destination).size() > file_count;
+        !std::ranges::includes(old_files, ReadWorkerFiles(nodes, destination));
     const MonotonicTime end_time = nodes.GetTime() + 20s;
     while (nodes.GetTime() < end_time) {
       ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
     }
     if (!was_committed) {
       EXPECT_EQ(collection.GetManifest().commit_index(), commit_index);
-      EXPECT_EQ(ReadWorkerFiles(nodes, destination).size(), file_count);
+      const FileAudit audit =
+          AuditFiles(nodes, destination, collection.GetManifest());
+      EXPECT_EQ(audit.missing_count, 0);
+      EXPECT_EQ(audit.unassigned_count, 0);
     }
   }
   EXPECT_GT(aborted_copy_count, 0);
