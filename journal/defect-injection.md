@@ -52,6 +52,9 @@ An independent review of that change found no hidden defect, but the change excl
 
 Seeds 0 to 999 pass with the restored faults.
 
+The later change of `NoSearchLacksASegmentWhoseSlowMoveIsAborted` was reviewed too. Its audit of the files against the
+manifest is stricter than the file count that it replaced.
+
 Message loss needed a model: a call whose request, response or server is lost now fails after the silence timeout of the
 TCP transport (3 s, or 10 s for bulk calls). Before, it waited for its deadline, which is at least a minute for a task.
 

@@ -78,6 +78,9 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
 | Five machines, one kind after another | Before the fixes | 90 | None |
 | Five machines, mixed | All three fixes for the last 33 | 123 | None |
 | Five machines, `sivf etcd` | With all three fixes | 7 | None |
+| One machine, seed 1, one round of each schedule | With filters and shards in the load | 40 | None |
+
+The run on separate machines has not been repeated with that load or the later code.
 
 ## Not covered
 
