@@ -64,7 +64,7 @@ ApiResponse MakeOverloadError(std::string_view resource, size_t limit) {
 // not close during a call, so other threads may refer to it until they reply.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(HttpSocket socket, HttpServerContext& context)
+  Connection(TcpSocket socket, HttpServerContext& context)
       : context_(context),
         is_admitted_(++context.connection_count <=
                      context.limits.max_connection_count),
@@ -79,8 +79,6 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Start() {
     asio::post(executor_, [this, self = shared_from_this()] {
-      ErrorCode ignored;
-      std::ignore = socket_.set_option(asio::ip::tcp::no_delay(true), ignored);
       ScheduleDeadlineCheck();
       if (is_admitted_) return BeginRequest();
       Refuse(MakeOverloadError("connections",
@@ -293,7 +291,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     SetInFlightBytes(0);
     if (keeps_alive_) return BeginRequest();
     ErrorCode ignored;
-    std::ignore = socket_.shutdown(HttpSocket::shutdown_send, ignored);
+    std::ignore = socket_.shutdown(TcpSocket::shutdown_send, ignored);
     buffer_.clear();
     DiscardInput();
   }
@@ -308,8 +306,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   HttpServerContext& context_;
   const bool is_admitted_;
-  const HttpSocket::executor_type executor_;
-  HttpSocket socket_;
+  const TcpSocket::executor_type executor_;
+  TcpSocket socket_;
 
   asio::steady_timer timer_;
   MonotonicTime deadline_ = MonotonicTime::max();
@@ -330,7 +328,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
-void ServeHttpConnection(HttpSocket socket, HttpServerContext& context) {
+void ServeHttpConnection(TcpSocket socket, HttpServerContext& context) {
   std::make_shared<Connection>(std::move(socket), context)->Start();
 }
 

@@ -3,18 +3,12 @@
 #pragma once
 
 #include <atomic>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
 
 #include "api/http_server.h"
 #include "base/executor.h"
+#include "rpc/tcp_socket.h"
 
 namespace sivf {
-
-// The concrete executor type avoids type erasure in every socket operation.
-using HttpSocket =
-    boost::asio::basic_stream_socket<boost::asio::ip::tcp,
-                                     boost::asio::io_context::executor_type>;
 
 // What all connections of a server share. Thread-safe.
 struct HttpServerContext {
@@ -31,6 +25,6 @@ struct HttpServerContext {
 // Answers the requests on `socket` in order, on the single thread that runs its
 // io_context, until the connection ends. Counts the connection in `context`
 // before it returns. `context` must outlive the io_context.
-void ServeHttpConnection(HttpSocket socket, HttpServerContext& context);
+void ServeHttpConnection(TcpSocket socket, HttpServerContext& context);
 
 }  // namespace sivf

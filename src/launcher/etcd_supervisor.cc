@@ -72,8 +72,9 @@ class EtcdSupervisor {
   absl::Status WaitForFreePorts() {
     absl::Status status;
     const auto are_free = [&] {
-      status = ListenTcp(loop_, GetListenAddress(0)).status();
-      status.Update(ListenTcp(loop_, GetListenAddress(1)).status());
+      status = ListenTcp(loop_.GetIoContext(), GetListenAddress(0)).status();
+      status.Update(
+          ListenTcp(loop_.GetIoContext(), GetListenAddress(1)).status());
       return status.ok();
     };
     PollUntil(are_free, loop_.GetTime() + kPortTimeout);

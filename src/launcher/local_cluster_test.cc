@@ -114,8 +114,8 @@ TEST_F(LocalClusterTest, InvalidFirstStartRecordsNothing) {
               IsError(StatusCode::kInvalidArgument, "65559"));
   EXPECT_THAT(Start({.only_node_id = "n0"}),
               IsError(StatusCode::kInvalidArgument, "--only"));
-  const auto occupied =
-      ListenTcp(loop_, {kLoopbackHost, static_cast<uint16_t>(port_ + 21)});
+  const auto occupied = ListenTcp(
+      loop_.GetIoContext(), {kLoopbackHost, static_cast<uint16_t>(port_ + 21)});
   EXPECT_THAT(Start({.port = port_}),
               IsError(StatusCode::kUnavailable, "n2: cannot listen"));
   EXPECT_THAT(StopLocalCluster(GetDirectory()),

@@ -148,7 +148,8 @@ absl::Status ProcessTable::CheckPortsAreFree(Kind kind, size_t index) const {
     SIVF_ASSIGN_OR_RETURN(const NetworkAddress address,
                           ParseNetworkAddress(GetAddress(index, offset)));
     SIVF_RETURN_IF_ERROR(
-        AddContext(ListenTcp(loop, address).status(), GetName(kind, index)));
+        AddContext(ListenTcp(loop.GetIoContext(), address).status(),
+                   GetName(kind, index)));
   }
   return absl::OkStatus();
 }

@@ -42,7 +42,7 @@ class LauncherTest : public testing::Test {
       // Below the ephemeral ports, which any connection may take.
       const auto port = static_cast<uint16_t>(10'000 + (random() % 200 * 50));
       table_->GetCluster().set_port(port + 1);
-      reservation_ = ListenTcp(loop_, {kLoopbackHost, port});
+      reservation_ = ListenTcp(loop_.GetIoContext(), {kLoopbackHost, port});
       is_free = reservation_.ok();
       for (size_t index = 0; is_free && index < 4; ++index) {
         is_free = table_->CheckPortsAreFree(kEtcd, index).ok() &&

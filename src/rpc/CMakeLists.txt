@@ -1,1 +1,1 @@
-sivf_add_module(rpc DEPENDS sivf_base sivf_proto Boost::headers)
+sivf_add_module(rpc DEPENDS sivf_base sivf_proto Boost::headers OpenSSL::SSL)

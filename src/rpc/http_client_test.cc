@@ -47,7 +47,8 @@ class HttpClientTest : public testing::Test {
   }
 
   AsioEventLoop server_loop_;
-  TcpAcceptor acceptor_ = *ListenTcp(server_loop_, {"127.0.0.1", 0});
+  TcpAcceptor acceptor_ =
+      *ListenTcp(server_loop_.GetIoContext(), {"127.0.0.1", 0});
   AsioEventLoop loop_;
   std::unique_ptr<HttpClient> client_ = *HttpClient::Create(
       loop_, absl::StrFormat("http://localhost:%d/",

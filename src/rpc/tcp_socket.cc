@@ -73,14 +73,14 @@ Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
                                          address.ToString(), error.message()));
 }
 
-absl::StatusOr<TcpAcceptor> ListenTcp(AsioEventLoop& loop,
+absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,
                                       const NetworkAddress& address) {
   try {
     const auto endpoints =
-        tcp::resolver(loop.GetIoContext())
+        tcp::resolver(io_context)
             .resolve(address.host, std::to_string(address.port),
                      tcp::resolver::passive | tcp::resolver::numeric_service);
-    return TcpAcceptor(loop.GetIoContext(), endpoints.begin()->endpoint());
+    return TcpAcceptor(io_context, endpoints.begin()->endpoint());
   } catch (const boost::system::system_error& error) {
     return absl::UnavailableError(absl::StrFormat(
         "cannot listen on %s: %s", address.ToString(), error.code().message()));

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
 #include "base/status.h"
@@ -11,8 +12,13 @@
 
 namespace sivf {
 
-using TcpSocket = boost::asio::ip::tcp::socket;
-using TcpAcceptor = boost::asio::ip::tcp::acceptor;
+// The concrete executor type avoids type erasure in every socket operation.
+using TcpSocket =
+    boost::asio::basic_stream_socket<boost::asio::ip::tcp,
+                                     boost::asio::io_context::executor_type>;
+using TcpAcceptor =
+    boost::asio::basic_socket_acceptor<boost::asio::ip::tcp,
+                                       TcpSocket::executor_type>;
 
 // Yields a connected socket with TCP_NODELAY, Unavailable, or DeadlineExceeded.
 // Resolves a host name without blocking the loop.
@@ -22,7 +28,7 @@ Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
 
 // Returns a listening socket with SO_REUSEADDR, or Unavailable. Port 0 selects
 // a free port. Blocks while it resolves a host name.
-absl::StatusOr<TcpAcceptor> ListenTcp(AsioEventLoop& loop,
+absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,
                                       const NetworkAddress& address);
 
 // Closes `socket`, which aborts its operations. Idempotent.

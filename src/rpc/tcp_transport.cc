@@ -355,7 +355,8 @@ absl::StatusOr<std::unique_ptr<TcpTransport>> TcpTransport::Listen(
     const TcpTransportOptions& options) {
   SIVF_ASSIGN_OR_RETURN(const NetworkAddress parsed,
                         ParseNetworkAddress(address));
-  SIVF_ASSIGN_OR_RETURN(TcpAcceptor acceptor, ListenTcp(loop, parsed));
+  SIVF_ASSIGN_OR_RETURN(TcpAcceptor acceptor,
+                        ListenTcp(loop.GetIoContext(), parsed));
   return std::make_unique<TcpTransportImpl>(std::make_shared<Listener>(
       loop, std::move(node_id), std::move(acceptor), options));
 }

@@ -174,7 +174,7 @@ TEST_F(TcpTransportTest, ReplacesTheConnectionToASilentPeer) {
   held_calls_[0].respond("slow");
   EXPECT_EQ(Await(slow), Response("slow"));
 
-  const TcpAcceptor silent = *ListenTcp(loop_, {"127.0.0.1", 0});
+  const TcpAcceptor silent = *ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0});
   SetServerPort(silent.local_endpoint().port());
   EXPECT_THAT(Await(StartCall(kEcho, "")),
               IsError(StatusCode::kUnavailable, "nothing for 200 ms"));
