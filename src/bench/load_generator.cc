@@ -58,7 +58,7 @@ struct LoadGenerator::ThreadState {
 };
 
 absl::StatusOr<LoadGenerator> LoadGenerator::Create(
-    const std::vector<std::string>& endpoints, Workload workload,
+    const ClusterEndpoints& endpoints, Workload workload,
     size_t search_thread_count, std::vector<pid_t> server_pids) {
   LoadGenerator generator(std::move(server_pids));
   for (size_t i = 0; i < 1 + search_thread_count; ++i) {

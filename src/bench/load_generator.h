@@ -11,6 +11,7 @@
 #include "bench/measurements.h"
 #include "bench/process_usage.h"
 #include "bench/workload.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -41,9 +42,10 @@ struct TrialResult {
 class LoadGenerator {
  public:
   // `server_pids` are the local processes whose usage is measured.
-  static absl::StatusOr<LoadGenerator> Create(
-      const std::vector<std::string>& endpoints, Workload workload,
-      size_t search_thread_count, std::vector<pid_t> server_pids);
+  static absl::StatusOr<LoadGenerator> Create(const ClusterEndpoints& endpoints,
+                                              Workload workload,
+                                              size_t search_thread_count,
+                                              std::vector<pid_t> server_pids);
 
   LoadGenerator(LoadGenerator&&) noexcept;
   ~LoadGenerator();

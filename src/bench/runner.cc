@@ -77,7 +77,7 @@ ImportSettings MakeImportSettings(const BenchmarkSettings& settings) {
 }
 
 // Only the first process of a shared load compacts.
-absl::Status LoadCollection(const std::vector<std::string>& endpoints,
+absl::Status LoadCollection(const ClusterEndpoints& endpoints,
                             const BenchmarkSettings& settings,
                             const Catalog& catalog,
                             const std::optional<ImportShare>& share) {
@@ -173,16 +173,15 @@ absl::Status AddExactComparisons(const BenchmarkSettings& settings,
 
 }  // namespace
 
-absl::StatusOr<std::string> StartSharedLoad(
-    const std::vector<std::string>& endpoints,
-    const BenchmarkSettings& settings) {
+absl::StatusOr<std::string> StartSharedLoad(const ClusterEndpoints& endpoints,
+                                            const BenchmarkSettings& settings) {
   const Catalog catalog(settings.dimension, settings.seed);
   return StartSharedImport(endpoints,
                            CatalogReader(catalog, settings.row_count),
                            MakeImportSettings(settings));
 }
 
-absl::Status LoadShare(const std::vector<std::string>& endpoints,
+absl::Status LoadShare(const ClusterEndpoints& endpoints,
                        const BenchmarkSettings& settings,
                        const std::string& job_id) {
   if (settings.process_index >= settings.process_count) {
@@ -196,8 +195,7 @@ absl::Status LoadShare(const std::vector<std::string>& endpoints,
 }
 
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
-    const std::vector<std::string>& endpoints,
-    const BenchmarkSettings& settings) {
+    const ClusterEndpoints& endpoints, const BenchmarkSettings& settings) {
   SIVF_RETURN_IF_ERROR(ValidateProcessSettings(settings));
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(auto http_clients, CreateHttpClients(loop, endpoints));

@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "bench/query_source.h"
 #include "bench/report.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -51,19 +52,17 @@ struct BenchmarkSettings {
 };
 
 // Creates the collection and returns the ID of an import job for LoadShare.
-absl::StatusOr<std::string> StartSharedLoad(
-    const std::vector<std::string>& endpoints,
-    const BenchmarkSettings& settings);
+absl::StatusOr<std::string> StartSharedLoad(const ClusterEndpoints& endpoints,
+                                            const BenchmarkSettings& settings);
 
 // Generates and uploads this process's share of the rows, and returns when
 // those of all processes are searchable. Process 0 then runs a full compaction.
-absl::Status LoadShare(const std::vector<std::string>& endpoints,
+absl::Status LoadShare(const ClusterEndpoints& endpoints,
                        const BenchmarkSettings& settings,
                        const std::string& job_id);
 
 // Returns one result per mix, also if answers were wrong. Blocks.
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
-    const std::vector<std::string>& endpoints,
-    const BenchmarkSettings& settings);
+    const ClusterEndpoints& endpoints, const BenchmarkSettings& settings);
 
 }  // namespace sivf

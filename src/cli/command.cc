@@ -1,12 +1,64 @@
 #include "cli/command.h"
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "api/json_decoder.h"
 
 namespace sivf {
+namespace {
+
+constexpr const char* kApiKeyVariable = "SIVF_API_KEY";
+
+// Returns the key in `path` or, if that is empty, in the environment.
+absl::StatusOr<std::string> ReadApiKey(const std::string& path) {
+  std::string key;
+  if (!path.empty()) {
+    SIVF_ASSIGN_OR_RETURN(key, ReadWholeFile(GetPosixFileSystem(), path));
+  } else if (const char* value = std::getenv(kApiKeyVariable)) {
+    key = value;
+  }
+  absl::StripAsciiWhitespace(&key);
+  if (std::ranges::all_of(key, absl::ascii_isgraph)) return key;
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s is invalid, expected one API key of printable ASCII characters",
+      path.empty() ? kApiKeyVariable : path));
+}
+
+template <typename T>
+T GetValidOptionValue(absl::StatusOr<T> value) {
+  if (value.ok()) return *std::move(value);
+  throw CLI::ValidationError(std::string(GetMessage(value.status())));
+}
+
+// No option takes the key itself, because all users can read a command line.
+void AddCredentialOptions(CLI::App& command, ClientCredentials& credentials) {
+  command
+      .add_option_function<std::string>(
+          "--api-key-file",
+          [&credentials](const std::string& path) {
+            credentials.api_key = GetValidOptionValue(ReadApiKey(path));
+          },
+          absl::StrFormat("File with the API key (default: the key in $%s)",
+                          kApiKeyVariable))
+      ->type_name("FILE")
+      ->force_callback();
+  command
+      .add_option_function<std::string>(
+          "--ca-file",
+          [&credentials](const std::string& path) {
+            credentials.tls =
+                GetValidOptionValue(TlsContext::CreateForClient({.ca = path}));
+          },
+          "Certificate authorities to trust (default: the system's)")
+      ->type_name("FILE")
+      ->envname("SIVF_CA_FILE");
+}
+
+}  // namespace
 
 void SetCommandAction(CLI::App& command, std::function<absl::Status()> action) {
   command.callback([action = std::move(action)] {
@@ -19,13 +71,14 @@ void SetCommandAction(CLI::App& command, std::function<absl::Status()> action) {
 
 void AddClientOptions(CLI::App& command, ClientOptions& options) {
   command
-      .add_option("--endpoint", options.endpoints,
-                  "URL of a node, as http://HOST:PORT; repeat for several")
+      .add_option("--endpoint", options.endpoints.urls,
+                  "URL of a node, as http[s]://HOST:PORT; repeat for several")
       ->type_name("URL")
       ->envname("SIVF_ENDPOINT")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->required();
+  AddCredentialOptions(command, options.endpoints.credentials);
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
 }
 

@@ -8,9 +8,9 @@
 #include <functional>
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "base/status.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -20,12 +20,12 @@ void SetCommandAction(CLI::App& command, std::function<absl::Status()> action);
 
 // The options of every subcommand that calls a cluster.
 struct ClientOptions {
-  std::vector<std::string> endpoints;
+  ClusterEndpoints endpoints;
   bool prints_json = false;
 };
 
-// Adds --endpoint (required, repeatable) and --json. `options` must outlive the
-// parsing of the command line.
+// Adds --endpoint (required, repeatable), --json and the options for
+// credentials. `options` must outlive the parsing of the command line.
 void AddClientOptions(CLI::App& command, ClientOptions& options);
 
 // Adds an option whose value is a decimal integer in [`min`, `max`]. CLI11's

@@ -29,7 +29,7 @@ constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
-    AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
   std::unique_ptr<ClusterClient> client(new ClusterClient(loop));
   SIVF_ASSIGN_OR_RETURN(client->clients_, CreateHttpClients(loop, endpoints));
   return client;
@@ -97,8 +97,7 @@ Task<absl::Status> ClusterClient::WaitForJob(
 }
 
 absl::StatusOr<boost::json::value> CallCluster(
-    const std::vector<std::string>& endpoints, HttpRequest request,
-    Duration timeout) {
+    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const auto client,
                         ClusterClient::Create(loop, endpoints));
@@ -112,14 +111,14 @@ absl::StatusOr<boost::json::value> CallCluster(
 }
 
 absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(
-    AsioEventLoop& loop, const std::vector<std::string>& urls) {
-  if (urls.empty()) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+  if (endpoints.urls.empty()) {
     return absl::InvalidArgumentError("expected at least one endpoint");
   }
   std::vector<std::unique_ptr<HttpClient>> clients;
-  for (const std::string& url : urls) {
+  for (const std::string& url : endpoints.urls) {
     SIVF_ASSIGN_OR_RETURN(clients.emplace_back(),
-                          HttpClient::Create(loop, url));
+                          HttpClient::Create(loop, url, endpoints.credentials));
   }
   return clients;
 }

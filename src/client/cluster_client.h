@@ -25,9 +25,9 @@ struct CallOptions {
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.
 class ClusterClient {
  public:
-  // Requires at least one endpoint of the form "http://host:port".
+  // Requires at least one endpoint of the form "http[s]://host:port".
   static absl::StatusOr<std::unique_ptr<ClusterClient>> Create(
-      AsioEventLoop& loop, const std::vector<std::string>& endpoints);
+      AsioEventLoop& loop, const ClusterEndpoints& endpoints);
 
   // Yields the body of a 2xx response. Converts an error response to the status
   // with its code and message. Until `deadline`, repeats `request`, which must
@@ -61,13 +61,12 @@ class ClusterClient {
 // Blocks for one ClusterClient::Call, after one of `endpoints` has proved to be
 // reachable within seconds.
 absl::StatusOr<boost::json::value> CallCluster(
-    const std::vector<std::string>& endpoints, HttpRequest request,
-    Duration timeout);
+    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout);
 
 // Returns one client per URL. Returns InvalidArgument if there is no URL, or if
-// one does not have the form "http://host:port".
+// one does not have the form "http[s]://host:port".
 absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(
-    AsioEventLoop& loop, const std::vector<std::string>& urls);
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints);
 
 // Returns the body of a 2xx `response`, or else its error.
 absl::StatusOr<std::string> ExtractBody(absl::StatusOr<HttpResponse> response);

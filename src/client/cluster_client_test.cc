@@ -23,7 +23,7 @@ class ClusterClientTest : public testing::Test {
   MockNode second_;
   AsioEventLoop loop_;
   const std::unique_ptr<ClusterClient> client_ = *ClusterClient::Create(
-      loop_, {first_.GetEndpoint(), second_.GetEndpoint()});
+      loop_, {.urls = {first_.GetEndpoint(), second_.GetEndpoint()}});
 };
 
 TEST_F(ClusterClientTest, MovesToTheNextEndpointAndStaysThere) {
@@ -79,8 +79,9 @@ TEST_F(ClusterClientTest, StatusReportsAWaitingNodeAndAnUnavailableCollection) {
   EXPECT_CALL(first_.GetService(), DescribeCollection("c"))
       .WillRepeatedly(Yield(absl::UnavailableError("no leader")));
 
-  ASSERT_OK_AND_ASSIGN(const auto status, loop_.RunTask(FetchClusterStatus(
-                                              loop_, {first_.GetEndpoint()})));
+  ASSERT_OK_AND_ASSIGN(const auto status,
+                       loop_.RunTask(FetchClusterStatus(
+                           loop_, {.urls = {first_.GetEndpoint()}})));
   const boost::json::array& nodes = GetArrayField(status, "nodes");
   EXPECT_TRUE(GetBoolField(nodes.at(0), "ready"));
   EXPECT_EQ(GetStringField(nodes.at(1), "waiting_reason"),

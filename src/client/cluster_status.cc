@@ -14,30 +14,35 @@ namespace json = boost::json;
 
 constexpr Duration kRequestTimeout = 2s;
 
-Task<absl::StatusOr<std::string>> FetchBody(AsioEventLoop& loop,
-                                            std::string endpoint,
-                                            std::string target) {
+Task<absl::StatusOr<std::string>> FetchBody(
+    AsioEventLoop& loop, const ClientCredentials& credentials,
+    std::string endpoint, std::string target) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto client,
-                           HttpClient::Create(loop, endpoint));
+                           HttpClient::Create(loop, endpoint, credentials));
   absl::StatusOr<HttpResponse> response =
       co_await client->Send({"GET", target}, loop.GetTime() + kRequestTimeout);
   SIVF_CO_RETURN_IF_ERROR(AddContext(response.status(), "unreachable"));
   co_return ExtractBody(std::move(response));
 }
 
-Task<absl::Status> AddReadiness(AsioEventLoop& loop, json::value& node) {
+Task<absl::Status> AddReadiness(AsioEventLoop& loop,
+                                const ClientCredentials& credentials,
+                                json::value& node) {
   const absl::Status status =
-      (co_await FetchBody(loop, GetStringField(node, "endpoint"), "/readyz"))
+      (co_await FetchBody(loop, credentials, GetStringField(node, "endpoint"),
+                          "/readyz"))
           .status();
   node.get_object()["ready"] = status.ok();
   node.get_object()["waiting_reason"] = GetMessage(status);
   co_return status;
 }
 
-Task<absl::Status> AddOwnView(AsioEventLoop& loop, json::value& node) {
+Task<absl::Status> AddOwnView(AsioEventLoop& loop,
+                              const ClientCredentials& credentials,
+                              json::value& node) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string body,
-      co_await FetchBody(loop, GetStringField(node, "endpoint"),
+      co_await FetchBody(loop, credentials, GetStringField(node, "endpoint"),
                          "/v1/cluster"));
   SIVF_CO_ASSIGN_OR_RETURN(const json::value view, ParseResponseBody(body));
   json::array warnings;
@@ -84,19 +89,20 @@ std::vector<json::value*> SelectObjects(json::value& cluster,
 }  // namespace
 
 Task<absl::StatusOr<json::value>> FetchClusterStatus(
-    AsioEventLoop& loop, std::vector<std::string> endpoints) {
+    AsioEventLoop& loop, ClusterEndpoints endpoints) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto client,
                            ClusterClient::Create(loop, endpoints));
   const MonotonicTime deadline =
-      loop.GetTime() + (kRequestTimeout * static_cast<int>(endpoints.size()));
+      loop.GetTime() +
+      (kRequestTimeout * static_cast<int>(endpoints.urls.size()));
   SIVF_CO_ASSIGN_OR_RETURN(
       json::value cluster,
       co_await client->Call({"GET", "/v1/cluster"}, deadline,
                             {.attempt_timeout = kRequestTimeout}));
   std::vector<Task<absl::Status>> tasks;
   for (json::value* node : SelectObjects(cluster, "nodes")) {
-    tasks.push_back(AddReadiness(loop, *node));
-    tasks.push_back(AddOwnView(loop, *node));
+    tasks.push_back(AddReadiness(loop, endpoints.credentials, *node));
+    tasks.push_back(AddOwnView(loop, endpoints.credentials, *node));
   }
   for (json::value* collection : SelectObjects(cluster, "collections")) {
     tasks.push_back(AddDescription(loop, *client, *collection));

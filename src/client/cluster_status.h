@@ -1,11 +1,10 @@
 #pragma once
 
 #include <boost/json/value.hpp>
-#include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -20,6 +19,6 @@ class AsioEventLoop;
 // Fails only if none of `endpoints` describes the cluster. An unreachable node
 // or unavailable collection delays the result by a few seconds at most.
 Task<absl::StatusOr<boost::json::value>> FetchClusterStatus(
-    AsioEventLoop& loop, std::vector<std::string> endpoints);
+    AsioEventLoop& loop, ClusterEndpoints endpoints);
 
 }  // namespace sivf

@@ -73,7 +73,7 @@ class Importer {
         read_pool_("import",
                    std::min(GetAvailableCoreCount(), kMaxConcurrentParts)) {}
 
-  absl::Status Run(const std::vector<std::string>& endpoints,
+  absl::Status Run(const ClusterEndpoints& endpoints,
                    Task<absl::Status> (Importer::*procedure)()) {
     SIVF_ASSIGN_OR_RETURN(collection_path_,
                           MakeCollectionPath(settings_.collection_name));
@@ -355,9 +355,9 @@ class Importer {
 };
 
 // Yields the final state of the job.
-Task<absl::StatusOr<std::string>> CancelJob(
-    AsioEventLoop& loop, const std::vector<std::string>& endpoints,
-    const std::string& job_path) {
+Task<absl::StatusOr<std::string>> CancelJob(AsioEventLoop& loop,
+                                            const ClusterEndpoints& endpoints,
+                                            const std::string& job_path) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto client,
                            ClusterClient::Create(loop, endpoints));
   const MonotonicTime deadline = loop.GetTime() + kCancelTimeout;
@@ -372,21 +372,21 @@ Task<absl::StatusOr<std::string>> CancelJob(
 
 }  // namespace
 
-absl::StatusOr<std::string> StartSharedImport(
-    const std::vector<std::string>& endpoints, const RowReader& rows,
-    const ImportSettings& settings) {
+absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,
+                                              const RowReader& rows,
+                                              const ImportSettings& settings) {
   Importer importer(rows, settings);
   SIVF_RETURN_IF_ERROR(importer.Run(endpoints, &Importer::StartJob));
   return importer.GetJobId();
 }
 
-absl::Status CompactImportedRows(const std::vector<std::string>& endpoints,
+absl::Status CompactImportedRows(const ClusterEndpoints& endpoints,
                                  const RowReader& rows,
                                  const ImportSettings& settings) {
   return Importer(rows, settings).Run(endpoints, &Importer::Compact);
 }
 
-absl::Status ImportRows(const std::vector<std::string>& endpoints,
+absl::Status ImportRows(const ClusterEndpoints& endpoints,
                         const RowReader& rows, const ImportSettings& settings) {
   auto importer = std::make_unique<Importer>(rows, settings);
   absl::Status status = importer->Run(endpoints, &Importer::Import);

@@ -12,6 +12,7 @@
 #include "base/status.h"
 #include "client/row_reader.h"
 #include "kernels/distance.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -61,18 +62,18 @@ struct ImportSettings {
 // Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
 // error it cancels the job, so that nothing is published, or else says so in
 // the message.
-absl::Status ImportRows(const std::vector<std::string>& endpoints,
+absl::Status ImportRows(const ClusterEndpoints& endpoints,
                         const RowReader& rows, const ImportSettings& settings);
 
 // Creates the collection if it is absent, and returns the ID of a job for which
 // ImportRows then runs with each share. The first part must arrive in 2
 // minutes.
-absl::StatusOr<std::string> StartSharedImport(
-    const std::vector<std::string>& endpoints, const RowReader& rows,
-    const ImportSettings& settings);
+absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,
+                                              const RowReader& rows,
+                                              const ImportSettings& settings);
 
 // Runs a full compaction, which moves imported rows into the serving layout.
-absl::Status CompactImportedRows(const std::vector<std::string>& endpoints,
+absl::Status CompactImportedRows(const ClusterEndpoints& endpoints,
                                  const RowReader& rows,
                                  const ImportSettings& settings);
 

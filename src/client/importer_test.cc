@@ -75,7 +75,7 @@ class ImporterTest : public testing::Test {
   }
 
   absl::Status Import() {
-    return ImportRows({node_.GetEndpoint()}, rows_, settings_);
+    return ImportRows({.urls = {node_.GetEndpoint()}}, rows_, settings_);
   }
 
   MockNode node_;
@@ -118,8 +118,9 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
   EXPECT_CALL(service_, AddImportPart(Field(&ImportPart::has_centroids, true)))
       .WillOnce(Yield(absl::OkStatus()));
 
-  ASSERT_OK(ImportRows({node_.GetEndpoint(), other_node.GetEndpoint()}, rows_,
-                       settings_));
+  ASSERT_OK(
+      ImportRows({.urls = {node_.GetEndpoint(), other_node.GetEndpoint()}},
+                 rows_, settings_));
   const std::scoped_lock lock(mutex);
   ASSERT_EQ(parts.size(), 4);
   for (const auto& [index, part] : parts) {

@@ -65,16 +65,16 @@ struct EtcdGateway::HedgedCall {
 };
 
 absl::StatusOr<EtcdGateway> EtcdGateway::Create(
-    AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
-  if (endpoints.empty()) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+  if (endpoints.urls.empty()) {
     return absl::InvalidArgumentError("expected at least one etcd endpoint");
   }
   EtcdGateway gateway(loop);
-  for (const std::string& endpoint : endpoints) {
+  for (const std::string& url : endpoints.urls) {
     SIVF_ASSIGN_OR_RETURN(gateway.members_.emplace_back(),
-                          HttpClient::Create(loop, endpoint));
+                          HttpClient::Create(loop, url, endpoints.credentials));
   }
-  gateway.preferred_index_ = loop.GenerateRandomBits() % endpoints.size();
+  gateway.preferred_index_ = loop.GenerateRandomBits() % endpoints.urls.size();
   return gateway;
 }
 

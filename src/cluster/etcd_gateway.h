@@ -26,9 +26,9 @@ class EtcdGateway {
   };
 
   // Returns InvalidArgument unless there is at least one endpoint and each has
-  // the form "http://host:port".
-  static absl::StatusOr<EtcdGateway> Create(
-      AsioEventLoop& loop, const std::vector<std::string>& endpoints);
+  // the form "http[s]://host:port".
+  static absl::StatusOr<EtcdGateway> Create(AsioEventLoop& loop,
+                                            const ClusterEndpoints& endpoints);
 
   // Posts `request` to `target`, such as "/v3/kv/range". Sends a copy to the
   // next member when one fails or is slow, so the request must tolerate

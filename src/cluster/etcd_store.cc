@@ -163,7 +163,7 @@ class EtcdStore final : public KeyValueStore {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
-    AsioEventLoop& loop, const std::vector<std::string>& endpoints) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
                         EtcdGateway::Create(loop, endpoints));
   return std::make_unique<EtcdStore>(std::move(gateway));

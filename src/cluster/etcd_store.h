@@ -1,20 +1,19 @@
 #pragma once
 
 #include <memory>
-#include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "cluster/key_value_store.h"
 #include "rpc/asio_event_loop.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
 // Returns the store of the etcd cluster (3.4 or later) whose members have the
 // client URLs `endpoints`, or InvalidArgument unless each has the form
-// "http://host:port". A failed or paused member delays one call by at most
+// "http[s]://host:port". A failed or paused member delays one call by at most
 // 250 ms. Connects on first use.
 absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
-    AsioEventLoop& loop, const std::vector<std::string>& endpoints);
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints);
 
 }  // namespace sivf

@@ -34,7 +34,7 @@ absl::StatusOr<json::value> CallMembers(const EtcdMembers& members,
   }
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
-                        EtcdGateway::Create(loop, endpoints));
+                        EtcdGateway::Create(loop, {endpoints}));
   SIVF_ASSIGN_OR_RETURN(
       EtcdGateway::Response response,
       loop.RunTask(gateway.Call(std::move(target), request,

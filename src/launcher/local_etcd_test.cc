@@ -29,7 +29,8 @@ class LocalEtcdTest : public EtcdTest {
   void ExpectAllMembersRunWithKey(const std::string& key) {
     for (const proto::LocalProcess& member : table_->GetCluster().etcd()) {
       EXPECT_TRUE(IsRunning(member));
-      ASSERT_OK_AND_ASSIGN(store_, CreateEtcdStore(loop_, {member.endpoint()}));
+      ASSERT_OK_AND_ASSIGN(
+          store_, CreateEtcdStore(loop_, {.urls = {member.endpoint()}}));
       EXPECT_EQ(ReadValue(key), "present") << member.endpoint();
     }
   }

@@ -68,7 +68,7 @@ class EtcdTest : public LauncherTest {
     for (const proto::LocalProcess& member : table_->GetCluster().etcd()) {
       endpoints.push_back(member.endpoint());
     }
-    ASSERT_OK_AND_ASSIGN(store_, CreateEtcdStore(loop_, endpoints));
+    ASSERT_OK_AND_ASSIGN(store_, CreateEtcdStore(loop_, {endpoints}));
   }
 
   absl::Status StartEtcd(Duration timeout = 60s,

@@ -46,7 +46,7 @@ class EmptyStateMachine final : public StateMachine {
 struct BenchmarkNode {
   BenchmarkNode(NodeId id, const std::string& endpoint, const Path& directory)
       : transport(TcpTransport::Listen(loop, id, "127.0.0.1:0").value()),
-        store(CreateEtcdStore(loop, {endpoint}).value()),
+        store(CreateEtcdStore(loop, {.urls = {endpoint}}).value()),
         context{id,         directory / id, loop,
                 *transport, *store,         GetPosixFileSystem(),
                 pool,       pool,           pool} {}

@@ -112,7 +112,7 @@ absl::Status RunServer(ServerOptions options) {
       const std::unique_ptr<Transport> transport,
       TcpTransport::Listen(loop, node_id, options.rpc_address));
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
-                        CreateEtcdStore(loop, options.etcd_endpoints));
+                        CreateEtcdStore(loop, {options.etcd_endpoints}));
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);

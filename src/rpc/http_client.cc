@@ -1,16 +1,13 @@
 #include "rpc/http_client.h"
 
-#include <sys/socket.h>
-
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
-#include <cerrno>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
-#include "rpc/tcp_socket.h"
+#include "rpc/byte_stream.h"
 
 namespace sivf {
 namespace {
@@ -26,48 +23,53 @@ constexpr size_t kReadBufferBytes = size_t{32} << 10;
 constexpr Duration kMaxIdleDuration = 10s;
 constexpr unsigned kHttpVersion = 11;
 
+// The header values that all requests of a client share.
+struct CommonHeaders {
+  std::string host;
+  std::string authorization;  // Omitted if empty.
+};
+
 // Sends one request at a time. Completion handlers keep it alive.
 class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
  public:
-  HttpConnection(AsioEventLoop& loop, TcpSocket socket)
-      : loop_(loop), socket_(std::move(socket)), result_(loop) {
+  HttpConnection(AsioEventLoop& loop, ByteStream stream)
+      : loop_(loop), stream_(std::move(stream)), result_(loop) {
     buffer_.reserve(kReadBufferBytes);
   }
 
-  Task<absl::StatusOr<HttpResponse>> Send(const std::string& host,
+  Task<absl::StatusOr<HttpResponse>> Send(const CommonHeaders& headers,
                                           HttpRequest request,
                                           MonotonicTime deadline) {
-    StartRequest(host, std::move(request));
+    StartRequest(headers, std::move(request));
     const absl::Status status = co_await result_.WaitUntil(
         deadline, absl::DeadlineExceededError("no response by the deadline"));
     if (!status.ok() || !parser_->is_done() || !parser_->keep_alive()) {
-      CloseSocket(socket_);
+      stream_.Close();
     }
-    if (!status.ok()) co_return AddContext(status, host);
+    if (!status.ok()) co_return AddContext(status, headers.host);
     idle_time_ = loop_.GetTime();
     request_ = {};
     co_return HttpResponse{static_cast<int>(parser_->get().result_int()),
                            std::move(parser_->get().body())};
   }
 
-  bool IsOpen() const { return socket_.is_open(); }
+  bool IsOpen() const { return stream_.IsOpen(); }
 
   // Returns false if the server has closed the connection, or may do so soon.
   bool IsReusable() {
-    char byte = 0;
     return loop_.GetTime() - idle_time_ < kMaxIdleDuration &&
-           buffer_.size() == 0 &&
-           recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) <
-               0 &&
-           errno == EAGAIN;
+           buffer_.size() == 0 && !stream_.HasUnreadInput();
   }
 
  private:
-  void StartRequest(const std::string& host, HttpRequest request) {
+  void StartRequest(const CommonHeaders& headers, HttpRequest request) {
     request_.version(kHttpVersion);
     request_.method_string(request.method);
     request_.target(request.target);
-    request_.set(http::field::host, host);
+    request_.set(http::field::host, headers.host);
+    if (!headers.authorization.empty()) {
+      request_.set(http::field::authorization, headers.authorization);
+    }
     request_.set(http::field::content_type, request.content_type);
     request_.body() = std::move(request.body);
     request_.prepare_payload();
@@ -79,7 +81,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     result_ = Promise<absl::Status>(loop_);
     // Reads after a failed write too: a server that refuses a request may
     // respond and close the connection before it has read the body.
-    http::async_write(socket_, request_,
+    http::async_write(stream_, request_,
                       [self = shared_from_this()](error_code, size_t) {
                         self->ReadResponse();
                       });
@@ -87,7 +89,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   void ReadResponse() {
     http::async_read_some(
-        socket_, buffer_, *parser_,
+        stream_, buffer_, *parser_,
         [self = shared_from_this()](error_code error, size_t) {
           self->HandleRead(error);
         });
@@ -108,7 +110,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
   AsioEventLoop& loop_;
-  TcpSocket socket_;
+  ByteStream stream_;
   boost::beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
@@ -129,8 +131,8 @@ struct ConnectionPool {
   }
 
   AsioEventLoop& loop;
-  NetworkAddress address;
-  std::string host_header;
+  ParsedEndpoint endpoint;
+  CommonHeaders headers;
   std::vector<std::shared_ptr<HttpConnection>> idle_connections;
 };
 
@@ -140,13 +142,14 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
   std::shared_ptr<HttpConnection> connection = pool->TakeIdleConnection();
   if (connection == nullptr) {
     SIVF_CO_ASSIGN_OR_RETURN(
-        TcpSocket socket,
-        co_await ConnectTcp(pool->loop, pool->address, deadline));
+        ByteStream stream,
+        co_await ConnectStream(pool->loop, pool->endpoint.address,
+                               pool->endpoint.tls, "http/1.1", deadline));
     connection =
-        std::make_shared<HttpConnection>(pool->loop, std::move(socket));
+        std::make_shared<HttpConnection>(pool->loop, std::move(stream));
   }
-  absl::StatusOr<HttpResponse> response = co_await connection->Send(
-      pool->host_header, std::move(request), deadline);
+  absl::StatusOr<HttpResponse> response =
+      co_await connection->Send(pool->headers, std::move(request), deadline);
   if (connection->IsOpen()) {
     pool->idle_connections.push_back(std::move(connection));
   } else if (absl::IsUnavailable(response.status())) {
@@ -158,9 +161,8 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
 
 class PooledHttpClient final : public HttpClient {
  public:
-  PooledHttpClient(AsioEventLoop& loop, const NetworkAddress& address)
-      : pool_(std::make_shared<ConnectionPool>(
-            ConnectionPool{loop, address, address.ToString()})) {}
+  explicit PooledHttpClient(ConnectionPool pool)
+      : pool_(std::make_shared<ConnectionPool>(std::move(pool))) {}
 
   Task<absl::StatusOr<HttpResponse>> Send(HttpRequest request,
                                           MonotonicTime deadline) override {
@@ -174,18 +176,16 @@ class PooledHttpClient final : public HttpClient {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(
-    AsioEventLoop& loop, const std::string& endpoint) {
-  constexpr std::string_view kScheme = "http://";
-  if (endpoint.starts_with(kScheme)) {
-    std::string_view authority = endpoint;
-    authority.remove_prefix(kScheme.size());
-    if (authority.ends_with('/')) authority.remove_suffix(1);
-    if (const auto address = ParseNetworkAddress(authority); address.ok()) {
-      return std::make_unique<PooledHttpClient>(loop, *address);
-    }
+    AsioEventLoop& loop, const std::string& endpoint,
+    const ClientCredentials& credentials) {
+  SIVF_ASSIGN_OR_RETURN(const ParsedEndpoint parsed,
+                        ParseEndpoint(endpoint, credentials));
+  CommonHeaders headers{.host = parsed.address.ToString()};
+  if (!credentials.api_key.empty()) {
+    headers.authorization = "Bearer " + credentials.api_key;
   }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "endpoint \"%s\" is invalid, expected http://host:port", endpoint));
+  return std::make_unique<PooledHttpClient>(
+      ConnectionPool{loop, parsed, std::move(headers)});
 }
 
 }  // namespace sivf

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/types.h"
+#include "rpc/endpoint.h"
 
 namespace sivf {
 
@@ -32,15 +33,17 @@ struct HttpResponse {
 // grows with the number of concurrent requests. Use it on its loop's thread.
 class HttpClient {
  public:
-  // Returns InvalidArgument unless `endpoint` has the form "http://host:port".
+  // Fails like ParseEndpoint.
   static absl::StatusOr<std::unique_ptr<HttpClient>> Create(
-      AsioEventLoop& loop, const std::string& endpoint);
+      AsioEventLoop& loop, const std::string& endpoint,
+      const ClientCredentials& credentials = {});
 
   virtual ~HttpClient() = default;
 
   // Yields the response, whatever its status code, Unavailable if the
-  // connection fails, or DeadlineExceeded. Never sends the request twice.
-  // The task may outlive the client.
+  // connection fails, Unauthenticated if the server's certificate is invalid,
+  // or DeadlineExceeded. Never sends the request twice. The task may outlive
+  // the client.
   virtual Task<absl::StatusOr<HttpResponse>> Send(HttpRequest request,
                                                   MonotonicTime deadline) = 0;
 };
