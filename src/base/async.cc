@@ -31,6 +31,21 @@ Task<> SleepFor(EventLoop& loop, Duration duration) {
   co_await Promise<bool>(loop).WaitUntil(loop.GetTime() + duration, false);
 }
 
+void TaskGroup::Start(Task<absl::Status> task) {
+  Spawn(loop_, std::move(task),
+        [promise = statuses_.emplace_back(loop_)](absl::Status status) {
+          promise.Resolve(std::move(status));
+        });
+}
+
+Task<absl::Status> TaskGroup::Join() {
+  absl::Status first_error;
+  for (const Promise<absl::Status>& status : statuses_) {
+    first_error.Update(co_await status);
+  }
+  co_return first_error;
+}
+
 Task<absl::Status> RunConcurrently(
     EventLoop& loop, size_t count, size_t max_concurrency,
     std::function<Task<absl::Status>(size_t)> make_task) {

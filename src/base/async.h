@@ -130,6 +130,23 @@ Task<std::vector<T>> WaitForAll(EventLoop& loop, std::vector<Task<T>> tasks) {
   co_return results;
 }
 
+// Tasks that run concurrently and may start at different times.
+class TaskGroup {
+ public:
+  explicit TaskGroup(EventLoop& loop) : loop_(loop) {}
+
+  // Runs `task` up to its first suspension.
+  void Start(Task<absl::Status> task);
+
+  // Yields once all tasks have ended, with the error of the first started one
+  // that failed. Call it once.
+  Task<absl::Status> Join();
+
+ private:
+  EventLoop& loop_;
+  std::list<Promise<absl::Status>> statuses_;
+};
+
 // Awaits `make_task(i)` for each i in [0, `count`), at most `max_concurrency`
 // at a time. Starts none after an error, and yields the first error once all
 // started tasks have finished.

@@ -25,6 +25,16 @@ void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
   }
 }
 
+// Drops the superseded responses, and names the targets without a response.
+void UpdateOutcome(const SegmentFanout& fanout, SegmentReadOutcome& outcome) {
+  for (size_t i = 0; i < outcome.requests.size(); ++i) {
+    if (fanout.GetAttempts()[i].state != SegmentFanout::State::kAccepted) {
+      outcome.requests[i].response.reset();
+    }
+  }
+  outcome.missing_targets = fanout.GetMissingTargets();
+}
+
 }  // namespace
 
 // Outlives the read, since superseded attempts still reply.
@@ -54,8 +64,8 @@ absl::Status MakeMissingSegmentsError(
       missing_segment_ids);
 }
 
-std::vector<SegmentId> GetSegmentIds(
-    const std::vector<const proto::SegmentInfo*>& segments) {
+std::vector<SegmentId> GetSegmentIds(const ReadTargets& targets) {
+  const std::vector<const proto::SegmentInfo*> segments = GetSegments(targets);
   std::vector<SegmentId> ids(segments.size());
   std::ranges::transform(segments, ids.begin(),
                          &proto::SegmentInfo::segment_id);
@@ -64,14 +74,20 @@ std::vector<SegmentId> GetSegmentIds(
 
 Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
-    SetOperation set_operation) {
+    SetOperation set_operation, StragglerHandler stragglers) {
   const MonotonicTime start_time = loop_.GetTime();
   SegmentFanout fanout(std::move(targets), tracker_, start_time, deadline);
   const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
+  MonotonicTime straggler_time = MonotonicTime::max();
 
   while (!fanout.IsComplete() && loop_.GetTime() < deadline) {
+    if (loop_.GetTime() >= straggler_time) {
+      straggler_time = MonotonicTime::max();
+      UpdateOutcome(fanout, outcome);
+      stragglers.handle_partial_outcome(outcome);
+    }
     const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
     for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
       proto::ReadSegmentsRequest request;
@@ -89,7 +105,8 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
                                   attempts[i].parent_index.has_value()});
     }
 
-    co_await inbox->reply_arrived.WaitUntil(std::min(next_time, deadline));
+    co_await inbox->reply_arrived.WaitUntil(
+        std::min({next_time, straggler_time, deadline}));
     const MonotonicTime now = loop_.GetTime();
     for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
       absl::StatusOr<proto::ReadSegmentsResponse> response =
@@ -98,6 +115,12 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       fanout.HandleOutcome(index, response.ok(), now);
       if (response.ok()) {
         outcome.requests[index].response = *std::move(response);
+        if (stragglers.handle_partial_outcome && fanout.IsNearlyComplete()) {
+          straggler_time =
+              std::min(straggler_time,
+                       now + std::chrono::duration_cast<Duration>(
+                                 stragglers.delay_factor * (now - start_time)));
+        }
         continue;
       }
       outcome.last_error =
@@ -114,12 +137,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     }
   }
 
-  for (size_t i = 0; i < outcome.requests.size(); ++i) {
-    if (attempts[i].state != SegmentFanout::State::kAccepted) {
-      outcome.requests[i].response.reset();
-    }
-  }
-  outcome.missing_segments = fanout.GetMissingSegments();
+  UpdateOutcome(fanout, outcome);
   co_return outcome;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -34,7 +35,7 @@ struct SegmentReadOutcome {
   };
 
   std::vector<Request> requests;
-  std::vector<const proto::SegmentInfo*> missing_segments;
+  ReadTargets missing_targets;
   absl::Status last_error;
 };
 
@@ -49,8 +50,8 @@ absl::Status MakeMissingSegmentsError(
     const std::vector<SegmentId>& missing_segment_ids,
     const absl::Status& last_error);
 
-std::vector<SegmentId> GetSegmentIds(
-    const std::vector<const proto::SegmentInfo*>& segments);
+// Returns the IDs of the segments of `targets`, ascending.
+std::vector<SegmentId> GetSegmentIds(const ReadTargets& targets);
 
 // Reads segments from their holders, with hedging and failover. Use it on the
 // event loop.
@@ -60,6 +61,15 @@ class FanoutDriver {
   // the order of SegmentReadOutcome::requests.
   using SetOperation =
       absl::FunctionRef<void(const ReadTargets&, proto::ReadSegmentsRequest&)>;
+
+  // Lets a caller use the responses so far while a few workers lag behind.
+  struct StragglerHandler {
+    // Once a read is nearly complete, the others get this fraction of its
+    // duration so far to answer too.
+    double delay_factor;
+    // Called after that delay, and likewise after each later response.
+    std::function<void(const SegmentReadOutcome&)> handle_partial_outcome;
+  };
 
   FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)
       : loop_(context.loop), transport_(context.transport), metrics_(metrics) {}
@@ -75,7 +85,7 @@ class FanoutDriver {
   // if the collection was deleted.
   Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
       const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
-      SetOperation set_operation);
+      SetOperation set_operation, StragglerHandler stragglers = {});
 
  private:
   struct Inbox;

@@ -1,14 +1,13 @@
 #include "coordinator/fresh_search.h"
 
-#include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
-#include "base/bytes.h"
 #include "coordinator/fresh_read.h"
-#include "coordinator/query_chunks.h"
+#include "coordinator/segment_search.h"
+#include "coordinator/snapshot_search.h"
 #include "log/replicated_log.h"
 
 namespace sivf {
@@ -34,82 +33,135 @@ bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
              early.index / kForcedRecoveryIndexGap;
 }
 
-// Turns matches at `early_index` into those at `snapshot`; they then point into
-// `storage`. Returns false if too few candidates remain to tell.
-bool AdvanceMatches(LogIndex early_index, const Snapshot& snapshot, size_t k,
-                    SegmentMatches& matches, std::vector<Candidate>& storage) {
-  storage = MergeCandidates(matches, k + kSpareCandidateCount).TakeSorted();
-  const size_t removed_count =
-      std::erase_if(storage, [&](const Candidate& candidate) {
-        return snapshot.changes.HasChanged(candidate.id, early_index);
-      });
-  matches.candidate_arrays = {ViewAsBytes(storage)};
-  return removed_count == 0 || storage.size() >= k ||
-         !matches.result.missing_segment_ids.empty();
+// Returns the results of one request, or its first refusal.
+SearchBatch::Results TakeResults(std::vector<QueryOutcome>& outcomes) {
+  std::vector<SearchResult> results;
+  results.reserve(outcomes.size());
+  for (QueryOutcome& outcome : outcomes) {
+    SIVF_ASSIGN_OR_RETURN(results.emplace_back(), std::move(outcome));
+  }
+  return results;
 }
 
-// Yields nothing if the search must be repeated on a fresh snapshot.
-Task<std::optional<SearchOutcomes>> SearchEarly(const SearchContext& context,
-                                                Collection& collection,
-                                                MatrixView queries,
-                                                const SearchOptions& options,
-                                                MonotonicTime deadline,
-                                                MonotonicTime tail_deadline) {
-  const Snapshot& early = collection.GetRecentSnapshot(kEarlySnapshotAge);
-  const ReadScope scope{collection.GetId(), early,
-                        context.fanout.GetLayout(early), deadline};
-  const Promise<absl::StatusOr<Snapshot>> pinned(context.loop);
-  Spawn(context.loop, PinFreshSnapshot(context.fanout, collection, deadline),
-        [pinned](absl::StatusOr<Snapshot> snapshot) {
-          pinned.Resolve(std::move(snapshot));
+// One attempt at the requests of a batch. All its results have the same
+// snapshot.
+class BatchAttempt {
+ public:
+  BatchAttempt(const SearchContext& context, Collection& collection,
+               SearchBatch& batch)
+      : context_(context),
+        collection_(collection),
+        batch_(batch),
+        snapshot_pinned_(context.loop) {}
+
+  // Removes the requests to which it has responded from the batch.
+  Task<absl::Status> Run(bool is_early) {
+    Spawn(
+        context_.loop,
+        PinFreshSnapshot(context_.fanout, collection_, batch_.segment_deadline),
+        [this](absl::StatusOr<Snapshot> snapshot) {
+          fresh_snapshot_ = std::move(snapshot);
+          snapshot_pinned_.NotifyAll();
         });
-  absl::StatusOr<std::vector<SegmentMatches>> matches =
-      co_await SearchSegments(context, scope, queries, options);
-  const absl::StatusOr<Snapshot> fresh = co_await pinned;
-  if (!fresh.ok()) co_return fresh.status();
-  if (!CanRowsOnlyDisappear(scope.snapshot, *fresh) ||
-      absl::IsOutOfRange(matches.status())) {
-    co_return std::nullopt;
+    if (!is_early) SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    const Snapshot& snapshot =
+        is_early ? collection_.GetRecentSnapshot(kEarlySnapshotAge)
+                 : GetFreshSnapshot();
+    const ReadScope scope{collection_.GetId(), snapshot,
+                          context_.fanout.GetLayout(snapshot),
+                          batch_.segment_deadline};
+    const absl::Status status = co_await SearchSegments(
+        context_, scope, StartQueries(), batch_.options,
+        [&](ActiveQueries queries) {
+          return CompleteQueries(scope.snapshot, std::move(queries));
+        });
+    std::erase_if(batch_.requests, [](const SearchBatch::Request& request) {
+      return request.respond == nullptr;
+    });
+    SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    // An error of the replaced segments says nothing about the current ones.
+    co_return CanRowsOnlyDisappear(scope.snapshot, GetFreshSnapshot())
+        ? status
+        : absl::OkStatus();
   }
-  if (!matches.ok()) co_return matches.status();
 
-  std::vector<std::vector<Candidate>> storage(matches->size());
-  if (fresh->changes.CountChanges(scope.snapshot.index) > 0) {
-    std::vector<uint8_t> is_advanced(matches->size());
-    co_await RunQueryChunks(context.loop, context.executor, matches->size(),
-                            tail_deadline, [&](size_t begin, size_t count) {
-                              for (size_t i = begin; i < begin + count; ++i) {
-                                is_advanced[i] = AdvanceMatches(
-                                    scope.snapshot.index, *fresh, options.k,
-                                    (*matches)[i], storage[i]);
-                              }
-                            });
-    if (std::ranges::count(is_advanced, 0) > 0) co_return std::nullopt;
+ private:
+  struct PartialResponse {
+    std::vector<QueryOutcome> outcomes;
+    size_t missing_count = 0;
+  };
+
+  ActiveQueries StartQueries() {
+    const size_t dimension =
+        collection_.GetLatestSnapshot().manifest->settings().dimension();
+    ActiveQueries queries;
+    queries.reserve(batch_.requests.size());
+    for (const SearchBatch::Request& request : batch_.requests) {
+      const MatrixView vectors{request.query_values, dimension};
+      AppendQueries(responses_.size(), vectors, queries);
+      responses_.push_back({std::vector<QueryOutcome>(vectors.GetRowCount()),
+                            vectors.GetRowCount()});
+      RespondIfComplete(responses_.size() - 1);
+    }
+    return queries;
   }
-  for (SegmentMatches& query_matches : *matches) {
-    query_matches.result.snapshot_version = fresh->index;
+
+  Task<absl::Status> WaitForFreshSnapshot() {
+    if (!fresh_snapshot_.has_value()) {
+      co_await snapshot_pinned_.WaitUntil(MonotonicTime::max());
+    }
+    co_return fresh_snapshot_->status();
   }
-  co_return co_await CompleteSearch(context, fresh->tail, queries, options,
-                                    *std::move(matches), tail_deadline);
-}
+
+  // Requires that WaitForFreshSnapshot succeeded.
+  const Snapshot& GetFreshSnapshot() const { return **fresh_snapshot_; }
+
+  Task<absl::Status> CompleteQueries(const Snapshot& searched_snapshot,
+                                     ActiveQueries queries) {
+    SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    if (!CanRowsOnlyDisappear(searched_snapshot, GetFreshSnapshot())) {
+      co_return absl::OkStatus();
+    }
+    co_return co_await CompleteSearch(
+        context_, GetFreshSnapshot(), std::move(queries), batch_.options,
+        batch_.tail_deadline,
+        [this](const ActiveQuery& query, QueryOutcome outcome) {
+          PartialResponse& response = responses_[query.request_index];
+          response.outcomes[query.query_index] = std::move(outcome);
+          --response.missing_count;
+          RespondIfComplete(query.request_index);
+        });
+  }
+
+  void RespondIfComplete(size_t request_index) {
+    PartialResponse& response = responses_[request_index];
+    if (response.missing_count > 0) return;
+    std::exchange(batch_.requests[request_index].respond,
+                  nullptr)(TakeResults(response.outcomes));
+  }
+
+  const SearchContext& context_;
+  Collection& collection_;
+  SearchBatch& batch_;
+  std::vector<PartialResponse> responses_;  // Per request.
+  std::optional<absl::StatusOr<Snapshot>> fresh_snapshot_;
+  Notifier snapshot_pinned_;
+};
 
 }  // namespace
 
-Task<SearchOutcomes> SearchFreshSnapshot(const SearchContext& context,
-                                         Collection& collection,
-                                         MatrixView queries,
-                                         const SearchOptions& options,
-                                         MonotonicTime deadline,
-                                         MonotonicTime tail_deadline) {
-  if (CanSearchEarly(collection, options)) {
-    std::optional<SearchOutcomes> outcomes = co_await SearchEarly(
-        context, collection, queries, options, deadline, tail_deadline);
-    if (outcomes.has_value()) co_return *std::move(outcomes);
+Task<> SearchFreshSnapshot(const SearchContext& context, Collection& collection,
+                           SearchBatch batch) {
+  bool is_early = CanSearchEarly(collection, batch.options);
+  absl::Status status;
+  while (!batch.requests.empty() &&
+         (status.ok() || absl::IsOutOfRange(status))) {
+    BatchAttempt attempt(context, collection, batch);
+    status = co_await attempt.Run(std::exchange(is_early, false));
   }
-  co_return co_await ReadFreshSnapshot(
-      context.fanout, collection, deadline, [&](const ReadScope& scope) {
-        return SearchSnapshot(context, scope, queries, options, tail_deadline);
-      });
+  for (const SearchBatch::Request& request : batch.requests) {
+    request.respond(status);
+  }
 }
 
 }  // namespace sivf

@@ -1,24 +1,40 @@
 #pragma once
 
+#include <functional>
+#include <vector>
+
+#include "base/status.h"
 #include "base/task.h"
-#include "coordinator/snapshot_search.h"
+#include "coordinator/search_context.h"
+#include "coordinator/service.h"
 #include "metadata/collection.h"
 
 namespace sivf {
 
-// Yields what SearchSnapshot yields on a snapshot that includes every write
-// acknowledged before this call. Waits for the log and the segments until
-// `deadline`, and scans the tail until `tail_deadline`.
+// Requests that are searched together.
+struct SearchBatch {
+  using Results = absl::StatusOr<std::vector<SearchResult>>;
+
+  struct Request {
+    std::vector<float> query_values;
+    std::function<void(Results)> respond;
+  };
+
+  std::vector<Request> requests;
+  SearchOptions options;
+  MonotonicTime segment_deadline;  // Also for the log.
+  MonotonicTime tail_deadline;
+};
+
+// Responds once to each request, as soon as its own queries are complete, with
+// what SearchSnapshot yields on one snapshot that includes every write
+// acknowledged before this call.
 //
 // While it obtains that snapshot, it searches the segments at a slightly older
 // one, which the workers have surely applied. Between two snapshots with the
 // same segments, segment rows can only disappear, so removing the rows that
 // changed gives the same matches. See journal/early-search.md.
-Task<SearchOutcomes> SearchFreshSnapshot(const SearchContext& context,
-                                         Collection& collection,
-                                         MatrixView queries,
-                                         const SearchOptions& options,
-                                         MonotonicTime deadline,
-                                         MonotonicTime tail_deadline);
+Task<> SearchFreshSnapshot(const SearchContext& context, Collection& collection,
+                           SearchBatch batch);
 
 }  // namespace sivf

@@ -151,9 +151,8 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
   // Concurrently, because workers retain a replaced snapshot only for seconds.
   std::vector<Task<SearchOutcomes>> searches;
   for (const SearchOptions* options : {&measured, &exact}) {
-    searches.push_back(SearchSnapshot(context, scope,
-                                      {queries.values, queries.dimension},
-                                      *options, scope.deadline));
+    searches.push_back(SearchSnapshot(
+        context, scope, {queries.values, queries.dimension}, *options));
   }
   const auto outcomes = co_await WaitForAll(node.loop, std::move(searches));
   for (const auto& outcome : outcomes) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cluster/cluster_directory.h"
-#include "coordinator/segment_search.h"
+#include "coordinator/search_context.h"
 #include "coordinator/service.h"
 
 namespace sivf {

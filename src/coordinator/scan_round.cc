@@ -2,10 +2,11 @@
 
 #include <algorithm>
 #include <chrono>
-#include <memory>
+#include <cstring>
 #include <numeric>
 #include <utility>
 
+#include "base/async.h"
 #include "base/bytes.h"
 
 namespace sivf {
@@ -18,19 +19,21 @@ constexpr Picoseconds kQuantizedComponentTime{12};
 constexpr Picoseconds kExactComponentTime{200};
 
 // Returns the number of rows that the round reads from each group.
-std::vector<double> EstimateGroupRowCounts(const SegmentLayout& layout,
-                                           const ScanRound& round) {
+std::vector<double> EstimateGroupRowCounts(const ScanRound& round,
+                                           const ActiveQueries& queries) {
+  const SegmentLayout& layout = *round.scope.layout;
   std::vector<double> row_counts(layout.GetGroups().size());
   if (round.fingerprint.empty()) {
-    const double probed_fraction = static_cast<double>(round.queries.size()) *
-                                   round.probe_count / layout.GetMaxListCount();
+    const double probed_fraction = static_cast<double>(queries.size()) *
+                                   queries.front().result.stats.probe_count /
+                                   layout.GetMaxListCount();
     for (size_t i = 0; i < row_counts.size(); ++i) {
       row_counts[i] = probed_fraction * layout.GetGroups()[i].row_count;
     }
     return row_counts;
   }
   std::vector<uint32_t> probe_counts(layout.GetIntervalCount());
-  for (const RoundQuery& query : round.queries) {
+  for (const ActiveQuery& query : queries) {
     for (const ProbedList& list : query.lists) {
       ++probe_counts[list.interval_index];
     }
@@ -45,11 +48,13 @@ std::vector<double> EstimateGroupRowCounts(const SegmentLayout& layout,
 }
 
 // Omits the groups that are known to hold none of the probed lists.
-ReadTargets SelectTargets(const SegmentLayout& layout, const ScanRound& round) {
+ReadTargets SelectTargets(const ScanRound& round,
+                          const ActiveQueries& queries) {
+  const SegmentLayout& layout = *round.scope.layout;
   const Picoseconds row_time =
       (round.options.is_exact ? kExactComponentTime : kQuantizedComponentTime) *
       layout.GetManifest()->settings().dimension();
-  const std::vector<double> row_counts = EstimateGroupRowCounts(layout, round);
+  const std::vector<double> row_counts = EstimateGroupRowCounts(round, queries);
   ReadTargets targets;
   for (size_t i = 0; i < row_counts.size(); ++i) {
     if (row_counts[i] == 0) continue;
@@ -60,136 +65,228 @@ ReadTargets SelectTargets(const SegmentLayout& layout, const ScanRound& round) {
   return targets;
 }
 
-// Returns the queries that it added to `scan`.
-std::vector<const RoundQuery*> FillScan(const SegmentLayout& layout,
-                                        const ScanRound& round,
-                                        const ReadTargets& targets,
-                                        proto::ScanQueries& scan) {
-  scan.set_k(round.options.k);
-  scan.set_is_exact(round.options.is_exact);
-  scan.set_probe_count(round.probe_count);
-  scan.set_disable_memoization(round.options.force_per_segment_routing);
-  scan.set_fingerprint(round.fingerprint);
-  scan.set_includes_attributes(round.options.includes_attributes);
-  if (!round.options.compiled_filter.empty()) {
-    scan.set_filter(round.options.compiled_filter);
-  }
-
+// Returns for each interval whether one of `targets` may have rows in it.
+std::vector<uint8_t> MarkIntervals(const SegmentLayout& layout,
+                                   const ReadTargets& targets) {
   std::vector<uint8_t> is_interval_held(layout.GetIntervalCount());
   for (const ReadTarget& target : targets) {
     for (const uint32_t interval : target.group->interval_indexes) {
       is_interval_held[interval] = 1;
     }
   }
-  std::vector<const RoundQuery*> added;
-  std::vector<ListId> list_ids;
-  for (const RoundQuery& query : round.queries) {
-    if (!round.fingerprint.empty()) {
-      const size_t previous_count = list_ids.size();
-      for (const ProbedList& list : query.lists) {
-        if (is_interval_held[list.interval_index] != 0) {
-          list_ids.push_back(list.list_id);
-        }
-      }
-      if (list_ids.size() == previous_count) continue;
-      scan.add_list_counts(list_ids.size() - previous_count);
-    }
-    scan.add_max_keys(query.max_key);
-    added.push_back(&query);
+  return is_interval_held;
+}
+
+bool IsWellFormed(const proto::ScanResults& results, size_t query_count) {
+  const auto& counts = results.candidate_counts();
+  return std::cmp_equal(counts.size(), query_count) &&
+         results.scanned_row_counts_size() == counts.size() &&
+         std::accumulate(counts.begin(), counts.end(), size_t{0}) *
+                 sizeof(Candidate) ==
+             results.candidates().size();
+}
+
+// Adds the results of the request's query number `position`, whose candidates
+// begin at `first_candidate`.
+void RecordResults(const proto::ScanResults& results, int position,
+                   size_t first_candidate, ActiveQuery& query) {
+  SegmentMatches& matches = query.matches;
+  matches.probed_row_count += results.scanned_row_counts(position);
+  query.result.stats.scanned_row_count += results.scanned_row_counts(position);
+  query.result.stats.routing_count += results.routing_count();
+  const size_t count = results.candidate_counts(position);
+  if (count == 0) return;
+  matches.candidates.resize(matches.candidates.size() + count);
+  const auto candidates = std::span(matches.candidates).last(count);
+  std::memcpy(candidates.data(),
+              &results.candidates()[first_candidate * sizeof(Candidate)],
+              candidates.size_bytes());
+  if (results.attribute_records().empty()) return;
+  for (size_t index = first_candidate;
+       const Candidate& candidate : candidates) {
+    matches.attribute_records.emplace_back(
+        candidate.id, GetAttributeRecord(results.attribute_records(), index++));
   }
+}
+
+// Maps the queries of one round to its requests, and the responses back.
+class RoundQueries {
+ public:
+  RoundQueries(const ScanRound& round, ActiveQueries queries)
+      : round_(round),
+        probe_count_(queries.front().result.stats.probe_count),
+        queries_(std::move(queries)),
+        is_taken_(queries_.size()) {
+    max_keys_.reserve(queries_.size());
+    for (ActiveQuery& query : queries_) {
+      max_keys_.push_back(query.matches.KeepLowest(round.options.k));
+    }
+  }
+
+  // Call it in the order of SegmentReadOutcome::requests.
+  void FillRequest(const ReadTargets& targets, proto::ScanQueries& scan);
+
+  // Removes and returns the queries that lack no segment in `outcome`, and with
+  // `is_final` all others too.
+  absl::StatusOr<ActiveQueries> TakeQueries(const SegmentReadOutcome& outcome,
+                                            bool is_final);
+
+ private:
+  bool IsRoutingShared() const { return !round_.fingerprint.empty(); }
+  void RecordMissingSegments(const SegmentReadOutcome& outcome,
+                             ActiveQuery& query) const;
+
+  const ScanRound& round_;
+  const uint32_t probe_count_;
+  ActiveQueries queries_;
+  // Per query.
+  std::vector<double> max_keys_;
+  std::vector<uint8_t> is_taken_;
+  // Per request, indexes into `queries_`.
+  std::vector<std::vector<uint32_t>> request_queries_;
+};
+
+void RoundQueries::FillRequest(const ReadTargets& targets,
+                               proto::ScanQueries& scan) {
+  const SearchOptions& options = round_.options;
+  scan.set_k(options.k);
+  scan.set_is_exact(options.is_exact);
+  scan.set_probe_count(probe_count_);
+  scan.set_disable_memoization(options.force_per_segment_routing);
+  scan.set_fingerprint(round_.fingerprint);
+  scan.set_includes_attributes(options.includes_attributes);
+  if (!options.compiled_filter.empty())
+    scan.set_filter(options.compiled_filter);
+
+  const std::vector<uint8_t> is_interval_held =
+      MarkIntervals(*round_.scope.layout, targets);
+  std::vector<uint32_t>& indexes = request_queries_.emplace_back();
+  indexes.reserve(queries_.size());
+  std::vector<ListId> list_ids;
+  size_t list_count = 0;
+  for (uint32_t index = 0; index < queries_.size(); ++index) {
+    // A retry concerns only segments that were missing at every TakeQueries.
+    if (is_taken_[index] != 0) continue;
+    if (IsRoutingShared()) {
+      const std::vector<ProbedList>& lists = queries_[index].lists;
+      const size_t begin = list_count;
+      list_ids.resize(std::max(list_ids.size(), begin + lists.size()));
+      // Branch-free, since the outcome is unpredictable.
+      for (const ProbedList& list : lists) {
+        list_ids[list_count] = list.list_id;
+        list_count += is_interval_held[list.interval_index];
+      }
+      if (list_count == begin) continue;
+      scan.add_list_counts(list_count - begin);
+    }
+    scan.add_max_keys(max_keys_[index]);
+    indexes.push_back(index);
+  }
+  list_ids.resize(list_count);
   *scan.mutable_list_ids() = ViewAsBytes(list_ids);
   std::string& vectors = *scan.mutable_vectors();
-  vectors.reserve(added.size() * round.queries.front().vector.size_bytes());
-  for (const RoundQuery* query : added) vectors += ViewAsBytes(query->vector);
-  return added;
+  for (const uint32_t index : indexes) {
+    const std::string_view bytes = ViewAsBytes(queries_[index].vector);
+    vectors.reserve(indexes.size() * bytes.size());
+    vectors += bytes;
+  }
 }
 
-// Requires well-formed results.
-void RecordAttributes(const proto::ScanResults& results,
-                      const std::vector<const RoundQuery*>& queries) {
-  const auto candidates = CopyFromBytes<Candidate>(results.candidates());
-  for (size_t i = 0, index = 0; i < queries.size(); ++i) {
-    const size_t end = index + results.candidate_counts(static_cast<int>(i));
-    for (; index < end; ++index) {
-      queries[i]->matches->attribute_records.emplace_back(
-          candidates[index].id,
-          GetAttributeRecord(results.attribute_records(), index));
+absl::StatusOr<ActiveQueries> RoundQueries::TakeQueries(
+    const SegmentReadOutcome& outcome, bool is_final) {
+  const std::vector<uint8_t> is_interval_missing =
+      MarkIntervals(*round_.scope.layout, outcome.missing_targets);
+  const auto is_missing = [&](const ProbedList& list) {
+    return is_interval_missing[list.interval_index] != 0;
+  };
+  ActiveQueries taken;
+  taken.reserve(std::ranges::count(is_taken_, 0));
+  std::vector<ActiveQuery*> taken_by_index(queries_.size());
+  for (size_t index = 0; index < queries_.size(); ++index) {
+    if (is_taken_[index] != 0) continue;
+    ActiveQuery& query = queries_[index];
+    if (!outcome.missing_targets.empty() &&
+        (!IsRoutingShared() || std::ranges::any_of(query.lists, is_missing))) {
+      if (!is_final) continue;
+      RecordMissingSegments(outcome, query);
+    }
+    is_taken_[index] = 1;
+    taken_by_index[index] = &taken.emplace_back(std::move(query));
+  }
+
+  for (size_t i = 0; i < outcome.requests.size(); ++i) {
+    const SegmentReadOutcome::Request& request = outcome.requests[i];
+    const proto::ScanResults* results =
+        request.response.has_value() ? &request.response->scan() : nullptr;
+    if (results != nullptr &&
+        !IsWellFormed(*results, request_queries_[i].size())) {
+      return absl::UnavailableError("a worker's scan results are malformed");
+    }
+    size_t first_candidate = 0;
+    for (int position = 0; const uint32_t index : request_queries_[i]) {
+      ActiveQuery* query = taken_by_index[index];
+      if (query != nullptr && !request.is_retry &&
+          std::ranges::count(query->asked_node_ids, request.node_id) == 0) {
+        query->asked_node_ids.push_back(request.node_id);
+      }
+      if (results == nullptr) continue;
+      if (query != nullptr) {
+        RecordResults(*results, position, first_candidate, *query);
+      }
+      first_candidate += results->candidate_counts(position++);
     }
   }
+  return taken;
 }
 
-absl::Status RecordResults(const proto::ScanResults& results,
-                           const std::vector<const RoundQuery*>& queries) {
-  const auto& counts = results.candidate_counts();
-  std::string_view candidates = results.candidates();
-  if (std::cmp_not_equal(counts.size(), queries.size()) ||
-      results.scanned_row_counts_size() != counts.size() ||
-      std::accumulate(counts.begin(), counts.end(), size_t{0}) *
-              sizeof(Candidate) !=
-          candidates.size()) {
-    return absl::UnavailableError("a worker's scan results are malformed");
-  }
-  for (int i = 0; i < counts.size(); ++i) {
-    SegmentMatches& matches = *queries[i]->matches;
-    const size_t byte_count = counts[i] * sizeof(Candidate);
-    if (byte_count > 0) {
-      matches.candidate_arrays.push_back(candidates.substr(0, byte_count));
-    }
-    candidates.remove_prefix(byte_count);
-    matches.result.stats.routing_count += results.routing_count();
-    matches.result.stats.scanned_row_count += results.scanned_row_counts(i);
-    matches.probed_row_count += results.scanned_row_counts(i);
-  }
-  if (!results.attribute_records().empty()) RecordAttributes(results, queries);
-  return absl::OkStatus();
-}
-
-void RecordMissingSegments(const SegmentReadOutcome& outcome,
-                           const ScanRound& round, const RoundQuery& query) {
-  for (const proto::SegmentInfo* segment : outcome.missing_segments) {
-    if (round.fingerprint.empty() ||
+void RoundQueries::RecordMissingSegments(const SegmentReadOutcome& outcome,
+                                         ActiveQuery& query) const {
+  query.matches.last_error = outcome.last_error;
+  for (const proto::SegmentInfo* segment :
+       GetSegments(outcome.missing_targets)) {
+    if (!IsRoutingShared() ||
         std::ranges::any_of(query.lists, [&](const ProbedList& list) {
           return segment->list_begin() <= list.list_id &&
                  list.list_id < segment->list_end();
         })) {
-      query.matches->result.missing_segment_ids.push_back(
-          segment->segment_id());
+      query.matches.missing_segment_ids.push_back(segment->segment_id());
     }
   }
 }
 
 }  // namespace
 
-Task<absl::Status> RunScanRound(FanoutDriver& fanout, const ReadScope& scope,
-                                const ScanRound& round) {
-  std::vector<std::vector<const RoundQuery*>> queries_by_request;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      SegmentReadOutcome read_outcome,
-      co_await fanout.ReadSegments(
-          scope, SelectTargets(*scope.layout, round), round.deadline,
-          [&](const ReadTargets& targets, proto::ReadSegmentsRequest& request) {
-            queries_by_request.push_back(FillScan(*scope.layout, round, targets,
-                                                  *request.mutable_scan()));
-          }));
-  const auto outcome =
-      std::make_shared<const SegmentReadOutcome>(std::move(read_outcome));
-  for (const RoundQuery& query : round.queries) {
-    query.matches->outcomes.push_back(outcome);
-    RecordMissingSegments(*outcome, round, query);
-  }
-  for (size_t i = 0; i < outcome->requests.size(); ++i) {
-    const SegmentReadOutcome::Request& request = outcome->requests[i];
-    if (!request.is_retry) {
-      for (const RoundQuery* query : queries_by_request[i]) {
-        query->matches->asked_node_ids.push_back(request.node_id);
-      }
+Task<absl::Status> RunScanRound(ScanRound round, ActiveQueries queries,
+                                SearchStage next_stage) {
+  EventLoop& loop = round.context.loop;
+  const MonotonicTime start_time = loop.GetTime();
+  ReadTargets targets = SelectTargets(round, queries);
+  RoundQueries round_queries(round, std::move(queries));
+  TaskGroup stages(loop);
+  absl::Status status;
+  const auto pass_on = [&](const SegmentReadOutcome& outcome, bool is_final) {
+    absl::StatusOr<ActiveQueries> taken =
+        round_queries.TakeQueries(outcome, is_final);
+    status.Update(taken.status());
+    if (taken.ok() && !taken->empty()) {
+      stages.Start(next_stage(*std::move(taken)));
     }
-    if (request.response.has_value()) {
-      SIVF_CO_RETURN_IF_ERROR(
-          RecordResults(request.response->scan(), queries_by_request[i]));
-    }
-  }
-  co_return absl::OkStatus();
+  };
+  absl::StatusOr<SegmentReadOutcome> outcome =
+      co_await round.context.fanout.ReadSegments(
+          round.scope, std::move(targets), round.deadline,
+          [&](const ReadTargets& held, proto::ReadSegmentsRequest& request) {
+            round_queries.FillRequest(held, *request.mutable_scan());
+          },
+          {round.straggler_delay_factor,
+           [&](const SegmentReadOutcome& partial_outcome) {
+             pass_on(partial_outcome, /*is_final=*/false);
+           }});
+  round.durations.Record(loop.GetTime() - start_time);
+  status.Update(outcome.status());
+  if (outcome.ok()) pass_on(std::exchange(*outcome, {}), /*is_final=*/true);
+  status.Update(co_await stages.Join());
+  co_return status;
 }
 
 }  // namespace sivf

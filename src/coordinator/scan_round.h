@@ -4,41 +4,33 @@
 #pragma once
 
 #include <cstdint>
-#include <limits>
-#include <span>
 #include <string>
-#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/segment_search.h"
+#include "coordinator/active_query.h"
+#include "coordinator/search_context.h"
 
 namespace sivf {
 
-struct ProbedList {
-  ListId list_id = 0;
-  uint32_t interval_index = 0;  // In the scope's layout.
-};
-
-struct RoundQuery {
-  std::span<const float> vector;
-  std::span<const ProbedList> lists;  // Nearest first; empty if workers route.
-  // Rows with a greater key cannot be in the result.
-  double max_key = std::numeric_limits<double>::infinity();
-  SegmentMatches* matches = nullptr;
-};
-
 struct ScanRound {
+  const SearchContext& context;
+  const ReadScope& scope;
   const SearchOptions& options;
   // Of the model that selected the lists; empty if workers route.
   const std::string& fingerprint;
-  uint32_t probe_count = 0;
   MonotonicTime deadline;
-  std::vector<RoundQuery> queries;
+  // See FanoutDriver::StragglerHandler.
+  double straggler_delay_factor = 0;
+  DurationHistogram& durations;
 };
 
-// Adds each query's candidates, statistics and missing segments to its matches.
-Task<absl::Status> RunScanRound(FanoutDriver& fanout, const ReadScope& scope,
-                                const ScanRound& round);
+// Scans each query's `lists` for rows that can beat its candidates, adds them
+// and any missing segments to its matches, and passes it to `next_stage`.
+// Queries that do not need a straggling worker proceed without it. Yields when
+// all stages have ended, with the first error. Requires at least one query, and
+// equal probe counts.
+Task<absl::Status> RunScanRound(ScanRound round, ActiveQueries queries,
+                                SearchStage next_stage);
 
 }  // namespace sivf

@@ -1,16 +1,20 @@
 #include "coordinator/search_batcher.h"
 
 #include <algorithm>
-#include <span>
 
-#include "coordinator/fresh_search.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
 
+// A batch of this size is worth its messages, and waits only for the rest of a
+// burst: the requests that a multiplexing client sent together. That takes this
+// fraction of the ordinary delay.
+constexpr size_t kLargeBatchQueryCount = 64;
+constexpr int kBurstDelayDivisor = 24;
+
 // A batch of this size gains little from growing further.
-constexpr size_t kFullBatchQueryCount = 256;
+constexpr size_t kFullBatchQueryCount = 512;
 
 // A batch costs one or two messages per worker. Waiting this long per worker
 // keeps their share of a busy node's time roughly constant.
@@ -21,102 +25,106 @@ constexpr Duration kDelayPerWorker = 750us;
 constexpr Duration kMaxReservedTime = 50ms;
 constexpr int kReservedTimeDivisor = 10;
 
-// Returns the results of one request, or its first refusal.
-SearchBatcher::Results TakeResults(
-    std::span<absl::StatusOr<SearchResult>> outcomes) {
-  std::vector<SearchResult> results;
-  results.reserve(outcomes.size());
-  for (absl::StatusOr<SearchResult>& outcome : outcomes) {
-    SIVF_ASSIGN_OR_RETURN(results.emplace_back(), std::move(outcome));
-  }
-  return results;
-}
-
 }  // namespace
 
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline) {
-  const size_t query_count = queries.GetRowCount();
-  if (!admission_.TryAdmit(query_count * options.k)) {
+  const size_t hit_count = queries.GetRowCount() * options.k;
+  if (!admission_.TryAdmit(hit_count)) {
     co_return absl::ResourceExhaustedError(
         "this node has too many searches in progress");
   }
 
   const Key key{collection->GetId(), options};
   Queue& queue = queues_[key];
-  Batch& batch = queue.pending;
-  const Promise<Results> results(context_.loop);
+  PendingBatch& batch = queue.pending;
+  const MonotonicTime arrival_time = deadline - options.timeout;
+  const Promise<Results> promise(context_.loop);
   batch.collection = std::move(collection);
-  batch.query_values.insert(batch.query_values.end(), queries.values.begin(),
-                            queries.values.end());
-  batch.query_count += query_count;
+  batch.requests.push_back(
+      {{queries.values.begin(), queries.values.end()},
+       [this, promise, hit_count, arrival_time](Results results) {
+         const MonotonicTime now = context_.loop.GetTime();
+         admission_.Release(hit_count, now - arrival_time, now);
+         promise.Resolve(std::move(results));
+       }});
+  batch.arrival_times.push_back(arrival_time);
+  batch.query_count += queries.GetRowCount();
   batch.deadline = std::min(batch.deadline, deadline);
-  batch.requests.push_back({query_count, deadline - options.timeout, results});
-
-  if (queue.running_batch_count == 0 ||
-      batch.query_count >= kFullBatchQueryCount) {
-    StartPendingBatch(key);
-  } else if (queue.timer_id == 0) {
-    queue.timer_id = context_.loop.StartTimer(
-        context_.loop.GetTime() + GetBatchDelay(*batch.collection, options),
-        [this, key] { StartPendingBatch(key); });
+  if (batch.query_count >= kFullBatchQueryCount) {
+    StartPendingBatch(key, queue);
+  } else {
+    PostScheduling(key, queue);
   }
   static const auto* const timeout_error = new absl::Status(
       absl::DeadlineExceededError("the search did not finish in timeout_ms"));
-  co_return co_await results.WaitUntil(deadline, *timeout_error);
+  co_return co_await promise.WaitUntil(deadline, *timeout_error);
 }
 
-Duration SearchBatcher::GetBatchDelay(const Collection& collection,
+void SearchBatcher::PostScheduling(const Key& key, Queue& queue) {
+  if (std::exchange(queue.is_scheduling_posted, true)) return;
+  context_.loop.Post([this, key, &queue] {
+    queue.is_scheduling_posted = false;
+    if (!queue.pending.requests.empty()) {
+      ScheduleBatch(key, queue);
+    } else if (queue.running_batch_count == 0) {
+      queues_.erase(key);
+    }
+  });
+}
+
+void SearchBatcher::ScheduleBatch(const Key& key, Queue& queue) {
+  const Duration delay = GetBatchDelay(queue, key.second);
+  if (delay == Duration::zero()) return StartPendingBatch(key, queue);
+  PendingBatch& batch = queue.pending;
+  const MonotonicTime start_time = context_.loop.GetTime() + delay;
+  if (start_time >= batch.start_time) return;
+  batch.start_time = start_time;
+  context_.loop.CancelTimer(batch.timer_id);
+  batch.timer_id = context_.loop.StartTimer(
+      start_time, [this, key, &queue] { StartPendingBatch(key, queue); });
+}
+
+Duration SearchBatcher::GetBatchDelay(const Queue& queue,
                                       const SearchOptions& options) const {
+  const PendingBatch& batch = queue.pending;
+  const bool is_idle = queue.running_batch_count == 0;
+  if (is_idle && batch.requests.size() == 1) return Duration::zero();
   const auto worker_count = static_cast<Duration::rep>(
-      context_.fanout.GetLayout(collection.GetLatestSnapshot())
+      context_.fanout.GetLayout(batch.collection->GetLatestSnapshot())
           ->GetWorkerCount());
-  return std::min({max_delay_, kDelayPerWorker * (worker_count + 1),
-                   options.timeout / kReservedTimeDivisor});
+  const Duration delay =
+      std::min({max_delay_, kDelayPerWorker * (worker_count + 1),
+                options.timeout / kReservedTimeDivisor});
+  return is_idle || batch.query_count >= kLargeBatchQueryCount
+             ? delay / kBurstDelayDivisor
+             : delay;
 }
 
-void SearchBatcher::StartPendingBatch(const Key& key) {
-  Queue& queue = queues_.at(key);
-  context_.loop.CancelTimer(std::exchange(queue.timer_id, 0));
+void SearchBatcher::StartPendingBatch(const Key& key, Queue& queue) {
+  context_.loop.CancelTimer(queue.pending.timer_id);
   ++queue.running_batch_count;
-  Spawn(context_.loop, RunBatch(key, std::exchange(queue.pending, {})));
+  Spawn(context_.loop, RunBatch(key, queue, std::exchange(queue.pending, {})));
 }
 
-Task<> SearchBatcher::RunBatch(Key key, Batch batch) {
+Task<> SearchBatcher::RunBatch(Key key, Queue& queue, PendingBatch batch) {
   const SearchOptions& options = key.second;
   context_.metrics.batch_sizes.Record(static_cast<double>(batch.query_count));
-  const MonotonicTime start_time = context_.loop.GetTime();
-  for (const Batch::Request& request : batch.requests) {
-    context_.metrics.stages.batch_wait.Record(start_time -
-                                              request.arrival_time);
+  const MonotonicTime now = context_.loop.GetTime();
+  for (const MonotonicTime arrival_time : batch.arrival_times) {
+    context_.metrics.stages.batch_wait.Record(now - arrival_time);
   }
   const Duration reserved_time =
       std::min(kMaxReservedTime, options.timeout / kReservedTimeDivisor);
-  const size_t dimension =
-      batch.collection->GetLatestSnapshot().manifest->settings().dimension();
-  SearchOutcomes outcomes = co_await SearchFreshSnapshot(
-      context_, *batch.collection, {batch.query_values, dimension}, options,
-      batch.deadline - reserved_time, batch.deadline);
-
-  const MonotonicTime now = context_.loop.GetTime();
-  for (size_t begin = 0; const Batch::Request& request : batch.requests) {
-    request.results.Resolve(outcomes.ok()
-                                ? TakeResults(std::span(*outcomes).subspan(
-                                      begin, request.query_count))
-                                : outcomes.status());
-    begin += request.query_count;
-    admission_.Release(request.query_count * options.k,
-                       now - request.arrival_time, now);
-  }
-
-  Queue& queue = queues_.at(key);
-  if (--queue.running_batch_count > 0) co_return;
-  if (queue.pending.requests.empty()) {
-    queues_.erase(key);
-  } else {
-    StartPendingBatch(key);
-  }
+  co_await SearchFreshSnapshot(
+      context_, *batch.collection,
+      {.requests = std::move(batch.requests),
+       .options = options,
+       .segment_deadline = batch.deadline - reserved_time,
+       .tail_deadline = batch.deadline});
+  --queue.running_batch_count;
+  PostScheduling(key, queue);
 }
 
 }  // namespace sivf

@@ -9,7 +9,7 @@
 #include "base/async.h"
 #include "base/status.h"
 #include "coordinator/admission_controller.h"
-#include "coordinator/segment_search.h"
+#include "coordinator/fresh_search.h"
 #include "coordinator/service.h"
 #include "metadata/collection.h"
 
@@ -21,7 +21,7 @@ namespace sivf {
 // the event loop.
 class SearchBatcher {
  public:
-  using Results = absl::StatusOr<std::vector<SearchResult>>;
+  using Results = SearchBatch::Results;
 
   // A search waits at most `max_delay` for others to join it. Searches are
   // refused while a standing queue keeps latency above `target_latency`.
@@ -36,33 +36,32 @@ class SearchBatcher {
                        MonotonicTime deadline);
 
  private:
-  struct Batch {
-    struct Request {
-      size_t query_count;
-      MonotonicTime arrival_time;
-      Promise<Results> results;
-    };
-
+  struct PendingBatch {
     std::shared_ptr<Collection> collection;
-    std::vector<float> query_values;
+    std::vector<SearchBatch::Request> requests;
+    std::vector<MonotonicTime> arrival_times;  // Per request.
     size_t query_count = 0;
     MonotonicTime deadline = MonotonicTime::max();
-    std::vector<Request> requests;
+    MonotonicTime start_time = MonotonicTime::max();
+    EventLoop::TimerId timer_id = 0;  // For `start_time`.
   };
 
-  // Exists while it has a pending or running batch.
+  // Exists while it has a pending or running batch, or a posted closure.
   struct Queue {
-    Batch pending;
-    EventLoop::TimerId timer_id = 0;
+    PendingBatch pending;
     size_t running_batch_count = 0;
+    bool is_scheduling_posted = false;
   };
 
   using Key = std::pair<CollectionId, SearchOptions>;
 
-  Duration GetBatchDelay(const Collection& collection,
+  // Calls ScheduleBatch once the requests that arrived together are queued.
+  void PostScheduling(const Key& key, Queue& queue);
+  void ScheduleBatch(const Key& key, Queue& queue);
+  Duration GetBatchDelay(const Queue& queue,
                          const SearchOptions& options) const;
-  void StartPendingBatch(const Key& key);
-  Task<> RunBatch(Key key, Batch batch);
+  void StartPendingBatch(const Key& key, Queue& queue);
+  Task<> RunBatch(Key key, Queue& queue, PendingBatch batch);
 
   const SearchContext context_;
   const Duration max_delay_;

@@ -9,10 +9,20 @@
 
 namespace sivf {
 
+std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets) {
+  std::vector<const proto::SegmentInfo*> segments;
+  for (const ReadTarget& target : targets) {
+    std::ranges::copy(target.group->segments, std::back_inserter(segments));
+  }
+  std::ranges::sort(segments, {}, &proto::SegmentInfo::segment_id);
+  return segments;
+}
+
 SegmentFanout::SegmentFanout(ReadTargets targets, WorkerTracker& tracker,
                              MonotonicTime now, MonotonicTime deadline)
     : unconditional_hedge_age_((deadline - now) / 4),
       tracker_(tracker),
+      target_count_(targets.size()),
       unanswered_count_(targets.size()) {
   // Assigning the largest first lets the small ones even out the load.
   std::ranges::sort(targets, std::greater(), &ReadTarget::work);
@@ -68,15 +78,16 @@ bool SegmentFanout::HasOutstandingAttempt() const {
          0;
 }
 
-std::vector<const proto::SegmentInfo*> SegmentFanout::GetMissingSegments()
-    const {
-  std::vector<const proto::SegmentInfo*> missing;
+bool SegmentFanout::IsNearlyComplete() const {
+  constexpr size_t kTargetsPerUnansweredTarget = 6;
+  return unanswered_count_ * kTargetsPerUnansweredTarget <= target_count_;
+}
+
+ReadTargets SegmentFanout::GetMissingTargets() const {
+  ReadTargets missing;
   for (const Attempt& attempt : attempts_) {
-    for (const ReadTarget& target : attempt.unretried_targets) {
-      std::ranges::copy(target.group->segments, std::back_inserter(missing));
-    }
+    std::ranges::copy(attempt.unretried_targets, std::back_inserter(missing));
   }
-  std::ranges::sort(missing, {}, &proto::SegmentInfo::segment_id);
   return missing;
 }
 

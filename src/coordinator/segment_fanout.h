@@ -20,6 +20,9 @@ struct ReadTarget {
 
 using ReadTargets = std::vector<ReadTarget>;
 
+// Returns the segments of `targets`, by ascending ID.
+std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets);
+
 // Decides which holder is asked for each target of one read, when to hedge and
 // when to fail over. Performs no I/O and reads no clock. Not thread-safe.
 //
@@ -76,8 +79,11 @@ class SegmentFanout {
   bool IsComplete() const { return unanswered_count_ == 0; }
   bool HasOutstandingAttempt() const;
 
-  // Returns the segments that no accepted attempt covers, by ascending ID.
-  std::vector<const proto::SegmentInfo*> GetMissingSegments() const;
+  // Returns whether only a small fraction of the targets is unanswered.
+  bool IsNearlyComplete() const;
+
+  // Returns the targets that no accepted attempt covers.
+  ReadTargets GetMissingTargets() const;
 
  private:
   // Appends one attempt per chosen holder. Returns the targets for which no
@@ -103,6 +109,7 @@ class SegmentFanout {
   WorkerTracker& tracker_;
   std::vector<Attempt> attempts_;
   std::map<NodeId, MonotonicTime> failure_times_;
+  const size_t target_count_;
   size_t unanswered_count_;
 };
 

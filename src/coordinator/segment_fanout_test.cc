@@ -81,7 +81,7 @@ TEST_F(SegmentFanoutTest, LateResponseSupersedesItsHedges) {
   ASSERT_EQ(GetAskedNodes(fanout), "abc");
 
   fanout.HandleOutcome(1, /*is_success=*/true, kHedgeTime);
-  EXPECT_THAT(GetSegmentIds(fanout.GetMissingSegments()), ElementsAre(2));
+  EXPECT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(2));
   fanout.HandleOutcome(0, /*is_success=*/true, kHedgeTime);
   EXPECT_TRUE(fanout.IsComplete());
   EXPECT_EQ(fanout.GetAttempts()[1].state, State::kSuperseded);
@@ -147,7 +147,7 @@ TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
       }
     }
     ASSERT_THAT(accepted_ids, testing::UnorderedElementsAre(2, 3, 4, 6, 7, 8));
-    ASSERT_THAT(GetSegmentIds(fanout.GetMissingSegments()), ElementsAre(1, 5));
+    ASSERT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(1, 5));
   }
 }
 

@@ -32,8 +32,8 @@ Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
       SegmentReadOutcome outcome,
       co_await fanout.ReadSegments(scope, std::move(targets), scope.deadline,
                                    set_operation));
-  if (!outcome.missing_segments.empty()) {
-    co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_segments),
+  if (!outcome.missing_targets.empty()) {
+    co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_targets),
                                        outcome.last_error);
   }
   std::erase_if(outcome.requests,

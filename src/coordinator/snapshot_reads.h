@@ -6,7 +6,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/segment_search.h"
+#include "coordinator/search_context.h"
 #include "coordinator/service.h"
 
 namespace sivf {

@@ -7,14 +7,17 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "coordinator/query_chunks.h"
+#include "coordinator/segment_search.h"
 #include "kernels/top_k.h"
 
 namespace sivf {
 namespace {
 
 std::vector<Hit> OrderByDistance(TopK top_k) {
+  const std::vector<Candidate> candidates = std::move(top_k).TakeSorted();
   std::vector<Hit> hits;
-  for (const Candidate& candidate : std::move(top_k).TakeSorted()) {
+  hits.reserve(candidates.size());
+  for (const Candidate& candidate : candidates) {
     hits.push_back({candidate.id, candidate.distance});
   }
   std::ranges::sort(
@@ -24,15 +27,16 @@ std::vector<Hit> OrderByDistance(TopK top_k) {
 
 // An ID has one live row in a snapshot, so the queries can share one table.
 void AddHitAttributes(const TailSnapshot& tail,
-                      std::span<SegmentMatches> matches) {
+                      std::span<ActiveQuery> queries) {
   absl::flat_hash_map<RowId, std::string_view> records;
-  for (const SegmentMatches& query_matches : matches) {
-    records.insert(query_matches.attribute_records.begin(),
-                   query_matches.attribute_records.end());
+  for (const ActiveQuery& query : queries) {
+    for (const auto& [id, record] : query.matches.attribute_records) {
+      records.emplace(id, record);
+    }
   }
   const size_t segment_row_count = records.size();
-  for (const SegmentMatches& query_matches : matches) {
-    for (const Hit& hit : query_matches.result.hits) records[hit.id];
+  for (const ActiveQuery& query : queries) {
+    for (const Hit& hit : query.result.hits) records[hit.id];
   }
   if (records.size() > segment_row_count) {
     tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
@@ -42,53 +46,73 @@ void AddHitAttributes(const TailSnapshot& tail,
       if (found != records.end()) found->second = record;
     });
   }
-  for (SegmentMatches& query_matches : matches) {
-    for (const Hit& hit : query_matches.result.hits) {
-      query_matches.result.attribute_records.emplace_back(records[hit.id]);
+  for (ActiveQuery& query : queries) {
+    for (const Hit& hit : query.result.hits) {
+      query.result.attribute_records.emplace_back(records[hit.id]);
     }
   }
 }
 
+// Returns the query's best segment rows at `snapshot`, and advances its
+// `snapshot_version` to it, unless too few candidates remain to tell.
+TopK AdvanceMatches(const Snapshot& snapshot, size_t k, ActiveQuery& query) {
+  SegmentMatches& matches = query.matches;
+  LogIndex& index = query.result.snapshot_version;
+  matches.KeepLowest(k + kSpareCandidateCount);
+  const bool has_lost_rows =
+      index < snapshot.index &&
+      std::erase_if(
+          matches.candidates,
+          [&](const Candidate& candidate) {
+            return snapshot.changes.HasChanged(candidate.id, index);
+          }) > 0;
+  if (!has_lost_rows || matches.candidates.size() >= k ||
+      !matches.missing_segment_ids.empty()) {
+    index = snapshot.index;
+  }
+  TopK top_k(k);
+  for (const Candidate& candidate : matches.candidates) top_k.Offer(candidate);
+  return top_k;
+}
+
 // The tail is scanned last, because the segments' threshold then spares nearly
 // all of its rescoring.
-void MergeWithTail(const TailSnapshot& tail, MatrixView queries,
-                   const SearchOptions& options,
-                   std::span<SegmentMatches> matches) {
+void MergeWithTail(const Snapshot& snapshot, const SearchOptions& options,
+                   std::span<ActiveQuery> queries) {
   std::vector<TopK> top_ks;
-  top_ks.reserve(matches.size());
-  for (const SegmentMatches& query_matches : matches) {
-    top_ks.push_back(MergeCandidates(query_matches, options.k));
+  top_ks.reserve(queries.size());
+  for (ActiveQuery& query : queries) {
+    top_ks.push_back(AdvanceMatches(snapshot, options.k, query));
   }
+  const TailSnapshot& tail = snapshot.tail;
   proto::Filter filter;
   SIVF_CHECK(filter.ParseFromString(options.compiled_filter));
-  tail.Scan(queries, top_ks,
+  tail.Scan(GatherVectors(queries).GetVectors(), top_ks,
             options.compiled_filter.empty() ? nullptr : &filter);
-  for (size_t i = 0; i < matches.size(); ++i) {
-    SearchResult& result = matches[i].result;
+  for (size_t i = 0; i < queries.size(); ++i) {
+    SearchResult& result = queries[i].result;
     result.hits = OrderByDistance(std::move(top_ks[i]));
-    std::vector<std::string_view>& node_ids = matches[i].asked_node_ids;
-    std::ranges::sort(node_ids);
-    result.stats.worker_count =
-        std::ranges::unique(node_ids).begin() - node_ids.begin();
+    result.missing_segment_ids = queries[i].matches.missing_segment_ids;
+    result.stats.worker_count = queries[i].asked_node_ids.size();
     result.stats.tail_row_count = tail.GetRowCount();
     result.stats.scanned_row_count += tail.GetRowCount();
   }
-  if (options.includes_attributes) AddHitAttributes(tail, matches);
+  if (options.includes_attributes) AddHitAttributes(tail, queries);
 }
 
-void CountQuery(const SegmentMatches& matches, const SearchOptions& options,
+void CountQuery(const ActiveQuery& query, const SearchOptions& options,
                 CoordinatorMetrics& metrics) {
-  if (matches.result.is_routing_shared) {
+  if (query.result.is_routing_shared) {
     ++metrics.shared_routing_count;
   } else if (options.force_per_segment_routing) {
     ++metrics.requested_per_segment_routing_count;
   } else {
     ++metrics.fallback_routing_count;
   }
-  if (!options.allow_partial || matches.result.missing_segment_ids.empty()) {
+  if (!options.allow_partial || query.matches.missing_segment_ids.empty()) {
     return;
   }
-  ++(IsSegmentTimeout(matches.outcomes.back()->last_error)
+  ++(IsSegmentTimeout(query.matches.last_error)
          ? metrics.timeout_partial_count
          : metrics.unavailable_partial_count);
 }
@@ -96,52 +120,55 @@ void CountQuery(const SegmentMatches& matches, const SearchOptions& options,
 }  // namespace
 
 Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
-                                    const ReadScope& scope, MatrixView queries,
-                                    const SearchOptions& options,
-                                    MonotonicTime tail_deadline) {
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<SegmentMatches> matches,
-      co_await SearchSegments(context, scope, queries, options));
-  co_return co_await CompleteSearch(context, scope.snapshot.tail, queries,
-                                    options, std::move(matches), tail_deadline);
+                                    const ReadScope& scope, MatrixView vectors,
+                                    const SearchOptions& options) {
+  ActiveQueries queries;
+  AppendQueries(/*request_index=*/0, vectors, queries);
+  std::vector<QueryOutcome> outcomes(queries.size());
+  const auto deliver = [&](const ActiveQuery& query, QueryOutcome outcome) {
+    outcomes[query.query_index] = std::move(outcome);
+  };
+  SIVF_CO_RETURN_IF_ERROR(co_await SearchSegments(
+      context, scope, std::move(queries), options, [&](ActiveQueries matched) {
+        return CompleteSearch(context, scope.snapshot, std::move(matched),
+                              options, scope.deadline, deliver);
+      }));
+  co_return outcomes;
 }
 
-Task<SearchOutcomes> CompleteSearch(const SearchContext& context,
-                                    const TailSnapshot& tail,
-                                    MatrixView queries,
-                                    const SearchOptions& options,
-                                    std::vector<SegmentMatches> matches,
-                                    MonotonicTime deadline) {
+Task<absl::Status> CompleteSearch(const SearchContext& context,
+                                  const Snapshot& snapshot,
+                                  ActiveQueries queries,
+                                  const SearchOptions& options,
+                                  MonotonicTime deadline,
+                                  DeliverOutcome deliver) {
   const StageTimer timer(context.loop, context.metrics.stages.tail_merge);
-  const auto is_refused = [&](const SegmentMatches& query_matches) {
-    return !options.allow_partial &&
-           !query_matches.result.missing_segment_ids.empty();
+  const auto is_refused = [&](const ActiveQuery& query) {
+    return !options.allow_partial && !query.matches.missing_segment_ids.empty();
   };
+  for (const ActiveQuery& query : queries) {
+    if (!is_refused(query)) continue;
+    CountQuery(query, options, context.metrics);
+    deliver(query, MakeMissingSegmentsError(query.matches.missing_segment_ids,
+                                            query.matches.last_error));
+  }
+  std::erase_if(queries, is_refused);
 
-  if (!std::ranges::all_of(matches, is_refused) &&
-      !co_await RunQueryChunks(
-          context.loop, context.executor, matches.size(), deadline,
-          [&](size_t begin, size_t count) {
-            MergeWithTail(tail, queries.GetRows(begin, count), options,
-                          std::span(matches).subspan(begin, count));
-          })) {
+  if (!co_await RunQueryChunks(context.loop, context.executor, queries.size(),
+                               deadline, [&](size_t begin, size_t count) {
+                                 MergeWithTail(
+                                     snapshot, options,
+                                     std::span(queries).subspan(begin, count));
+                               })) {
     co_return absl::DeadlineExceededError(
         "the deadline passed during the tail scan");
   }
-
-  std::vector<absl::StatusOr<SearchResult>> results;
-  results.reserve(matches.size());
-  for (SegmentMatches& query_matches : matches) {
-    CountQuery(query_matches, options, context.metrics);
-    if (is_refused(query_matches)) {
-      results.emplace_back(
-          MakeMissingSegmentsError(query_matches.result.missing_segment_ids,
-                                   query_matches.outcomes.back()->last_error));
-    } else {
-      results.emplace_back(std::move(query_matches.result));
-    }
+  for (ActiveQuery& query : queries) {
+    if (query.result.snapshot_version != snapshot.index) continue;
+    CountQuery(query, options, context.metrics);
+    deliver(query, std::move(query.result));
   }
-  co_return results;
+  co_return absl::OkStatus();
 }
 
 }  // namespace sivf

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "base/event_loop.h"
+#include "base/executor.h"
+#include "coordinator/fanout_driver.h"
+#include "coordinator/metrics.h"
+#include "metadata/model_source.h"
+
+namespace sivf {
+
+// The services on which a search runs.
+struct SearchContext {
+  EventLoop& loop;
+  Executor& executor;
+  FanoutDriver& fanout;
+  ModelSource& models;
+  CoordinatorMetrics& metrics;
+  bool seeds_thresholds = true;
+};
+
+}  // namespace sivf
