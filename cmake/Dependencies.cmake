@@ -10,6 +10,7 @@ find_package(Protobuf REQUIRED)
 find_package(Threads REQUIRED)
 find_package(benchmark REQUIRED)
 find_package(rapidcheck REQUIRED)
+find_library(NGHTTP2_ARCHIVE libnghttp2.a REQUIRED)
 
 # Debian's CMake package of Abseil describes only the shared libraries.
 find_library(abseil_status_archive libabsl_status.a REQUIRED)

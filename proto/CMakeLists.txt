@@ -1,4 +1,4 @@
-file(GLOB schemas CONFIGURE_DEPENDS sivf/*.proto)
+file(GLOB schemas CONFIGURE_DEPENDS sivf/*.proto sivf/v1/*.proto)
 add_library(sivf_proto STATIC ${schemas})
 protobuf_generate(TARGET sivf_proto IMPORT_DIRS ${CMAKE_CURRENT_SOURCE_DIR})
 target_include_directories(sivf_proto SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})

@@ -7,6 +7,7 @@
 #include <memory>
 #include <utility>
 
+#include "api/request_validation.h"
 #include "formats/quoted_text.h"
 
 namespace sivf {
@@ -36,12 +37,8 @@ JsonDecoder MakeValueDecoder(Store store) {
               },
           .decode_string =
               [store](std::string_view text) {
-                if (text.size() <= kMaxKeywordBytes) {
-                  return store(std::string(text));
-                }
-                return absl::InvalidArgumentError(
-                    absl::StrFormat("has %d bytes, expected at most %d",
-                                    text.size(), kMaxKeywordBytes));
+                SIVF_RETURN_IF_ERROR(CheckKeyword(text));
+                return store(std::string(text));
               },
           .decode_bool = [store](bool value) { return store(value); }};
 }
@@ -107,14 +104,7 @@ class FilterDecoder {
   };
 
   absl::Status BeginClause() {
-    if (clauses_.size() == kMaxFilterDepth) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "exceeds the limit of %d on a filter's depth", kMaxFilterDepth));
-    }
-    if (++clause_count_ > kMaxFilterClauseCount) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "exceeds the limit of %d clauses per filter", kMaxFilterClauseCount));
-    }
+    SIVF_RETURN_IF_ERROR(size_counter_.AddClause(clauses_.size()));
     clauses_.push_back(
         {clauses_.empty()
              ? &filter_.emplace()
@@ -153,10 +143,7 @@ class FilterDecoder {
   }
 
   absl::Status AddValue(AttributeValue value) {
-    if (++value_count_ > kMaxFilterValueCount) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "exceeds the limit of %d values per filter", kMaxFilterValueCount));
-    }
+    SIVF_RETURN_IF_ERROR(size_counter_.AddValue());
     clauses_.back().expression->comparisons.back().values.push_back(
         std::move(value));
     return absl::OkStatus();
@@ -171,22 +158,12 @@ class FilterDecoder {
           "exactly one",
           kind_key_count));
     }
-    const bool is_comparison = expression->kind == proto::Filter::COMPARISON;
-    if (is_comparison != expression->comparisons.empty()) {
-      return absl::OkStatus();
-    }
-    return absl::InvalidArgumentError(
-        is_comparison
-            ? absl::StrFormat("has no operator for %s, expected at least one "
-                              "of: eq, in, gt, gte, lt, lte",
-                              QuoteText(expression->field))
-            : "has a comparison operator without 'field'");
+    return CheckFilterOperators(*expression);
   }
 
   std::optional<FilterExpression>& filter_;
   std::vector<OpenClause> clauses_;  // From the root.
-  size_t clause_count_ = 0;
-  size_t value_count_ = 0;
+  FilterSizeCounter size_counter_;
   const JsonDecoder field_decoder_;
   const JsonDecoder value_decoder_;
   const JsonDecoder values_decoder_;

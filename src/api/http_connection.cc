@@ -13,6 +13,8 @@
 #include <string>
 #include <utility>
 
+#include "api/connection_limits.h"
+#include "api/grpc_connection.h"
 #include "api/routes.h"
 
 namespace sivf {
@@ -23,15 +25,9 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
-// A search with the greatest dimension is small, and decodes in about 0.3 ms.
-constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 constexpr size_t kSmallReadBytes = size_t{16} << 10;
 constexpr size_t kLargeReadBytes = size_t{256} << 10;
-// The progress that renews the transfer timeout.
-constexpr size_t kProgressBytes = size_t{64} << 10;
-// Checking periodically keeps timer operations off the path of a request.
-constexpr int kChecksPerTransferTimeout = 8;
 
 ApiResponse MakeProtocolError(int status_code, const std::string& message) {
   ApiResponse response = MakeErrorResponse(absl::InvalidArgumentError(message));
@@ -53,11 +49,6 @@ ApiResponse MakeParserError(ErrorCode error) {
   return MakeProtocolError(400, "malformed HTTP request: " + error.message());
 }
 
-ApiResponse MakeOverloadError(std::string_view resource, size_t limit) {
-  return MakeErrorResponse(absl::ResourceExhaustedError(absl::StrFormat(
-      "the node is at its limit of %d %s; retry later", limit, resource)));
-}
-
 // Reads a request, calls the service, writes the response, and repeats.
 //
 // The pending deadline check owns the connection. It has no deadline and does
@@ -66,23 +57,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(TcpSocket socket, HttpServerContext& context)
       : context_(context),
-        is_admitted_(++context.connection_count <=
-                     context.limits.max_connection_count),
+        account_(context),
         executor_(socket.get_executor()),
         socket_(std::move(socket)),
-        timer_(executor_) {}
-
-  ~Connection() {
-    SetInFlightBytes(0);
-    --context_.connection_count;
-  }
+        timer_(executor_),
+        deadline_(context.limits) {}
 
   void Start() {
     asio::post(executor_, [this, self = shared_from_this()] {
       ScheduleDeadlineCheck();
-      if (is_admitted_) return BeginRequest();
-      Refuse(MakeOverloadError("connections",
-                               context_.limits.max_connection_count));
+      BeginRequest();
     });
   }
 
@@ -105,34 +89,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void ScheduleDeadlineCheck() {
-    timer_.expires_after(context_.limits.transfer_timeout /
-                         kChecksPerTransferTimeout);
+    timer_.expires_after(deadline_.GetCheckInterval());
     timer_.async_wait([this, self = shared_from_this()](ErrorCode /*error*/) {
-      if (!socket_.is_open() || Clock::now() >= deadline_) return Close();
+      if (!socket_.is_open() || deadline_.HasExpired()) return Close();
       ScheduleDeadlineCheck();
     });
-  }
-
-  void RenewTransferDeadline() {
-    deadline_ = Clock::now() + context_.limits.transfer_timeout;
-    progress_bytes_ = 0;
-  }
-
-  void RecordProgress(size_t byte_count) {
-    progress_bytes_ += byte_count;
-    if (progress_bytes_ >= kProgressBytes) RenewTransferDeadline();
-  }
-
-  // Accounts for a body of `byte_count` bytes in place of the previous one.
-  // Returns false if it has grown and the server's total exceeds the limit.
-  bool SetInFlightBytes(size_t byte_count) {
-    if (byte_count <= kMaxSmallBodyBytes) byte_count = 0;
-    const size_t previous = std::exchange(in_flight_bytes_, byte_count);
-    if (byte_count == previous) return true;
-    // Unsigned wraparound makes the addition a subtraction if the body shrinks.
-    const size_t total = context_.in_flight_bytes += byte_count - previous;
-    return byte_count < previous ||
-           total <= context_.limits.max_in_flight_bytes;
   }
 
   void BeginRequest() {
@@ -143,27 +104,49 @@ class Connection : public std::enable_shared_from_this<Connection> {
     has_sent_continue_ = false;
     is_head_ = false;
     if (buffer_.size() > 0) {
-      RenewTransferDeadline();
+      deadline_.StartTransferTimeout();
       return ParseRequest();
     }
     if (buffer_.capacity() >= kLargeReadBytes) buffer_.shrink_to_fit();
-    deadline_ = Clock::now() + context_.limits.idle_timeout;
+    if (account_.CheckAdmission().ok()) {
+      deadline_.StartIdleTimeout();
+    } else {
+      deadline_.StartTransferTimeout();
+    }
     ReadRequest();
   }
 
   void ReadRequest() {
     socket_.async_read_some(
-        buffer_.prepare(in_flight_bytes_ > 0 ? kLargeReadBytes
-                                             : kSmallReadBytes),
+        buffer_.prepare(account_.HasLargeBody() ? kLargeReadBytes
+                                                : kSmallReadBytes),
         MakeHandler([this](size_t byte_count) {
-          if (!parser_->got_some()) RenewTransferDeadline();
-          RecordProgress(byte_count);
+          if (!parser_->got_some() && buffer_.size() == 0)
+            deadline_.StartTransferTimeout();
+          deadline_.RecordProgress(byte_count);
           buffer_.commit(byte_count);
           ParseRequest();
         }));
   }
 
+  // Hands the connection over if it starts with the preface of HTTP/2.
+  void SelectProtocol() {
+    const std::string_view bytes(
+        static_cast<const char*>(buffer_.data().data()), buffer_.size());
+    if (bytes.starts_with(kHttp2Preface)) {
+      ServeGrpcConnection(ByteStream(std::move(socket_)), bytes,
+                          std::move(account_), context_);
+      return Close();
+    }
+    if (kHttp2Preface.starts_with(bytes)) return ReadRequest();
+    is_protocol_known_ = true;
+    const absl::Status admission = account_.CheckAdmission();
+    if (admission.ok()) return ParseRequest();
+    Refuse(MakeErrorResponse(admission));
+  }
+
   void ParseRequest() {
+    if (!is_protocol_known_) return SelectProtocol();
     ErrorCode error;
     while (buffer_.size() > 0 && !parser_->is_done() && !error) {
       buffer_.consume(parser_->put(buffer_.data(), error));
@@ -178,11 +161,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!parser_->is_header_done()) return ReadRequest();
 
     const auto& request = parser_->get();
-    if (!SetInFlightBytes(
-            parser_->content_length().value_or(request.body().size()))) {
-      return Refuse(MakeOverloadError("body bytes in flight",
-                                      context_.limits.max_in_flight_bytes));
-    }
+    const absl::Status memory_status = account_.SetInFlightBytes(
+        parser_->content_length().value_or(request.body().size()));
+    if (!memory_status.ok()) return Refuse(MakeErrorResponse(memory_status));
     if (parser_->is_done()) return DispatchRequest();
     if (!has_sent_continue_ && request.version() >= 11 &&
         boost::beast::iequals(request[http::field::expect], "100-continue")) {
@@ -201,7 +182,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void DispatchRequest() {
     ++context_.call_count;
-    deadline_ = MonotonicTime::max();
+    deadline_.Disable();
     arrival_time_ = Clock::now();
     keeps_alive_ = parser_->keep_alive();
     is_head_ = parser_->get().method() == http::verb::head;
@@ -211,7 +192,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
              [this](Reply reply) { EncodeReply(std::move(reply)); });
       });
     };
-    if (in_flight_bytes_ == 0) return decode_and_call();
+    if (!account_.HasLargeBody()) return decode_and_call();
     context_.large_body_executor->Submit(decode_and_call);
   }
 
@@ -268,14 +249,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
         asio::buffer(response_header_),
         asio::buffer(response_body_, is_head_ ? 0 : response_body_.size())};
     // The work is done, so a response is counted but never refused.
-    SetInFlightBytes(response_body_.size());
-    RenewTransferDeadline();
+    account_.SetInFlightBytes(response_body_.size()).IgnoreError();
+    deadline_.StartTransferTimeout();
     WriteResponse();
   }
 
   void WriteResponse() {
     socket_.async_write_some(unsent_, MakeHandler([this](size_t byte_count) {
-                               RecordProgress(byte_count);
+                               deadline_.RecordProgress(byte_count);
                                const size_t header_bytes =
                                    std::min(byte_count, unsent_[0].size());
                                unsent_[0] += header_bytes;
@@ -288,7 +269,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void FinishResponse() {
     std::string().swap(response_body_);
-    SetInFlightBytes(0);
+    account_.SetInFlightBytes(0).IgnoreError();
     if (keeps_alive_) return BeginRequest();
     ErrorCode ignored;
     std::ignore = socket_.shutdown(TcpSocket::shutdown_send, ignored);
@@ -305,18 +286,17 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   HttpServerContext& context_;
-  const bool is_admitted_;
+  ConnectionAccount account_;
   const TcpSocket::executor_type executor_;
   TcpSocket socket_;
 
   asio::steady_timer timer_;
-  MonotonicTime deadline_ = MonotonicTime::max();
-  size_t progress_bytes_ = 0;
-  size_t in_flight_bytes_ = 0;  // Nonzero iff the current body is large.
+  ConnectionDeadline deadline_;
 
   boost::beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::string_body>> parser_;
   MonotonicTime arrival_time_;
+  bool is_protocol_known_ = false;
   bool has_sent_continue_ = false;
   bool is_head_ = false;
   bool keeps_alive_ = false;

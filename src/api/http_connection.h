@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "api/access_control.h"
 #include "api/http_server.h"
 #include "base/executor.h"
 #include "rpc/tcp_socket.h"
@@ -17,6 +18,7 @@ struct HttpServerContext {
   // Decodes and encodes large bodies, which would delay other connections.
   Executor* large_body_executor = nullptr;
   HttpLimits limits;
+  ApiSecurity security;
   std::atomic<size_t> connection_count = 0;
   std::atomic<size_t> call_count = 0;  // Requests that await their reply.
   std::atomic<size_t> in_flight_bytes = 0;

@@ -14,6 +14,7 @@
 #include "absl/strings/escaping.h"
 #include "api/attribute_decoding.h"
 #include "api/json_decoder.h"
+#include "api/request_validation.h"
 #include "formats/quoted_text.h"
 #include "kernels/distance.h"
 #include "metadata/transaction_edits.h"
@@ -24,7 +25,6 @@ namespace {
 constexpr bool kRequired = true;
 constexpr uint64_t kMaxUint32 = std::numeric_limits<uint32_t>::max();
 constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
-constexpr size_t kMaxSessionIdBytes = 128;
 
 absl::Status DecodeObject(std::string_view body,
                           std::vector<JsonField> fields) {
@@ -168,10 +168,7 @@ absl::Status DecodeWrite(std::string_view body, JsonField payload,
   std::optional<std::string> session_id;
   std::optional<uint64_t> sequence_number;
   const auto decode_session_id = [&session_id](std::string_view text) {
-    if (text.empty() || text.size() > kMaxSessionIdBytes) {
-      return absl::InvalidArgumentError(absl::StrFormat(
-          "is %s, expected a result of POST /sessions", QuoteText(text)));
-    }
+    SIVF_RETURN_IF_ERROR(CheckSessionId(text));
     session_id = text;
     return absl::OkStatus();
   };
@@ -322,13 +319,7 @@ absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
        {"precision", MakeChoiceDecoder(options.is_exact, "quantized", "exact")},
        {"filter", MakeFilterDecoder(request.filter)},
        {"include_attributes", MakeBoolDecoder(options.includes_attributes)}}));
-  const size_t hit_count = request.queries.sizes.size() * options.k;
-  if (options.includes_attributes && hit_count > kMaxHitsWithAttributes) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("include_attributes is true for %d hits (vectors times "
-                        "k), expected at most %d",
-                        hit_count, kMaxHitsWithAttributes));
-  }
+  SIVF_RETURN_IF_ERROR(CheckAttributeHitCount(request));
   options.probe_count = std::min<uint64_t>(probe_count, kMaxListCount);
   options.timeout = std::chrono::milliseconds(timeout_ms);
   return request;

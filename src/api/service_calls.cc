@@ -8,49 +8,19 @@
 #include "api/metrics_encoding.h"
 #include "api/request_decoding.h"
 #include "api/response_encoding.h"
+#include "api/result_size.h"
 #include "api/static_files.h"
 #include "formats/import_part.h"
 
 namespace sivf {
 namespace {
 
-// A result with more values takes over about 0.3 ms to encode.
-constexpr size_t kMaxSmallValueCount = 4096;
-constexpr size_t kValuesPerSegment = 16;
-constexpr size_t kAttributeBytesPerValue = 16;
-
 // Any duration is correct; it only sets how often a waiting call wakes.
 constexpr Duration kJobPollInterval = 10s;
 
-size_t CountValues(const auto& /*small_result*/) { return 1; }
-
-size_t CountAttributeValues(const std::vector<std::string>& records) {
-  size_t byte_count = 0;
-  for (const std::string& record : records) byte_count += record.size();
-  return byte_count / kAttributeBytesPerValue;
-}
-
-size_t CountValues(const RowBatch& rows) {
-  return rows.values.size() + CountAttributeValues(rows.attribute_records);
-}
-
-size_t CountValues(const CollectionDescription& collection) {
-  return collection.segments.size() * kValuesPerSegment;
-}
-
-size_t CountValues(const std::vector<SearchResult>& results) {
-  size_t count = 0;
-  for (const SearchResult& result : results) {
-    count +=
-        result.hits.size() + 1 + CountAttributeValues(result.attribute_records);
-  }
-  return count;
-}
-
 template <typename T, typename Encode>
 Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
-  const bool is_large =
-      result.ok() && CountValues(*result) > kMaxSmallValueCount;
+  const bool is_large = IsLargeResult(result);
   return {[result = std::move(result),
            encode](Duration server_time) -> ApiResponse {
             if (!result.ok()) return MakeErrorResponse(result.status());

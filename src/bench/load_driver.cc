@@ -20,10 +20,12 @@ constexpr int kMaxBurstSize = 16;
 
 }  // namespace
 
-LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload)
+LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload,
+                       ClientProtocol protocol)
     : loop_(cluster.loop),
       client_(cluster.client),
       workload_(workload),
+      protocol_(protocol),
       queries_(workload.catalog, workload.history, loop_.GenerateRandomBits()),
       random_(loop_.GenerateRandomBits()),
       drained_(loop_) {}
@@ -76,25 +78,32 @@ Task<Measurements> LoadDriver::DriveArrivals(
   co_return std::exchange(measurements_, {});
 }
 
+Task<absl::StatusOr<Answer>> LoadDriver::CallSearch(auto request,
+                                                    MonotonicTime deadline) {
+  if (loop_.GetTime() >= deadline) {
+    co_return absl::CancelledError(
+        "not sent, because the generator is overloaded");
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await client_.Call(std::move(request), deadline, Hedging::kEnabled));
+  absl::StatusOr<Answer> answer = ParseAnswer(response);
+  measurements_.wrong_answers.Record(answer.status());
+  co_return answer;
+}
+
 Task<> LoadDriver::SendSearch(Query query, MonotonicTime scheduled_time) {
-  HttpRequest request = workload_.requests.CreateSearchRequest(query.vector);
-  RequestInterval interval = {.start = loop_.GetTime()};
+  const RequestFactory& requests = workload_.requests;
   const MonotonicTime deadline = scheduled_time + kSearchTimeout;
-  const absl::StatusOr<std::string> response =
-      interval.start < deadline
-          ? co_await client_.Call(std::move(request), deadline,
-                                  Hedging::kEnabled)
-          : absl::CancelledError(
-                "not sent, because the generator is overloaded");
+  Task<absl::StatusOr<Answer>> call =
+      protocol_ == ClientProtocol::kGrpc
+          ? CallSearch(requests.CreateSearchMessage(query.vector), deadline)
+          : CallSearch(requests.CreateSearchRequest(query.vector), deadline);
+  RequestInterval interval = {.start = loop_.GetTime()};
+  absl::StatusOr<Answer> answer = co_await call;
   interval.end = loop_.GetTime();
 
-  absl::StatusOr<Answer> answer =
-      response.ok() ? ParseAnswer(*response) : response.status();
-  if (answer.ok()) {
-    CheckSearch(query, *answer, interval);
-  } else if (response.ok()) {
-    measurements_.wrong_answers.Record(answer.status());
-  }
+  if (answer.ok()) CheckSearch(query, *answer, interval);
   if (answer.ok() && answer->is_partial) {
     answer = absl::UnavailableError("the answer is partial");
   } else if (answer.ok() && interval.end > deadline) {
@@ -147,17 +156,33 @@ Task<absl::Status> LoadDriver::ApplyNextWrite() {
   WriteHistory& history = workload_.history;
   const MonotonicTime now = loop_.GetTime();
   const uint64_t number = history.StartWrite(now);
-  HttpRequest request = workload_.requests.CreateWriteRequest(
-      workload_.catalog, history.GetPlan().GetWrite(number), *session_id_,
-      ++last_sequence_number_);
   SIVF_CO_ASSIGN_OR_RETURN(
-      const std::string response,
-      co_await client_.Call(std::move(request), now + kWriteTimeout,
-                            Hedging::kEnabled));
-  SIVF_CO_ASSIGN_OR_RETURN(const LogIndex snapshot_version,
-                           ParseIntegerField(response, "snapshot_version"));
+      const LogIndex snapshot_version,
+      co_await CallWrite(history.GetPlan().GetWrite(number),
+                         now + kWriteTimeout));
   history.AcknowledgeWrite(number, snapshot_version, loop_.GetTime());
   co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<LogIndex>> LoadDriver::CallWrite(PlannedWrite write,
+                                                     MonotonicTime deadline) {
+  const auto call = [&](auto create_request) {
+    return client_.Call(
+        (workload_.requests.*create_request)(
+            workload_.catalog, write, *session_id_, ++last_sequence_number_),
+        deadline, Hedging::kEnabled);
+  };
+  if (protocol_ == ClientProtocol::kHttp) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::string body,
+        co_await call(&RequestFactory::CreateWriteRequest));
+    co_return ParseIntegerField(body, "snapshot_version");
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const v1::StreamResponse response,
+                           co_await call(&RequestFactory::CreateWriteMessage));
+  if (response.has_write()) co_return response.write().snapshot_version();
+  co_return absl::DataLossError(
+      "the response to a write has no snapshot_version");
 }
 
 }  // namespace sivf

@@ -34,7 +34,7 @@ struct TrialSchedule {
 // records the replies. Use it on its loop, for one task at a time.
 class LoadDriver {
  public:
-  LoadDriver(ClusterAccess cluster, Workload workload);
+  LoadDriver(ClusterAccess cluster, Workload workload, ClientProtocol protocol);
 
   // Each sends `rate` requests a second until the end of `schedule`, then waits
   // for the outstanding ones.
@@ -48,15 +48,21 @@ class LoadDriver {
       double rate, absl::FunctionRef<Task<>(MonotonicTime)> send);
 
   Task<> SendSearch(Query query, MonotonicTime scheduled_time);
+  // Takes a request of either protocol.
+  Task<absl::StatusOr<Answer>> CallSearch(auto request, MonotonicTime deadline);
   void CheckSearch(const Query& query, const Answer& answer,
                    RequestInterval interval);
 
   Task<> SendWrite(MonotonicTime scheduled_time);
   Task<absl::Status> ApplyNextWrite();
+  // Yields the snapshot version.
+  Task<absl::StatusOr<LogIndex>> CallWrite(PlannedWrite write,
+                                           MonotonicTime deadline);
 
   EventLoop& loop_;
   BalancedClient& client_;
   const Workload workload_;
+  const ClientProtocol protocol_;
   QuerySource queries_;
   std::mt19937_64 random_;
   Notifier drained_;

@@ -129,8 +129,8 @@ class LoadDriverTest : public testing::Test {
     const Workload workload = {catalog_, requests_, history};
     const MonotonicTime now = loop.GetTime();
     TrialSchedule schedule = {now, now, now + kDuration, max_slow_search_count};
-    LoadDriver searcher({loop, client_}, workload);
-    LoadDriver writer({loop, client_}, workload);
+    LoadDriver searcher({loop, client_}, workload, ClientProtocol::kHttp);
+    LoadDriver writer({loop, client_}, workload, ClientProtocol::kHttp);
     std::vector<Task<Measurements>> tasks;
     tasks.push_back(
         searcher.DriveSearches(QueryMix::kUniform, kSearchRate, schedule));
@@ -147,15 +147,15 @@ class LoadDriverTest : public testing::Test {
   }
 
   BalancedClient CreateClient() {
-    std::vector<std::unique_ptr<HttpClient>> endpoints;
-    endpoints.push_back(
+    std::vector<NodeClients> endpoints;
+    endpoints.emplace_back(
         std::make_unique<FakeCluster>(simulator_, catalog_, defect_));
     return {simulator_.GetLoop(), std::move(endpoints)};
   }
 
   Simulator simulator_{/*seed=*/1};
   const Catalog catalog_{kDimension, /*seed=*/1};
-  const RequestFactory requests_{"/v1/collections/catalog"};
+  const RequestFactory requests_{"catalog"};
   Defect defect_ = Defect::kNone;
   BalancedClient client_ = CreateClient();
 };

@@ -4,12 +4,12 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <future>
 #include <optional>
 #include <thread>
 #include <utility>
 
-#include "client/cluster_client.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -23,6 +23,10 @@ constexpr Duration kWarmUpDuration = 1s;
 // The writes keep up if their p99 is below this; otherwise they queue without
 // bound and leave their share of the CPU to the searches.
 constexpr double kMaxWriteP99Ms = 1000;
+
+// Each thread has its own connections, so fewer threads put more requests into
+// a packet. This rate occupies about a fifth of a core.
+constexpr double kStreamRatePerThread = 15'000;
 
 // Returns a count of slow searches above which p99 certainly misses the limit:
 // 1% of the expected searches, with slack for the variance of their count.
@@ -59,24 +63,36 @@ struct LoadGenerator::ThreadState {
 
 absl::StatusOr<LoadGenerator> LoadGenerator::Create(
     const ClusterEndpoints& endpoints, Workload workload,
-    size_t search_thread_count, std::vector<pid_t> server_pids) {
-  LoadGenerator generator(std::move(server_pids));
-  for (size_t i = 0; i < 1 + search_thread_count; ++i) {
+    const GeneratorSettings& settings) {
+  LoadGenerator generator(settings);
+  // HTTP/1.1 requests cannot share a packet, so they gain nothing by waiting.
+  const Duration linger = settings.protocol == ClientProtocol::kGrpc
+                              ? settings.linger_us * 1us
+                              : 0us;
+  for (size_t i = 0; i < 1 + settings.max_search_thread_count; ++i) {
     ThreadState& thread =
         *generator.threads_.emplace_back(std::make_unique<ThreadState>());
     SIVF_ASSIGN_OR_RETURN(auto clients,
-                          CreateHttpClients(thread.loop, endpoints));
-    thread.client.emplace(thread.loop, std::move(clients));
-    thread.driver.emplace(ClusterAccess{thread.loop, *thread.client}, workload);
+                          CreateNodeClients(thread.loop, endpoints));
+    thread.client.emplace(thread.loop, std::move(clients), linger);
+    thread.driver.emplace(ClusterAccess{thread.loop, *thread.client}, workload,
+                          settings.protocol);
   }
   return generator;
 }
 
-LoadGenerator::LoadGenerator(std::vector<pid_t> server_pids)
-    : server_pids_(std::move(server_pids)) {}
+LoadGenerator::LoadGenerator(GeneratorSettings settings)
+    : settings_(std::move(settings)) {}
 
 LoadGenerator::LoadGenerator(LoadGenerator&&) noexcept = default;
 LoadGenerator::~LoadGenerator() = default;
+
+size_t LoadGenerator::ChooseSearchThreadCount(double search_rate) const {
+  const size_t max_count = settings_.max_search_thread_count;
+  if (settings_.protocol == ClientProtocol::kHttp) return max_count;
+  return std::clamp<size_t>(std::ceil(search_rate / kStreamRatePerThread), 1,
+                            max_count);
+}
 
 TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
   TrialSchedule schedule = {.start = Clock::now()};
@@ -86,9 +102,12 @@ TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
     schedule.max_slow_search_count = ComputeMaxSlowSearchCount(settings);
   }
 
-  const double thread_rate = settings.search_rate / (threads_.size() - 1);
+  const size_t search_thread_count =
+      ChooseSearchThreadCount(settings.search_rate);
+  const double thread_rate = settings.search_rate / search_thread_count;
   std::vector<std::future<Measurements>> futures;
-  for (const std::unique_ptr<ThreadState>& thread : threads_) {
+  for (const std::unique_ptr<ThreadState>& thread :
+       std::span(threads_).first(1 + search_thread_count)) {
     Task<Measurements> task =
         futures.empty()
             ? thread->driver->DriveWrites(settings.write_rate, schedule)
@@ -101,13 +120,13 @@ TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
 
   std::this_thread::sleep_until(schedule.measurement_start);
   const std::array own_pid = {getpid()};
-  const ProcessUsage server_start = MeasureProcessUsage(server_pids_);
+  const ProcessUsage server_start = MeasureProcessUsage(settings_.server_pids);
   const ProcessUsage generator_start = MeasureProcessUsage(own_pid);
   TrialResult result = {.settings = settings, .elapsed = settings.duration};
   for (std::future<Measurements>& future : futures) {
     result.measurements.Merge(future.get());
   }
-  result.server_usage = MeasureUsageSince(server_start, server_pids_);
+  result.server_usage = MeasureUsageSince(server_start, settings_.server_pids);
   result.generator_usage = MeasureUsageSince(generator_start, own_pid);
   if (schedule.IsAborted()) {
     result.elapsed =

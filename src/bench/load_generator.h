@@ -38,14 +38,19 @@ struct TrialResult {
   ProcessUsage generator_usage;
 };
 
+struct GeneratorSettings {
+  ClientProtocol protocol = ClientProtocol::kGrpc;
+  int64_t linger_us = 2000;  // For gRPC; see BalancedClient.
+  size_t max_search_thread_count = 1;
+  std::vector<pid_t> server_pids;  // Local processes whose usage is measured.
+};
+
 // Runs trials on several threads, whose connections persist between trials.
 class LoadGenerator {
  public:
-  // `server_pids` are the local processes whose usage is measured.
-  static absl::StatusOr<LoadGenerator> Create(const ClusterEndpoints& endpoints,
-                                              Workload workload,
-                                              size_t search_thread_count,
-                                              std::vector<pid_t> server_pids);
+  static absl::StatusOr<LoadGenerator> Create(
+      const ClusterEndpoints& endpoints, Workload workload,
+      const GeneratorSettings& settings);
 
   LoadGenerator(LoadGenerator&&) noexcept;
   ~LoadGenerator();
@@ -56,9 +61,11 @@ class LoadGenerator {
  private:
   struct ThreadState;
 
-  explicit LoadGenerator(std::vector<pid_t> server_pids);
+  explicit LoadGenerator(GeneratorSettings settings);
 
-  std::vector<pid_t> server_pids_;
+  size_t ChooseSearchThreadCount(double search_rate) const;
+
+  GeneratorSettings settings_;
   // The first thread writes, and the others search.
   std::vector<std::unique_ptr<ThreadState>> threads_;
 };

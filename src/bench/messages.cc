@@ -12,6 +12,7 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "base/bytes.h"
+#include "client/cluster_client.h"
 #include "formats/quoted_text.h"
 
 namespace sivf {
@@ -28,6 +29,11 @@ constexpr size_t kParseBufferBytes = size_t{16} << 10;
 std::string EncodeVector(std::span<const float> vector) {
   const std::string_view bytes = ViewAsBytes(vector);
   return absl::Base64Escape({bytes.data(), bytes.size()});
+}
+
+std::vector<float> GenerateWrittenVector(const Catalog& catalog, RowId id) {
+  return catalog.GenerateRow(
+      RowVersion{.id = id, .is_written = true}.GetCatalogId());
 }
 
 // Throws, as Boost.JSON's accessors do, unless `value` is an integer.
@@ -57,8 +63,9 @@ absl::StatusOr<std::invoke_result_t<Function, json::value>> ConvertResponse(
 
 }  // namespace
 
-RequestFactory::RequestFactory(std::string collection_path)
-    : path_(std::move(collection_path)) {}
+RequestFactory::RequestFactory(std::string collection_name)
+    : collection_name_(std::move(collection_name)),
+      path_(*MakeCollectionPath(collection_name_)) {}
 
 HttpRequest RequestFactory::CreateDescribeRequest() const {
   return {.method = "GET", .target = path_};
@@ -100,12 +107,43 @@ HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
     return CreatePostRequest(
         "delete", absl::StrFormat(R"({%s,"ids":[%d]})", identity, write.id));
   }
-  const RowVersion version = {.id = write.id, .is_written = true};
   return CreatePostRequest(
       "upsert",
-      absl::StrFormat(
-          R"({%s,"rows":[{"id":%d,"vector":"%s"}]})", identity, write.id,
-          EncodeVector(catalog.GenerateRow(version.GetCatalogId()))));
+      absl::StrFormat(R"({%s,"rows":[{"id":%d,"vector":"%s"}]})", identity,
+                      write.id,
+                      EncodeVector(GenerateWrittenVector(catalog, write.id))));
+}
+
+v1::StreamRequest RequestFactory::CreateSearchMessage(
+    std::span<const float> query) const {
+  v1::StreamRequest request;
+  v1::SearchRequest& search = *request.mutable_search();
+  search.set_collection(collection_name_);
+  search.mutable_vector()->Add(query.begin(), query.end());
+  search.mutable_options()->set_k(kHitCount);
+  return request;
+}
+
+v1::StreamRequest RequestFactory::CreateWriteMessage(
+    const Catalog& catalog, PlannedWrite write, std::string_view session_id,
+    uint64_t sequence_number) const {
+  const auto set_common_fields = [&](auto* message) {
+    message->set_collection(collection_name_);
+    message->mutable_identity()->set_session_id(std::string(session_id));
+    message->mutable_identity()->set_sequence_number(sequence_number);
+  };
+  v1::StreamRequest request;
+  if (write.kind == WriteKind::kDelete) {
+    set_common_fields(request.mutable_delete_());
+    request.mutable_delete_()->add_ids(write.id);
+    return request;
+  }
+  set_common_fields(request.mutable_upsert());
+  v1::Row& row = *request.mutable_upsert()->add_rows();
+  row.set_id(write.id);
+  const std::vector<float> vector = GenerateWrittenVector(catalog, write.id);
+  row.mutable_vector()->Add(vector.begin(), vector.end());
+  return request;
 }
 
 HttpRequest RequestFactory::CreatePostRequest(std::string_view call,
@@ -113,6 +151,25 @@ HttpRequest RequestFactory::CreatePostRequest(std::string_view call,
   return {.method = "POST",
           .target = absl::StrFormat("%s/%s", path_, call),
           .body = std::move(body)};
+}
+
+absl::StatusOr<Answer> ParseAnswer(const v1::StreamResponse& response) {
+  const v1::SearchResponse& search = response.search();
+  if (!search.has_stats() || search.ids_size() != search.distances_size()) {
+    return absl::DataLossError("malformed response " +
+                               QuoteText(response.ShortDebugString()));
+  }
+  Answer answer = {
+      .hits = std::vector<AnswerHit>(search.ids_size()),
+      .is_partial = search.partial() || !search.missing_segment_ids().empty(),
+      .snapshot_version = search.snapshot_version(),
+      .probe_count = search.stats().nprobe(),
+      .scanned_row_count = search.stats().scanned_row_count(),
+      .tail_row_count = search.stats().tail_row_count()};
+  for (int i = 0; i < search.ids_size(); ++i) {
+    answer.hits[i] = {search.ids(i), search.distances(i)};
+  }
+  return answer;
 }
 
 absl::StatusOr<Answer> ParseAnswer(std::string_view body) {

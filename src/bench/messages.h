@@ -13,6 +13,7 @@
 #include "bench/catalog.h"
 #include "bench/write_plan.h"
 #include "rpc/http_client.h"
+#include "sivf/v1/vector_search.pb.h"
 
 namespace sivf {
 
@@ -37,10 +38,11 @@ struct Answer {
   uint64_t tail_row_count = 0;
 };
 
-// Builds the requests for the collection at "/v1/collections/NAME".
+// Builds the requests for one collection.
 class RequestFactory {
  public:
-  explicit RequestFactory(std::string collection_path);
+  // Requires a valid `collection_name`.
+  explicit RequestFactory(std::string collection_name);
 
   HttpRequest CreateDescribeRequest() const;
   HttpRequest CreateSessionRequest() const;
@@ -56,11 +58,23 @@ class RequestFactory {
                                  std::string_view session_id,
                                  uint64_t sequence_number) const;
 
+  // The same search and write for the gRPC stream.
+  v1::StreamRequest CreateSearchMessage(std::span<const float> query) const;
+  v1::StreamRequest CreateWriteMessage(const Catalog& catalog,
+                                       PlannedWrite write,
+                                       std::string_view session_id,
+                                       uint64_t sequence_number) const;
+
  private:
   HttpRequest CreatePostRequest(std::string_view call, std::string body) const;
 
+  std::string collection_name_;
   std::string path_;
 };
+
+// Returns DataLoss unless `response` has a search result with a distance per
+// ID.
+absl::StatusOr<Answer> ParseAnswer(const v1::StreamResponse& response);
 
 // These return DataLoss if `body` is not JSON, lacks a field or has a wrong
 // type.

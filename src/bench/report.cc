@@ -106,16 +106,20 @@ void AppendTrialLines(std::string& text, const TrialResult& trial) {
   }
 }
 
+std::string FormatRecall(const RecallCount& recall) {
+  if (recall.query_count == 0) return "no";
+  return absl::StrFormat("%.4f of %d", recall.GetRecall(), recall.query_count);
+}
+
 void AppendMixLines(std::string& text, const MixResult& result) {
   const TrialResult& trial = result.trials.back();
   absl::StrAppendFormat(&text, "%s mix: %.0f queries/s sustained\n",
                         GetMixName(trial.settings.mix),
                         result.GetSustainedRate());
   AppendTrialLines(text, trial);
-  AppendLine(text, "recall@50",
-             "%.4f of %d truth queries, %.4f of %d against exact search",
-             result.truth_recall.GetRecall(), result.truth_recall.query_count,
-             result.exact_recall.GetRecall(), result.exact_recall.query_count);
+  AppendLine(
+      text, "recall@50", "%s truth queries, %s queries against exact search",
+      FormatRecall(result.truth_recall), FormatRecall(result.exact_recall));
   AppendLine(text, "checks", "%d wrong answers; %d recomputed, %d probes",
              result.wrong_answers.count,
              trial.measurements.verified_answer_count,

@@ -5,13 +5,13 @@
 #include <thread>
 #include <utility>
 
+#include "api/routes.h"
 #include "base/thread_pool.h"
 #include "bench/collection_setup.h"
 #include "bench/exact_comparison.h"
 #include "bench/ground_truth.h"
 #include "bench/load_generator.h"
 #include "bench/rate_search.h"
-#include "client/cluster_client.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -198,10 +198,9 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
     const ClusterEndpoints& endpoints, const BenchmarkSettings& settings) {
   SIVF_RETURN_IF_ERROR(ValidateProcessSettings(settings));
   AsioEventLoop loop;
-  SIVF_ASSIGN_OR_RETURN(auto http_clients, CreateHttpClients(loop, endpoints));
-  BalancedClient client(loop, std::move(http_clients));
-  SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
-                        MakeCollectionPath(settings.collection_name));
+  SIVF_ASSIGN_OR_RETURN(auto node_clients, CreateNodeClients(loop, endpoints));
+  BalancedClient client(loop, std::move(node_clients));
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(settings.collection_name));
   const Catalog catalog(settings.dimension, settings.seed);
   ThreadPool pool("truth", GetAvailableCoreCount());
   SIVF_ASSIGN_OR_RETURN(const TruthIds truth_ids,
@@ -211,7 +210,7 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
         LoadCollection(endpoints, settings, catalog, std::nullopt));
   }
 
-  const RequestFactory requests(collection_path);
+  const RequestFactory requests(settings.collection_name);
   const WritePlan plan(settings.row_count);
   SIVF_ASSIGN_OR_RETURN(
       const uint64_t first_block,
@@ -223,8 +222,7 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
   GroundTruth truth(catalog, history, truth_ids);
   SIVF_ASSIGN_OR_RETURN(
       LoadGenerator generator,
-      LoadGenerator::Create(endpoints, workload, settings.thread_count,
-                            settings.server_pids));
+      LoadGenerator::Create(endpoints, workload, settings.generator));
 
   std::this_thread::sleep_until(
       std::chrono::sys_seconds(settings.start_unix_seconds * 1s));

@@ -2,8 +2,6 @@
 
 #pragma once
 
-#include <sys/types.h>
-
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -12,6 +10,7 @@
 
 #include "base/file_system.h"
 #include "base/status.h"
+#include "bench/load_generator.h"
 #include "bench/query_source.h"
 #include "bench/report.h"
 #include "rpc/endpoint.h"
@@ -40,11 +39,10 @@ struct BenchmarkSettings {
   int64_t duration_seconds = 45;
   size_t exact_query_count = 200;
 
-  size_t thread_count = 1;
+  GeneratorSettings generator;
   uint64_t process_index = 0;
   uint64_t process_count = 1;
   int64_t start_unix_seconds = 0;  // The load starts no earlier.
-  std::vector<pid_t> server_pids;
 
   // Receive one line for each finished step, and for the state of the import.
   std::function<void(std::string_view)> report_step;

@@ -13,6 +13,9 @@
 
 namespace sivf {
 
+// The protocol of the measured searches and writes. Other calls use HTTP.
+enum class ClientProtocol : bool { kGrpc, kHttp };
+
 // What all load threads share.
 struct Workload {
   const Catalog& catalog;

@@ -85,9 +85,24 @@ void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
   AddSetting(command, "--exact-queries", settings.exact_query_count, 0,
              kMaxExactQueryCount,
              "Queries per mix to compare with exact search");
-  settings.thread_count = std::min(GetAvailableCoreCount(), kMaxThreadCount);
-  AddSetting(command, "--threads", settings.thread_count, 1, kMaxThreadCount,
-             "Threads that send searches");
+}
+
+void AddGeneratorOptions(CLI::App& command, GeneratorSettings& settings) {
+  command
+      .add_option_function<std::string>(
+          "--protocol",
+          [&settings](const std::string& name) {
+            settings.protocol =
+                name == "http" ? ClientProtocol::kHttp : ClientProtocol::kGrpc;
+          },
+          "Protocol of the searches and writes (default: grpc)")
+      ->check(CLI::IsMember({"grpc", "http"}));
+  AddSetting(command, "--linger-us", settings.linger_us, 0, kLatencyLimit / 1us,
+             "Microseconds that a gRPC request may wait to share a packet");
+  settings.max_search_thread_count =
+      std::min(GetAvailableCoreCount(), kMaxThreadCount);
+  AddSetting(command, "--threads", settings.max_search_thread_count, 1,
+             kMaxThreadCount, "Maximum number of threads that send searches");
   command
       .add_option("--server-pid", settings.server_pids,
                   "Report the CPU time and memory of this process; repeatable")
@@ -164,6 +179,7 @@ void AddBenchCommand(CLI::App& app) {
   AddClientOptions(command, arguments->client);
   AddDatasetOptions(command, arguments->settings);
   AddLoadOptions(command, *arguments);
+  AddGeneratorOptions(command, arguments->settings.generator);
   AddProcessOptions(command, arguments->settings);
   AddSharedLoadOptions(command, *arguments);
   SetCommandAction(command, [arguments] { return RunBench(*arguments); });

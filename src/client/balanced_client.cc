@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "api/response_encoding.h"
-#include "base/async.h"
 #include "client/cluster_client.h"
 
 namespace sivf {
@@ -28,46 +27,93 @@ constexpr Duration kMaxBackoff = 500ms;
 constexpr Duration kHedgeDelayStep = 2us;
 constexpr int kHedgeDelayRiseSteps = 99;
 
+Task<absl::StatusOr<std::string>> SendRequest(NodeClients& clients,
+                                              const HttpRequest& request,
+                                              MonotonicTime deadline) {
+  co_return ExtractBody(co_await clients.http->Send(request, deadline));
+}
+
+Task<absl::StatusOr<v1::StreamResponse>> SendRequest(NodeClients& clients,
+                                                     v1::StreamRequest& request,
+                                                     MonotonicTime deadline) {
+  return clients.stream->Send(request, deadline);
+}
+
 }  // namespace
 
+absl::StatusOr<std::vector<NodeClients>> CreateNodeClients(
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+  SIVF_ASSIGN_OR_RETURN(auto http_clients, CreateHttpClients(loop, endpoints));
+  std::vector<NodeClients> nodes(http_clients.size());
+  for (size_t i = 0; i < nodes.size(); ++i) {
+    nodes[i].http = std::move(http_clients[i]);
+    SIVF_ASSIGN_OR_RETURN(
+        nodes[i].stream,
+        StreamClient::Create(loop, endpoints.urls[i], endpoints.credentials));
+  }
+  return nodes;
+}
+
 struct BalancedClient::Endpoint {
-  std::unique_ptr<HttpClient> client;
+  bool IsAvoided(MonotonicTime now) const {
+    return now < avoided_until ||
+           (clients.stream != nullptr && clients.stream->IsStalled());
+  }
+
+  NodeClients clients;
   size_t outstanding_count = 0;
   MonotonicTime avoided_until;
 };
 
+template <typename Request, typename Response>
 struct BalancedClient::CallState {
   bool IsDecided() const { return !IsRetryable(outcome.status().code()); }
 
-  HttpRequest request;
+  Request request;
   MonotonicTime deadline;
   Notifier attempt_finished;
   const Endpoint* last_endpoint = nullptr;
   size_t outstanding_count = 0;
   // Retryable until an attempt finishes.
-  absl::StatusOr<std::string> outcome =
+  absl::StatusOr<Response> outcome =
       absl::Status(absl::StatusCode::kDeadlineExceeded, "");
 };
 
-BalancedClient::BalancedClient(
-    EventLoop& loop, std::vector<std::unique_ptr<HttpClient>> endpoints)
-    : loop_(loop), rotation_(loop.GenerateRandomBits()), budget_(kMaxBudget) {
-  for (std::unique_ptr<HttpClient>& client : endpoints) {
-    endpoints_.push_back(std::make_shared<Endpoint>(std::move(client)));
+BalancedClient::BalancedClient(EventLoop& loop,
+                               std::vector<NodeClients> endpoints,
+                               Duration linger)
+    : loop_(loop),
+      linger_(linger),
+      rotation_(loop.GenerateRandomBits()),
+      budget_(kMaxBudget) {
+  for (NodeClients& clients : endpoints) {
+    endpoints_.push_back(std::make_shared<Endpoint>(std::move(clients)));
   }
 }
 
 Task<absl::StatusOr<std::string>> BalancedClient::Call(HttpRequest request,
                                                        MonotonicTime deadline,
                                                        Hedging hedging) {
+  return RunCall<std::string>(std::move(request), deadline, hedging);
+}
+
+Task<absl::StatusOr<v1::StreamResponse>> BalancedClient::Call(
+    v1::StreamRequest request, MonotonicTime deadline, Hedging hedging) {
+  return RunCall<v1::StreamResponse>(std::move(request), deadline, hedging);
+}
+
+template <typename Response, typename Request>
+Task<absl::StatusOr<Response>> BalancedClient::RunCall(Request request,
+                                                       MonotonicTime deadline,
+                                                       Hedging hedging) {
   budget_ = std::min(budget_ + 1, kMaxBudget);
-  const auto call = std::make_shared<CallState>(std::move(request), deadline,
-                                                Notifier(loop_));
+  const auto call = std::make_shared<CallState<Request, Response>>(
+      std::move(request), deadline, Notifier(loop_));
   const bool may_hedge = hedging == Hedging::kEnabled && endpoints_.size() > 1;
+  StartAttempt(call, co_await JoinGroup());
   const MonotonicTime start_time = loop_.GetTime();
   for (Duration backoff = 0s;;
        backoff = std::clamp(2 * backoff, kInitialBackoff, kMaxBackoff)) {
-    StartAttempt(call);
     // Every attempt ends by the deadline.
     while (!call->IsDecided() && call->outstanding_count > 0) {
       const bool has_finished = co_await call->attempt_finished.WaitUntil(
@@ -75,7 +121,7 @@ Task<absl::StatusOr<std::string>> BalancedClient::Call(HttpRequest request,
       if (!has_finished && may_hedge && call->outstanding_count == 1 &&
           !call->IsDecided() && loop_.GetTime() < deadline &&
           TrySpendBudget()) {
-        StartAttempt(call);
+        StartAttempt(call, SelectEndpoint(call->last_endpoint));
       }
     }
     if (may_hedge && call->outcome.ok()) {
@@ -87,26 +133,43 @@ Task<absl::StatusOr<std::string>> BalancedClient::Call(HttpRequest request,
       co_return std::move(call->outcome);
     }
     co_await SleepFor(loop_, backoff);
+    StartAttempt(call, SelectEndpoint(call->last_endpoint));
   }
 }
 
-void BalancedClient::StartAttempt(const std::shared_ptr<CallState>& call) {
-  const std::shared_ptr<Endpoint> endpoint =
-      SelectEndpoint(call->last_endpoint);
+void BalancedClient::StartAttempt(const auto& call,
+                                  std::shared_ptr<Endpoint> endpoint) {
   call->last_endpoint = endpoint.get();
   ++call->outstanding_count;
   ++endpoint->outstanding_count;
-  Spawn(loop_, endpoint->client->Send(call->request, call->deadline),
-        [&loop = loop_, call, endpoint](absl::StatusOr<HttpResponse> response) {
+  Spawn(loop_, SendRequest(endpoint->clients, call->request, call->deadline),
+        [&loop = loop_, call, endpoint](auto outcome) {
           --call->outstanding_count;
           --endpoint->outstanding_count;
-          absl::StatusOr<std::string> body = ExtractBody(std::move(response));
-          if (absl::IsUnavailable(body.status())) {
+          if (absl::IsUnavailable(outcome.status())) {
             endpoint->avoided_until = loop.GetTime() + kAvoidanceDuration;
           }
-          if (!call->IsDecided()) call->outcome = std::move(body);
+          if (!call->IsDecided()) call->outcome = std::move(outcome);
           call->attempt_finished.NotifyAll();
         });
+}
+
+Promise<std::shared_ptr<BalancedClient::Endpoint>> BalancedClient::JoinGroup() {
+  Promise<std::shared_ptr<Endpoint>> endpoint = group_.emplace_back(loop_);
+  if (group_.size() > 1) return endpoint;
+  if (loop_.GetTime() >= next_group_time_) {
+    StartGroup();
+  } else {
+    loop_.StartTimer(next_group_time_, [this] { StartGroup(); });
+  }
+  return endpoint;
+}
+
+void BalancedClient::StartGroup() {
+  next_group_time_ = loop_.GetTime() + linger_;
+  const std::shared_ptr<Endpoint> endpoint = SelectEndpoint(nullptr);
+  for (const auto& member : group_) member.Resolve(endpoint);
+  group_.clear();
 }
 
 std::shared_ptr<BalancedClient::Endpoint> BalancedClient::SelectEndpoint(
@@ -114,7 +177,7 @@ std::shared_ptr<BalancedClient::Endpoint> BalancedClient::SelectEndpoint(
   const MonotonicTime now = loop_.GetTime();
   const auto get_cost = [&](size_t index) {
     const Endpoint& endpoint = *endpoints_[index];
-    return std::tuple(&endpoint == previous, now < endpoint.avoided_until,
+    return std::tuple(&endpoint == previous, endpoint.IsAvoided(now),
                       endpoint.outstanding_count);
   };
   // Ties go to the endpoints in turn.

@@ -4,22 +4,34 @@
 #include <string>
 #include <vector>
 
+#include "base/async.h"
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "client/stream_client.h"
 #include "rpc/http_client.h"
 
 namespace sivf {
 
 enum class Hedging : bool { kDisabled, kEnabled };
 
+// The connections to one node.
+struct NodeClients {
+  std::unique_ptr<HttpClient> http;
+  std::unique_ptr<StreamClient> stream;  // May be null if no call needs it.
+};
+
+// Returns the clients of each URL. Fails like CreateHttpClients.
+absl::StatusOr<std::vector<NodeClients>> CreateNodeClients(
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints);
+
 // Spreads a high rate of short, idempotent requests over a cluster's nodes, so
 // that a slow or dead node delays few of them. Use it on its loop.
 //
 // An attempt goes to the endpoint with the fewest outstanding attempts, and
-// avoids those that have just been unavailable. Hedges, and retries after an
-// overload error, share a budget of one per ten calls, so they cannot multiply
-// an overload.
+// avoids those that are stalled or have just been unavailable. Hedges, and
+// retries after an overload error, share a budget of one per ten calls, so they
+// cannot multiply an overload.
 class BalancedClient {
  public:
   // An attempt is repeated on another endpoint once it is slower than 99% of
@@ -27,9 +39,13 @@ class BalancedClient {
   // latency would spend the whole budget on attempts that are about to finish.
   static constexpr Duration kMinHedgeDelay = 30ms;
 
+  // A packet costs both sides far more CPU time than a request in it. So first
+  // attempts start in groups at least `linger` apart, and a group goes to one
+  // endpoint. A call after an idle `linger` starts at once.
+  //
   // Requires at least one endpoint.
-  BalancedClient(EventLoop& loop,
-                 std::vector<std::unique_ptr<HttpClient>> endpoints);
+  BalancedClient(EventLoop& loop, std::vector<NodeClients> endpoints,
+                 Duration linger = 0s);
 
   // Yields the body of the first 2xx response or the first error that is not
   // retryable. Otherwise retries until `deadline` or, after an overload error,
@@ -38,11 +54,26 @@ class BalancedClient {
                                          MonotonicTime deadline,
                                          Hedging hedging);
 
+  // The same over the gRPC stream.
+  Task<absl::StatusOr<v1::StreamResponse>> Call(v1::StreamRequest request,
+                                                MonotonicTime deadline,
+                                                Hedging hedging);
+
  private:
   struct Endpoint;
+  template <typename Request, typename Response>
   struct CallState;
 
-  void StartAttempt(const std::shared_ptr<CallState>& call);
+  template <typename Response, typename Request>
+  Task<absl::StatusOr<Response>> RunCall(Request request,
+                                         MonotonicTime deadline,
+                                         Hedging hedging);
+  void StartAttempt(const auto& call, std::shared_ptr<Endpoint> endpoint);
+
+  // The promise yields the group's endpoint when the group starts.
+  Promise<std::shared_ptr<Endpoint>> JoinGroup();
+  void StartGroup();
+
   std::shared_ptr<Endpoint> SelectEndpoint(const Endpoint* previous);
   bool TrySpendBudget();
   void UpdateHedgeDelay(Duration latency);
@@ -50,6 +81,9 @@ class BalancedClient {
   EventLoop& loop_;
   // Shared with the attempts, which may outlast their call and this client.
   std::vector<std::shared_ptr<Endpoint>> endpoints_;
+  const Duration linger_;
+  std::vector<Promise<std::shared_ptr<Endpoint>>> group_;
+  MonotonicTime next_group_time_;
   size_t rotation_;
   int budget_;
   Duration hedge_delay_ = kMinHedgeDelay;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <map>
+#include <set>
 
 #include "base/async.h"
 #include "base/test_support.h"
@@ -18,6 +19,8 @@ struct NodeBehavior {
   Duration latency = 5ms;
   absl::StatusOr<HttpResponse> response = HttpResponse{200, "{}"};
   int request_count = 0;
+  std::set<MonotonicTime> send_times;
+  bool is_stalled = false;
 };
 
 HttpResponse CreateErrorResponse(int status_code, std::string_view code) {
@@ -25,7 +28,7 @@ HttpResponse CreateErrorResponse(int status_code, std::string_view code) {
           absl::StrFormat(R"({"error":{"code":"%s","message":"no"}})", code)};
 }
 
-class FakeEndpoint final : public HttpClient {
+class FakeEndpoint final : public HttpClient, public StreamClient {
  public:
   FakeEndpoint(EventLoop& loop, NodeBehavior& node)
       : loop_(loop), node_(node) {}
@@ -33,11 +36,20 @@ class FakeEndpoint final : public HttpClient {
   Task<absl::StatusOr<HttpResponse>> Send(HttpRequest /*request*/,
                                           MonotonicTime deadline) override {
     ++node_.request_count;
+    node_.send_times.insert(loop_.GetTime());
     co_await SleepFor(loop_,
                       std::min(node_.latency, deadline - loop_.GetTime()));
     if (loop_.GetTime() < deadline) co_return node_.response;
     co_return absl::DeadlineExceededError("no response");
   }
+
+  Task<absl::StatusOr<v1::StreamResponse>> Send(
+      v1::StreamRequest& /*request*/, MonotonicTime deadline) override {
+    SIVF_CO_RETURN_IF_ERROR((co_await Send(HttpRequest(), deadline)).status());
+    co_return v1::StreamResponse();
+  }
+
+  bool IsStalled() const override { return node_.is_stalled; }
 
  private:
   EventLoop& loop_;
@@ -46,20 +58,23 @@ class FakeEndpoint final : public HttpClient {
 
 class BalancedClientTest : public testing::Test {
  protected:
-  BalancedClient CreateClient() {
-    std::vector<std::unique_ptr<HttpClient>> endpoints;
+  BalancedClient CreateClient(Duration linger) {
+    std::vector<NodeClients> endpoints;
     for (NodeBehavior& node : nodes_) {
-      endpoints.push_back(std::make_unique<FakeEndpoint>(loop_, node));
+      endpoints.emplace_back(std::make_unique<FakeEndpoint>(loop_, node),
+                             std::make_unique<FakeEndpoint>(loop_, node));
     }
-    return {loop_, std::move(endpoints)};
+    return {loop_, std::move(endpoints), linger};
   }
 
   // Starts one call per millisecond and waits for all of them.
-  void RunCalls(Hedging hedging = Hedging::kEnabled) {
+  template <typename Request = HttpRequest>
+  void RunCalls(Hedging hedging = Hedging::kEnabled, Duration linger = 0s) {
+    BalancedClient client = CreateClient(linger);
     for (int i = 0; i < kCallCount; ++i) {
       const MonotonicTime start = loop_.GetTime();
-      Spawn(loop_, client_.Call({}, start + kTimeout, hedging),
-            [this, start](const absl::StatusOr<std::string>& body) {
+      Spawn(loop_, client.Call(Request(), start + kTimeout, hedging),
+            [this, start](const auto& body) {
               ++counts_by_code_[body.status().code()];
               max_latency_ = std::max(max_latency_, loop_.GetTime() - start);
             });
@@ -77,7 +92,6 @@ class BalancedClientTest : public testing::Test {
   Simulator simulator_{/*seed=*/1};
   EventLoop& loop_ = simulator_.GetLoop();
   std::array<NodeBehavior, kEndpointCount> nodes_;
-  BalancedClient client_ = CreateClient();
   std::map<absl::StatusCode, int> counts_by_code_;
   Duration max_latency_{};
 };
@@ -88,6 +102,36 @@ TEST_F(BalancedClientTest, SpreadsCallsEvenlyAndSendsEachOnce) {
   for (const NodeBehavior& node : nodes_) {
     EXPECT_NEAR(node.request_count, 1000, 100);
   }
+}
+
+TEST_F(BalancedClientTest, CallsOfOneLingerIntervalGoToOneNodeTogether) {
+  RunCalls<v1::StreamRequest>(Hedging::kEnabled, /*linger=*/8ms);
+  EXPECT_EQ(counts_by_code_[absl::StatusCode::kOk], kCallCount);
+  EXPECT_LE(max_latency_, 8ms + 5ms);
+  for (const NodeBehavior& node : nodes_) {
+    EXPECT_NEAR(node.request_count, 1000, 100);
+    EXPECT_NEAR(node.send_times.size(), node.request_count / 8.0, 2);
+  }
+}
+
+TEST_F(BalancedClientTest, LingerDelaysNoCallAtALowRate) {
+  RunCalls<v1::StreamRequest>(Hedging::kEnabled, /*linger=*/900us);
+  EXPECT_EQ(max_latency_, 5ms);
+}
+
+TEST_F(BalancedClientTest, PausedNodeReceivesFewGroups) {
+  nodes_[1].latency = 1h;
+  RunCalls<v1::StreamRequest>(Hedging::kEnabled, /*linger=*/4ms);
+  EXPECT_EQ(counts_by_code_[absl::StatusCode::kOk], kCallCount);
+  EXPECT_LT(max_latency_, BalancedClient::kMinHedgeDelay + 4ms + 10ms);
+  EXPECT_LT(nodes_[1].request_count, kCallCount / 100);
+}
+
+TEST_F(BalancedClientTest, StalledNodeIsAvoided) {
+  nodes_[3].is_stalled = true;
+  RunCalls<v1::StreamRequest>();
+  EXPECT_EQ(counts_by_code_[absl::StatusCode::kOk], kCallCount);
+  EXPECT_EQ(nodes_[3].request_count, 0);
 }
 
 TEST_F(BalancedClientTest, PausedNodeCostsOneHedgeDelay) {

@@ -1,0 +1,73 @@
+#include "api/connection_limits.h"
+
+#include <chrono>
+#include <string_view>
+#include <utility>
+
+namespace sivf {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// The progress that renews the transfer timeout.
+constexpr size_t kProgressBytes = size_t{64} << 10;
+
+absl::Status MakeOverloadError(std::string_view resource, size_t limit) {
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the node is at its limit of %d %s; retry later", limit, resource));
+}
+
+}  // namespace
+
+ConnectionAccount::ConnectionAccount(HttpServerContext& context)
+    : context_(&context),
+      is_admitted_(++context.connection_count <=
+                   context.limits.max_connection_count) {}
+
+ConnectionAccount::ConnectionAccount(ConnectionAccount&& other) noexcept
+    : context_(std::exchange(other.context_, nullptr)),
+      is_admitted_(other.is_admitted_),
+      in_flight_bytes_(other.in_flight_bytes_) {}
+
+ConnectionAccount::~ConnectionAccount() {
+  if (context_ == nullptr) return;
+  context_->in_flight_bytes -= in_flight_bytes_;
+  --context_->connection_count;
+}
+
+absl::Status ConnectionAccount::CheckAdmission() const {
+  if (is_admitted_) return absl::OkStatus();
+  return MakeOverloadError("connections",
+                           context_->limits.max_connection_count);
+}
+
+absl::Status ConnectionAccount::SetInFlightBytes(size_t byte_count) {
+  if (byte_count <= kMaxSmallBodyBytes) byte_count = 0;
+  const size_t previous = std::exchange(in_flight_bytes_, byte_count);
+  if (byte_count == previous) return absl::OkStatus();
+  // Unsigned wraparound makes the addition a subtraction if the value shrinks.
+  const size_t total = context_->in_flight_bytes += byte_count - previous;
+  const size_t limit = context_->limits.max_in_flight_bytes;
+  if (byte_count < previous || total <= limit) return absl::OkStatus();
+  return MakeOverloadError("body bytes in flight", limit);
+}
+
+bool ConnectionDeadline::HasExpired() const {
+  return Clock::now() >= deadline_;
+}
+
+void ConnectionDeadline::StartIdleTimeout() {
+  deadline_ = Clock::now() + limits_.idle_timeout;
+}
+
+void ConnectionDeadline::StartTransferTimeout() {
+  deadline_ = Clock::now() + limits_.transfer_timeout;
+  progress_bytes_ = 0;
+}
+
+void ConnectionDeadline::RecordProgress(size_t byte_count) {
+  progress_bytes_ += byte_count;
+  if (progress_bytes_ >= kProgressBytes) StartTransferTimeout();
+}
+
+}  // namespace sivf

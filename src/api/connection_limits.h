@@ -1,0 +1,59 @@
+// Enforces HttpLimits on one connection of either HTTP version.
+
+#pragma once
+
+#include <cstddef>
+
+#include "api/http_connection.h"
+
+namespace sivf {
+
+// A search with the greatest dimension is small, and decodes in about 0.3 ms.
+inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
+
+// One connection's share of the server's totals. Not thread-safe.
+class ConnectionAccount {
+ public:
+  explicit ConnectionAccount(HttpServerContext& context);
+  ConnectionAccount(ConnectionAccount&& other) noexcept;
+  ~ConnectionAccount();
+
+  // Returns ResourceExhausted if the connection was one too many.
+  absl::Status CheckAdmission() const;
+
+  // Accounts for `byte_count` bytes in place of the previous value, unless they
+  // are small. Returns ResourceExhausted if the value has grown and the
+  // server's total exceeds the limit.
+  absl::Status SetInFlightBytes(size_t byte_count);
+
+  bool HasLargeBody() const { return in_flight_bytes_ > 0; }
+
+ private:
+  HttpServerContext* context_;  // Null after a move.
+  const bool is_admitted_;
+  size_t in_flight_bytes_ = 0;
+};
+
+// The time at which a connection closes unless its client makes progress.
+class ConnectionDeadline {
+ public:
+  explicit ConnectionDeadline(const HttpLimits& limits) : limits_(limits) {}
+
+  // Checking periodically keeps timer operations off the path of a request.
+  Duration GetCheckInterval() const { return limits_.transfer_timeout / 8; }
+  bool HasExpired() const;
+
+  void Disable() { deadline_ = MonotonicTime::max(); }
+  void StartIdleTimeout();
+  void StartTransferTimeout();
+
+  // Renews the transfer timeout after every 64 KiB.
+  void RecordProgress(size_t byte_count);
+
+ private:
+  const HttpLimits& limits_;
+  MonotonicTime deadline_ = MonotonicTime::max();
+  size_t progress_bytes_ = 0;
+};
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(grpc DEPENDS sivf_formats sivf_proto ${NGHTTP2_ARCHIVE})
