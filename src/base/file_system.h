@@ -33,6 +33,10 @@ class MappedFile {
   // Starts reading `bytes`, a part of GetBytes, from the disk. Otherwise each
   // page that is not cached is read by itself when it is first accessed.
   virtual void Prefetch(std::string_view bytes) const = 0;
+
+  // Reads `bytes`, a part of GetBytes, and keeps them in memory as long as this
+  // object exists. Fails beyond RLIMIT_MEMLOCK.
+  virtual absl::Status Lock(std::string_view bytes) const = 0;
 };
 
 // An open file. Thread-safe.

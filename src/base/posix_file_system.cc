@@ -46,6 +46,16 @@ class PosixMappedFile final : public MappedFile {
     }
   }
 
+  absl::Status Lock(std::string_view bytes) const override {
+    // Where the file system supports them, uncached parts become huge pages.
+    madvise(address_, byte_count_, MADV_HUGEPAGE);
+    if (mlock(bytes.data(), bytes.size()) == 0) return absl::OkStatus();
+    absl::Status error = MakeErrnoError("lock", "a mapped file");
+    // Otherwise reading one evicted row would read a whole huge page.
+    madvise(address_, byte_count_, MADV_NOHUGEPAGE);
+    return error;
+  }
+
  private:
   void* const address_;
   const size_t byte_count_;

@@ -99,6 +99,11 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
   AddDurationOption<std::chrono::seconds>(
       command, "--scrub-period-s", node.worker.scrub_period,
       "Interval between verifications of all stored files");
+  AddIntegerOption(
+      command, "--max-locked-mib",
+      [&node](uint64_t mib) { node.worker.max_locked_bytes = mib << 20; }, 0,
+      std::numeric_limits<uint32_t>::max(),
+      "Keep segments up to this total size in memory (default: 0)");
 }
 
 absl::Status RunServeCommand(ServeOptions& options) {

@@ -76,6 +76,11 @@ class Segment {
     mapping_->Prefetch({GetRecord(begin), GetRecord(end)});
   }
 
+  // Reads all float32 rows and keeps them in memory. See MappedFile::Lock.
+  absl::Status LockRows() const {
+    return mapping_->Lock({GetRecord(0), GetRecord(row_count_)});
+  }
+
   // The following methods serve scans.
 
   const ListDirectory& GetDirectory() const { return directory_; }

@@ -49,6 +49,9 @@ class MemoryMappedFile final : public MappedFile {
     return {bytes_.get(), byte_count_};
   }
   void Prefetch(std::string_view /*bytes*/) const override {}
+  absl::Status Lock(std::string_view /*bytes*/) const override {
+    return absl::OkStatus();
+  }
 
  private:
   static constexpr std::align_val_t kAlignment{64};

@@ -9,6 +9,7 @@
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 #include "worker/garbage_collector.h"
+#include "worker/memory_locker.h"
 #include "worker/peer_methods.h"
 #include "worker/reconciler.h"
 #include "worker/row_access.h"
@@ -55,6 +56,7 @@ class WorkerImpl final : public Worker {
         build_slots_(node.loop, options.max_concurrent_builds),
         short_task_slots_(node.loop, kMaxConcurrentShortTasks),
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
+        locked_bytes_(node.loop, options.max_locked_bytes),
         segment_reader_(node_, options) {
     registry.AddListener(
         {.on_open = [this](const auto& opened) { OpenCollection(opened); },
@@ -117,6 +119,9 @@ class WorkerImpl final : public Worker {
     reconciler->Start();
     Spawn(node_.loop, RunGarbageCollector(context));
     Spawn(node_.loop, RunScrubber(context, options_));
+    if (options_.max_locked_bytes > 0) {
+      Spawn(node_.loop, RunMemoryLocker(context, locked_bytes_));
+    }
   }
 
   Task<> RemoveFiles(CollectionId collection_id) {
@@ -221,6 +226,7 @@ class WorkerImpl final : public Worker {
   Semaphore build_slots_;
   Semaphore short_task_slots_;
   Semaphore bulk_request_bytes_;
+  Semaphore locked_bytes_;
   SegmentReader segment_reader_;
   std::map<CollectionId, OpenedCollection> collections_;
 };

@@ -22,6 +22,11 @@ struct WorkerOptions {
   // The estimated bytes that admitted scans read, per query thread: about a
   // second of work, which is the default timeout of a query.
   uint64_t max_queued_scan_bytes_per_thread = uint64_t{4} << 30;
+  // Segments up to this total size are locked in memory, so that no query waits
+  // for a row that the kernel evicted. Off by default, because locked memory is
+  // lost to other processes; set it on a dedicated machine whose rows fit. See
+  // journal/locked-rows.md.
+  uint64_t max_locked_bytes = 0;
 };
 
 // Keeps the files that each manifest assigns to this node, under
