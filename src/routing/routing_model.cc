@@ -1,16 +1,14 @@
 #include "routing/routing_model.h"
 
-#include <openssl/sha.h>
-
 #include <algorithm>
 #include <array>
 #include <cstring>
 #include <limits>
 #include <optional>
 
-#include "absl/strings/escaping.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/sha256.h"
 #include "kernels/exact_search.h"
 #include "kernels/resident_buffer.h"
 
@@ -51,11 +49,7 @@ std::string SerializeBody(Metric metric, MatrixView centroids) {
 }
 
 Fingerprint ComputeFingerprint(Metric metric, MatrixView centroids) {
-  const std::string body = SerializeBody(metric, centroids);
-  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
-  SIVF_CHECK(SHA256(reinterpret_cast<const unsigned char*>(body.data()),
-                    body.size(), digest.data()) != nullptr);
-  return absl::BytesToHexString(std::string(ViewAsBytes(digest)));
+  return ComputeSha256(SerializeBody(metric, centroids));
 }
 
 // Returns the header of an intact file of the supported format.
