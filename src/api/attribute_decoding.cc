@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "api/request_validation.h"
+#include "formats/import_part.h"
 #include "formats/quoted_text.h"
 
 namespace sivf {
@@ -216,6 +217,18 @@ absl::StatusOr<std::vector<std::string>> DecodeAttributeArray(
   return absl::InvalidArgumentError(
       absl::StrFormat("the part has attributes for %d rows, expected %d",
                       records.size(), row_count));
+}
+
+absl::StatusOr<RowBatch> DecodePartWithAttributes(std::string_view bytes,
+                                                  bool has_ids) {
+  const std::string_view attributes =
+      has_ids ? TakeImportPartAttributes(bytes) : "";
+  SIVF_ASSIGN_OR_RETURN(RowBatch rows, DecodeImportPart(bytes, has_ids));
+  if (!attributes.empty()) {
+    SIVF_ASSIGN_OR_RETURN(rows.attribute_records,
+                          DecodeAttributeArray(attributes, rows.ids.size()));
+  }
+  return rows;
 }
 
 }  // namespace sivf

@@ -13,6 +13,7 @@
 #include "api/json_decoder.h"
 #include "attributes/filter.h"
 #include "attributes/schema.h"
+#include "kernels/matrix.h"
 
 namespace sivf {
 
@@ -26,5 +27,9 @@ JsonDecoder MakeFilterDecoder(std::optional<FilterExpression>& filter);
 // Returns the records of a JSON array of `row_count` attribute objects.
 absl::StatusOr<std::vector<std::string>> DecodeAttributeArray(
     std::string_view text, size_t row_count);
+
+// Decodes a nonempty part of an import or backup; see formats/import_part.h.
+absl::StatusOr<RowBatch> DecodePartWithAttributes(std::string_view bytes,
+                                                  bool has_ids);
 
 }  // namespace sivf

@@ -45,6 +45,10 @@ class MockService : public Service {
   MOCK_METHOD(Task<absl::Status>, AddImportPart, (ImportPart), (override));
   MOCK_METHOD(Task<absl::Status>, CommitImport, (std::string, ImportOptions),
               (override));
+  MOCK_METHOD(Result<BackupDescription>, StartBackup,
+              (std::string, proto::BackupOptions), (override));
+  MOCK_METHOD(Result<RowBatch>, ReadBackupPart, (std::string, uint32_t, bool),
+              (override));
   MOCK_METHOD(Result<NodeAssignments>, SetNodeState, (proto::NodeIntent),
               (override));
   MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));

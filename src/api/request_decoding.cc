@@ -342,14 +342,35 @@ absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
 }
 
 absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body) {
+  constexpr uint64_t kMaxTrainedRowCount = uint64_t{1} << 53;
   ImportOptions options;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body, {{"part_count",
-              MakeIntegerDecoder(options.part_count, 1, kMaxUint32), kRequired},
+              MakeIntegerDecoder(options.part_count, 0, kMaxUint32), kRequired},
              {"centroid_part_count",
               MakeIntegerDecoder(options.centroid_part_count, 0, kMaxUint32)},
              MakeListCountField(options.list_count),
+             {"trained_row_count", MakeIntegerDecoder(options.trained_row_count,
+                                                      0, kMaxTrainedRowCount)},
              MakeSegmentRowsField(options.segment_rows)}));
+  if (options.part_count == 0 && options.centroid_part_count == 0) {
+    return absl::InvalidArgumentError(
+        "part_count is 0, expected at least 1 in an import without centroids");
+  }
+  return options;
+}
+
+absl::StatusOr<proto::BackupOptions> DecodeBackupRequest(
+    std::string_view body) {
+  uint32_t idle_timeout_ms = kDefaultBackupTimeout / 1ms;
+  uint32_t part_rows = kMaxUint32;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"idle_timeout_ms", MakeIntegerDecoder(idle_timeout_ms, 1s / 1ms,
+                                                    kMaxBackupTimeout / 1ms)},
+             {"part_rows", MakeIntegerDecoder(part_rows, 1, kMaxUint32)}}));
+  proto::BackupOptions options;
+  options.set_idle_timeout_ms(idle_timeout_ms);
+  options.set_part_rows(part_rows);
   return options;
 }
 

@@ -40,6 +40,7 @@ absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
 
 absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body);
 absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body);
+absl::StatusOr<proto::BackupOptions> DecodeBackupRequest(std::string_view body);
 absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body);
 
 absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body);

@@ -11,6 +11,7 @@
 
 #include "absl/strings/ascii.h"
 #include "attributes/schema.h"
+#include "formats/import_part.h"
 #include "kernels/distance.h"
 
 namespace sivf {
@@ -71,9 +72,8 @@ void AppendValue(std::string& body, bool value) {
   body += value ? "true" : "false";
 }
 
-// Appends the member "attributes" to an object that has others.
-void AppendAttributes(std::string& body, std::string_view record) {
-  body += R"(,"attributes":{)";
+void AppendAttributeObject(std::string& body, std::string_view record) {
+  body += '{';
   for (std::string_view separator;
        const std::optional<Attribute> attribute = TakeAttribute(record);) {
     body += std::exchange(separator, ",");
@@ -83,6 +83,12 @@ void AppendAttributes(std::string& body, std::string_view record) {
                attribute->DecodeValue());
   }
   body += '}';
+}
+
+// Appends the member "attributes" to an object that has others.
+void AppendAttributes(std::string& body, std::string_view record) {
+  body += R"(,"attributes":)";
+  AppendAttributeObject(body, record);
 }
 
 void AppendSearchResult(std::string& body, const SearchResult& result,
@@ -160,6 +166,20 @@ json::object ConvertSchema(const AttributeSchema& schema) {
     object[field.name()] = kAttributeTypeNames[field.type()];
   }
   return object;
+}
+
+json::object ConvertSettings(const proto::CollectionSettings& settings) {
+  return {
+      {"dimension", settings.dimension()},
+      {"metric", json::string_view(
+                     GetMetricName(static_cast<Metric>(settings.metric())))},
+      {"replication_factor", settings.replication_factor()},
+      {"attributes", ConvertSchema(settings.attributes())},
+      {"list_count", ConvertZeroToNull(settings.list_count())},
+      {"segment_rows", settings.segment_rows()},
+      {"auto_compaction", settings.auto_compaction()},
+      {"layout", settings.layout() == proto::LAYOUT_ROW_RANGE ? "row_range"
+                                                              : "list_range"}};
 }
 
 json::object ConvertSegment(const SegmentDescription& segment) {
@@ -294,6 +314,23 @@ std::string EncodeRows(const RowBatch& rows) {
   return body;
 }
 
+std::string EncodeAttributes(std::string_view record) {
+  std::string text;
+  AppendAttributeObject(text, record);
+  return text;
+}
+
+std::string EncodePartWithAttributes(const RowBatch& rows, bool has_ids) {
+  std::string attributes;
+  if (!rows.attribute_records.empty()) {
+    AppendArray(attributes, rows.ids.size(), [&](size_t row_index) {
+      AppendAttributeObject(
+          attributes, GetAttributeRecord(rows.attribute_records, row_index));
+    });
+  }
+  return EncodeImportPart(rows, has_ids, attributes);
+}
+
 std::string EncodeSnapshotVersion(LogIndex version) {
   std::string body;
   Append(body, R"({"snapshot_version":")", version, R"("})");
@@ -301,27 +338,19 @@ std::string EncodeSnapshotVersion(LogIndex version) {
 }
 
 std::string EncodeCollection(const CollectionDescription& collection) {
-  const proto::CollectionSettings& settings = collection.settings;
-  return json::serialize(json::object{
-      {"name", collection.name},
-      {"dimension", settings.dimension()},
-      {"metric", json::string_view(
-                     GetMetricName(static_cast<Metric>(settings.metric())))},
-      {"replication_factor", settings.replication_factor()},
-      {"attributes", ConvertSchema(settings.attributes())},
-      {"list_count", ConvertZeroToNull(settings.list_count())},
-      {"segment_rows", settings.segment_rows()},
-      {"auto_compaction", settings.auto_compaction()},
-      {"layout", settings.layout() == proto::LAYOUT_ROW_RANGE ? "row_range"
-                                                              : "list_range"},
-      {"row_count", collection.row_count},
-      {"tail_row_count", collection.tail_row_count},
-      {"snapshot_version", std::to_string(collection.snapshot_version)},
-      {"log_node_ids", ConvertStrings(collection.log_node_ids)},
-      {"max_list_row_count", collection.max_list_row_count},
-      {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
-      {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
-      {"segments", ConvertArray(collection.segments, ConvertSegment)}});
+  json::object object = {{"name", collection.name}};
+  const json::object settings = ConvertSettings(collection.settings);
+  object.insert(settings.begin(), settings.end());
+  object.insert(
+      {{"row_count", collection.row_count},
+       {"tail_row_count", collection.tail_row_count},
+       {"snapshot_version", std::to_string(collection.snapshot_version)},
+       {"log_node_ids", ConvertStrings(collection.log_node_ids)},
+       {"max_list_row_count", collection.max_list_row_count},
+       {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
+       {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
+       {"segments", ConvertArray(collection.segments, ConvertSegment)}});
+  return json::serialize(object);
 }
 
 std::string EncodeNodeAssignments(const NodeAssignments& assignments) {
@@ -344,6 +373,20 @@ std::string EncodeJob(const JobDescription& job) {
                          {"progress", job.progress}};
   if (!job.error.ok()) object["error"] = ConvertError(job.error);
   return json::serialize(object);
+}
+
+std::string EncodeBackup(const BackupDescription& backup) {
+  // The settings are a valid request to create a collection.
+  json::object settings = ConvertSettings(backup.settings);
+  if (backup.settings.list_count() == 0) settings.erase("list_count");
+  return json::serialize(json::object{
+      {"job_id", backup.job_id},
+      {"snapshot_version", std::to_string(backup.snapshot_version)},
+      {"settings", std::move(settings)},
+      {"row_count", backup.row_count},
+      {"part_count", backup.part_count},
+      {"centroid_part_count", backup.centroid_part_count},
+      {"trained_row_count", backup.trained_row_count}});
 }
 
 std::string EncodeCluster(const ClusterDescription& cluster) {

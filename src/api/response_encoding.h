@@ -27,11 +27,18 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
 // Prints each component so that it is exact as a float32 and as a float64.
 std::string EncodeRows(const RowBatch& rows);
 
+// Returns the JSON object of a row's attributes.
+std::string EncodeAttributes(std::string_view record);
+
+// Returns a part of an import or backup; see formats/import_part.h.
+std::string EncodePartWithAttributes(const RowBatch& rows, bool has_ids);
+
 std::string EncodeSnapshotVersion(LogIndex version);
 std::string EncodeCollection(const CollectionDescription& collection);
 std::string EncodeNodeAssignments(const NodeAssignments& assignments);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);
 std::string EncodeJob(const JobDescription& job);
+std::string EncodeBackup(const BackupDescription& backup);
 std::string EncodeCluster(const ClusterDescription& cluster);
 std::string EncodeRecoveries(const std::vector<CollectionRecovery>& recoveries);
 std::string EncodeRecall(const RecallResult& result);

@@ -10,7 +10,6 @@
 #include "api/response_encoding.h"
 #include "api/result_size.h"
 #include "api/static_files.h"
-#include "formats/import_part.h"
 
 namespace sivf {
 namespace {
@@ -21,20 +20,24 @@ constexpr Duration kJobPollInterval = 10s;
 template <typename T, typename Encode>
 Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
   const bool is_large = IsLargeResult(result);
-  return {[result = std::move(result),
-           encode](Duration server_time) -> ApiResponse {
-            if (!result.ok()) return MakeErrorResponse(result.status());
-            if constexpr (std::is_invocable_v<Encode, T, Duration>) {
-              return {.body = encode(*result, server_time)};
-            } else {
-              return {.body = encode(*result)};
-            }
-          },
-          is_large};
+  return {
+      [result = std::move(result),
+       encode](Duration server_time) -> ApiResponse {
+        if (!result.ok()) return MakeErrorResponse(result.status());
+        if constexpr (std::is_invocable_v<Encode, T, Duration>) {
+          return {.body = encode(*result, server_time)};
+        } else if constexpr (std::is_invocable_r_v<ApiResponse, Encode, T>) {
+          return encode(*result);
+        } else {
+          return {.body = encode(*result)};
+        }
+      },
+      is_large};
 }
 
 // `invoke` takes the Service and returns a Service::Result<T>. `encode` takes
-// the T, optionally with the server time, and returns the response body.
+// the T, optionally with the server time, and returns the response body,
+// or the whole response if that is not JSON.
 template <typename Invoke, typename Encode>
 ServiceCall MakeCall(Invoke invoke, Encode encode) {
   return [invoke = std::move(invoke), encode](EventLoop& loop, Service& service,
@@ -116,19 +119,25 @@ BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
   ImportPart part{.job_id = std::move(arguments.name),
                   .part_index = arguments.part_index,
                   .has_centroids = has_centroids};
-  std::string_view body = arguments.body;
-  const std::string_view attributes =
-      has_centroids ? "" : TakeImportPartAttributes(body);
-  SIVF_ASSIGN_OR_RETURN(part.rows,
-                        DecodeImportPart(body, /*has_ids=*/!has_centroids));
-  if (!attributes.empty()) {
-    SIVF_ASSIGN_OR_RETURN(
-        part.rows.attribute_records,
-        DecodeAttributeArray(attributes, part.rows.ids.size()));
-  }
+  SIVF_ASSIGN_OR_RETURN(
+      part.rows,
+      DecodePartWithAttributes(arguments.body, /*has_ids=*/!has_centroids));
   return MakeStatusCall([part = std::move(part)](Service& service) mutable {
     return service.AddImportPart(std::move(part));
   });
+}
+
+BoundCall BindReadPart(CallArguments arguments, bool has_centroids) {
+  return MakeCall(
+      [job_id = std::move(arguments.name), part_index = arguments.part_index,
+       has_centroids](Service& service) {
+        return service.ReadBackupPart(job_id, part_index, has_centroids);
+      },
+      [has_centroids](const RowBatch& rows) {
+        return ApiResponse{
+            .body = EncodePartWithAttributes(rows, /*has_ids=*/!has_centroids),
+            .content_type = "application/octet-stream"};
+      });
 }
 
 }  // namespace
@@ -338,6 +347,24 @@ BoundCall BindCommitImport(CallArguments arguments) {
         return service.CommitImport(job_id, options);
       },
       EncodeJobId(arguments.name));
+}
+
+BoundCall BindStartBackup(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const proto::BackupOptions options,
+                        DecodeBackupRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, options](Service& service) {
+        return service.StartBackup(name, options);
+      },
+      EncodeBackup);
+}
+
+BoundCall BindReadRowPart(CallArguments arguments) {
+  return BindReadPart(std::move(arguments), /*has_centroids=*/false);
+}
+
+BoundCall BindReadCentroidPart(CallArguments arguments) {
+  return BindReadPart(std::move(arguments), /*has_centroids=*/true);
 }
 
 BoundCall BindDescribeJob(CallArguments arguments) {

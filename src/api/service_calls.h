@@ -51,6 +51,9 @@ BoundCall BindStartImport(CallArguments arguments);
 BoundCall BindAddRowPart(CallArguments arguments);
 BoundCall BindAddCentroidPart(CallArguments arguments);
 BoundCall BindCommitImport(CallArguments arguments);
+BoundCall BindStartBackup(CallArguments arguments);
+BoundCall BindReadRowPart(CallArguments arguments);
+BoundCall BindReadCentroidPart(CallArguments arguments);
 BoundCall BindDescribeJob(CallArguments arguments);
 BoundCall BindCancelJob(CallArguments arguments);
 

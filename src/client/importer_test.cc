@@ -102,7 +102,8 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
           parts[part.part_index] = {node, std::move(part.rows)};
           return ReadyResult<absl::Status>();
         });
-    EXPECT_CALL(service, CommitImport("j", testing::FieldsAre(4, 1, 0, 1500)))
+    EXPECT_CALL(service,
+                CommitImport("j", testing::FieldsAre(4, 1, 0, 1500, 0)))
         .WillRepeatedly(Yield(absl::OkStatus()));
     EXPECT_CALL(service, DescribeJob("j", _))
         .WillRepeatedly(Yield(JobDescription{.state = "succeeded"}));

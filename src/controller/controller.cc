@@ -56,7 +56,7 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   };
   add_activity("job or calibration", JobExecutor());
   add_activity("progress report", PublishJobProgress);
-  add_activity("import expiry", UploadExpirer());
+  add_activity("job expiry", JobExpirer());
   add_activity("transaction abort", AbortOrphanedTransactions);
   add_activity("log repair", RepairLog);
   add_activity("segment repair", SegmentMover());

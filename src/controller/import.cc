@@ -53,7 +53,12 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
                     : ChooseListCount(manifest->settings(),
                                       job.import_options().list_count(),
                                       inputs.front().row_count);
-  co_return co_await BuildModel(scope, inputs.front(), list_count);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      auto model, co_await BuildModel(scope, inputs.front(), list_count));
+  if (has_centroids && model.has_value()) {
+    model->set_trained_row_count(job.import_options().trained_row_count());
+  }
+  co_return model;
 }
 
 bool OverlapsAnySegment(const proto::SegmentInfo& segment,

@@ -32,6 +32,23 @@ constexpr Duration kProgressInterval = 500ms;
 constexpr double kJobAddedShare = 0.05;
 constexpr double kBackgroundAddedShare = 0.1;
 
+// Returns how long a job that waits for its client may go without an update.
+Duration GetUpdateTimeout(const proto::Job& job) {
+  if (job.kind() != proto::Job::BACKUP) return kUploadTimeout;
+  const Duration idle_timeout = job.backup_options().idle_timeout_ms() * 1ms;
+  return idle_timeout + (idle_timeout / kBackupRenewalsPerTimeout);
+}
+
+absl::Status MakeExpiryError(const proto::Job& job) {
+  return absl::DeadlineExceededError(
+      job.kind() == proto::Job::BACKUP
+          ? absl::StrFormat("no part was requested for %d ms",
+                            job.backup_options().idle_timeout_ms())
+          : absl::StrFormat(
+                "the import received no part and no commit for %d s",
+                kUploadTimeout / 1s));
+}
+
 Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
   if (!status.ok()) {
     LogWarning("collection %s: job %d failed: %s",
@@ -127,25 +144,22 @@ Task<absl::Status> PublishJobProgress(Term& term) {
   co_return (co_await term.Propose(std::move(command))).status();
 }
 
-Task<absl::Status> UploadExpirer::operator()(Term& term) {
+Task<absl::Status> JobExpirer::operator()(Term& term) {
   const MonotonicTime now = term.GetLoop().GetTime();
   const auto manifest = term.GetManifest();
   const auto previous_times = std::exchange(update_times_, {});
-  LogIndex expired_job_id = 0;
+  const proto::Job* expired_job = nullptr;
   for (const proto::Job& job : manifest->jobs()) {
-    if (job.state() != proto::Job::UPLOADING) continue;
+    if (job.state() == proto::Job::RUNNING || IsFinished(job)) continue;
     const auto previous = previous_times.find(job.update_index());
     const MonotonicTime update_time =
         previous == previous_times.end() ? now : previous->second;
     update_times_[job.update_index()] = update_time;
-    if (now - update_time >= kUploadTimeout) expired_job_id = job.job_id();
+    if (now - update_time >= GetUpdateTimeout(job)) expired_job = &job;
   }
-  if (expired_job_id == 0) co_return absl::OkStatus();
-  co_return co_await FinishJob(
-      term, expired_job_id,
-      absl::DeadlineExceededError(
-          absl::StrFormat("the import received no part and no commit for %d s",
-                          kUploadTimeout / 1s)));
+  if (expired_job == nullptr) co_return absl::OkStatus();
+  co_return co_await FinishJob(term, expired_job->job_id(),
+                               MakeExpiryError(*expired_job));
 }
 
 }  // namespace sivf

@@ -27,13 +27,13 @@ class JobExecutor {
 // Writes the running job's current step to the manifest, at a limited rate.
 Task<absl::Status> PublishJobProgress(Term& term);
 
-// Fails the imports that have received no part for an hour.
-class UploadExpirer {
+// Fails the imports and backups that their clients have abandoned.
+class JobExpirer {
  public:
   Task<absl::Status> operator()(Term& term);
 
  private:
-  // When this controller first saw each uploading job's `update_index`.
+  // When this controller first saw each such job's `update_index`.
   std::map<LogIndex, MonotonicTime> update_times_;
 };
 

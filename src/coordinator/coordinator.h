@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <type_traits>
 #include <vector>
@@ -12,6 +13,7 @@
 #include "coordinator/service.h"
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
+#include "metadata/snapshot_row_source.h"
 
 namespace sivf {
 
@@ -26,7 +28,7 @@ struct CoordinatorOptions {
 
 // Implements the public API on any node. Holds no state that another node
 // lacks. The methods are defined by topic, in
-// coordinator_{collections,rows,jobs,operations}.cc.
+// coordinator_{collections,rows,jobs,backups,operations}.cc.
 class Coordinator final : public Service {
  public:
   // Returns OK if the node has loaded its files of the collection.
@@ -34,7 +36,8 @@ class Coordinator final : public Service {
 
   Coordinator(const NodeContext& context, ClusterDirectory& directory,
               CollectionRegistry& registry, ModelSource& models,
-              CheckFiles check_files, CoordinatorOptions options);
+              SnapshotRowSource& snapshot_rows, CheckFiles check_files,
+              CoordinatorOptions options);
 
   Result<CollectionDescription> CreateCollection(
       std::string name, proto::CollectionSettings settings) override;
@@ -68,6 +71,11 @@ class Coordinator final : public Service {
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
                                      Duration max_wait) override;
+
+  Result<BackupDescription> StartBackup(std::string name,
+                                        proto::BackupOptions options) override;
+  Result<RowBatch> ReadBackupPart(std::string job_id, uint32_t part_index,
+                                  bool has_centroids) override;
 
   Result<std::vector<CollectionRecovery>> RecoverCluster() override;
   Result<RecallResult> MeasureRecall(std::string name,
@@ -125,6 +133,14 @@ class Coordinator final : public Service {
   Result<JobReference> ResolveJob(const std::string& job_id,
                                   MonotonicTime deadline);
 
+  Result<BackupDescription> DescribeBackup(const std::string& job_id);
+  absl::StatusOr<Snapshot> GetBackupSnapshot(
+      const JobReference& reference) const;
+
+  // Postpones the expiry of a backup, unless this node did so recently.
+  Task<> RenewBackup(std::string job_id, JobReference job,
+                     Duration idle_timeout);
+
   // Returns what this node waits for before it can serve `collection`, if any.
   absl::Status CheckCollectionReadiness(const Collection& collection) const;
 
@@ -133,12 +149,14 @@ class Coordinator final : public Service {
   const NodeContext& context_;
   ClusterDirectory& directory_;
   CollectionRegistry& registry_;
+  SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
   bool is_measuring_recall_ = false;
+  std::set<std::string> renewed_backup_ids_;
   std::optional<uint64_t> available_disk_bytes_;
 };
 

@@ -129,6 +129,7 @@ Task<absl::Status> Coordinator::CommitImport(std::string job_id,
   encoded.set_centroid_part_count(options.centroid_part_count);
   encoded.set_list_count(options.list_count);
   encoded.set_segment_rows(options.segment_rows);
+  encoded.set_trained_row_count(options.trained_row_count);
   co_return (co_await job.collection->Propose(command, deadline)).status();
 }
 

@@ -30,6 +30,8 @@ inline constexpr Duration kMaxSearchTimeout = 60s;
 inline constexpr size_t kMaxListCount = size_t{1} << 20;
 inline constexpr size_t kMinSegmentRows = 1000;
 inline constexpr size_t kMaxSegmentRows = 100'000'000;
+inline constexpr Duration kDefaultBackupTimeout = 2min;
+inline constexpr Duration kMaxBackupTimeout = 1h;
 
 // The vectors of a request as the client sent them, possibly of unequal sizes.
 struct RequestVectors {
@@ -139,6 +141,9 @@ struct ImportOptions {
   uint32_t centroid_part_count = 0;
   uint32_t list_count = 0;    // For training; 0 selects the collection's.
   uint32_t segment_rows = 0;  // 0 selects the collection's.
+  // Unless 0, the centroids were trained on this many rows, and automatic
+  // retraining may replace them.
+  uint64_t trained_row_count = 0;
 };
 
 struct ImportPart {
@@ -151,10 +156,21 @@ struct ImportPart {
 struct JobDescription {
   std::string job_id;
   std::string collection_name;
-  std::string kind;      // "compact", "train" or "import".
-  std::string state;     // "uploading", "running", "succeeded" or "failed".
+  std::string kind;      // A proto::Job::Kind in lowercase.
+  std::string state;     // A proto::Job::State in lowercase.
   std::string progress;  // The current step, for display.
   absl::Status error;    // Not OK iff the state is "failed".
+};
+
+struct BackupDescription {
+  std::string job_id;
+  LogIndex snapshot_version = 0;
+  proto::CollectionSettings settings;
+  uint64_t row_count = 0;  // Of all parts.
+  uint64_t part_count = 0;
+  // Of the current model; both are 0 if there is none.
+  uint64_t centroid_part_count = 0;
+  uint64_t trained_row_count = 0;
 };
 
 struct NodeDescription {
@@ -271,6 +287,17 @@ class Service {
   // in part order wins. Idempotent.
   virtual Task<absl::Status> CommitImport(std::string job_id,
                                           ImportOptions options) = 0;
+
+  // Pins a snapshot that includes every acknowledged write, until the job is
+  // cancelled or expires.
+  virtual Result<BackupDescription> StartBackup(
+      std::string name, proto::BackupOptions options) = 0;
+
+  // Yields a part of the snapshot's live rows, possibly empty, or of the
+  // centroids of its current model. Every node yields the same.
+  virtual Result<RowBatch> ReadBackupPart(std::string job_id,
+                                          uint32_t part_index,
+                                          bool has_centroids) = 0;
 
   // Sets a node's state. A node becomes DRAINING in place of REMOVED while it
   // has a segment or log replica, so callers repeat the call. Refuses to leave

@@ -12,15 +12,24 @@ constexpr size_t kHeaderBytes = 2 * sizeof(uint32_t);
 
 }  // namespace
 
-std::string EncodeImportPart(const RowBatch& rows, bool has_ids) {
+std::string EncodeImportPart(const RowBatch& rows, bool has_ids,
+                             std::string_view attributes) {
   const std::array header = {static_cast<uint32_t>(rows.ids.size()),
                              static_cast<uint32_t>(rows.dimension)};
   const std::string_view values = ViewAsBytes(rows.values);
   const std::string_view ids = has_ids ? ViewAsBytes(rows.ids) : "";
   std::string bytes;
-  bytes.reserve(kHeaderBytes + values.size() + ids.size());
-  bytes.append(ViewAsBytes(header)).append(values).append(ids);
+  bytes.reserve(kHeaderBytes + values.size() + ids.size() + attributes.size());
+  bytes.append(ViewAsBytes(header))
+      .append(values)
+      .append(ids)
+      .append(attributes);
   return bytes;
+}
+
+uint32_t GetImportPartRowCount(std::string_view bytes) {
+  if (bytes.size() < kHeaderBytes) return 0;
+  return CopyFromBytes<uint32_t>(bytes.substr(0, kHeaderBytes))[0];
 }
 
 std::string_view TakeImportPartAttributes(std::string_view& bytes) {

@@ -11,6 +11,7 @@
 
 #pragma once
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -19,7 +20,11 @@
 
 namespace sivf {
 
-std::string EncodeImportPart(const RowBatch& rows, bool has_ids);
+std::string EncodeImportPart(const RowBatch& rows, bool has_ids,
+                             std::string_view attributes = {});
+
+// Returns the row count in the header, or 0 if `bytes` are too few for one.
+uint32_t GetImportPartRowCount(std::string_view bytes);
 
 // Removes and returns the attributes of a part with IDs; empty if it has none.
 std::string_view TakeImportPartAttributes(std::string_view& bytes);

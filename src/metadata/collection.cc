@@ -91,6 +91,7 @@ std::vector<std::shared_ptr<const proto::Manifest>>
 Collection::GetRetainedManifests() {
   ExpireSnapshots();
   std::vector<std::shared_ptr<const proto::Manifest>> manifests;
+  for (const auto& [job_id, pin] : pins_) manifests.push_back(pin.manifest);
   for (const RetainedSnapshot& retained : snapshots_) {
     if (manifests.empty() || manifests.back() != retained.snapshot.manifest) {
       manifests.push_back(retained.snapshot.manifest);
@@ -186,6 +187,7 @@ StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
 void Collection::PublishSnapshot() {
   Snapshot snapshot = state_->GetSnapshot();
   if (snapshot.manifest != GetLatestSnapshot().manifest) {
+    UpdateSnapshotPins(snapshot, pins_);
     manifest_changed_.NotifyAll();
   }
   snapshots_.push_back({std::move(snapshot), loop_.GetTime()});

@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "log/replicated_log.h"
 #include "metadata/snapshot.h"
+#include "metadata/snapshot_pins.h"
 #include "sivf/command.pb.h"
 
 namespace sivf {
@@ -51,7 +52,10 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<absl::StatusOr<Snapshot>> GetSnapshotAt(LogIndex index,
                                                MonotonicTime deadline);
 
-  // Returns the manifests of the retained snapshots, oldest first.
+  const SnapshotPins& GetPins() const { return pins_; }
+
+  // Returns the manifests of the pinned snapshots, then those of the retained
+  // ones, oldest first.
   std::vector<std::shared_ptr<const proto::Manifest>> GetRetainedManifests();
 
   // Yields true at the next change of the manifest, or false at `deadline`.
@@ -97,6 +101,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Set while the executor changes `*state_`: serializes the state before that.
   std::function<std::string()> serialize_previous_state_;
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
+  SnapshotPins pins_;
   Notifier manifest_changed_;
   bool is_closed_ = false;
   bool has_fenced_earlier_process_ = false;

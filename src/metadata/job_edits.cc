@@ -43,6 +43,23 @@ absl::Status CheckPartCount(const Parts& parts, uint32_t expected_count,
       parts.size(), name, expected_count));
 }
 
+absl::Status StartDownloading(const proto::BackupOptions& options,
+                              const proto::Manifest& manifest,
+                              proto::Job& job) {
+  if (options.part_rows() == 0) {
+    return absl::InvalidArgumentError("part_rows is 0, expected at least 1");
+  }
+  const size_t backup_count = std::ranges::count(
+      manifest.jobs(), proto::Job::DOWNLOADING, &proto::Job::state);
+  if (backup_count >= kMaxUnfinishedBackupCount) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the collection has %d unfinished backups, the maximum", backup_count));
+  }
+  job.set_state(proto::Job::DOWNLOADING);
+  *job.mutable_backup_options() = options;
+  return absl::OkStatus();
+}
+
 void ExpireOldestFinishedJob(proto::Manifest& manifest) {
   auto& jobs = *manifest.mutable_jobs();
   if (std::cmp_less_equal(std::ranges::count_if(jobs, IsFinished),
@@ -73,7 +90,8 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
   job.set_list_count(command.job().list_count());
   job.set_state(job.kind() == proto::Job::IMPORT ? proto::Job::UPLOADING
                                                  : proto::Job::RUNNING);
-  return absl::OkStatus();
+  if (job.kind() != proto::Job::BACKUP) return absl::OkStatus();
+  return StartDownloading(command.job().backup_options(), manifest, job);
 }
 
 absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,

@@ -12,6 +12,8 @@
 namespace sivf {
 
 inline constexpr size_t kMaxUnfinishedJobCount = 64;
+// Each pins a tail in memory, and replaced segments on disk.
+inline constexpr size_t kMaxUnfinishedBackupCount = 8;
 inline constexpr size_t kMaxFinishedJobCount = 128;
 inline constexpr size_t kMaxImportPartCount = 1'000'000;
 

@@ -26,6 +26,10 @@ const proto::Transaction* FindTransaction(const proto::Manifest& manifest,
 
 const proto::Job* FindJob(const proto::Manifest& manifest, LogIndex job_id);
 
+// A node that serves a backup's parts updates its job this many times per idle
+// timeout, which keeps it from expiring.
+inline constexpr int kBackupRenewalsPerTimeout = 4;
+
 bool IsFinished(const proto::Job& job);
 
 // Returns whether `owner_id` names an open transaction or an unfinished job.

@@ -1,6 +1,6 @@
 // Whole nodes under random faults, with clients that write, import, compact,
-// train and read. SIVF_FIRST_SEED=<seed> SIVF_SEED_COUNT=1 replays a seed and
-// prints its faults and the nodes' messages.
+// train, back up and read. SIVF_FIRST_SEED=<seed> SIVF_SEED_COUNT=1 replays a
+// seed and prints its faults and the nodes' messages.
 
 #include <iostream>
 #include <map>
@@ -405,6 +405,8 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
            {"partial reads", counts.partial_read_count},
            {"audited partial reads", counts.audited_partial_read_count},
            {"jobs", counts.job_count},
+           {"backups", counts.backup_count},
+           {"long backups", counts.long_backup_count},
            {"replaced nodes", coverage.replaced_node_count},
            {"corrupt files", coverage.corrupt_file_count},
            {"corrupt temporary files", coverage.corrupt_temporary_file_count},

@@ -45,6 +45,7 @@ class MaintainedCollection {
 
   SimulatedNodes& GetNodes() { return nodes_; }
   size_t GetClientIndex() const { return client_index_; }
+  const auto& GetExpectedRows() const { return expected_rows_; }
 
   std::optional<size_t> FindController() {
     const auto cluster = nodes_.GetService(client_index_).DescribeCluster();

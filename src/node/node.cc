@@ -38,7 +38,7 @@ Node::Node(const NodeContext& context, const NodeOptions& options)
     : directory_(ClusterDirectory::Start(context, options.registration)),
       registry_(context, *directory_, MakeLogOptions(options)),
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
-      coordinator_(context, *directory_, registry_, *worker_,
+      coordinator_(context, *directory_, registry_, *worker_, *worker_,
                    std::bind_front(&Worker::CheckReadiness, worker_.get()),
                    options.coordinator),
       controller_(Controller::Start(

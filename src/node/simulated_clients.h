@@ -43,6 +43,9 @@ class SimulatedClients {
     size_t partial_read_count = 0;
     size_t audited_partial_read_count = 0;
     size_t job_count = 0;
+    size_t backup_count = 0;
+    // Those that took longer than nodes retain other snapshots.
+    size_t long_backup_count = 0;
   };
 
   SimulatedClients(SimulatedNodes& nodes, Counts& counts)
@@ -55,6 +58,7 @@ class SimulatedClients {
       StartClient(RunReader());
     }
     if (has_operator) StartClient(RunOperator());
+    StartClient(RunBackups());
   }
 
   static AttributeSchema GetSchema() {
@@ -98,10 +102,7 @@ class SimulatedClients {
       counts_.audited_partial_read_count += read.missing_rows ? 1 : 0;
     }
     if (!read.is_partial && !filter.has_value()) {
-      EXPECT_EQ(
-          snapshots_.emplace(result.snapshot_version, read.rows).first->second,
-          read.rows)
-          << "results differ at snapshot " << result.snapshot_version;
+      RecordSnapshot(result.snapshot_version, read.rows);
     }
     RecordRead(read);
     co_return !read.is_partial;
@@ -170,6 +171,19 @@ class SimulatedClients {
   static void AddRow(Read& read, RowId id, double version) {
     EXPECT_EQ(version, std::floor(version)) << "row " << id;
     EXPECT_TRUE(read.rows.emplace(id, version).second) << "duplicate " << id;
+  }
+
+  static void AddRows(Read& read, const RowBatch& rows) {
+    for (size_t i = 0; i < rows.ids.size(); ++i) {
+      AddRow(read, rows.ids[i], rows.GetVectors().GetRow(i)[1]);
+      EXPECT_EQ(GetAttributeRecord(rows.attribute_records, i),
+                MakeRowRecord(rows.ids[i], read.rows[rows.ids[i]]));
+    }
+  }
+
+  void RecordSnapshot(LogIndex version, const RowVersions& rows) {
+    EXPECT_EQ(snapshots_.emplace(version, rows).first->second, rows)
+        << "results differ at snapshot " << version;
   }
 
   void RecordRead(Read read) {
@@ -353,12 +367,59 @@ class SimulatedClients {
           return service.GetRows(kName, ids);
         });
     if (!rows.ok()) co_return;
-    for (size_t i = 0; i < rows->ids.size(); ++i) {
-      AddRow(read, rows->ids[i], rows->GetVectors().GetRow(i)[1]);
-      EXPECT_EQ(GetAttributeRecord(rows->attribute_records, i),
-                MakeRowRecord(rows->ids[i], read.rows[rows->ids[i]]));
-    }
+    AddRows(read, *rows);
     RecordRead(read);
+  }
+
+  // Reads slowly, so that maintenance and faults happen between the parts.
+  // Gives up eventually, since restarts may have removed every pin.
+  Task<bool> ReadBackupParts(const BackupDescription& backup, Read& read) {
+    constexpr int kMaxFailureCount = 20;
+    int failure_count = 0;
+    for (uint32_t index = 0; index < backup.part_count;) {
+      co_await SleepUpTo(2s);
+      const auto rows = co_await CallNode<RowBatch>(
+          ChooseNode(), [=](Service& service, MonotonicTime) {
+            return service.ReadBackupPart(backup.job_id, index,
+                                          /*has_centroids=*/false);
+          });
+      if (rows.ok()) {
+        AddRows(read, *rows);
+        ++index;
+      } else if (is_stopping_ || ++failure_count == kMaxFailureCount) {
+        co_return false;
+      }
+    }
+    co_return true;
+  }
+
+  // A backup is a read that takes place within the call that starts it.
+  Task<> RunBackups() {
+    proto::BackupOptions options;
+    options.set_idle_timeout_ms(8000);
+    options.set_part_rows(5);
+    while (!is_stopping_) {
+      co_await SleepUpTo(2s);
+      Read read{.start_time = loop_.GetTime()};
+      const BackupDescription backup = *co_await CallCluster<BackupDescription>(
+          [options](Service& service, MonotonicTime) {
+            return service.StartBackup(kName, options);
+          });
+      read.end_time = loop_.GetTime();
+      // The job of a failed backup must expire.
+      if (!co_await ReadBackupParts(backup, read)) continue;
+      RecordSnapshot(backup.snapshot_version, read.rows);
+      EXPECT_EQ(read.rows.size(), backup.row_count);
+      reads_.push_back(read);
+      ++counts_.backup_count;
+      if (loop_.GetTime() - read.end_time >
+          2 * Collection::kSnapshotRetention) {
+        ++counts_.long_backup_count;
+      }
+      (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
+        return YieldTrueIfOk(service.CancelJob(backup.job_id));
+      })).IgnoreError();
+    }
   }
 
   Task<> RunReader() {

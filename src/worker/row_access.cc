@@ -52,8 +52,12 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     selection.set_end(live.segment->GetListBegin(request.lists().end()));
     selection.set_stratum_count(selection.end() - selection.begin());
   }
-  auto chunk = co_await context.store.RunOnDisk(
-      [&] { return SelectSegmentRows(live, snapshot.changes, selection); });
+  const auto select_rows = [&] {
+    return SelectSegmentRows(live, snapshot.changes, selection);
+  };
+  auto chunk = co_await (request.is_low_priority()
+                             ? task.RunInBackground(select_rows)
+                             : context.store.RunOnDisk(select_rows));
   if (chunk.ok() && request.has_lists()) {
     chunk->positions = {selection.begin(), selection.end()};
   }

@@ -15,6 +15,7 @@
 #include "worker/row_access.h"
 #include "worker/scrubber.h"
 #include "worker/segment_reader.h"
+#include "worker/snapshot_rows.h"
 #include "worker/tasks.h"
 
 namespace sivf {
@@ -28,6 +29,9 @@ constexpr uint64_t kMinBulkRequestBytes = uint64_t{256} << 10;
 // Each sample or table of overriding IDs takes up to about 200 MB. These tasks
 // are short, so they do not wait behind builds.
 constexpr size_t kMaxConcurrentShortTasks = 4;
+
+// Each holds up to two copies of a backup's part: 512 MiB in all.
+constexpr size_t kMaxConcurrentSnapshotReads = 16;
 
 constexpr Duration kDirectoryRemovalRetryDelay = 5s;
 
@@ -55,6 +59,7 @@ class WorkerImpl final : public Worker {
                                    1, node.disk_executor.GetConcurrency() / 2)),
         build_slots_(node.loop, options.max_concurrent_builds),
         short_task_slots_(node.loop, kMaxConcurrentShortTasks),
+        snapshot_read_slots_(node.loop, kMaxConcurrentSnapshotReads),
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
         locked_bytes_(node.loop, options.max_locked_bytes),
         segment_reader_(node_, options) {
@@ -97,6 +102,24 @@ class WorkerImpl final : public Worker {
                              co_await Resolve(collection_id, deadline));
     co_return co_await opened.reconciler->GetModel(std::move(fingerprint),
                                                    deadline);
+  }
+
+  Task<absl::StatusOr<RowBatch>> ReadSnapshotRows(
+      CollectionId collection_id, Snapshot snapshot, uint64_t begin,
+      uint64_t end, MonotonicTime deadline) override {
+    const auto slot = snapshot_read_slots_.TryAcquire();
+    if (!slot.has_value()) {
+      co_return absl::ResourceExhaustedError(
+          absl::StrFormat("node %s is reading %d parts of backups, the maximum",
+                          node_.node_id, kMaxConcurrentSnapshotReads));
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(const OpenedCollection opened,
+                             co_await Resolve(collection_id, deadline));
+    TaskContext task{
+        *opened.context, {}, deadline, snapshot.manifest->settings()};
+    task.scope.set_collection_id(collection_id);
+    task.scope.set_is_read_only(true);
+    co_return co_await ReadRowsAtPositions(task, snapshot, {begin, end});
   }
 
  private:
@@ -225,6 +248,7 @@ class WorkerImpl final : public Worker {
   Semaphore disk_slots_;
   Semaphore build_slots_;
   Semaphore short_task_slots_;
+  Semaphore snapshot_read_slots_;
   Semaphore bulk_request_bytes_;
   Semaphore locked_bytes_;
   SegmentReader segment_reader_;

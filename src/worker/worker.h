@@ -8,6 +8,7 @@
 #include "cluster/cluster_directory.h"
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
+#include "metadata/snapshot_row_source.h"
 
 namespace sivf {
 
@@ -33,7 +34,7 @@ struct WorkerOptions {
 // <data directory>/files/<collection_id>, and serves reads and maintenance
 // tasks on them. Every node runs one, since every node needs the models; only a
 // node with the worker role is assigned segments. Use it on the event loop.
-class Worker : public ModelSource {
+class Worker : public ModelSource, public SnapshotRowSource {
  public:
   static std::unique_ptr<Worker> Start(const NodeContext& context,
                                        ClusterDirectory& directory,

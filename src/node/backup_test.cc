@@ -1,0 +1,131 @@
+// Backup jobs on simulated nodes: what they pin, and for how long.
+
+#include <map>
+#include <vector>
+
+#include "metadata/job_edits.h"
+#include "node/maintained_collection.h"
+#include "node/simulated_files.h"
+
+namespace sivf {
+namespace {
+
+constexpr Duration kIdleTimeout = 60s;
+
+class BackupJobTest : public testing::Test {
+ protected:
+  using RowsById = std::map<RowId, std::vector<float>>;
+
+  // Leaves rows that a delete bitmap hides, rows that the change history hides,
+  // and a tail.
+  BackupJobTest() {
+    collection_.UpsertRows(0, 3000);
+    EXPECT_OK(collection_.Compact());
+    EXPECT_OK(collection_.WaitForJob(
+        collection_.StartImport({collection_.GenerateRows(900, 200)})));
+    collection_.DeleteRows(1500, 700);
+    collection_.UpsertRows(2900, 400);
+  }
+
+  absl::StatusOr<BackupDescription> StartBackup() {
+    proto::BackupOptions options;
+    options.set_idle_timeout_ms(kIdleTimeout / 1ms);
+    options.set_part_rows(300);
+    return collection_.Call(&Service::StartBackup, collection_.kName, options);
+  }
+
+  absl::StatusOr<RowsById> ReadAllParts(const BackupDescription& backup) {
+    RowsById rows;
+    for (uint32_t index = 0; index < backup.part_count; ++index) {
+      SIVF_ASSIGN_OR_RETURN(const RowBatch part,
+                            collection_.Call(&Service::ReadBackupPart,
+                                             backup.job_id, index, false));
+      for (size_t i = 0; i < part.ids.size(); ++i) {
+        const std::span<const float> vector = part.GetVectors().GetRow(i);
+        EXPECT_TRUE(
+            rows.try_emplace(part.ids[i], vector.begin(), vector.end()).second);
+      }
+    }
+    return rows;
+  }
+
+  void ReplaceAllSegments() {
+    collection_.UpsertRows(0, 1000);
+    collection_.DeleteRows(3000, 100);
+    EXPECT_OK(collection_.WaitForJob(
+        collection_.Call(&Service::StartTraining, collection_.kName, 7)));
+    nodes_.RunFor(3 * Collection::kSnapshotRetention);
+  }
+
+  size_t CountUnassignedFiles() {
+    size_t count = 0;
+    for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+      count +=
+          AuditFiles(nodes_, i, collection_.GetManifest()).unassigned_count;
+    }
+    return count;
+  }
+
+  MaintainedCollection collection_{{}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+};
+
+TEST_F(BackupJobTest, ReadsItsSnapshotAfterRetrainingAndLossOfNode) {
+  const RowsById expected_rows = collection_.GetExpectedRows();
+  const std::string fingerprint =
+      collection_.GetManifest().current_fingerprint();
+  ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
+  EXPECT_EQ(backup.row_count, expected_rows.size());
+
+  ReplaceAllSegments();
+  nodes_.CrashNode(*collection_.FindController());
+
+  ASSERT_OK_AND_ASSIGN(const RowsById rows, ReadAllParts(backup));
+  EXPECT_TRUE(rows == expected_rows);
+  ASSERT_OK_AND_ASSIGN(
+      const RowBatch centroids,
+      collection_.Call(&Service::ReadBackupPart, backup.job_id, 0, true));
+  ASSERT_OK_AND_ASSIGN(
+      const auto model,
+      RoutingModel::Create(Metric::kL2, centroids.GetVectors()));
+  EXPECT_EQ(model->GetFingerprint(), fingerprint);
+}
+
+TEST_F(BackupJobTest, LastsWhilePartsAreRequestedAndThenFreesItsFiles) {
+  ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
+  ReplaceAllSegments();
+  for (int i = 0; i < 5; ++i) {
+    ASSERT_OK(ReadAllParts(backup));
+    nodes_.RunFor(kIdleTimeout - 1s);
+  }
+  EXPECT_GT(CountUnassignedFiles(), 0);
+
+  nodes_.RunFor(kIdleTimeout / 2);
+
+  EXPECT_THAT(ReadAllParts(backup).status(),
+              IsError(absl::StatusCode::kInvalidArgument,
+                      "no part was requested for 60000 ms"));
+  EXPECT_EQ(CountUnassignedFiles(), 0);
+}
+
+TEST_F(BackupJobTest, RefusesPartWhoseSegmentHasNoHolderLeft) {
+  ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
+  ReplaceAllSegments();
+  for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+    if (i != collection_.GetClientIndex()) nodes_.CrashNode(i);
+  }
+  EXPECT_THAT(ReadAllParts(backup).status(),
+              IsError(absl::StatusCode::kUnavailable, "no holder returned"));
+}
+
+TEST_F(BackupJobTest, LimitsBackupsAndStillRunsOtherJobs) {
+  for (size_t i = 0; i < kMaxUnfinishedBackupCount; ++i) {
+    ASSERT_OK(StartBackup());
+  }
+  EXPECT_THAT(StartBackup().status(),
+              IsError(absl::StatusCode::kResourceExhausted, "8 unfinished"));
+  EXPECT_OK(collection_.Compact(/*is_full=*/true));
+}
+
+}  // namespace
+}  // namespace sivf
