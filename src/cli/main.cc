@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
+#include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/command.h"
 #include "cli/etcd_command.h"
@@ -47,6 +48,8 @@ int main(int argc, char** argv) {
   sivf::AddStatusCommand(app);
   sivf::AddRecallCommand(app);
   sivf::AddRetrainCommand(app);
+  sivf::AddBackupCommand(app);
+  sivf::AddRestoreCommand(app);
   sivf::AddNodeCommand(app);
   sivf::AddBenchCommand(app);
 

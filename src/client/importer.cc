@@ -6,13 +6,13 @@
 #include <csignal>
 #include <utility>
 
+#include "api/response_encoding.h"
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "client/cluster_client.h"
 #include "client/import_plan.h"
 #include "client/json_fields.h"
 #include "coordinator/service.h"
-#include "formats/import_part.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -57,7 +57,7 @@ absl::StatusOr<std::string> ReadPart(const RowReader& reader,
           "%s %s", reader.DescribeRow(part.row_begin + i), GetMessage(status)));
     }
   }
-  return EncodeImportPart(rows, has_ids);
+  return EncodePartWithAttributes(rows, has_ids);
 }
 
 std::string MakeJobPath(const std::string& job_id) {
@@ -120,7 +120,7 @@ class Importer {
   }
 
   absl::Status CheckInput() const {
-    if (rows_.GetRowCount() == 0) {
+    if (rows_.GetRowCount() == 0 && settings_.centroids == nullptr) {
       return absl::InvalidArgumentError("the import has no rows");
     }
     const RowReader* centroids = settings_.centroids;
@@ -255,8 +255,8 @@ class Importer {
                                            TargetCollection target,
                                            bool uploads) {
     if (reader == nullptr) co_return 0;
-    const size_t row_bytes =
-        (reader->GetDimension() * sizeof(float)) + sizeof(RowId);
+    const size_t row_bytes = (reader->GetDimension() * sizeof(float)) +
+                             sizeof(RowId) + reader->GetMaxAttributeBytes();
     const size_t part_bytes =
         std::clamp(reader->GetRowCount() * row_bytes / kPreferredPartCount,
                    kMinPartBytes, kMaxPartBytes);
@@ -324,7 +324,7 @@ class Importer {
       // A retry may leave an unused job, which expires.
       SIVF_CO_RETURN_IF_ERROR(co_await SubmitJob("/imports", ""));
     }
-    json::object counts;
+    json::object counts = {{"trained_row_count", settings_.trained_row_count}};
     SIVF_CO_ASSIGN_OR_RETURN(
         counts["centroid_part_count"],
         co_await ProcessRows(settings_.centroids, target, /*uploads=*/true));

@@ -41,6 +41,9 @@ struct ImportSettings {
 
   // Routes the new segments in place of the collection's model. Not owned.
   const RowReader* centroids = nullptr;
+  // Unless 0, `centroids` were trained on this many rows, and automatic
+  // retraining may replace them.
+  uint64_t trained_row_count = 0;
 
   // Refuses a collection that has rows.
   bool requires_empty_collection = false;

@@ -17,6 +17,9 @@ class RowReader {
   virtual size_t GetDimension() const = 0;
   virtual uint64_t GetRowCount() const = 0;
 
+  // Returns the most bytes that a row's attributes add to an import part.
+  virtual size_t GetMaxAttributeBytes() const { return 0; }
+
   // Returns the rows [begin, begin + count).
   virtual absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
                                             size_t count) const = 0;

@@ -1,0 +1,40 @@
+// What the writer and the reader of a backup directory share. docs/backup.md
+// specifies the format.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "absl/strings/str_format.h"
+
+namespace sivf {
+
+inline constexpr uint64_t kBackupFormatVersion = 1;
+inline constexpr const char* kBackupManifestName = "backup.json";
+// Written last, so a backup is complete if and only if it has this file.
+inline constexpr const char* kBackupChecksumsName = "SHA256SUMS";
+
+// One of the two sequences of files, each of which holds an import part.
+struct BackupSequence {
+  std::string GetFileName(size_t index) const {
+    return absl::StrFormat("%s-%06d.bin", name, index);
+  }
+
+  std::string_view name;  // Also the field of the manifest that lists them.
+  bool has_ids = false;
+};
+
+inline constexpr BackupSequence kBackupRows = {"rows", /*has_ids=*/true};
+inline constexpr BackupSequence kBackupCentroids = {"centroids"};
+
+// The outcome of a backup or restore.
+struct BackupSummary {
+  std::string collection_name;
+  std::string snapshot_version;  // Of the collection that was backed up.
+  uint64_t row_count = 0;
+};
+
+}  // namespace sivf

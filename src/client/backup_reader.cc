@@ -1,0 +1,160 @@
+#include "client/backup_reader.h"
+
+#include <algorithm>
+#include <mutex>
+#include <sstream>
+
+#include "api/attribute_decoding.h"
+#include "api/response_encoding.h"
+#include "base/sha256.h"
+#include "client/json_fields.h"
+#include "formats/import_part.h"
+#include "formats/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+absl::Status VerifyChecksum(const OpenedBackup& backup, const std::string& name,
+                            std::string_view contents) {
+  const auto expected = backup.checksums.find(name);
+  if (expected == backup.checksums.end()) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s is truncated or corrupt: it has no checksum of %s",
+        (backup.directory / kBackupChecksumsName).string(), name));
+  }
+  const std::string checksum = ComputeSha256(contents);
+  if (checksum == expected->second) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "%s is corrupt: its checksum is '%s', expected %s as in %s",
+      (backup.directory / name).string(), checksum, QuoteText(expected->second),
+      kBackupChecksumsName));
+}
+
+size_t MeasureMaxAttributeBytes(const RowBatch& rows) {
+  // A comma, or the brackets around an array of one row.
+  constexpr size_t kMaxSeparatorBytes = 2;
+  size_t byte_count = 0;
+  for (const std::string& record : rows.attribute_records) {
+    byte_count = std::max(byte_count,
+                          EncodeAttributes(record).size() + kMaxSeparatorBytes);
+  }
+  return byte_count;
+}
+
+}  // namespace
+
+absl::StatusOr<OpenedBackup> OpenBackup(FileSystem& file_system,
+                                        const Path& directory) {
+  SIVF_RETURN_IF_ERROR(file_system.ListDirectory(directory).status());
+  const absl::StatusOr<std::string> checksums =
+      ReadWholeFile(file_system, directory / kBackupChecksumsName);
+  if (absl::IsNotFound(checksums.status())) {
+    return absl::NotFoundError(absl::StrFormat(
+        "%s is not a backup, or an incomplete one: %s is missing",
+        directory.string(), kBackupChecksumsName));
+  }
+  SIVF_RETURN_IF_ERROR(checksums.status());
+  OpenedBackup backup{&file_system, directory};
+  std::istringstream words(*checksums);
+  for (std::string checksum, name; words >> checksum >> name;) {
+    backup.checksums[name] = checksum;
+  }
+
+  const Path path = directory / kBackupManifestName;
+  SIVF_ASSIGN_OR_RETURN(const std::string text,
+                        ReadWholeFile(file_system, path));
+  SIVF_RETURN_IF_ERROR(VerifyChecksum(backup, kBackupManifestName, text));
+  backup.manifest = ParseResponseBody(text).value_or(nullptr);
+  const uint64_t version = GetCountField(backup.manifest, "format_version");
+  if (version != kBackupFormatVersion) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s has format_version %d, expected %d", path.string(),
+                        version, kBackupFormatVersion));
+  }
+  return backup;
+}
+
+absl::StatusOr<BackupRowReader> BackupRowReader::Open(
+    const OpenedBackup& backup, const BackupSequence& sequence,
+    Executor& executor,
+    const std::function<void(std::string_view)>& report_progress) {
+  BackupRowReader reader(backup, sequence);
+  std::mutex mutex;
+  absl::Status status;
+  uint64_t verified_row_count = 0;
+  ParallelFor(executor, reader.byte_counts_.size(), [&](size_t index) {
+    if (const std::scoped_lock lock(mutex); !status.ok()) return;
+    const absl::StatusOr<RowBatch> rows = reader.ReadFile(index);
+    const size_t attribute_bytes =
+        rows.ok() ? MeasureMaxAttributeBytes(*rows) : 0;
+    const std::scoped_lock lock(mutex);
+    status.Update(rows.status());
+    if (!rows.ok()) return;
+    reader.max_attribute_bytes_ =
+        std::max(reader.max_attribute_bytes_, attribute_bytes);
+    verified_row_count += rows->ids.size();
+    report_progress(absl::StrFormat("verified %d of %d %s", verified_row_count,
+                                    reader.GetRowCount(), sequence.name));
+  });
+  SIVF_RETURN_IF_ERROR(status);
+  return reader;
+}
+
+BackupRowReader::BackupRowReader(const OpenedBackup& backup,
+                                 const BackupSequence& sequence)
+    : backup_(&backup),
+      sequence_(sequence),
+      dimension_(
+          GetCountField(GetField(backup.manifest, "settings"), "dimension")) {
+  for (const auto& file : GetArrayField(backup.manifest, sequence.name)) {
+    byte_counts_.push_back(GetCountField(file, "byte_count"));
+    row_offsets_.push_back(row_offsets_.back() +
+                           GetCountField(file, "row_count"));
+  }
+}
+
+absl::StatusOr<RowBatch> BackupRowReader::ReadRows(uint64_t begin,
+                                                   size_t count) const {
+  RowBatch rows{.dimension = dimension_};
+  rows.values.reserve(count * dimension_);
+  for (uint64_t row = begin; row < begin + count;) {
+    const size_t index =
+        std::ranges::upper_bound(row_offsets_, row) - row_offsets_.begin() - 1;
+    SIVF_ASSIGN_OR_RETURN(const RowBatch file, ReadFile(index));
+    for (; row < std::min(begin + count, row_offsets_[index + 1]); ++row) {
+      const size_t i = row - row_offsets_[index];
+      rows.AppendRow(file.ids[i], file.GetVectors().GetRow(i),
+                     GetAttributeRecord(file.attribute_records, i));
+    }
+  }
+  return rows;
+}
+
+absl::StatusOr<RowBatch> BackupRowReader::ReadFile(size_t index) const {
+  const std::string name = sequence_.GetFileName(index);
+  const std::string path = backup_->directory / name;
+  SIVF_ASSIGN_OR_RETURN(const std::string contents,
+                        ReadWholeFile(*backup_->file_system, path));
+  if (contents.size() < byte_counts_[index]) {
+    return absl::DataLossError(
+        absl::StrFormat("%s is truncated: it has %d bytes, expected %d", path,
+                        contents.size(), byte_counts_[index]));
+  }
+  SIVF_RETURN_IF_ERROR(VerifyChecksum(*backup_, name, contents));
+  // A part is empty if all rows at its positions were deleted.
+  absl::StatusOr<RowBatch> rows = RowBatch{.dimension = dimension_};
+  if (GetImportPartRowCount(contents) > 0) {
+    rows = DecodePartWithAttributes(contents, sequence_.has_ids);
+  }
+  SIVF_RETURN_IF_ERROR(AddContext(rows.status(), path));
+  const uint64_t row_count = row_offsets_[index + 1] - row_offsets_[index];
+  if (rows->ids.size() != row_count || rows->dimension != dimension_) {
+    return absl::DataLossError(absl::StrFormat(
+        "%s has %d rows of dimension %d, expected %d of dimension %d as in %s",
+        path, rows->ids.size(), rows->dimension, row_count, dimension_,
+        kBackupManifestName));
+  }
+  return rows;
+}
+
+}  // namespace sivf

@@ -1,0 +1,60 @@
+// Reads the directory of a backup. Errors name the file and the cause.
+
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/executor.h"
+#include "base/file_system.h"
+#include "client/backup_format.h"
+#include "client/row_reader.h"
+
+namespace sivf {
+
+// A complete backup whose manifest is verified.
+struct OpenedBackup {
+  FileSystem* file_system = nullptr;
+  Path directory;
+  std::map<std::string, std::string> checksums;  // By file name.
+  boost::json::value manifest;
+};
+
+absl::StatusOr<OpenedBackup> OpenBackup(FileSystem& file_system,
+                                        const Path& directory);
+
+// The rows or centroids of a backup. Every read verifies its files again.
+class BackupRowReader final : public RowReader {
+ public:
+  // Reads and verifies all files of `sequence` on `executor`. Calls
+  // `report_progress` on one thread at a time. Retains `backup`.
+  static absl::StatusOr<BackupRowReader> Open(
+      const OpenedBackup& backup, const BackupSequence& sequence,
+      Executor& executor,
+      const std::function<void(std::string_view)>& report_progress);
+
+  size_t GetDimension() const override { return dimension_; }
+  uint64_t GetRowCount() const override { return row_offsets_.back(); }
+  size_t GetMaxAttributeBytes() const override { return max_attribute_bytes_; }
+  absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
+                                    size_t count) const override;
+
+ private:
+  BackupRowReader(const OpenedBackup& backup, const BackupSequence& sequence);
+
+  absl::StatusOr<RowBatch> ReadFile(size_t index) const;
+
+  const OpenedBackup* backup_;
+  BackupSequence sequence_;
+  size_t dimension_;
+  std::vector<uint64_t> byte_counts_;
+  // The index of each file's first row, followed by the row count.
+  std::vector<uint64_t> row_offsets_ = {0};
+  size_t max_attribute_bytes_ = 0;
+};
+
+}  // namespace sivf

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+#include "client/backup_format.h"
+
+namespace sivf {
+
+// Writes the directory of a backup. Its destruction removes the written files,
+// unless Complete has succeeded.
+class BackupWriter {
+ public:
+  // Creates `directory` if it is absent. Returns AlreadyExists unless it is
+  // empty, also if another process starts to write it at the same time.
+  static absl::StatusOr<std::unique_ptr<BackupWriter>> Create(
+      FileSystem& file_system, Path directory);
+
+  ~BackupWriter();
+
+  // Writes and syncs one file. Thread-safe.
+  absl::Status WritePart(const BackupSequence& sequence, size_t index,
+                         std::string_view part);
+
+  // Adds the format version and the files to `manifest`, and durably marks the
+  // backup as complete. Returns DataLoss unless the files with consecutive
+  // indexes from 0 hold as many rows as the field "row_count" states.
+  absl::Status Complete(boost::json::object manifest);
+
+ private:
+  struct WrittenFile {
+    uint64_t row_count = 0;
+    uint64_t byte_count = 0;
+    std::string checksum;
+  };
+
+  BackupWriter(FileSystem& file_system, Path directory);
+
+  absl::Status CheckEntryCount(size_t expected_count) const;
+  absl::Status AddFile(const std::string& name, std::string_view contents,
+                       uint64_t row_count);
+  absl::Status WriteFile(const std::string& name, std::string_view contents);
+
+  FileSystem& file_system_;
+  const Path directory_;
+  // A file with a unique name that claims the directory, and finally becomes
+  // the list of checksums.
+  const std::string marker_name_;
+  bool is_complete_ = false;
+  std::mutex mutex_;
+  std::map<std::string, WrittenFile> files_;  // By name.
+};
+
+}  // namespace sivf

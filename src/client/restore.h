@@ -1,0 +1,34 @@
+// Restores a backup as a bulk import.
+
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/file_system.h"
+#include "client/backup_format.h"
+#include "rpc/endpoint.h"
+
+namespace sivf {
+
+struct RestoreSettings {
+  Path directory;
+  // The defaults are those in the backup.
+  std::optional<std::string> collection_name;
+  std::optional<uint64_t> replication_factor;
+  // Receives a one-line description of the current step, on one thread at a
+  // time.
+  std::function<void(std::string_view)> report_progress;
+};
+
+// Verifies all files, creates the collection, and imports the rows with the
+// saved centroids. Has the contract of ImportRows from there on.
+//
+// Returns AlreadyExists if the collection has rows, a model or other settings.
+// A failed restore leaves one with none of these, so it can be repeated.
+absl::StatusOr<BackupSummary> RestoreCollection(
+    const ClusterEndpoints& endpoints, const RestoreSettings& settings);
+
+}  // namespace sivf

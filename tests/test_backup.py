@@ -1,0 +1,427 @@
+"""`sivf backup` and `sivf restore`: consistency, faults, and damaged files."""
+
+import contextlib
+import hashlib
+import itertools
+import json
+import shutil
+import signal
+import subprocess
+import threading
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from support.attributes import MirroredCollection
+from support.client import BRUTE_FORCE, Collection, encode_rows
+from support.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_sivf
+from support.http_proxy import HttpProxy
+from support.oracle import generate_vectors
+from support.waiting import wait_until
+from support.workload import (
+    DIMENSION,
+    get_fingerprints,
+    import_vectors,
+    repeat_concurrently,
+    run_client_command,
+)
+
+SCHEMA = {"name": "keyword", "price": "float", "stock": "integer", "active": "bool"}
+SETTING_NAMES = ["dimension", "metric", "replication_factor", "attributes", "list_count"]
+SETTING_NAMES += ["segment_rows", "auto_compaction", "layout"]
+EXTREME_VECTOR = np.array([-0.0, 1e-45, 1e18, -1e-38, 1 / 3, 0, 1, 2], np.float32)
+EXTREME_ATTRIBUTES = {"name": '\0"\\é\U0001f45c', "price": 5e-324, "stock": -(2**63)}
+# Many more files than a client requests at a time.
+SMALL_FILES = ["--file-rows", 100]
+
+
+def generate_rows(ids, seed: int):
+    random = np.random.default_rng(seed)
+    attributes = [
+        {"name": f"n{row_id % 7}", "price": random.random(), "stock": seed, "active": True}
+        if row_id % 5
+        else {}
+        for row_id in ids
+    ]
+    return ids, generate_vectors(len(ids), DIMENSION, seed), attributes
+
+
+def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
+    """Creates segments with delete bitmaps, later changes of their rows, and a tail."""
+    settings = {"segment_rows": 1000, "auto_compaction": False, **settings}
+    collection.create(DIMENSION, attributes=SCHEMA, **settings)
+    mirror = MirroredCollection(collection)
+    mirror.import_rows(*generate_rows(range(4000), seed=1))
+    mirror.import_rows(*generate_rows(range(900, 1100), seed=2))
+    mirror.delete(range(2000, 3010))
+    mirror.upsert(*generate_rows(range(3900, 4150), seed=3))
+    mirror.upsert([2**64 - 1], EXTREME_VECTOR[None], [EXTREME_ATTRIBUTES])
+    return mirror
+
+
+def get_row_bits(rows: dict) -> dict:
+    return {row_id: (vector.tobytes(), values) for row_id, (vector, values) in rows.items()}
+
+
+def read_backup_rows(directory: Path) -> dict:
+    """Reads a backup as docs/backup.md specifies it, in the form of `get_row_bits`."""
+    subprocess.run(["sha256sum", "--check", "--quiet", "SHA256SUMS"], cwd=directory, check=True)
+    manifest = json.loads((directory / "backup.json").read_text())
+    rows = []
+    for index in range(len(manifest["rows"])):
+        with open(directory / f"rows-{index:06}.bin", "rb") as file:
+            count, dimension = np.frombuffer(file.read(8), "<u4").tolist()
+            vectors = [file.read(4 * dimension) for _ in range(count)]
+            ids = np.frombuffer(file.read(8 * count), "<u8").tolist()
+            attributes = json.loads(file.read() or "null") or [{}] * count
+        rows += zip(ids, zip(vectors, attributes, strict=True), strict=True)
+    assert len(rows) == len(dict(rows)) == manifest["row_count"]
+    return dict(rows)
+
+
+def assert_stored_rows_equal(collection: Collection, expected_rows: dict) -> None:
+    rows = collection.post("get", ids=list(expected_rows))["rows"]
+    assert expected_rows == {
+        int(row["id"]): (np.array(row["vector"], "<f4").tobytes(), row["attributes"])
+        for row in rows
+    }
+    assert collection.describe()["row_count"] == len(expected_rows)
+
+
+def get_settings(collection: Collection) -> dict:
+    description = collection.describe()
+    return {name: description[name] for name in SETTING_NAMES}
+
+
+def search_exactly(collection: Collection, **options) -> list:
+    queries = generate_vectors(10, DIMENSION, seed=9)
+    options = {"k": 30, "include_attributes": True, **BRUTE_FORCE, **options}
+    clause = {"and": [{"field": "name", "eq": "n3"}, {"field": "price", "lt": 0.5}]}
+    results = collection.search_batch(queries, **options)
+    results += collection.search_batch(queries, filter=clause, **options)
+    return [result["hits"] for result in results]
+
+
+def list_segment_files(cluster: Cluster) -> set[Path]:
+    return set(cluster.directory.glob("n*/files/*/*.segment"))
+
+
+@pytest.fixture
+def target(collection):
+    """A second collection of the shared cluster that does not exist yet."""
+    target = Collection(collection.client, f"{collection.name}_restored")
+    yield target
+    target.client.send("DELETE", target.path)
+
+
+@contextlib.contextmanager
+def suspend_command(collection: Collection, path_suffix: str, command: str, *arguments):
+    """Runs a command whose first endpoint is a proxy, and yields its process.
+
+    From the first response to `path_suffix` until the end of the block, the proxy delays those
+    responses. Then this function waits for the process, and sets its attribute `output`.
+    """
+    is_suspended, may_continue = threading.Event(), threading.Event()
+
+    def delay_response(method: str, path: str) -> bool:
+        if path.endswith(path_suffix):
+            is_suspended.set()
+            may_continue.wait()
+        return False
+
+    with HttpProxy(collection.client) as proxy:
+        proxy.drops_response = delay_response
+        words = [BINARY, command, "--json", "--endpoint", proxy.endpoint, *arguments]
+        words += ["--collection", collection.name]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(map(str, words), stdout=pipe, stderr=pipe, text=True) as process:
+            try:
+                wait_until(is_suspended.is_set, f"sivf {command} requests {path_suffix}")
+                yield process
+                may_continue.set()
+                process.output, process.error = process.communicate(timeout=COMMAND_TIMEOUT_S)
+            finally:
+                may_continue.set()
+                process.kill()
+
+
+def suspend_backup(collection: Collection, *arguments):
+    """Suspends a backup after it has pinned its snapshot, and before it has read a row."""
+    return suspend_command(collection, "/centroid_parts/0", "backup", *SMALL_FILES, *arguments)
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
+def test_restored_collection_has_the_same_rows_settings_and_model(
+    collection, target, tmp_path, metric
+):
+    mirror = populate_mirror(collection, metric=metric, list_count=120, layout="row_range")
+    expected_rows = get_row_bits(mirror.rows)
+
+    backup = run_client_command("backup", collection, "--json", *SMALL_FILES, tmp_path / "a b/c")
+    restore = run_client_command("restore", target, "--json", tmp_path / "a b/c")
+
+    assert read_backup_rows(tmp_path / "a b/c") == expected_rows
+    for result, name in (backup, collection.name), (restore, target.name):
+        summary = json.loads(result.stdout)
+        assert (summary["collection"], summary["row_count"]) == (name, len(expected_rows))
+    assert_stored_rows_equal(target, expected_rows)
+    assert get_settings(target) == get_settings(collection)
+    assert get_fingerprints(target) == get_fingerprints(collection)
+    assert search_exactly(target) == search_exactly(collection)
+
+
+def test_backup_during_writes_and_maintenance_equals_its_snapshot(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    collection = cluster.get_collection("items")
+    rows = populate_mirror(collection, auto_compaction=True).rows
+    seeds = itertools.count(10)
+
+    def write_rows() -> tuple[int, dict]:
+        """Returns the write's version, and the new row or None for each ID."""
+        seed, identity = next(seeds), collection.create_write_identity()
+        ids = np.random.default_rng(seed).choice(5000, 10, replace=False).tolist()
+        if seed % 3 == 0:
+            response = collection.post("delete", ids=ids, **identity)
+            return int(response["snapshot_version"]), dict.fromkeys(ids)
+        _, vectors, attributes = generate_rows(ids, seed)
+        encoded = encode_rows(ids, vectors)
+        for row, values in zip(encoded, attributes, strict=True):
+            row["attributes"] = values
+        response = collection.post("upsert", rows=encoded, **identity)
+        changes = dict(zip(ids, zip(vectors, attributes, strict=True), strict=True))
+        return int(response["snapshot_version"]), changes
+
+    with (
+        repeat_concurrently(write_rows) as writes,
+        suspend_backup(collection, tmp_path / "backup") as process,
+    ):
+        pinned_files = list_segment_files(cluster)
+        collection.post("compact", full=True)
+        unpinned_files = list_segment_files(cluster) - pinned_files
+        collection.post("train")
+        run_sivf("node", "drain", "n3", "--endpoint", collection.client.endpoint)
+        wait_until(lambda: unpinned_files - list_segment_files(cluster), "garbage collection")
+
+    assert process.returncode == 0, process.error
+    version = int(json.loads(process.output)["snapshot_version"])
+    assert writes[0][0] < version < writes[-1][0]
+    for _, changes in itertools.takewhile(lambda write: write[0] <= version, writes):
+        rows.update(changes)
+    expected_rows = get_row_bits({row_id: row for row_id, row in rows.items() if row})
+    assert read_backup_rows(tmp_path / "backup") == expected_rows
+    wait_until(lambda: not pinned_files & list_segment_files(cluster), "the release of the files")
+
+
+def test_backup_survives_a_killed_node_and_restores_onto_fewer_nodes(
+    start_cluster, target, tmp_path
+):
+    cluster = start_cluster(node_count=5)
+    collection = cluster.get_collection("items")
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    expected_hits = search_exactly(collection)
+    node_id = max(collection.describe()["segments"][0]["node_ids"])
+    endpoints = ["--endpoint", cluster.get_client(node_id).endpoint]
+
+    with suspend_backup(collection, *endpoints, tmp_path / "backup") as process:
+        cluster.kill(node_id)
+
+    assert process.returncode == 0, process.error
+    run_client_command("restore", target, "--replication-factor", 3, tmp_path / "backup")
+    assert_stored_rows_equal(target, expected_rows)
+    assert search_exactly(target) == expected_hits
+    assert {len(segment["node_ids"]) for segment in target.describe()["segments"]} == {3}
+
+
+def test_backup_fails_and_leaves_no_file_when_a_segment_loses_all_holders(outage, tmp_path):
+    cluster, collection, _, holder_ids = outage
+
+    with suspend_backup(collection, "--timeout-s", 8, tmp_path / "backup") as process:
+        cluster.kill(*holder_ids)
+
+    assert process.returncode == 1
+    assert "no holder returned the rows of segment" in process.error
+    assert list((tmp_path / "backup").iterdir()) == []
+
+
+def test_restore_onto_more_nodes_publishes_nothing_when_one_is_lost_and_can_be_repeated(
+    start_cluster, collection, tmp_path
+):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+    cluster = start_cluster(node_count=4, serve_arguments=["--repair-delay-s", 1])
+    target = cluster.get_collection(collection.name, "n1")
+    arguments = ["--endpoint", target.client.endpoint, tmp_path / "backup"]
+
+    # The proxy is in front of n0, which then has the only copy of the uploaded part.
+    staging = cluster.get_collection(collection.name, "n0")
+    with suspend_command(staging, "/parts/0", "restore", *arguments) as process:
+        cluster.kill("n0")
+
+    assert process.returncode == 1
+    assert "node n0" in process.error
+    assert "no row was imported" in process.error
+    assert target.describe()["row_count"] == 0
+    run_sivf("restore", *arguments)
+    assert_stored_rows_equal(target, expected_rows)
+    assert search_exactly(target) == search_exactly(collection)
+
+
+@pytest.mark.parametrize(
+    ("signal_number", "timeout_s"), [(signal.SIGKILL, 8), (signal.SIGINT, 3600)]
+)
+def test_stopped_backup_cannot_be_restored_and_its_snapshot_is_released(
+    shared_cluster, collection, target, tmp_path, signal_number, timeout_s
+):
+    other_files = list_segment_files(shared_cluster)
+    populate_mirror(collection)
+    pinned_files = list_segment_files(shared_cluster) - other_files
+    arguments = [*SMALL_FILES, "--timeout-s", timeout_s, tmp_path]
+
+    with suspend_command(collection, "/parts/20", "backup", *arguments) as process:
+        assert list(tmp_path.glob("rows-*.bin"))
+        process.send_signal(signal_number)
+        assert process.wait() != 0
+
+    assert any(tmp_path.iterdir()) == (signal_number == signal.SIGKILL)
+    result = run_client_command("restore", target, tmp_path, check=False)
+    assert result.returncode == 1
+    assert "incomplete" in result.stderr
+    collection.post("train")
+    assert pinned_files
+    wait_until(lambda: not any(map(Path.exists, pinned_files)), "the release of the files")
+
+
+def test_killed_restore_publishes_nothing_and_can_be_repeated(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path)
+
+    with suspend_command(target, "/parts/0", "restore", tmp_path) as process:
+        process.kill()
+
+    assert target.describe()["row_count"] == 0
+    run_client_command("restore", target, tmp_path)
+    assert_stored_rows_equal(target, expected_rows)
+
+
+@pytest.mark.parametrize("state", ["empty", "untrained", "emptied"])
+def test_collection_without_rows_or_model_is_restored(collection, target, tmp_path, state):
+    collection.create(DIMENSION, attributes=SCHEMA)
+    mirror = MirroredCollection(collection)
+    if state != "empty":
+        mirror.upsert(*generate_rows(range(300), seed=1))
+    if state == "emptied":
+        collection.post("compact")
+        mirror.delete(range(300))
+
+    run_client_command("backup", collection, tmp_path)
+    run_client_command("restore", target, tmp_path)
+
+    assert read_backup_rows(tmp_path) == get_row_bits(mirror.rows)
+    assert get_settings(target) == get_settings(collection)
+    assert target.describe()["row_count"] == len(mirror.rows)
+    assert search_exactly(target) == search_exactly(collection)
+    if state != "untrained":
+        assert target.describe()["model_list_count"] == collection.describe()["model_list_count"]
+
+
+def test_mixed_fingerprints_are_restored_with_the_current_model(collection, target, tmp_path):
+    populate_mirror(collection)
+    current_fingerprints = get_fingerprints(collection)
+    vectors = generate_vectors(1500, DIMENSION, seed=4)
+    import_vectors(collection, vectors, "--first-id", 3500, centroids=vectors[:9])
+    assert len(get_fingerprints(collection)) == 2
+
+    run_client_command("backup", collection, tmp_path)
+    run_client_command("restore", target, tmp_path)
+
+    assert get_fingerprints(target) == current_fingerprints
+    assert target.get_rows(range(5000)) == collection.get_rows(range(5000))
+    assert search_exactly(target) == search_exactly(collection)
+
+
+def test_restored_model_remains_eligible_for_automatic_retraining(collection, target, tmp_path):
+    import_vectors(collection, generate_vectors(1000, DIMENSION, seed=1))
+    run_client_command("backup", collection, tmp_path)
+    run_client_command("restore", target, tmp_path)
+
+    import_vectors(target, generate_vectors(20_000, DIMENSION, seed=2), "--first-id", 1000)
+
+    wait_until(lambda: get_fingerprints(target) != get_fingerprints(collection), "retraining")
+
+
+def test_nothing_existing_is_overwritten(collection, target, tmp_path):
+    mirror = populate_mirror(collection)
+    run_client_command("backup", collection, tmp_path)
+    saved_rows = read_backup_rows(tmp_path)
+    mirror.upsert(*generate_rows(range(10), seed=5))
+    target.create(DIMENSION, metric="dot")
+
+    for command, subject, message in [
+        ("backup", collection, "expected an empty or new directory"),
+        ("restore", collection, f"exists with {len(mirror.rows)} rows"),
+        ("restore", target, "exists with other settings"),
+    ]:
+        result = run_client_command(command, subject, tmp_path, check=False)
+        assert result.returncode == 1
+        assert message in result.stderr
+
+    assert read_backup_rows(tmp_path) == saved_rows
+    assert_stored_rows_equal(collection, get_row_bits(mirror.rows))
+    assert target.describe()["row_count"] == 0
+
+
+def truncate_file(path: Path) -> None:
+    path.write_bytes(path.read_bytes()[:-30])
+
+
+def invert_bit(path: Path) -> None:
+    contents = bytearray(path.read_bytes())
+    contents[20] ^= 1
+    path.write_bytes(contents)
+
+
+def append_byte(path: Path) -> None:
+    path.write_bytes(path.read_bytes() + b" ")
+
+
+def replace_by_other_file(path: Path) -> None:
+    shutil.copy(max(path.parent.glob("rows-*"), key=lambda other: other.stat().st_size), path)
+
+
+def increase_format_version(path: Path) -> None:
+    old_checksum = hashlib.sha256(path.read_bytes()).hexdigest()
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 2}))
+    new_checksum = hashlib.sha256(path.read_bytes()).hexdigest()
+    checksums = path.with_name("SHA256SUMS")
+    checksums.write_text(checksums.read_text().replace(old_checksum, new_checksum))
+
+
+def test_damaged_backup_names_the_cause_and_creates_no_collection(collection, target, tmp_path):
+    populate_mirror(collection)
+    run_client_command("backup", collection, "--file-rows", 2000, tmp_path / "intact")
+    cases = [
+        ("rows-000002.bin", Path.unlink, "No such file"),
+        ("rows-000002.bin", truncate_file, "is truncated"),
+        ("rows-000002.bin", invert_bit, "is corrupt"),
+        ("rows-000002.bin", append_byte, "is corrupt"),
+        ("rows-000002.bin", replace_by_other_file, "is corrupt"),
+        ("centroids-000000.bin", Path.unlink, "No such file"),
+        ("centroids-000000.bin", invert_bit, "is corrupt"),
+        ("backup.json", Path.unlink, "No such file"),
+        ("backup.json", truncate_file, "is corrupt"),
+        ("backup.json", increase_format_version, "format_version 2, expected 1"),
+        ("SHA256SUMS", Path.unlink, "incomplete"),
+        ("SHA256SUMS", truncate_file, "is truncated"),
+        ("SHA256SUMS", invert_bit, "is corrupt"),
+    ]
+    for index, (name, damage_file, message) in enumerate(cases):
+        directory = shutil.copytree(tmp_path / "intact", tmp_path / str(index))
+        damage_file(directory / name)
+
+        result = run_client_command("restore", target, directory, check=False)
+
+        assert result.returncode == 1
+        assert name in result.stderr
+        assert message in result.stderr
+        assert target.client.send("GET", target.path).status == 404
