@@ -45,6 +45,11 @@ class Applier {
   // Requires that the log is not dropped.
   Task<Checkpoint> CaptureCheckpoint();
 
+  // Requires that the log is not dropped.
+  size_t EstimateCheckpointBytes() const {
+    return state_machine_.EstimateCheckpointBytes();
+  }
+
   // Builds the checkpoint's state off the loop, and frees its data there.
   Result<ParsedCheckpoint> ParseCheckpoint(Checkpoint checkpoint);
 

@@ -110,10 +110,13 @@ bool LogStorage::IsCheckpointDue() const {
   }
   if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
   if (needs_new_checkpoint_ && applier_.GetBoundaryIndex() > 0) return true;
-  // Checkpoints then at most double the bytes written.
+  // Checkpoints then at most double the bytes written. The last condition makes
+  // them follow a flush, when the state is small.
   return applier_.GetBoundaryIndex() > checkpoint_index_ &&
          bytes_since_checkpoint_ >
-             std::max(context_.options.file_bytes, checkpoint_byte_count_);
+             std::max(context_.options.file_bytes, checkpoint_byte_count_) &&
+         checkpoint_byte_count_ + bytes_since_checkpoint_ >
+             2 * applier_.EstimateCheckpointBytes();
 }
 
 bool LogStorage::ShouldStopStoring() const {

@@ -45,6 +45,10 @@ class StateMachine {
   // returned function serializes it, and may run later on any thread.
   virtual absl::AnyInvocable<std::string()> CaptureCheckpoint() = 0;
 
+  // Returns a lower bound on the size of a checkpoint captured now. The log
+  // postpones a checkpoint that would not halve its files.
+  virtual size_t EstimateCheckpointBytes() const { return 0; }
+
   // Returns a function that builds the state of a checkpoint captured at an
   // index. That may run on any thread, also after the log is dropped.
   virtual CheckpointParser MakeCheckpointParser() = 0;

@@ -29,7 +29,7 @@ class ChangeTable {
 
   // These two are for the appending thread.
   size_t GetChangeCount() const { return change_count_; }
-  bool IsFull() const { return change_count_ == changes_.size(); }
+  size_t GetFreeCount() const { return changes_.size() - change_count_; }
 
   void AppendChange(RowId id, LogIndex index) {
     const auto [slot, previous_ordinal] = FindSlot(id);
@@ -96,6 +96,9 @@ namespace {
 
 constexpr size_t kMinCapacity = 64;
 
+// Holds the changes between two folds, in 8 MiB.
+constexpr size_t kMaxKeptCapacity = size_t{1} << 18;
+
 }  // namespace
 
 bool ChangeSnapshot::HasChanged(RowId id, LogIndex base_index) const {
@@ -122,14 +125,20 @@ ChangeHistory::ChangeHistory()
     : table_(std::make_shared<ChangeTable>(kMinCapacity)) {}
 
 void ChangeHistory::RecordChange(RowId id, LogIndex index) {
-  if (table_->IsFull()) RebuildTable(0);
+  if (table_->GetFreeCount() == 0) RebuildTable(0, kMinCapacity);
   table_->AppendChange(id, index);
+}
+
+size_t ChangeHistory::CountCopiedChanges(size_t change_count) const {
+  return change_count > table_->GetFreeCount() ? table_->GetChangeCount() : 0;
 }
 
 void ChangeHistory::DropChanges(LogIndex index) {
   // Waiting until half are obsolete makes the cost constant per change.
   if (2 * GetSnapshot().CountChanges(index) < table_->GetChangeCount()) {
-    RebuildTable(index);
+    // Under steady writes, the new table then lasts until the next drop.
+    RebuildTable(index, std::clamp(table_->GetChangeCount(), kMinCapacity,
+                                   kMaxKeptCapacity));
   }
 }
 
@@ -140,10 +149,10 @@ ChangeSnapshot ChangeHistory::GetSnapshot() const {
   return snapshot;
 }
 
-void ChangeHistory::RebuildTable(LogIndex index) {
+void ChangeHistory::RebuildTable(LogIndex index, size_t min_capacity) {
   const ChangeSnapshot previous = GetSnapshot();
   table_ = std::make_shared<ChangeTable>(
-      std::bit_ceil(std::max(kMinCapacity, 2 * previous.CountChanges(index))));
+      std::bit_ceil(std::max(min_capacity, 2 * previous.CountChanges(index))));
   previous.VisitChanges(index, [this](RowId id, LogIndex change_index) {
     table_->AppendChange(id, change_index);
   });

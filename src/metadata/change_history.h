@@ -43,14 +43,18 @@ class ChangeHistory {
   // Requires that `index` is at least that of the previous change.
   void RecordChange(RowId id, LogIndex index);
 
+  // Returns how many changes are copied if `change_count` more are recorded.
+  size_t CountCopiedChanges(size_t change_count) const;
+
   // May forget the changes at or before `index`. Earlier snapshots keep them.
   void DropChanges(LogIndex index);
 
   ChangeSnapshot GetSnapshot() const;
 
  private:
-  // Replaces the table by one with room to grow and the changes after `index`.
-  void RebuildTable(LogIndex index);
+  // Replaces the table by one with the changes after `index`, room for as many
+  // again, and at least `min_capacity`.
+  void RebuildTable(LogIndex index, size_t min_capacity);
 
   std::shared_ptr<ChangeTable> table_;
 };

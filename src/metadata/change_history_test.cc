@@ -36,6 +36,14 @@ TEST(ChangeHistoryTest, DropKeepsLaterChangesAndEarlierSnapshots) {
   EXPECT_TRUE(earlier.HasChanged(1, 0));
 }
 
+TEST(ChangeHistoryTest, KeepsItsCapacityAfterADrop) {
+  ChangeHistory history;
+  for (RowId id = 1; id <= 1000; ++id) history.RecordChange(id, id);
+  EXPECT_EQ(history.CountCopiedChanges(900), 1000);
+  history.DropChanges(990);
+  EXPECT_EQ(history.CountCopiedChanges(900), 0);
+}
+
 TEST(ChangeHistoryTest, SnapshotIsStableWhileAnotherThreadRecords) {
   constexpr RowId kIdCount = 3000;
   ChangeHistory history;

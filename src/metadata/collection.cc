@@ -12,9 +12,8 @@ namespace {
 constexpr Duration kFenceAttemptTimeout = 5s;
 constexpr Duration kFenceRetryDelay = 20ms;
 
-// A larger write, or the flush of more rows, takes over about a millisecond.
+// A larger write takes over about a millisecond.
 constexpr size_t kMaxInlinePayloadBytes = size_t{1} << 20;
-constexpr size_t kMaxInlineFlushRowCount = 16'384;
 
 absl::Status ApplyParsedCommand(CollectionState& state, LogIndex index,
                                 const absl::StatusOr<proto::Command>& command) {
@@ -143,8 +142,7 @@ Task<absl::Status> Collection::ApplyEntry(LogIndex index,
   const auto apply = [&](CollectionState& state) {
     return ApplyParsedCommand(state, index, command);
   };
-  if (command.ok() && command->commit_transactions().flush_tail() &&
-      GetLatestSnapshot().tail.GetStoredRowCount() > kMaxInlineFlushRowCount) {
+  if (command.ok() && state_->IsSlowCommand(*command)) {
     co_return co_await ApplyOffLoop(apply);
   }
   const absl::Status outcome = apply(*state_);
@@ -167,6 +165,12 @@ Task<absl::Status> Collection::ApplyOffLoop(
 absl::AnyInvocable<std::string()> Collection::CaptureCheckpoint() {
   return serialize_previous_state_ ? serialize_previous_state_
                                    : state_->CaptureCheckpoint();
+}
+
+size_t Collection::EstimateCheckpointBytes() const {
+  const Snapshot& snapshot = GetLatestSnapshot();
+  return snapshot.tail.GetRowCount() *
+         snapshot.manifest->settings().dimension() * sizeof(float);
 }
 
 StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
@@ -197,6 +201,11 @@ void Collection::PublishSnapshot() {
 void Collection::ExpireSnapshots() {
   const MonotonicTime min_replace_time = loop_.GetTime() - kSnapshotRetention;
   while (snapshots_.size() > 1 && snapshots_[1].apply_time < min_replace_time) {
+    Snapshot& expired = snapshots_.front().snapshot;
+    // The last snapshot before a commit owns what the commit has replaced.
+    if (expired.manifest != snapshots_[1].snapshot.manifest) {
+      executor_.Submit([snapshot = std::move(expired)] {});
+    }
     snapshots_.pop_front();
   }
 }

@@ -27,7 +27,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // How long a snapshot stays available after a later one replaces it.
   static constexpr Duration kSnapshotRetention = 5s;
 
-  // Applies slow entries on `executor`.
+  // Applies slow entries and frees replaced manifests and tails on `executor`.
   Collection(EventLoop& loop, Executor& executor, LogService& log_service,
              const proto::CatalogEntry& entry);
   ~Collection() override;
@@ -85,6 +85,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<absl::Status> ApplyEntry(LogIndex index,
                                 const std::string& payload) override;
   absl::AnyInvocable<std::string()> CaptureCheckpoint() override;
+  size_t EstimateCheckpointBytes() const override;
   CheckpointParser MakeCheckpointParser() override;
 
   // Calls `apply` with `*state_` on the executor, and publishes the result.

@@ -25,6 +25,10 @@ constexpr size_t kTailRowOverheadBytes = 64;
 constexpr size_t kMaxStoredRowsPerLiveRow = 4;
 constexpr size_t kMinCompactedRowCount = 16'384;
 
+// Hashing more IDs, or copying a manifest with more segments, is slow.
+constexpr size_t kMaxFastIdCount = 16'384;
+constexpr int kMaxFastSegmentCount = 256;
+
 absl::Status UpdateSettings(const proto::UpdateSettings& update,
                             proto::CollectionSettings& settings) {
   if (update.has_auto_compaction()) {
@@ -75,6 +79,23 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
   manifest_ = std::move(edited);
   TrimChanges();
   return absl::OkStatus();
+}
+
+bool CollectionState::IsSlowCommand(const proto::Command& command) const {
+  if (command.has_write_rows()) {
+    const proto::WriteRows& write = command.write_rows();
+    return changes_.CountCopiedChanges(write.upsert_ids_size() +
+                                       write.delete_ids_size()) >
+           kMaxFastIdCount;
+  }
+  if (command.has_open_session() ||
+      command.action_case() == proto::Command::ACTION_NOT_SET) {
+    return false;
+  }
+  const Snapshot snapshot = GetSnapshot();
+  return manifest_->segments_size() > kMaxFastSegmentCount ||
+         snapshot.tail.GetStoredRowCount() + snapshot.changes.CountChanges(0) >
+             kMaxFastIdCount;
 }
 
 Snapshot CollectionState::GetSnapshot() const {
@@ -250,6 +271,9 @@ std::function<std::string()> CollectionState::CaptureCheckpoint() const {
           checkpoint.add_changed_ids(id);
           checkpoint.add_change_indexes(index);
         });
+        checkpoint.mutable_tail_vectors()->reserve(
+            snapshot.tail.GetRowCount() *
+            snapshot.manifest->settings().dimension() * sizeof(float));
         snapshot.tail.VisitRowsWithAttributes(
             [&](RowId id, LogIndex index, std::span<const float> row,
                 std::string_view attribute_record) {

@@ -31,6 +31,10 @@ class CollectionState {
   // Advances to `index`. A rejected command changes nothing else.
   absl::Status ApplyCommand(LogIndex index, const proto::Command& command);
 
+  // Returns whether applying `command` takes over about a millisecond because
+  // of the size of this state.
+  bool IsSlowCommand(const proto::Command& command) const;
+
   Snapshot GetSnapshot() const;
 
   // Returns a function that serializes the present state, on any thread.
