@@ -52,8 +52,21 @@ Task<absl::Status> TailFlusher::operator()(Term& term) {
   }
   tail.age = now - *oldest_row_time_;
   if (!ShouldFlush(*manifest, tail)) co_return absl::OkStatus();
-  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction, co_await LockTail(term));
-  co_return co_await FlushTail(*transaction);
+  // A retry reads no segment, so an unreadable one cannot stop the flushes.
+  const bool is_routine = IsRoutineFlush(*manifest, tail) && !has_failed_;
+  std::vector<SegmentId> absorbed_ids;
+  if (is_routine) {
+    absorbed_ids = SelectAbsorbedSegments(
+        *manifest, tail.live_row_count,
+        [&](const NodeId& node_id) { return term.GetNodes().IsLive(node_id); });
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockTail(term, std::move(absorbed_ids)));
+  const absl::Status status = co_await FlushTail(
+      *transaction,
+      {.pacing = is_routine ? Pacing::kPaced : Pacing::kFullSpeed});
+  has_failed_ = !status.ok();
+  co_return status;
 }
 
 Task<absl::Status> TrainingScheduler::operator()(Term& term) {

@@ -18,6 +18,7 @@ class TailFlusher {
   // No live tail row is older than this.
   std::optional<MonotonicTime> oldest_row_time_;
   LogIndex flushed_index_ = 0;
+  bool has_failed_ = false;  // Whether the last flush did.
 };
 
 // Submits the first training and retraining as jobs, which serializes them with

@@ -19,6 +19,7 @@ proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
   }
   request.mutable_overriding_segments()->Add(plan.overriding_segments.begin(),
                                              plan.overriding_segments.end());
+  request.set_max_bytes_per_second(plan.max_bytes_per_second);
   return request;
 }
 

@@ -19,6 +19,8 @@ struct BitmapPlan {
   bool is_self_overriding = false;
   // The model of the targets, if the manifest may lack it.
   const proto::ModelInfo* model = nullptr;
+  // Per worker, of the IDs of `targets` that it reads; 0 for no limit.
+  uint64_t max_bytes_per_second = 0;
 };
 
 // Makes one attempt to write each bitmap on one holder of its segment. Yields

@@ -26,6 +26,9 @@ constexpr uint64_t kSmallTaskByteCount = uint64_t{16} << 20;
 // The third task's output is being copied while two others build.
 constexpr size_t kShardTasksPerWorker = 3;
 
+// A sixth of a gigabit link. A builder of shards runs one paced task at a time.
+constexpr uint64_t kPacedBytesPerSecond = 20'000'000;
+
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
     const Scope& scope, const TaskInput& input, uint32_t list_count) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
@@ -60,6 +63,7 @@ class SegmentBuilder {
       : scope_(scope),
         plan_(plan),
         placement_(placement),
+        pacer_(scope.term.GetLoop(), plan.pacing, plan.inputs.size()),
         outputs_(plan.inputs.size()) {}
 
   // Yields the first error of any input, and starts none after it.
@@ -85,6 +89,7 @@ class SegmentBuilder {
 
  private:
   Task<absl::Status> BuildInput(size_t index) {
+    co_await pacer_.WaitForStart();
     SIVF_CO_RETURN_IF_ERROR(first_error_);
     auto output = co_await RetryStep(
         scope_, [&] { return TryBuildInput(plan_.inputs[index]); });
@@ -128,8 +133,11 @@ class SegmentBuilder {
       placement_.AddSegment(copies.back().destination_node_ids,
                             segment.row_count());
     }
-    auto segments =
-        co_await InstallSegments(scope_, copies, {.model = &plan_.model});
+    auto segments = co_await InstallSegments(
+        scope_, copies,
+        {.model = &plan_.model,
+         .max_bytes_per_second =
+             plan_.pacing == Pacing::kPaced ? kPacedBytesPerSecond : 0});
     if (!segments.ok()) {
       for (const auto& [segment, destinations] : copies) {
         placement_.RemoveSegment(destinations, segment.row_count());
@@ -168,6 +176,7 @@ class SegmentBuilder {
   const Scope& scope_;
   const BuildPlan& plan_;
   Placement& placement_;
+  TaskPacer pacer_;
   std::vector<Segments> outputs_;
   std::map<NodeId, uint64_t> built_row_counts_;
   size_t finished_count_ = 0;
@@ -218,11 +227,13 @@ Task<absl::StatusOr<Segments>> BuildSegments(const Scope& scope, BuildPlan plan,
     const NodeIds& holders = plan.inputs[i].shard_node_ids;
     queues[holders.empty() ? NodeId() : holders.front()].push_back(i);
   }
+  const size_t shard_concurrency =
+      plan.pacing == Pacing::kPaced ? 1 : kShardTasksPerWorker;
   std::vector<Task<absl::Status>> tasks;
   for (const auto& [node_id, indexes] : queues) {
     tasks.push_back(builder.BuildInputs(
         indexes, node_id.empty() ? ChooseConcurrency(scope.term, plan)
-                                 : kShardTasksPerWorker));
+                                 : shard_concurrency));
   }
   for (const absl::Status& status :
        co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/pacing.h"
 #include "controller/task_input.h"
 #include "controller/term.h"
 
@@ -29,6 +30,7 @@ struct BuildPlan {
   std::vector<TaskInput> inputs;  // One task each.
   proto::ModelInfo model;
   uint64_t max_segment_rows = 0;
+  Pacing pacing = Pacing::kFullSpeed;
 };
 
 // Builds the segments of all inputs in parallel, syncs each on

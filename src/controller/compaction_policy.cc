@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "controller/shards.h"
@@ -22,13 +23,14 @@ constexpr int kManyShardsCount = 64;
 constexpr uint64_t kManyShardsFlushRowCount = 80'000;
 constexpr Duration kManyShardsFlushAge = 60s;
 
+// A tail that fills sooner than this grows faster than paced flushes empty it.
+constexpr Duration kMinRoutineFlushAge = 2s;
+
+// A flush rewrites up to this many rows of recent segments per row of the tail.
+constexpr uint64_t kMaxAbsorbedRowsPerRow = 6;
+
 // Smaller segments count as this size: rewriting them costs next to nothing.
 constexpr uint64_t kMinTierRowCount = 1000;
-
-// A shard with more small segments per large one merges at a lower factor,
-// because all shards have about as many and each costs its queries a lookup per
-// list.
-constexpr size_t kMaxSmallSegmentsPerLargeSegment = 2;
 
 // Bounds the rows that one transaction rewrites. All shards are due at about
 // the same time, and their large merges must not all compete with queries at
@@ -45,6 +47,9 @@ constexpr double kSufficientFillFraction = 0.9;
 // sooner, because only a fold reveals how many rows of a segment are deleted.
 constexpr uint64_t kMinFoldChangeCount = 1000;
 constexpr uint64_t kMaxFoldChangeCount = 200'000;
+constexpr uint64_t kFoldJoinDivisor = 8;
+
+using SegmentPointers = std::vector<const proto::SegmentInfo*>;
 
 uint64_t CountOutputs(uint64_t row_count, uint64_t segment_rows) {
   return (row_count + segment_rows - 1) / segment_rows;
@@ -62,66 +67,71 @@ std::map<std::string, Segments> GroupByFingerprint(const Segments& segments) {
   return groups;
 }
 
-Segments SelectUnlockedSegments(
-    const proto::Manifest& manifest,
-    const std::vector<const proto::SegmentInfo*>& candidates) {
-  Segments segments;
-  for (const proto::SegmentInfo* segment : candidates) {
-    if (!IsSegmentLocked(manifest, segment->segment_id())) {
-      segments.push_back(*segment);
-    }
-  }
+bool HasManyShards(const proto::Manifest& manifest) {
+  return manifest.shard_map().boundaries_size() > kManyShardsCount;
+}
+
+// Returns the stored tail rows at which a flush is due.
+uint64_t GetFlushRowCount(const proto::Manifest& manifest) {
+  return std::min(
+      HasManyShards(manifest) ? kManyShardsFlushRowCount : kFlushRowCount,
+      kFlushByteCount / (manifest.settings().dimension() * sizeof(float)));
+}
+
+// Returns those of `segments` that are unlocked and at most half full, smallest
+// first.
+SegmentPointers SelectSmallSegments(const proto::Manifest& manifest,
+                                    SegmentPointers segments) {
+  std::erase_if(segments, [&](const proto::SegmentInfo* segment) {
+    return CountUnmarkedRows(*segment) >
+               manifest.settings().segment_rows() / 2 ||
+           IsSegmentLocked(manifest, segment->segment_id());
+  });
+  std::ranges::sort(segments, {}, [](const proto::SegmentInfo* segment) {
+    return CountUnmarkedRows(*segment);
+  });
   return segments;
 }
 
-Segments SelectTier(Segments segments, uint64_t segment_rows,
-                    uint64_t merge_factor) {
-  std::erase_if(segments, [&](const proto::SegmentInfo& segment) {
-    return CountUnmarkedRows(segment) > segment_rows / 2;
-  });
-  std::ranges::sort(segments, {}, [](const proto::SegmentInfo& segment) {
-    return CountUnmarkedRows(segment);
-  });
+// Returns how many of the ascending `segments` to merge: the most that reach
+// `merge_factor`. If none do and `is_forced`, those with the highest factor.
+size_t CountMergeInputs(const SegmentPointers& segments, uint64_t segment_rows,
+                        uint64_t merge_factor, bool is_forced) {
   size_t input_count = 0;
   uint64_t row_count = 0;
-  uint64_t total_weight = 0;
+  double total_weight = 0;
+  double min_factor = is_forced ? 1 : merge_factor;
   for (size_t i = 0; i < segments.size(); ++i) {
-    row_count += CountUnmarkedRows(segments[i]);
-    if (row_count > segment_rows) {
-      // The output is more than half full, so it is never merged again.
-      input_count = i;
-      break;
-    }
-    const uint64_t weight =
-        std::max(CountUnmarkedRows(segments[i]), kMinTierRowCount);
+    row_count += CountUnmarkedRows(*segments[i]);
+    // The output is more than half full, so it is never merged again.
+    if (row_count > segment_rows) return i;
+    const double weight =
+        std::max(CountUnmarkedRows(*segments[i]), kMinTierRowCount);
     total_weight += weight;
-    if (total_weight >= weight * merge_factor) input_count = i + 1;
+    if (total_weight >= weight * min_factor) {
+      input_count = i + 1;
+      min_factor = std::min<double>(total_weight / weight, merge_factor);
+    }
   }
-  segments.resize(input_count);
-  return segments;
+  return input_count;
 }
 
-// Returns the inputs of one merge among `segments`, or none. Lowers
-// `merge_factor` if they are a shard with many small segments.
-Segments SelectMergeInputs(const Segments& segments, uint64_t segment_rows,
+// Returns the inputs of one merge among `segments`, or none.
+Segments SelectMergeInputs(const proto::Manifest& manifest,
+                           const SegmentPointers& segments,
                            uint64_t merge_factor, bool is_shard) {
-  const size_t small_count =
-      std::ranges::count_if(segments, [&](const proto::SegmentInfo& segment) {
-        return CountUnmarkedRows(segment) <= segment_rows / 2;
-      });
-  const size_t max_small_count =
-      std::max<size_t>(merge_factor - 1, kMaxSmallSegmentsPerLargeSegment *
-                                             (segments.size() - small_count));
-  const uint64_t min_factor =
-      is_shard && small_count > max_small_count ? 2 : merge_factor;
-  for (uint64_t factor = merge_factor; factor >= min_factor; --factor) {
-    Segments inputs = SelectTier(segments, segment_rows, factor);
-    if (!inputs.empty()) return inputs;
-  }
-  for (const proto::SegmentInfo& segment : segments) {
-    if (segment.deleted_row_count() >=
-        kMaxDeletedFraction * segment.row_count()) {
-      return {segment};
+  SegmentPointers small = SelectSmallSegments(manifest, segments);
+  small.resize(CountMergeInputs(
+      small, manifest.settings().segment_rows(), merge_factor,
+      /*is_forced=*/is_shard && small.size() > kMaxSmallSegmentsPerShard));
+  Segments inputs;
+  for (const proto::SegmentInfo* segment : small) inputs.push_back(*segment);
+  if (!inputs.empty()) return inputs;
+  for (const proto::SegmentInfo* segment : segments) {
+    if (segment->deleted_row_count() >=
+            kMaxDeletedFraction * segment->row_count() &&
+        !IsSegmentLocked(manifest, segment->segment_id())) {
+      return {*segment};
     }
   }
   return {};
@@ -204,15 +214,43 @@ bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
                           &proto::Transaction::locks_tail)) {
     return false;
   }
-  const uint64_t byte_count =
-      tail.stored_row_count * manifest.settings().dimension() * sizeof(float);
-  const bool has_many_shards =
-      manifest.shard_map().boundaries_size() > kManyShardsCount;
-  return tail.stored_row_count >=
-             (has_many_shards ? kManyShardsFlushRowCount : kFlushRowCount) ||
-         byte_count >= kFlushByteCount ||
+  return tail.stored_row_count >= GetFlushRowCount(manifest) ||
          (tail.live_row_count > 0 &&
-          tail.age >= (has_many_shards ? kManyShardsFlushAge : kFlushAge));
+          tail.age >=
+              (HasManyShards(manifest) ? kManyShardsFlushAge : kFlushAge));
+}
+
+bool IsRoutineFlush(const proto::Manifest& manifest, const TailState& tail) {
+  return tail.age >= kMinRoutineFlushAge &&
+         tail.stored_row_count <= 2 * GetFlushRowCount(manifest);
+}
+
+std::vector<SegmentId> SelectAbsorbedSegments(
+    const proto::Manifest& manifest, uint64_t row_count,
+    absl::FunctionRef<bool(const NodeId&)> is_live) {
+  const ShardLayout layout(manifest);
+  std::vector<SegmentId> segment_ids;
+  for (const PlacementGroup& shard : layout.GetShards()) {
+    const uint64_t max_row_count = std::min<uint64_t>(
+        manifest.settings().segment_rows() / 2,
+        std::max(kMinTierRowCount, kMaxAbsorbedRowsPerRow * row_count /
+                                       layout.GetShards().size()));
+    uint64_t absorbed_row_count = 0;
+    for (const proto::SegmentInfo* segment :
+         SelectSmallSegments(manifest, shard.segments)) {
+      absorbed_row_count += CountUnmarkedRows(*segment);
+      if (absorbed_row_count > max_row_count ||
+          !std::ranges::all_of(segment->node_ids(), is_live)) {
+        break;
+      }
+      segment_ids.push_back(segment->segment_id());
+    }
+  }
+  return segment_ids;
+}
+
+bool IsRoutineMerge(const Segments& inputs) {
+  return inputs.size() <= 2 * kMergeFactor;
 }
 
 std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
@@ -221,15 +259,17 @@ std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
   if (!settings.auto_compaction()) return {};
   const ShardLayout layout(manifest);
   std::vector<Segments> merges;
-  for (const auto& [fingerprint, segments] : GroupByFingerprint(
-           SelectUnlockedSegments(manifest, layout.GetUnshardedSegments()))) {
-    merges.push_back(SelectMergeInputs(segments, settings.segment_rows(),
-                                       merge_factor, /*is_shard=*/false));
+  std::map<std::string_view, SegmentPointers> unsharded_groups;
+  for (const proto::SegmentInfo* segment : layout.GetUnshardedSegments()) {
+    unsharded_groups[segment->fingerprint()].push_back(segment);
+  }
+  for (const auto& [fingerprint, segments] : unsharded_groups) {
+    merges.push_back(SelectMergeInputs(manifest, segments, merge_factor,
+                                       /*is_shard=*/false));
   }
   for (const PlacementGroup& shard : layout.GetShards()) {
-    merges.push_back(SelectMergeInputs(
-        SelectUnlockedSegments(manifest, shard.segments),
-        settings.segment_rows(), merge_factor, /*is_shard=*/true));
+    merges.push_back(SelectMergeInputs(manifest, shard.segments, merge_factor,
+                                       /*is_shard=*/true));
   }
   std::erase_if(merges, [](const Segments& inputs) { return inputs.empty(); });
   std::ranges::sort(merges, {}, [](const Segments& inputs) {
@@ -269,8 +309,9 @@ Segments SelectFoldInputs(const proto::Manifest& manifest,
   bool is_due = false;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     const uint64_t change_count = count_changes(segment.base_index());
-    // Segments that are due soon join, so that folds stay infrequent.
-    if (change_count >= threshold / 2 &&
+    // Nearly all segments join, or the next fold would be due much sooner, and
+    // the history would keep most of its changes.
+    if (change_count >= threshold / kFoldJoinDivisor &&
         !IsSegmentLocked(manifest, segment.segment_id()) &&
         std::ranges::all_of(segment.node_ids(), is_live)) {
       segments.push_back(segment);

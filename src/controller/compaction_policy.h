@@ -13,9 +13,14 @@ namespace sivf {
 
 using Segments = std::vector<proto::SegmentInfo>;
 
-// A background merge multiplies the size of each input row's segment by at
-// least this factor. See journal/merge-policy.md.
+// Outside of shards, a background merge multiplies the size of each input row's
+// segment by at least this factor. See journal/merge-policy.md.
 inline constexpr uint64_t kMergeFactor = 4;
+
+// A shard with more segments of at most half of `segment_rows` merges at any
+// factor, because each costs every query a lookup and a block of codes per
+// list.
+inline constexpr size_t kMaxSmallSegmentsPerShard = 3;
 
 Segments GetSegments(const proto::Manifest& manifest);
 
@@ -34,6 +39,20 @@ struct TailState {
 
 // Returns whether a background flush is due and can start.
 bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail);
+
+// Returns whether a flush that is due may be paced and absorb segments: the
+// tail is no backlog, and did not fill at the rate of a bulk load.
+bool IsRoutineFlush(const proto::Manifest& manifest, const TailState& tail);
+
+// Returns the unlocked segments that a flush of `row_count` rows should rewrite
+// together with them: the smallest ones of each shard, if their holders are
+// live.
+std::vector<SegmentId> SelectAbsorbedSegments(
+    const proto::Manifest& manifest, uint64_t row_count,
+    absl::FunctionRef<bool(const NodeId&)> is_live);
+
+// Returns whether a merge has so few inputs that merging keeps up with flushes.
+bool IsRoutineMerge(const Segments& inputs);
 
 // Returns the inputs of the background merges of the next transaction, smallest
 // first. Those of one merge are unlocked, have one fingerprint and shard, and

@@ -6,6 +6,7 @@
 
 #include "base/test_support.h"
 #include "controller/test_manifest.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -89,6 +90,12 @@ TEST(MergePolicyTest, RewritesASegmentOnceAQuarterIsDeleted) {
   EXPECT_THAT(GetSegmentIds(SelectMergeInputs(manifest)), ElementsAre(2));
 }
 
+size_t CountSmallSegments(const proto::Manifest& manifest) {
+  return std::ranges::count_if(manifest.segments(), [](const auto& segment) {
+    return segment.row_count() <= 250'000;
+  });
+}
+
 struct MergeCost {
   double write_amplification = 0;  // Rows written per flushed row.
   size_t max_small_segment_count = 0;
@@ -103,10 +110,7 @@ MergeCost SimulateFlushes(uint64_t flush_row_count, uint64_t merge_factor) {
   for (int flush = 0; flush < 2000; ++flush) {
     AddTestSegment(manifest, flush_row_count * (80 + random() % 41) / 100);
     cost.max_small_segment_count = std::max<size_t>(
-        cost.max_small_segment_count,
-        std::ranges::count_if(manifest.segments(), [](const auto& segment) {
-          return segment.row_count() <= 250'000;
-        }));
+        cost.max_small_segment_count, CountSmallSegments(manifest));
     for (Segments inputs;
          !(inputs = SelectMergeInputs(manifest, merge_factor)).empty();) {
       EXPECT_LE(CountUnmarkedRows(inputs), 500'000);
@@ -127,6 +131,60 @@ TEST(MergePolicyTest, BoundsSegmentCountAndWriteAmplification) {
     EXPECT_LE(cost.write_amplification, 2 + tier_count) << flush_row_count;
     EXPECT_LE(cost.max_small_segment_count, (kMergeFactor + 1) * tier_count + 1)
         << flush_row_count;
+  }
+}
+
+proto::Manifest MakeOneShardManifest() {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_shard_map()->set_fingerprint("a");
+  manifest.mutable_shard_map()->add_boundaries(0);
+  manifest.mutable_shard_map()->add_boundaries(1);
+  return manifest;
+}
+
+bool IsLiveNode(const NodeId& node_id) { return node_id != "absent"; }
+
+TEST(FlushPolicyTest, AbsorbsTheSmallestUnlockedSegmentsWithLiveHolders) {
+  proto::Manifest manifest = MakeOneShardManifest();
+  for (const uint64_t row_count : {2900, 2000, 500, 10}) {
+    AddTestSegment(manifest, row_count);
+  }
+  manifest.add_transactions()->add_segment_ids(4);
+  EXPECT_THAT(SelectAbsorbedSegments(manifest, 500, IsLiveNode),
+              ElementsAre(3, 2));
+  manifest.mutable_segments(1)->set_node_ids(0, "absent");
+  EXPECT_THAT(SelectAbsorbedSegments(manifest, 500, IsLiveNode),
+              ElementsAre(3));
+}
+
+TEST(FlushPolicyTest, BacklogsAndBulkLoadsAreNotRoutine) {
+  const proto::Manifest manifest = MakeTestManifest();
+  EXPECT_TRUE(IsRoutineFlush(manifest, {30'000, 30'000, 3s}));
+  EXPECT_FALSE(IsRoutineFlush(manifest, {30'000, 30'000, 1s}));
+  EXPECT_FALSE(IsRoutineFlush(manifest, {2'000'000, 2'000'000, 1h}));
+}
+
+TEST(MergePolicyTest, KeepsFewSmallSegmentsInAShardAtBoundedCost) {
+  for (const uint64_t flush_row_count : {500, 2000}) {
+    proto::Manifest manifest = MakeOneShardManifest();
+    uint64_t written_row_count = 0;
+    const auto rewrite = [&](const Segments& inputs) {
+      written_row_count += CountUnmarkedRows(inputs);
+      RewriteSegments(inputs, manifest);
+    };
+    for (int flush = 0; flush < 2000; ++flush) {
+      Segments inputs;
+      for (const SegmentId id :
+           SelectAbsorbedSegments(manifest, flush_row_count, IsLiveNode)) {
+        inputs.push_back(*FindSegment(manifest, id));
+      }
+      inputs.push_back(AddTestSegment(manifest, flush_row_count));
+      for (; !inputs.empty(); inputs = SelectMergeInputs(manifest)) {
+        rewrite(inputs);
+      }
+      ASSERT_LE(CountSmallSegments(manifest), kMaxSmallSegmentsPerShard);
+    }
+    EXPECT_LE(written_row_count, 12 * CountUnmarkedRows(manifest));
   }
 }
 
@@ -192,7 +250,7 @@ TEST(FullCompactionTest, DropsAllDeletedRowsAndThenHasNothingToDo) {
 
 TEST(FoldPolicyTest, FoldsOldUnlockedSegmentsWhoseHoldersAreLive) {
   proto::Manifest manifest = MakeTestManifest();
-  for (const LogIndex base_index : {0, 100'000, 100'001}) {
+  for (const LogIndex base_index : {0, 175'000, 175'001}) {
     AddTestSegment(manifest, 500'000).set_base_index(base_index);
   }
   AddTestSegment(manifest, 500'000, {"n0", "absent"});
@@ -202,7 +260,7 @@ TEST(FoldPolicyTest, FoldsOldUnlockedSegmentsWhoseHoldersAreLive) {
   const auto select_at = [&](LogIndex last_index) {
     return GetSegmentIds(SelectFoldInputs(
         manifest, [&](LogIndex index) { return last_index - index; },
-        [](const NodeId& node_id) { return node_id != "absent"; }));
+        IsLiveNode));
   };
   EXPECT_THAT(select_at(199'999), IsEmpty());
   EXPECT_THAT(select_at(200'000), ElementsAre(1, 2));

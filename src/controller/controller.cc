@@ -73,8 +73,9 @@ class ControllerImpl final : public Controller {
                  CollectionRegistry& registry, SearchFunction search,
                  ControllerOptions options)
       : nodes_(node.loop, directory, options.repair_delay),
-        context_{node.node_id, node.loop, node.GetRpc(),
-                 directory,    nodes_,    std::move(search)},
+        context_{
+            node.node_id, node.loop,         node.GetRpc(),           directory,
+            nodes_,       std::move(search), node.background_executor},
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
     registry.AddListener(

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 
+#include "controller/pacing.h"
 #include "controller/transaction.h"
 
 namespace sivf {
@@ -10,11 +11,12 @@ struct FlushOptions {
   // For the first model; 0 selects the collection's list count.
   uint32_t list_count = 0;
   bool publishes_job = false;
+  Pacing pacing = Pacing::kFullSpeed;
 };
 
 // Moves the tail rows that precede `transaction` into segments and commits it.
-// Trains the first model on them if there is none. Requires that the
-// transaction locks the tail.
+// Trains the first model on them if there is none. Merges the locked segments
+// of a shard into its new one. Requires that the transaction locks the tail.
 Task<absl::Status> FlushTail(const Transaction& transaction,
                              FlushOptions options = {});
 

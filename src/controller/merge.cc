@@ -22,7 +22,8 @@ namespace {
 // holders.
 Task<absl::Status> RewriteGroups(const Transaction& transaction,
                                  std::vector<Segments> groups,
-                                 proto::CommitTransactions edit) {
+                                 proto::CommitTransactions edit,
+                                 Pacing pacing) {
   const Scope& scope = transaction.GetScope();
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   const auto manifest = scope.term.GetManifest();
@@ -48,7 +49,7 @@ Task<absl::Status> RewriteGroups(const Transaction& transaction,
         co_await BuildSegments(
             scope,
             {std::move(inputs), *FindModel(*manifest, fingerprint),
-             manifest->settings().segment_rows()},
+             manifest->settings().segment_rows(), pacing},
             placement));
     transaction.AddSegments(std::move(segments), edit);
   }
@@ -97,7 +98,10 @@ Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups) {
                                           &proto::SegmentInfo::segment_id);
     }
   }
-  co_return co_await RewriteGroups(*transaction, std::move(groups), {});
+  const Pacing pacing = std::ranges::all_of(groups, IsRoutineMerge)
+                            ? Pacing::kPaced
+                            : Pacing::kFullSpeed;
+  co_return co_await RewriteGroups(*transaction, std::move(groups), {}, pacing);
 }
 
 Task<absl::Status> MergeAllSegments(const Scope& job) {
@@ -114,7 +118,7 @@ Task<absl::Status> MergeAllSegments(const Scope& job) {
       *transaction,
       PlanFullCompaction(segments,
                          job.term.GetManifest()->settings().segment_rows()),
-      std::move(edit));
+      std::move(edit), Pacing::kFullSpeed);
 }
 
 }  // namespace sivf

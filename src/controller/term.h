@@ -23,6 +23,7 @@ struct ControllerContext {
   ClusterDirectory& directory;
   NodeTracker& nodes;
   SearchFunction search;
+  Executor& executor;  // For planning that would stall the loop.
 };
 
 // One controller's authority over one collection: from its ClaimCollection

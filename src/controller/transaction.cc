@@ -55,7 +55,8 @@ bool IsOwnedByJob(Term& term, const proto::Transaction& transaction) {
 
 // A transaction without locks is a calibration, which a job invalidates.
 bool HasConflict(const proto::Transaction& transaction, JobLocks locks) {
-  return transaction.locks_tail() ? locks.tail : locks.segments;
+  if (!transaction.locks_tail()) return locks.segments;
+  return locks.tail || (locks.segments && !transaction.segment_ids().empty());
 }
 
 proto::BeginTransaction MakeLockRequest(Term& term, JobLocks locks) {
@@ -164,8 +165,10 @@ Task<TransactionResult> LockSegments(Term& term,
   return BeginTransaction(term, 0, std::move(locks));
 }
 
-Task<TransactionResult> LockTail(Term& term) {
+Task<TransactionResult> LockTail(Term& term,
+                                 std::vector<SegmentId> segment_ids) {
   proto::BeginTransaction locks;
+  locks.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
   locks.set_lock_tail(true);
   return BeginTransaction(term, 0, std::move(locks));
 }

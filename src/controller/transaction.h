@@ -44,7 +44,8 @@ using TransactionResult = absl::StatusOr<std::unique_ptr<Transaction>>;
 // Yield Aborted if a lock is held or a segment is gone.
 Task<TransactionResult> LockSegments(Term& term,
                                      std::vector<SegmentId> segment_ids);
-Task<TransactionResult> LockTail(Term& term);
+Task<TransactionResult> LockTail(Term& term,
+                                 std::vector<SegmentId> segment_ids);
 
 struct JobLocks {
   bool tail = false;

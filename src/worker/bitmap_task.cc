@@ -57,7 +57,7 @@ class BitmapBuilder {
       : task_(task),
         request_(request),
         snapshot_(task.context.collection->GetLatestSnapshot()),
-        throttle_(task.MakeThrottle()),
+        throttle_(task.MakeThrottle(request.max_bytes_per_second())),
         targets_(request.targets_size()) {}
 
   Task<absl::StatusOr<proto::BuildBitmapsResponse>> Build() {
@@ -105,6 +105,8 @@ class BitmapBuilder {
     SIVF_CO_ASSIGN_OR_RETURN(target.live,
                              co_await task_.context.cache.LoadSegment(
                                  *info, *snapshot_.manifest, throttle_));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await throttle_.AdmitBytes(info->row_count() * sizeof(RowId)));
     auto dead_rows = co_await task_.RunInBackground(
         [&] { return target.live.FindDeadRows(snapshot_.changes); });
     if (!dead_rows.ok()) {

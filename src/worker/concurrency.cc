@@ -68,4 +68,11 @@ Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {
   co_return CheckCancellation();
 }
 
+uint64_t Throttle::LimitBurst(uint64_t max_byte_count) const {
+  // Occupies a gigabit link for 2 ms.
+  constexpr uint64_t kMaxBurstBytes = uint64_t{256} << 10;
+  return bytes_per_second_ == 0 ? max_byte_count
+                                : std::min(max_byte_count, kMaxBurstBytes);
+}
+
 }  // namespace sivf

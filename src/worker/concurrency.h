@@ -61,6 +61,10 @@ class Throttle {
   // `byte_count` more. Yields the result of `check_cancellation`.
   Task<absl::Status> AdmitBytes(uint64_t byte_count);
 
+  // Returns the size of a transfer that delays other messages only briefly, at
+  // most `max_byte_count`.
+  uint64_t LimitBurst(uint64_t max_byte_count) const;
+
   absl::Status CheckCancellation() const { return check_cancellation_(); }
   uint64_t GetAdmittedByteCount() const { return admitted_byte_count_; }
 

@@ -138,8 +138,8 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
   while (request.offset() < file.byte_count() || !calls.empty()) {
     if (request.offset() < file.byte_count() &&
         calls.size() < kMaxChunksInFlight) {
-      request.set_byte_count(
-          std::min(kFileChunkBytes, file.byte_count() - request.offset()));
+      request.set_byte_count(std::min(throttle.LimitBurst(kFileChunkBytes),
+                                      file.byte_count() - request.offset()));
       SIVF_CO_RETURN_IF_ERROR(
           co_await throttle.AdmitBytes(request.byte_count()));
       calls.push_back(node_.GetRpc().Call(
