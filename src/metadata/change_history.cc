@@ -16,20 +16,21 @@ namespace sivf {
 class ChangeTable {
  public:
   struct Change {
-    RowId id = 0;
-    LogIndex index = 0;
-    uint32_t previous_ordinal = 0;  // Of the preceding change of `id`.
+    RowId id;
+    LogIndex index;
+    uint32_t previous_ordinal;  // Of the preceding change of `id`.
   };
 
   // Requires that `capacity` is a power of two.
   explicit ChangeTable(size_t capacity)
-      : changes_(capacity),
+      : capacity_(capacity),
+        changes_(std::make_unique_for_overwrite<Change[]>(capacity)),
         ordinals_(2 * capacity),
         filter_(capacity / kChangesPerFilterWord) {}
 
   // These two are for the appending thread.
   size_t GetChangeCount() const { return change_count_; }
-  size_t GetFreeCount() const { return changes_.size() - change_count_; }
+  size_t GetFreeCount() const { return capacity_ - change_count_; }
 
   void AppendChange(RowId id, LogIndex index) {
     const auto [slot, previous_ordinal] = FindSlot(id);
@@ -55,7 +56,7 @@ class ChangeTable {
   // Returns those of the first `change_count` changes that follow `index`.
   std::span<const Change> GetChangesAfter(LogIndex index,
                                           size_t change_count) const {
-    const auto visible = std::span(changes_).first(change_count);
+    const std::span visible(changes_.get(), change_count);
     return {std::ranges::upper_bound(visible, index, {}, &Change::index),
             visible.end()};
   }
@@ -82,7 +83,8 @@ class ChangeTable {
     }
   }
 
-  std::vector<Change> changes_;
+  size_t capacity_;
+  std::unique_ptr<Change[]> changes_;  // Unused capacity stays untouched.
   // Open addressing. An ordinal is a position in `changes_` plus one; 0 is
   // none.
   std::vector<std::atomic<uint32_t>> ordinals_;

@@ -169,7 +169,10 @@ void Tail::DropRows(LogIndex max_insert_index) {
       kept_chunks.empty()
           ? nullptr
           : std::make_shared<TailSnapshot::ChunkList>(std::move(kept_chunks));
-  if (live_rows_.capacity() > kMaxSlotsPerRow * live_rows_.size()) {
+  // Under steady writes the table keeps its size: growing it stalls the caller.
+  if (live_rows_.empty() ||
+      live_rows_.capacity() >
+          kMaxSlotsPerRow * (live_rows_.size() + dropped_row_count)) {
     live_rows_.rehash(0);
     attribute_byte_counts_.rehash(0);
   }

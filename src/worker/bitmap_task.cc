@@ -62,12 +62,14 @@ class BitmapBuilder {
 
   Task<absl::StatusOr<proto::BuildBitmapsResponse>> Build() {
     EventLoop& loop = task_.context.node.loop;
+    const size_t concurrency =
+        request_.max_bytes_per_second() == 0 ? kMaxConcurrentFileCount : 1;
     SIVF_CO_RETURN_IF_ERROR(
-        co_await RunConcurrently(loop, targets_.size(), kMaxConcurrentFileCount,
+        co_await RunConcurrently(loop, targets_.size(), concurrency,
                                  [&](int index) { return LoadTarget(index); }));
     SIVF_CO_RETURN_IF_ERROR(co_await MarkOverriddenRows());
     SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
-        loop, targets_.size(), kMaxConcurrentFileCount, [&](size_t index) {
+        loop, targets_.size(), concurrency, [&](size_t index) {
           return WriteBitmap(targets_[index], *response_.mutable_segments(
                                                   static_cast<int>(index)));
         }));
