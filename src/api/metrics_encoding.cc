@@ -164,6 +164,9 @@ void WriteCollectionMetrics(const std::vector<CollectionHealth>& collections,
   };
   write_gauge("collection_tail_rows", "Rows that are not in a segment yet.",
               &CollectionHealth::tail_row_count);
+  write_gauge("collection_recorded_changes",
+              "Upserts and deletes in the change history.",
+              &CollectionHealth::change_count);
   write_gauge("collection_segments", "Segments in the manifest.",
               &CollectionHealth::segment_count);
   write_gauge("collection_fingerprints",

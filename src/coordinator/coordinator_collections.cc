@@ -177,6 +177,7 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
         {.name = collection->GetName(),
          .log_node_ids = log.replica_node_ids,
          .tail_row_count = snapshot.tail.GetRowCount(),
+         .change_count = snapshot.changes.CountChanges(0),
          .waiting_reason = readiness.ok() ? log.waiting_reason
                                           : std::string(readiness.message())});
     AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());

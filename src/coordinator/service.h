@@ -196,6 +196,7 @@ struct CollectionHealth {
   std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
   std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
   uint64_t tail_row_count = 0;
+  uint64_t change_count = 0;   // In the change history.
   std::string waiting_reason;  // Empty if the node is ready for it.
 };
 
