@@ -196,7 +196,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   }
 
   void HandleTimer() {
-    session_.CancelExpiredCalls(Clock::now());
+    session_.FinishExpiredCalls(Clock::now());
     if (!stream_.IsOpen() && session_.GetPendingRequestCount() == 0) return;
     StartTimer();
     if (deadline_.HasExpired()) {

@@ -53,7 +53,7 @@ void GrpcSession::Receive(std::string_view bytes, MonotonicTime now) {
 
 std::vector<GrpcRequest> GrpcSession::TakeRequests(
     MonotonicTime now, const absl::Status& memory_status) {
-  CancelExpiredCalls(now);
+  FinishExpiredCalls(now);
   std::vector<GrpcRequest> requests;
   while (!readable_stream_ids_.empty() && !IsSaturated()) {
     const Http2StreamId stream_id = readable_stream_ids_.front();
@@ -100,7 +100,7 @@ void GrpcSession::CompleteRequest(GrpcRequestHandle handle,
   FinishCallIfDrained(handle.stream_id, *call);
 }
 
-void GrpcSession::CancelExpiredCalls(MonotonicTime now) {
+void GrpcSession::FinishExpiredCalls(MonotonicTime now) {
   if (now < next_deadline_) return;
   next_deadline_ = MonotonicTime::max();
   for (auto next = calls_.begin(); next != calls_.end();) {
@@ -108,8 +108,10 @@ void GrpcSession::CancelExpiredCalls(MonotonicTime now) {
     if (now < call.deadline) {
       next_deadline_ = std::min(next_deadline_, call.deadline);
     } else {
-      http2_.CancelStream(stream_id);
-      RemoveCall(stream_id);
+      // The protocol suggests a reset, but grpcio reports that as CANCELLED if
+      // it arrives before the client's own timer has fired.
+      FinishCall(stream_id, absl::DeadlineExceededError(
+                                "the call did not finish in grpc-timeout"));
     }
   }
 }

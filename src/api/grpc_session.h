@@ -55,8 +55,8 @@ class GrpcSession final : private Http2Listener {
   // Call it once for each request. Discards `response` if the call has ended.
   void CompleteRequest(GrpcRequestHandle handle, GrpcResponse response);
 
-  // Cancels the calls whose grpc-timeout has expired.
-  void CancelExpiredCalls(MonotonicTime now);
+  // Ends with DeadlineExceeded the calls whose grpc-timeout has expired.
+  void FinishExpiredCalls(MonotonicTime now);
 
   // Returns a time before which no call expires.
   MonotonicTime GetNextDeadline() const { return next_deadline_; }

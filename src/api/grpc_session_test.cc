@@ -181,16 +181,17 @@ TEST_F(GrpcSessionTest, CancelledCallFreesItsBuffersAndDiscardsItsResponse) {
   EXPECT_FALSE(server_.HasOutput());
 }
 
-TEST_F(GrpcSessionTest, CancelsEachCallAtItsOwnDeadline) {
+TEST_F(GrpcSessionTest, EndsEachCallAtItsOwnDeadline) {
   const auto late_id =
       client_.SendCall("Get", message_, {{"grpc-timeout", "2S"}});
   const auto early_id =
       client_.SendCall("Get", message_, {{"grpc-timeout", "5m"}});
   EXPECT_THAT(ExchangeBytes(), SizeIs(2));
   EXPECT_EQ(server_.GetNextDeadline(), now_ + 5ms);
-  server_.CancelExpiredCalls(now_ + 5ms);
+  server_.FinishExpiredCalls(now_ + 5ms);
   ExchangeBytes();
-  EXPECT_TRUE(client_.GetCall(early_id).is_closed);
+  EXPECT_THAT(client_.GetStatus(early_id),
+              IsError(kDeadlineExceeded, "grpc-timeout"));
   EXPECT_FALSE(client_.GetCall(late_id).is_closed);
   EXPECT_EQ(server_.GetNextDeadline(), now_ + 2s);
 }
