@@ -15,8 +15,10 @@ constexpr Duration kWriteTimeout = 10s;
 constexpr uint64_t kMaxOutstandingWriteCount = 1000;
 
 // A generator that is behind schedule handles replies after this many sends.
-// Otherwise each overdue request would open a connection, which delays it more.
-constexpr int kMaxBurstSize = 16;
+// Otherwise each overdue HTTP request would open a connection, which delays it
+// more. A gRPC burst must hold the arrivals of a linger interval.
+constexpr int kMaxHttpBurstSize = 16;
+constexpr int kMaxGrpcBurstSize = 4096;
 
 }  // namespace
 
@@ -59,12 +61,17 @@ Task<Measurements> LoadDriver::DriveArrivals(
   const auto draw_gap = [&] {
     return std::chrono::duration_cast<Duration>(gap_seconds(random_) * 1.0s);
   };
+  const int max_burst_size = protocol_ == ClientProtocol::kHttp
+                                 ? kMaxHttpBurstSize
+                                 : kMaxGrpcBurstSize;
   MonotonicTime next = schedule_->start + draw_gap();
   while (next < schedule_->end && !schedule_->IsAborted()) {
-    // Suspends also when behind schedule, so that replies are handled.
-    co_await SleepFor(loop_, next - loop_.GetTime());
+    // Suspends also when behind schedule, so that replies are handled. One
+    // wake-up per group, not per arrival, halves the CPU time.
+    co_await SleepFor(
+        loop_, std::max(next, client_.GetNextGroupTime()) - loop_.GetTime());
     const MonotonicTime now = loop_.GetTime();
-    for (int i = 0; i < kMaxBurstSize && next <= now && next < schedule_->end;
+    for (int i = 0; i < max_burst_size && next <= now && next < schedule_->end;
          ++i, next += draw_gap()) {
       ++outstanding_count_;
       Spawn(loop_, send(next), [this] {

@@ -25,8 +25,9 @@ constexpr Duration kWarmUpDuration = 1s;
 constexpr double kMaxWriteP99Ms = 1000;
 
 // Each thread has its own connections, so fewer threads put more requests into
-// a packet. This rate occupies about a fifth of a core.
+// a packet. This rate occupies about a quarter of a core up to this dimension.
 constexpr double kStreamRatePerThread = 15'000;
+constexpr double kReferenceDimension = 128;
 
 // Returns a count of slow searches above which p99 certainly misses the limit:
 // 1% of the expected searches, with slack for the variance of their count.
@@ -64,7 +65,7 @@ struct LoadGenerator::ThreadState {
 absl::StatusOr<LoadGenerator> LoadGenerator::Create(
     const ClusterEndpoints& endpoints, Workload workload,
     const GeneratorSettings& settings) {
-  LoadGenerator generator(settings);
+  LoadGenerator generator(settings, workload.catalog.GetDimension());
   // HTTP/1.1 requests cannot share a packet, so they gain nothing by waiting.
   const Duration linger = settings.protocol == ClientProtocol::kGrpc
                               ? settings.linger_us * 1us
@@ -81,8 +82,8 @@ absl::StatusOr<LoadGenerator> LoadGenerator::Create(
   return generator;
 }
 
-LoadGenerator::LoadGenerator(GeneratorSettings settings)
-    : settings_(std::move(settings)) {}
+LoadGenerator::LoadGenerator(GeneratorSettings settings, size_t dimension)
+    : settings_(std::move(settings)), dimension_(dimension) {}
 
 LoadGenerator::LoadGenerator(LoadGenerator&&) noexcept = default;
 LoadGenerator::~LoadGenerator() = default;
@@ -90,8 +91,9 @@ LoadGenerator::~LoadGenerator() = default;
 size_t LoadGenerator::ChooseSearchThreadCount(double search_rate) const {
   const size_t max_count = settings_.max_search_thread_count;
   if (settings_.protocol == ClientProtocol::kHttp) return max_count;
-  return std::clamp<size_t>(std::ceil(search_rate / kStreamRatePerThread), 1,
-                            max_count);
+  const double cost = std::max(1.0, dimension_ / kReferenceDimension);
+  return std::clamp<size_t>(
+      std::ceil(cost * search_rate / kStreamRatePerThread), 1, max_count);
 }
 
 TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {

@@ -61,11 +61,12 @@ class LoadGenerator {
  private:
   struct ThreadState;
 
-  explicit LoadGenerator(GeneratorSettings settings);
+  LoadGenerator(GeneratorSettings settings, size_t dimension);
 
   size_t ChooseSearchThreadCount(double search_rate) const;
 
   GeneratorSettings settings_;
+  size_t dimension_;
   // The first thread writes, and the others search.
   std::vector<std::unique_ptr<ThreadState>> threads_;
 };

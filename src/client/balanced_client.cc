@@ -156,17 +156,18 @@ void BalancedClient::StartAttempt(const auto& call,
 
 Promise<std::shared_ptr<BalancedClient::Endpoint>> BalancedClient::JoinGroup() {
   Promise<std::shared_ptr<Endpoint>> endpoint = group_.emplace_back(loop_);
-  if (group_.size() > 1) return endpoint;
-  if (loop_.GetTime() >= next_group_time_) {
+  if (linger_ == 0s) {
     StartGroup();
-  } else {
-    loop_.StartTimer(next_group_time_, [this] { StartGroup(); });
+  } else if (group_.size() == 1) {
+    const MonotonicTime start_time =
+        std::max(loop_.GetTime(), next_group_time_);
+    next_group_time_ = start_time + linger_;
+    loop_.StartTimer(start_time, [this] { StartGroup(); });
   }
   return endpoint;
 }
 
 void BalancedClient::StartGroup() {
-  next_group_time_ = loop_.GetTime() + linger_;
   const std::shared_ptr<Endpoint> endpoint = SelectEndpoint(nullptr);
   for (const auto& member : group_) member.Resolve(endpoint);
   group_.clear();

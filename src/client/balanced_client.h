@@ -59,6 +59,10 @@ class BalancedClient {
                                                 MonotonicTime deadline,
                                                 Hedging hedging);
 
+  // Returns the earliest start of a group that has no call yet. A caller that
+  // schedules its own calls delays none by sleeping until then.
+  MonotonicTime GetNextGroupTime() const { return next_group_time_; }
+
  private:
   struct Endpoint;
   template <typename Request, typename Response>
