@@ -56,6 +56,8 @@ def dashboard(tmp_path) -> Iterator[Dashboard]:
     options.add_argument("--window-size=1200,1000")
     # Only the nodes' address resolves, so the page cannot depend on another host.
     options.add_argument("--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1")
+    # Chromium has no option for a CA file.
+    options.accept_insecure_certs = True
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     with webdriver.Chrome(options, webdriver.ChromeService("/usr/bin/chromedriver")) as browser:
         yield Dashboard(browser)
@@ -142,3 +144,23 @@ def test_console_searches_and_shows_user_text_as_text(start_cluster, dashboard, 
     [(row_id, distance, text)] = dashboard.get_rows("hits")
     assert (row_id, distance, json.loads(text)) == (rows[0]["id"], "0.25", attributes)
     assert dashboard.browser.find_elements(By.CSS_SELECTOR, "img, b") == []
+
+
+def test_dashboard_asks_for_an_api_key(start_cluster, dashboard):
+    cluster = start_cluster(is_secure=True)
+    collection = cluster.get_collection("items")
+    collection.create(2)
+    collection.upsert([7], [[1.0, 2.0]])
+    dashboard.browser.get(collection.client.endpoint)
+    dashboard.wait_for_text("cluster-error", "no API key")
+    assert dashboard.get_rows("nodes") == []
+
+    key_field = dashboard.browser.find_element(By.ID, "api-key")
+    key_field.send_keys("wrong")
+    dashboard.wait_for_text("cluster-error", "the API key is invalid")
+    key_field.clear()
+    key_field.send_keys((cluster.credentials_directory / "read-only.key").read_text())
+    dashboard.wait_for_text("settings", "dimension 2")
+    dashboard.submit_search({"vector": [1, 3]})
+    dashboard.wait_for_text("search-stats", "top 1")
+    assert dashboard.get_rows("hits") == [["7", "1", ""]]

@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from support.client import Client
+from support.client import create_secure_client
 from support.cluster import BINARY, is_running
 from support.oracle import Oracle, generate_vectors
 from support.ports import reserve_ports
@@ -52,13 +52,13 @@ def prefix(request: pytest.FixtureRequest, packages: list[str], tmp_path: Path) 
     shutil.rmtree(tmp_path)
 
 
-def assert_imports_and_searches(prefix: Path, port: int) -> None:
+def assert_imports_and_searches(prefix: Path, endpoint: str, *options: str) -> None:
     vectors = generate_vectors(5000, 16, seed=1)
     oracle = Oracle()
     oracle.upsert(range(len(vectors)), vectors)
     np.save(prefix.parent / "rows.npy", vectors)
     np.save(prefix.parent / "query.npy", vectors[7:8])
-    target = ["--endpoint", f"http://127.0.0.1:{port}", "--collection", "items"]
+    target = ["--endpoint", endpoint, "--collection", "items", *options]
 
     run_command(prefix / "bin/sivf", "import", *target, prefix.parent / "rows.npy")
     output = run_command(
@@ -80,7 +80,7 @@ def test_local_cluster_imports_and_searches(prefix, tmp_path):
         table = json.loads((tmp_path / "cluster/cluster.json").read_text())
         for process in table["nodes"] + table["etcd"]:
             assert Path(f"/proc/{process['pid']}/exe").resolve().is_relative_to(prefix)
-        assert_imports_and_searches(prefix, port)
+        assert_imports_and_searches(prefix, f"http://127.0.0.1:{port}")
 
 
 def adapt_sample_configuration(sample: str, number: int, first_port: int, directory: Path) -> str:
@@ -113,6 +113,9 @@ def stop_unit(process: subprocess.Popen[bytes]) -> None:
 
 def test_units_form_a_cluster_from_the_sample_configuration(prefix, tmp_path):
     sample = (prefix / "share/sivf/sivf.toml").read_text()
+    credentials = tmp_path / "credentials"
+    run_command(prefix / "bin/sivf", "credentials", "--output-dir", credentials, "127.0.0.1")
+    sample = sample.replace("/etc/sivf/credentials", f"{credentials}/hosts/127.0.0.1")
     with contextlib.ExitStack() as stack:
         port = reserve_ports(PORTS_PER_HOST * len(HOST_NUMBERS), stack)
         for number in HOST_NUMBERS:
@@ -122,9 +125,15 @@ def test_units_form_a_cluster_from_the_sample_configuration(prefix, tmp_path):
                 stack.callback(stop_unit, start_unit(prefix, unit_path, path))
 
         for number in HOST_NUMBERS:
-            client = Client(f"http://127.0.0.1:{port + PORTS_PER_HOST * (number - 1)}")
+            endpoint = f"https://127.0.0.1:{port + PORTS_PER_HOST * (number - 1)}"
+            client = create_secure_client(endpoint, credentials)
             wait_until(client.is_ready, f"host{number} is ready")
-        assert_imports_and_searches(prefix, port)
+        assert_imports_and_searches(
+            prefix,
+            f"https://127.0.0.1:{port}",
+            f"--ca-file={credentials}/ca.pem",
+            f"--api-key-file={credentials}/read-write.key",
+        )
 
 
 def test_includes_third_party_notices(prefix):

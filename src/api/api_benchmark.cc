@@ -40,7 +40,7 @@ std::string FormatSearchBody(const benchmark::State& state) {
 void RouteRepeatedly(benchmark::State& state, std::string_view target,
                      const std::string& body) {
   for (auto unused : state) {
-    benchmark::DoNotOptimize(RouteRequest({"POST", target, body}));
+    benchmark::DoNotOptimize(RouteRequest({"POST", target, body}, ApiKeys()));
   }
   state.SetBytesProcessed(state.iterations() * body.size());
 }

@@ -56,6 +56,10 @@ bool ConnectionDeadline::HasExpired() const {
   return Clock::now() >= deadline_;
 }
 
+void ConnectionDeadline::StartHandshakeTimeout() {
+  deadline_ = Clock::now() + limits_.handshake_timeout;
+}
+
 void ConnectionDeadline::StartIdleTimeout() {
   deadline_ = Clock::now() + limits_.idle_timeout;
 }

@@ -44,6 +44,7 @@ class ConnectionDeadline {
   bool HasExpired() const;
 
   void Disable() { deadline_ = MonotonicTime::max(); }
+  void StartHandshakeTimeout();
   void StartIdleTimeout();
   void StartTransferTimeout();
 

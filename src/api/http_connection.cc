@@ -16,6 +16,7 @@
 #include "api/connection_limits.h"
 #include "api/grpc_connection.h"
 #include "api/routes.h"
+#include "rpc/byte_stream.h"
 
 namespace sivf {
 namespace {
@@ -25,6 +26,9 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
+// HTTP/2 carries only gRPC, so a client that offers both, such as a browser,
+// gets HTTP/1.1.
+constexpr std::string_view kAlpnProtocols = "http/1.1,h2";
 constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 constexpr size_t kSmallReadBytes = size_t{16} << 10;
 constexpr size_t kLargeReadBytes = size_t{256} << 10;
@@ -59,39 +63,50 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : context_(context),
         account_(context),
         executor_(socket.get_executor()),
-        socket_(std::move(socket)),
+        stream_(std::move(socket), context.security.tls, kAlpnProtocols),
         timer_(executor_),
         deadline_(context.limits) {}
 
   void Start() {
     asio::post(executor_, [this, self = shared_from_this()] {
+      deadline_.StartHandshakeTimeout();
       ScheduleDeadlineCheck();
-      BeginRequest();
+      stream_.StartHandshake([this, self](const absl::Status& status) {
+        HandleHandshake(status);
+      });
     });
   }
 
  private:
+  void HandleHandshake(const absl::Status& status) {
+    if (absl::IsInvalidArgument(status)) {
+      stream_.DisableTls();
+      return Refuse(MakeErrorResponse(status));
+    }
+    if (!status.ok()) return Close();
+    BeginRequest();
+  }
+
   // Returns a completion handler that closes the connection after an error, and
   // otherwise calls `next` with the number of bytes transferred.
   template <typename Next>
   auto MakeHandler(Next next) {
     return [this, self = shared_from_this(), next](ErrorCode error,
                                                    size_t byte_count) {
-      if (error || !socket_.is_open()) return Close();
+      if (error || !stream_.IsOpen()) return Close();
       next(byte_count);
     };
   }
 
   void Close() {
-    ErrorCode ignored;
-    std::ignore = socket_.close(ignored);
+    stream_.Close();
     timer_.cancel();
   }
 
   void ScheduleDeadlineCheck() {
     timer_.expires_after(deadline_.GetCheckInterval());
     timer_.async_wait([this, self = shared_from_this()](ErrorCode /*error*/) {
-      if (!socket_.is_open() || deadline_.HasExpired()) return Close();
+      if (!stream_.IsOpen() || deadline_.HasExpired()) return Close();
       ScheduleDeadlineCheck();
     });
   }
@@ -117,7 +132,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void ReadRequest() {
-    socket_.async_read_some(
+    stream_.async_read_some(
         buffer_.prepare(account_.HasLargeBody() ? kLargeReadBytes
                                                 : kSmallReadBytes),
         MakeHandler([this](size_t byte_count) {
@@ -134,8 +149,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const std::string_view bytes(
         static_cast<const char*>(buffer_.data().data()), buffer_.size());
     if (bytes.starts_with(kHttp2Preface)) {
-      ServeGrpcConnection(ByteStream(std::move(socket_)), bytes,
-                          std::move(account_), context_);
+      ServeGrpcConnection(std::move(stream_), bytes, std::move(account_),
+                          context_);
       return Close();
     }
     if (kHttp2Preface.starts_with(bytes)) return ReadRequest();
@@ -161,8 +176,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!parser_->is_header_done()) return ReadRequest();
 
     const auto& request = parser_->get();
-    const absl::Status memory_status = account_.SetInFlightBytes(
-        parser_->content_length().value_or(request.body().size()));
+    const absl::Status memory_status = ReserveBodyMemory();
     if (!memory_status.ok()) return Refuse(MakeErrorResponse(memory_status));
     if (parser_->is_done()) return DispatchRequest();
     if (!has_sent_continue_ && request.version() >= 11 &&
@@ -172,11 +186,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
     ReadRequest();
   }
 
+  absl::Status ReserveBodyMemory() {
+    const auto& request = parser_->get();
+    const size_t body_bytes =
+        parser_->content_length().value_or(request.body().size());
+    if (body_bytes > kMaxSmallBodyBytes && !account_.HasLargeBody()) {
+      // Only a client with a key may use the shared budget for large bodies.
+      SIVF_RETURN_IF_ERROR(context_.security.keys.CheckAccess(
+          ParseBearerToken(request[http::field::authorization]),
+          Permission::kRead));
+    }
+    return account_.SetInFlightBytes(body_bytes);
+  }
+
   void SendContinue() {
     static constexpr std::string_view kContinue =
         "HTTP/1.1 100 Continue\r\n\r\n";
     has_sent_continue_ = true;
-    asio::async_write(socket_, asio::buffer(kContinue),
+    asio::async_write(stream_, asio::buffer(kContinue),
                       MakeHandler([this](size_t) { ReadRequest(); }));
   }
 
@@ -203,7 +230,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
         {.method = is_head_ ? "GET" : std::string_view(request.method_string()),
          .target = request.target(),
          .body = request.body(),
-         .arrival_time = arrival_time_});
+         .arrival_time = arrival_time_,
+         .bearer_token = ParseBearerToken(request[http::field::authorization])},
+        context_.security.keys);
   }
 
   // Runs on the event loop.
@@ -255,7 +284,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void WriteResponse() {
-    socket_.async_write_some(unsent_, MakeHandler([this](size_t byte_count) {
+    stream_.async_write_some(unsent_, MakeHandler([this](size_t byte_count) {
                                deadline_.RecordProgress(byte_count);
                                const size_t header_bytes =
                                    std::min(byte_count, unsent_[0].size());
@@ -271,8 +300,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::string().swap(response_body_);
     account_.SetInFlightBytes(0).IgnoreError();
     if (keeps_alive_) return BeginRequest();
-    ErrorCode ignored;
-    std::ignore = socket_.shutdown(TcpSocket::shutdown_send, ignored);
+    stream_.ShutDownWriting();
     buffer_.clear();
     DiscardInput();
   }
@@ -281,14 +309,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // unread input would reset the connection, and a client that is still sending
   // would never read the response.
   void DiscardInput() {
-    socket_.async_read_some(buffer_.prepare(kSmallReadBytes),
+    stream_.async_read_some(buffer_.prepare(kSmallReadBytes),
                             MakeHandler([this](size_t) { DiscardInput(); }));
   }
 
   HttpServerContext& context_;
   ConnectionAccount account_;
   const TcpSocket::executor_type executor_;
-  TcpSocket socket_;
+  ByteStream stream_;
 
   asio::steady_timer timer_;
   ConnectionDeadline deadline_;

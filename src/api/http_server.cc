@@ -16,8 +16,11 @@ constexpr size_t kMinLargeBodyThreadCount = 2;
 class BeastHttpServer final : public HttpServer {
  public:
   BeastHttpServer(size_t thread_count, EventLoop& loop, Service& service,
-                  const HttpLimits& limits)
-      : context_{.loop = loop, .service = service, .limits = limits},
+                  const HttpLimits& limits, const ApiSecurity& security)
+      : context_{.loop = loop,
+                 .service = service,
+                 .limits = limits,
+                 .security = security},
         socket_pool_("http", thread_count, context_.call_count),
         large_body_pool_("http-large",
                          std::max(thread_count, kMinLargeBodyThreadCount)) {
@@ -53,9 +56,9 @@ class BeastHttpServer final : public HttpServer {
 
 absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
     const std::string& address, size_t thread_count, EventLoop& loop,
-    Service& service, const HttpLimits& limits) {
-  auto server =
-      std::make_unique<BeastHttpServer>(thread_count, loop, service, limits);
+    Service& service, const HttpLimits& limits, const ApiSecurity& security) {
+  auto server = std::make_unique<BeastHttpServer>(thread_count, loop, service,
+                                                  limits, security);
   SIVF_RETURN_IF_ERROR(server->Listen(address));
   return server;
 }

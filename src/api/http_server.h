@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "api/access_control.h"
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "coordinator/service.h"
@@ -22,6 +23,8 @@ struct HttpLimits {
   // Closes a connection that transfers less than 64 KiB of an unfinished
   // request or response in this time.
   Duration transfer_timeout = 30s;
+  // Closes a connection whose TLS handshake is unfinished after this time.
+  Duration handshake_timeout = 10s;
 };
 
 // Serves the public API as JSON over HTTP/1.1 and as gRPC, on one port.
@@ -36,7 +39,8 @@ class HttpServer {
   // the server, so destroy it only once `loop` will run no further closure.
   static absl::StatusOr<std::unique_ptr<HttpServer>> Start(
       const std::string& address, size_t thread_count, EventLoop& loop,
-      Service& service, const HttpLimits& limits = {});
+      Service& service, const HttpLimits& limits = {},
+      const ApiSecurity& security = {});
 
   // Closes all connections and joins the threads.
   virtual ~HttpServer() = default;

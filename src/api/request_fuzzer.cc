@@ -32,7 +32,8 @@ void RunFuzzInput(std::string_view input) {
     input.remove_prefix(std::min(word.size() + 1, input.size()));
     return word;
   };
-  RouteRequest({.method = take_word(), .target = take_word(), .body = input});
+  RouteRequest({.method = take_word(), .target = take_word(), .body = input},
+               ApiKeys());
   DecodeCommitRequest(input).IgnoreError();
   if (const auto write = DecodeUpsertRequest(input); write.ok()) {
     SIVF_CHECK(write->ids.size() == write->vectors.sizes.size());

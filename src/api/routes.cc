@@ -20,9 +20,13 @@ constexpr size_t kMaxCollectionNameBytes = 64;
 constexpr size_t kMaxJobIdBytes = 128;
 constexpr Duration kMaxJobWait = 60s;
 
+using enum Permission;
+
 struct Route {
   std::string_view method;
   std::string_view pattern;  // A name in braces matches one path segment.
+  // Precedes `bind`, so that a route without it does not compile.
+  Permission permission;
   BoundCall (*bind)(CallArguments);
   bool accepts_wait = false;  // The query parameter wait_ms.
 };
@@ -30,38 +34,40 @@ struct Route {
 // Searched in order, so the frequent calls come first. openapi.json documents
 // each route, which tests/test_openapi.py checks.
 constexpr auto kRoutes = std::to_array<Route>({
-    {"POST", "/v1/collections/{name}/search", BindSearch},
-    {"POST", "/v1/collections/{name}/upsert", BindUpsert},
-    {"POST", "/v1/collections/{name}/delete", BindDelete},
-    {"POST", "/v1/collections/{name}/get", BindGet},
-    {"POST", "/v1/collections/{name}/search_batch", BindSearchBatch},
-    {"POST", "/v1/collections/{name}/sessions", BindCreateSession},
-    {"POST", "/v1/collections/{name}/compact", BindCompact},
-    {"POST", "/v1/collections/{name}/train", BindTrain},
-    {"POST", "/v1/collections/{name}/recall", BindMeasureRecall},
-    {"POST", "/v1/collections/{name}/imports", BindStartImport},
-    {"POST", "/v1/collections/{name}/backups", BindStartBackup},
-    {"GET", "/v1/collections/{name}", BindDescribeCollection},
-    {"PUT", "/v1/collections/{name}", BindCreateCollection},
-    {"PATCH", "/v1/collections/{name}", BindUpdateCollection},
-    {"DELETE", "/v1/collections/{name}", BindDropCollection},
-    {"GET", "/v1/collections", BindListCollections},
-    {"GET", "/v1/jobs/{job_id}", BindDescribeJob, /*accepts_wait=*/true},
-    {"DELETE", "/v1/jobs/{job_id}", BindCancelJob},
-    {"PUT", "/v1/jobs/{job_id}/parts/{index}", BindAddRowPart},
-    {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", BindAddCentroidPart},
-    {"GET", "/v1/jobs/{job_id}/parts/{index}", BindReadRowPart},
-    {"GET", "/v1/jobs/{job_id}/centroid_parts/{index}", BindReadCentroidPart},
-    {"POST", "/v1/jobs/{job_id}/commit", BindCommitImport},
-    {"POST", "/v1/cluster/node_state", BindSetNodeState},
-    {"GET", "/v1/cluster", BindDescribeCluster},
-    {"POST", "/v1/cluster/recover", BindRecoverCluster},
-    {"GET", "/livez", BindLiveness},
-    {"GET", "/readyz", BindReadiness},
-    {"GET", "/openapi.json", BindOpenApiDocument},
-    {"GET", "/metrics", BindMetrics},
-    {"GET", "/", BindDashboardFile},
-    {"GET", "/dashboard/{file}", BindDashboardFile},
+    {"POST", "/v1/collections/{name}/search", kRead, BindSearch},
+    {"POST", "/v1/collections/{name}/upsert", kWrite, BindUpsert},
+    {"POST", "/v1/collections/{name}/delete", kWrite, BindDelete},
+    {"POST", "/v1/collections/{name}/get", kRead, BindGet},
+    {"POST", "/v1/collections/{name}/search_batch", kRead, BindSearchBatch},
+    {"POST", "/v1/collections/{name}/sessions", kWrite, BindCreateSession},
+    {"POST", "/v1/collections/{name}/compact", kWrite, BindCompact},
+    {"POST", "/v1/collections/{name}/train", kWrite, BindTrain},
+    {"POST", "/v1/collections/{name}/recall", kRead, BindMeasureRecall},
+    {"POST", "/v1/collections/{name}/imports", kWrite, BindStartImport},
+    {"POST", "/v1/collections/{name}/backups", kWrite, BindStartBackup},
+    {"GET", "/v1/collections/{name}", kRead, BindDescribeCollection},
+    {"PUT", "/v1/collections/{name}", kWrite, BindCreateCollection},
+    {"PATCH", "/v1/collections/{name}", kWrite, BindUpdateCollection},
+    {"DELETE", "/v1/collections/{name}", kWrite, BindDropCollection},
+    {"GET", "/v1/collections", kRead, BindListCollections},
+    {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, /*accepts_wait=*/true},
+    {"DELETE", "/v1/jobs/{job_id}", kWrite, BindCancelJob},
+    {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
+    {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
+     BindAddCentroidPart},
+    {"GET", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindReadRowPart},
+    {"GET", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
+     BindReadCentroidPart},
+    {"POST", "/v1/jobs/{job_id}/commit", kWrite, BindCommitImport},
+    {"POST", "/v1/cluster/node_state", kWrite, BindSetNodeState},
+    {"GET", "/v1/cluster", kRead, BindDescribeCluster},
+    {"POST", "/v1/cluster/recover", kWrite, BindRecoverCluster},
+    {"GET", "/livez", kPublic, BindLiveness},
+    {"GET", "/readyz", kPublic, BindReadiness},
+    {"GET", "/openapi.json", kPublic, BindOpenApiDocument},
+    {"GET", "/metrics", kRead, BindMetrics},
+    {"GET", "/", kPublic, BindDashboardFile},
+    {"GET", "/dashboard/{file}", kPublic, BindDashboardFile},
 });
 
 // Removes and returns the text before the first `delimiter`, and removes that.
@@ -132,7 +138,10 @@ absl::StatusOr<Duration> ParseQueryString(const Route& route,
 }
 
 BoundCall BindRoute(const Route& route, const PathParameters& parameters,
-                    std::string_view query, const ApiRequest& request) {
+                    std::string_view query, const ApiRequest& request,
+                    const ApiKeys& keys) {
+  SIVF_RETURN_IF_ERROR(
+      keys.CheckAccess(request.bearer_token, route.permission));
   CallArguments arguments{.body = request.body,
                           .arrival_time = request.arrival_time};
   if (parameters.name.has_value()) {
@@ -156,7 +165,7 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
 
 }  // namespace
 
-ServiceCall RouteRequest(const ApiRequest& request) {
+ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
   std::string_view query = request.target;
   const std::string_view path = ConsumeUntil(query, '?');
   std::string allowed_methods;
@@ -165,7 +174,7 @@ ServiceCall RouteRequest(const ApiRequest& request) {
         MatchPath(route.pattern, path);
     if (!parameters.has_value()) continue;
     if (route.method == request.method) {
-      BoundCall call = BindRoute(route, *parameters, query, request);
+      BoundCall call = BindRoute(route, *parameters, query, request, keys);
       return call.ok() ? *std::move(call)
                        : MakeFixedCall(MakeErrorResponse(call.status()));
     }
@@ -185,9 +194,13 @@ ServiceCall RouteRequest(const ApiRequest& request) {
 }
 
 ApiResponse MakeErrorResponse(const absl::Status& error) {
-  return {.status_code = GetHttpStatusCode(error.code()),
-          .body = EncodeError(error),
-          .headers = IsRetryable(error.code()) ? "Retry-After: 1\r\n" : ""};
+  ApiResponse response{.status_code = GetHttpStatusCode(error.code()),
+                       .body = EncodeError(error)};
+  if (IsRetryable(error.code())) response.headers = "Retry-After: 1\r\n";
+  if (absl::IsUnauthenticated(error)) {
+    response.headers = "WWW-Authenticate: Bearer\r\n";
+  }
+  return response;
 }
 
 absl::Status ValidateCollectionName(std::string_view name) {

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "absl/functional/any_invocable.h"
+#include "api/access_control.h"
 #include "coordinator/service.h"
 
 namespace sivf {
@@ -19,6 +20,7 @@ struct ApiRequest {
   std::string_view target;  // The path and the query string.
   std::string_view body;
   MonotonicTime arrival_time;
+  std::string_view bearer_token;
 };
 
 struct ApiResponse {
@@ -43,8 +45,9 @@ using ServiceCall =
     absl::AnyInvocable<void(EventLoop&, Service&, ReplyCallback)>;
 
 // Returns the call for `request`, which it does not retain. The call for an
-// invalid request replies with the error and does not use the service.
-ServiceCall RouteRequest(const ApiRequest& request);
+// invalid request, or one that `keys` do not permit, replies with the error and
+// does not use the service.
+ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys);
 
 // Returns the response for `error`, with the status code of its error code.
 ApiResponse MakeErrorResponse(const absl::Status& error);

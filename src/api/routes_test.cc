@@ -21,7 +21,7 @@ class RoutesTest : public testing::Test {
                    std::string_view body = "") {
     if (!path.starts_with('/')) path = "/v1/collections/c/" + path;
     ApiResponse response{.status_code = 0};
-    RouteRequest({method, path, body, kArrivalTime})(
+    RouteRequest({method, path, body, kArrivalTime}, ApiKeys())(
         loop_, service_, [&](Reply reply) { response = reply.encode(1500us); });
     return response;
   }

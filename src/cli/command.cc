@@ -82,6 +82,16 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
 }
 
+void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
+  command
+      .add_option(
+          "--credentials-dir", options.credentials_directory,
+          "This host's directory from `sivf credentials`; secures every port")
+      ->type_name("DIRECTORY");
+  command.add_flag("--insecure", options.is_insecure,
+                   "Permit listening beyond loopback without credentials");
+}
+
 CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,
                               std::function<void(uint64_t)> set_value,
                               uint64_t min, uint64_t max,

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "cluster/credentials.h"
 #include "rpc/endpoint.h"
 
 namespace sivf {
@@ -27,6 +28,9 @@ struct ClientOptions {
 // Adds --endpoint (required, repeatable), --json and the options for
 // credentials. `options` must outlive the parsing of the command line.
 void AddClientOptions(CLI::App& command, ClientOptions& options);
+
+// Adds --credentials-dir and --insecure to a subcommand that listens.
+void AddSecurityOptions(CLI::App& command, SecurityOptions& options);
 
 // Adds an option whose value is a decimal integer in [`min`, `max`]. CLI11's
 // own conversion would read "010" as 8, and accept -1 and overflow as unsigned.

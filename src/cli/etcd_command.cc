@@ -95,6 +95,7 @@ void AddEtcdCommand(CLI::App& app) {
       .add_option("--listen-host", process.listen_host,
                   "IP address to listen on")
       ->capture_default_str();
+  AddSecurityOptions(command, process.security);
   command.add_flag("--accept-data-loss", options->supervisor.accepts_data_loss,
                    "Start without the unreachable members, or with the only "
                    "remaining log. Pass it for one start only");

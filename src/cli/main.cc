@@ -6,9 +6,11 @@
 #include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/command.h"
+#include "cli/credentials_command.h"
 #include "cli/etcd_command.h"
 #include "cli/import_command.h"
 #include "cli/node_command.h"
+#include "cli/ready_command.h"
 #include "cli/recall_command.h"
 #include "cli/retrain_command.h"
 #include "cli/search_command.h"
@@ -43,9 +45,11 @@ int main(int argc, char** argv) {
   sivf::AddDownCommand(app);
   sivf::AddServeCommand(app);
   sivf::AddEtcdCommand(app);
+  sivf::AddCredentialsCommand(app);
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);
+  sivf::AddReadyCommand(app);
   sivf::AddRecallCommand(app);
   sivf::AddRetrainCommand(app);
   sivf::AddBackupCommand(app);

@@ -69,6 +69,17 @@ void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
       ->check(CLI::IsMember({"coordinator", "worker", "log", "controller"}));
 }
 
+void AddApiCertificateOptions(CLI::App& command, TlsFiles& files) {
+  CLI::Option* const certificate = command.add_option(
+      "--api-certificate", files.certificate,
+      "PEM file that the public API presents instead of node.pem");
+  CLI::Option* const private_key =
+      command.add_option("--api-private-key", files.private_key,
+                         "PEM file with the key of --api-certificate");
+  certificate->needs(private_key);
+  private_key->needs(certificate);
+}
+
 void AddTuningOptions(CLI::App& command, ServeOptions& options) {
   command
       .add_option("--threads", options.server.thread_count,
@@ -129,6 +140,8 @@ void AddServeCommand(CLI::App& app) {
   command.fallthrough();
   const auto options = std::make_shared<ServeOptions>();
   AddPlacementOptions(command, *options);
+  AddSecurityOptions(command, options->server.security);
+  AddApiCertificateOptions(command, options->server.api_tls_files);
   AddTuningOptions(command, *options);
   SetCommandAction(command, [options] { return RunServeCommand(*options); });
 }

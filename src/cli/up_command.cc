@@ -5,7 +5,9 @@
 #include <string>
 
 #include "cli/command.h"
+#include "cli/credentials_command.h"
 #include "launcher/local_cluster.h"
+#include "launcher/process_table.h"
 
 namespace sivf {
 namespace {
@@ -33,6 +35,9 @@ absl::Status RunUp(LocalClusterOptions options) {
                    node.pid());
     }
   }
+  if (cluster.is_secure()) {
+    PrintClientOptions(options.directory / kLocalCredentialsDirectoryName);
+  }
   return absl::OkStatus();
 }
 
@@ -57,6 +62,9 @@ void AddUpCommand(CLI::App& app) {
       .add_option("--threads-per-node", options->threads_per_node,
                   "Query threads of each node (default: cores / nodes)")
       ->check(CLI::Range(1U, kMaxThreadsPerNode));
+  command.add_flag(
+      "--secure", options->is_secure,
+      "Generate credentials for a new cluster, and use TLS and API keys");
   command.add_option("--only", options->only_node_id, "Start only this node")
       ->type_name("NODE_ID");
   command.add_flag(

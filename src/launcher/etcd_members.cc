@@ -28,13 +28,13 @@ absl::StatusOr<json::value> CallMembers(const EtcdMembers& members,
                                         const EtcdMemberIndexes& indexes,
                                         std::string target,
                                         const json::value& request) {
-  std::vector<std::string> endpoints;
+  ClusterEndpoints endpoints{.credentials = {members.front().client_tls}};
   for (const size_t index : indexes) {
-    endpoints.push_back(members[index].GetClientUrl());
+    endpoints.urls.push_back(members[index].GetClientUrl());
   }
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
-                        EtcdGateway::Create(loop, {endpoints}));
+                        EtcdGateway::Create(loop, endpoints));
   SIVF_ASSIGN_OR_RETURN(
       EtcdGateway::Response response,
       loop.RunTask(gateway.Call(std::move(target), request,
@@ -52,6 +52,20 @@ const json::value* FindMember(const json::value& configuration,
   return nullptr;
 }
 
+void AppendTlsFlags(const TlsFiles& files,
+                    std::vector<std::string>& arguments) {
+  for (const std::string prefix : {"--", "--peer-"}) {
+    arguments.insert(arguments.end(),
+                     {prefix + "cert-file=" + files.certificate.string(),
+                      prefix + "key-file=" + files.private_key.string(),
+                      prefix + "trusted-ca-file=" + files.ca.string(),
+                      prefix + "client-cert-auth"});
+  }
+  // The authority's signature admits a peer, as it does between nodes. Matching
+  // its source address too would fail behind NAT and without reverse DNS.
+  arguments.emplace_back("--experimental-peer-skip-client-san-verification");
+}
+
 }  // namespace
 
 NetworkAddress EtcdMember::GetAddress(uint16_t offset) const {
@@ -60,11 +74,11 @@ NetworkAddress EtcdMember::GetAddress(uint16_t offset) const {
 }
 
 std::string EtcdMember::GetClientUrl() const {
-  return "http://" + client_address.ToString();
+  return FormatEndpoint(client_address.ToString(), client_tls.IsEnabled());
 }
 
 std::string EtcdMember::GetPeerUrl() const {
-  return "http://" + GetAddress(1).ToString();
+  return FormatEndpoint(GetAddress(1).ToString(), client_tls.IsEnabled());
 }
 
 std::vector<std::string> BuildEtcdArguments(
@@ -72,7 +86,9 @@ std::vector<std::string> BuildEtcdArguments(
     EtcdStartMode mode, const EtcdMemberIndexes& configuration) {
   const EtcdMember& member = members[index];
   const EtcdMember listener = {
-      member.name, {options.listen_host, member.client_address.port}};
+      member.name,
+      {options.listen_host, member.client_address.port},
+      member.client_tls};
   const int64_t election_timeout_ms = options.election_timeout / 1ms;
   const auto format_peer = [&](std::string* text, size_t peer) {
     *text += members[peer].name + "=" + members[peer].GetPeerUrl();
@@ -90,6 +106,9 @@ std::vector<std::string> BuildEtcdArguments(
       absl::StrFormat("--heartbeat-interval=%d",
                       election_timeout_ms / kHeartbeatsPerElectionTimeout)};
   arguments.insert(arguments.end(), kCommonFlags.begin(), kCommonFlags.end());
+  if (options.security.HasCredentials()) {
+    AppendTlsFlags(options.security.GetTlsFiles(), arguments);
+  }
   if (mode == EtcdStartMode::kJoin) {
     arguments.emplace_back("--initial-cluster-state=existing");
   } else if (mode == EtcdStartMode::kForceNewCluster) {

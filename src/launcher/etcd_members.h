@@ -8,6 +8,7 @@
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
+#include "cluster/credentials.h"
 #include "launcher/etcd_recovery_plan.h"
 #include "rpc/network_address.h"
 
@@ -21,6 +22,7 @@ struct EtcdMember {
 
   std::string name;
   NetworkAddress client_address;
+  TlsContext client_tls;  // For calls to the member. Equal for all members.
 };
 
 using EtcdMembers = std::array<EtcdMember, kEtcdMemberCount>;
@@ -39,6 +41,7 @@ struct EtcdProcessOptions {
   Path data_directory;
   std::string listen_host;
   Duration election_timeout;
+  SecurityOptions security;  // Has credentials iff the members use TLS.
 };
 
 // Returns the command line of member `index`. `configuration` lists the members

@@ -39,14 +39,16 @@ class EtcdSupervisor {
         accepts_data_loss_(options.accepts_data_loss) {}
 
   absl::Status Run() {
+    SIVF_ASSIGN_OR_RETURN(const MutualTls tls, LoadTls());
+    for (EtcdMember& member : members_) member.client_tls = tls.client;
     SIVF_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(
         options_.process.data_directory));
     SIVF_RETURN_IF_ERROR(WaitForFreePorts());
     SIVF_ASSIGN_OR_RETURN(
-        transport_,
-        TcpTransport::Listen(
-            loop_, members_[index_].name,
-            GetListenAddress(kEtcdSupervisorPortOffset).ToString()));
+        transport_, TcpTransport::Listen(
+                        loop_, members_[index_].name,
+                        GetListenAddress(kEtcdSupervisorPortOffset).ToString(),
+                        {.tls = tls}));
     for (const EtcdMember& member : members_) {
       transport_->SetAddress(
           member.name, member.GetAddress(kEtcdSupervisorPortOffset).ToString());
@@ -63,6 +65,15 @@ class EtcdSupervisor {
   }
 
  private:
+  absl::StatusOr<MutualTls> LoadTls() const {
+    const SecurityOptions& security = options_.process.security;
+    SIVF_RETURN_IF_ERROR(security.CheckListenHost(
+        "--listen-host", options_.process.listen_host));
+    if (!security.HasCredentials()) return MutualTls();
+    return LoadMutualTls(security.GetTlsFiles(),
+                         members_[index_].client_address.host);
+  }
+
   NetworkAddress GetListenAddress(uint16_t offset) const {
     return {options_.process.listen_host,
             members_[index_].GetAddress(offset).port};
@@ -233,7 +244,7 @@ class EtcdSupervisor {
   }
 
   const EtcdSupervisorOptions& options_;
-  const EtcdMembers& members_;
+  EtcdMembers members_;
   const size_t index_;
   bool accepts_data_loss_;
   std::string waiting_reason_;

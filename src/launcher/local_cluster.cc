@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <limits>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "base/thread_pool.h"
 #include "launcher/local_etcd.h"
 #include "launcher/process_table.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/http_client.h"
+#include "rpc/mutual_tls.h"
 
 namespace sivf {
 namespace {
@@ -19,6 +21,7 @@ constexpr Duration kReadinessRequestTimeout = 1s;
 // Exceeds the time for which `sivf up` may hold the lock.
 constexpr Duration kStopTimeout = 90s;
 constexpr int kHttpOk = 200;
+constexpr int kHttpUnauthorized = 401;
 
 // Validates the settings of `options` and applies them to `cluster`.
 absl::Status ApplySettings(const LocalClusterOptions& options,
@@ -44,6 +47,13 @@ absl::Status ApplySettings(const LocalClusterOptions& options,
         "%d nodes need the ports %d to %d, expected ports from 1 to 65535",
         node_count, port, last_port));
   }
+  // etcd's data contains the scheme of its members' URLs.
+  if (exists && options.is_secure && !cluster.is_secure()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the cluster in %s was created without --secure",
+                        options.directory.string()));
+  }
+  if (options.is_secure) cluster.set_is_secure(true);
   cluster.set_port(port);
   cluster.set_node_count(node_count);
   cluster.set_threads_per_node(
@@ -53,6 +63,32 @@ absl::Status ApplySettings(const LocalClusterOptions& options,
                                               options.serve_arguments.end());
   }
   return absl::OkStatus();
+}
+
+// All parts are empty for a cluster that is not secure.
+struct LocalCredentials {
+  SecurityOptions processes;
+  ClientCredentials launcher;
+};
+
+// Generates the credentials of a new secure cluster, and loads them.
+absl::StatusOr<LocalCredentials> PrepareCredentials(
+    const Path& cluster_directory, const proto::LocalCluster& cluster) {
+  if (!cluster.is_secure()) return LocalCredentials();
+  const Path directory = std::filesystem::absolute(cluster_directory) /
+                         kLocalCredentialsDirectoryName;
+  if (cluster.etcd().empty()) {
+    SIVF_RETURN_IF_ERROR(GenerateCredentials({directory, {kLoopbackHost}}));
+  }
+  const SecurityOptions security{
+      GetHostCredentialsDirectory(directory, kLoopbackHost)};
+  SIVF_ASSIGN_OR_RETURN(const MutualTls tls,
+                        LoadMutualTls(security.GetTlsFiles(), kLoopbackHost));
+  SIVF_ASSIGN_OR_RETURN(
+      std::string api_key,
+      ReadWholeFile(GetPosixFileSystem(), directory / kReadOnlyKeyFileName));
+  absl::StripAsciiWhitespace(&api_key);
+  return LocalCredentials{security, {tls.client, api_key}};
 }
 
 // Returns the indexes of the selected nodes that are not running.
@@ -87,6 +123,7 @@ absl::Status CheckAllPortsAreFree(ProcessTable& table) {
 }
 
 std::vector<std::string> BuildServeArguments(const Path& executable,
+                                             const SecurityOptions& security,
                                              ProcessTable& table,
                                              size_t index) {
   const proto::LocalCluster& cluster = table.GetCluster();
@@ -108,19 +145,24 @@ std::vector<std::string> BuildServeArguments(const Path& executable,
   add_option("--rpc-address", table.GetAddress(index, PortOffset::kRpc));
   add_option("--etcd-endpoints", absl::StrJoin(etcd_urls, ","));
   add_option("--threads", std::to_string(thread_count));
+  if (security.HasCredentials()) {
+    add_option("--credentials-dir", security.credentials_directory);
+  }
   arguments.insert(arguments.end(), cluster.serve_arguments().begin(),
                    cluster.serve_arguments().end());
   return arguments;
 }
 
 absl::Status StartProcesses(const LocalClusterOptions& options,
+                            const LocalCredentials& credentials,
                             ProcessTable& table,
                             const std::vector<size_t>& node_indexes,
                             MonotonicTime deadline) {
   absl::Status status;
   if (!options.only_node_id.has_value()) {
-    status = StartLocalEtcd(table, {options.etcd_executable,
-                                    options.accepts_etcd_data_loss, deadline});
+    status = StartLocalEtcd(
+        table, {options.etcd_executable, options.accepts_etcd_data_loss,
+                deadline, credentials.processes, credentials.launcher.tls});
   }
   // The nodes of an existing cluster wait for etcd by themselves.
   if (!table.GetCluster().is_etcd_bootstrapped()) SIVF_RETURN_IF_ERROR(status);
@@ -129,24 +171,30 @@ absl::Status StartProcesses(const LocalClusterOptions& options,
         table.GetDataDirectory(kNode, index)));
     SIVF_RETURN_IF_ERROR(table.StartProcess(
         kNode, index,
-        BuildServeArguments(options.sivf_executable, table, index), deadline));
+        BuildServeArguments(options.sivf_executable, credentials.processes,
+                            table, index),
+        deadline));
   }
   return status;
 }
 
 // Waits until GET `target` succeeds with a body that has all `expected_texts`.
 absl::Status WaitForResponse(const proto::LocalProcess& node,
+                             const ClientCredentials& credentials,
                              const std::string& target,
                              const std::vector<std::string>& expected_texts,
                              MonotonicTime deadline) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client,
-                        HttpClient::Create(loop, node.endpoint()));
+                        HttpClient::Create(loop, node.endpoint(), credentials));
   absl::StatusOr<HttpResponse> response;
   const auto is_ready = [&] {
     response = loop.RunTask(client->Send(
         {"GET", target}, loop.GetTime() + kReadinessRequestTimeout));
-    return response.ok() && response->status_code == kHttpOk &&
+    if (!response.ok()) return false;
+    // The user has given the nodes other API keys, so no check is possible.
+    if (response->status_code == kHttpUnauthorized) return true;
+    return response->status_code == kHttpOk &&
            std::ranges::all_of(expected_texts, [&](const std::string& text) {
              return response->body.find(text) != std::string::npos;
            });
@@ -178,22 +226,27 @@ absl::StatusOr<proto::LocalCluster> StartLocalCluster(
   if (table->GetCluster().etcd().empty()) {
     SIVF_RETURN_IF_ERROR(CheckAllPortsAreFree(*table));
   }
-  SIVF_RETURN_IF_ERROR(StartProcesses(options, *table, node_indexes, deadline));
+  SIVF_ASSIGN_OR_RETURN(
+      const LocalCredentials credentials,
+      PrepareCredentials(options.directory, table->GetCluster()));
+  SIVF_RETURN_IF_ERROR(
+      StartProcesses(options, credentials, *table, node_indexes, deadline));
   proto::LocalCluster cluster = table->GetCluster();
   // A node may become ready only after another `sivf up` has started a peer.
   table.reset();
   std::vector<std::string> member_fields;
   for (const size_t index : node_indexes) {
     const proto::LocalProcess& node = cluster.nodes(static_cast<int>(index));
-    SIVF_RETURN_IF_ERROR(WaitForResponse(node, "/readyz", {}, deadline));
+    SIVF_RETURN_IF_ERROR(
+        WaitForResponse(node, credentials.launcher, "/readyz", {}, deadline));
     member_fields.push_back(
         absl::StrFormat(R"("node_id":"%s")", node.node_id()));
   }
   // A node can be ready before it learns of those that registered after it.
   for (const size_t index : node_indexes) {
     SIVF_RETURN_IF_ERROR(WaitForResponse(cluster.nodes(static_cast<int>(index)),
-                                         "/v1/cluster", member_fields,
-                                         deadline));
+                                         credentials.launcher, "/v1/cluster",
+                                         member_fields, deadline));
   }
   return cluster;
 }

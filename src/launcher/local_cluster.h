@@ -25,6 +25,7 @@ struct LocalClusterOptions {
   std::optional<uint32_t> node_count;  // May grow, but not shrink.
   std::optional<uint32_t> port;        // May not change.
   std::optional<uint32_t> threads_per_node;
+  bool is_secure = false;  // Only the first start can enable it.
   std::vector<std::string> serve_arguments;
   // If set, starts only this node of an existing cluster.
   std::optional<NodeId> only_node_id;

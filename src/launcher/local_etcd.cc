@@ -28,7 +28,8 @@ class EtcdStarter {
     for (size_t index = 0; index < kEtcdMemberCount; ++index) {
       members_[index] = {ProcessTable::GetName(kEtcd, index),
                          *ParseNetworkAddress(
-                             table.GetAddress(index, PortOffset::kEtcdClient))};
+                             table.GetAddress(index, PortOffset::kEtcdClient)),
+                         options.client_tls};
     }
   }
 
@@ -119,9 +120,9 @@ class EtcdStarter {
   // start at the same time block each other for 1 s per peer.
   absl::Status WaitForPeerListener(size_t index) const {
     AsioEventLoop loop;
-    SIVF_ASSIGN_OR_RETURN(
-        const std::unique_ptr<HttpClient> client,
-        HttpClient::Create(loop, members_[index].GetPeerUrl()));
+    SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<HttpClient> client,
+                          HttpClient::Create(loop, members_[index].GetPeerUrl(),
+                                             {options_.client_tls}));
     const proto::LocalProcess& process = table_.GetProcess(kEtcd, index);
     const auto is_decided = [&] {
       return !IsRunning(process) ||
@@ -181,9 +182,9 @@ class EtcdStarter {
 
   absl::Status StartMember(size_t index, EtcdStartMode mode,
                            const EtcdMemberIndexes& configuration = {0, 1, 2}) {
-    const EtcdProcessOptions process = {options_.executable,
-                                        table_.GetDataDirectory(kEtcd, index),
-                                        kLoopbackHost, kElectionTimeout};
+    const EtcdProcessOptions process = {
+        options_.executable, table_.GetDataDirectory(kEtcd, index),
+        kLoopbackHost, kElectionTimeout, options_.security};
     return table_.StartProcess(
         kEtcd, index,
         BuildEtcdArguments(members_, index, process, mode, configuration),

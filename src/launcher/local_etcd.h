@@ -3,6 +3,7 @@
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
+#include "cluster/credentials.h"
 #include "launcher/etcd_recovery_plan.h"
 #include "launcher/process_table.h"
 
@@ -13,6 +14,8 @@ struct LocalEtcdOptions {
   // If two members have lost their data, continues with whatever remains.
   bool accepts_data_loss = false;
   MonotonicTime deadline;
+  SecurityOptions security;
+  TlsContext client_tls;  // Loaded from `security`.
 };
 
 // Starts the members of etcd that are not running and waits until they serve.

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "launcher/process.h"
+#include "rpc/endpoint.h"
 #include "rpc/tcp_socket.h"
 
 namespace sivf {
@@ -131,7 +132,7 @@ std::string ProcessTable::GetAddress(size_t index, PortOffset offset) const {
 }
 
 std::string ProcessTable::GetUrl(size_t index, PortOffset offset) const {
-  return "http://" + GetAddress(index, offset);
+  return FormatEndpoint(GetAddress(index, offset), cluster_.is_secure());
 }
 
 const proto::LocalProcess& ProcessTable::GetProcess(Kind kind,

@@ -16,6 +16,9 @@ namespace sivf {
 // The address on which all processes of a local cluster listen.
 inline constexpr const char* kLoopbackHost = "127.0.0.1";
 
+// The subdirectory with the credentials of a secure local cluster.
+inline constexpr const char* kLocalCredentialsDirectoryName = "credentials";
+
 // Node i has the ports from `port` + 10i on. Member i of etcd has the last two
 // of those, so that adding nodes moves no port.
 inline constexpr uint32_t kPortsPerNode = 10;

@@ -17,6 +17,7 @@
 #include "base/thread_pool.h"
 #include "cluster/etcd_store.h"
 #include "kernels/instruction_set.h"
+#include "node/node_security.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
@@ -98,7 +99,12 @@ absl::Status RunServer(ServerOptions options) {
   SIVF_ASSIGN_OR_RETURN(
       const std::string http_address,
       GetAdvertisedAddress(options.http_address, options.advertised_host));
-  registration.set_http_endpoint("http://" + http_address);
+  SIVF_ASSIGN_OR_RETURN(const NetworkAddress rpc_address,
+                        ParseNetworkAddress(registration.rpc_address()));
+  SIVF_ASSIGN_OR_RETURN(const NodeSecurity security,
+                        LoadNodeSecurity(options, rpc_address.host));
+  registration.set_http_endpoint(
+      FormatEndpoint(http_address, security.api.tls.IsEnabled()));
 
   FileSystem& file_system = GetPosixFileSystem();
   SIVF_RETURN_IF_ERROR(
@@ -108,11 +114,12 @@ absl::Status RunServer(ServerOptions options) {
   std::signal(SIGXFSZ, SIG_IGN);
 
   AsioEventLoop loop;
-  SIVF_ASSIGN_OR_RETURN(
-      const std::unique_ptr<Transport> transport,
-      TcpTransport::Listen(loop, node_id, options.rpc_address));
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
+                        TcpTransport::Listen(loop, node_id, options.rpc_address,
+                                             {.tls = security.cluster_tls}));
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
-                        CreateEtcdStore(loop, {options.etcd_endpoints}));
+                        CreateEtcdStore(loop, {options.etcd_endpoints,
+                                               {security.cluster_tls.client}}));
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);
@@ -127,7 +134,7 @@ absl::Status RunServer(ServerOptions options) {
       HttpServer::Start(options.http_address,
                         std::max<size_t>(1, options.thread_count /
                                                 kQueryThreadsPerHttpThread),
-                        loop, node.GetService());
+                        loop, node.GetService(), HttpLimits(), security.api);
   if (!http_server.ok()) {
     // The node's tasks have started, so its components cannot be destroyed.
     LogError("%s", http_server.status().message());

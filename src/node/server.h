@@ -6,6 +6,7 @@
 
 #include "base/file_system.h"
 #include "base/status.h"
+#include "cluster/credentials.h"
 #include "node/node.h"
 
 namespace sivf {
@@ -19,6 +20,8 @@ struct ServerOptions {
   // The host at which others reach this node. Empty selects those above.
   std::string advertised_host;
   std::vector<std::string> etcd_endpoints;
+  SecurityOptions security;
+  TlsFiles api_tls_files;   // If set, replaces the node's for the public API.
   size_t thread_count = 1;  // Of each pool that computes.
 };
 

@@ -27,11 +27,11 @@ absl::Status MakeHandshakeError(error_code error) {
 }  // namespace
 
 ByteStream::ByteStream(TcpSocket socket, const TlsContext& tls,
-                       std::string_view protocol,
+                       std::string_view protocols,
                        const std::string& server_host)
     : socket_(std::move(socket)),
       tls_(tls.IsEnabled()
-               ? std::make_unique<TlsSession>(tls, protocol, server_host)
+               ? std::make_unique<TlsSession>(tls, protocols, server_host)
                : nullptr) {}
 
 void ByteStream::ReceiveCiphertext(auto next) {
@@ -129,7 +129,7 @@ void ByteStream::PostResult(IoCallback callback, error_code error,
 Task<absl::StatusOr<ByteStream>> ConnectStream(AsioEventLoop& loop,
                                                NetworkAddress address,
                                                TlsContext tls,
-                                               std::string protocol,
+                                               std::string protocols,
                                                MonotonicTime deadline) {
   SIVF_CO_ASSIGN_OR_RETURN(TcpSocket socket,
                            co_await ConnectTcp(loop, address, deadline));
@@ -137,7 +137,7 @@ Task<absl::StatusOr<ByteStream>> ConnectStream(AsioEventLoop& loop,
 
   // Shared with the callback, which may run after the deadline.
   const auto stream = std::make_shared<ByteStream>(std::move(socket), tls,
-                                                   protocol, address.host);
+                                                   protocols, address.host);
   const auto result = std::make_shared<Promise<absl::Status>>(loop);
   stream->StartHandshake([stream, result](absl::Status status) {
     result->Resolve(std::move(status));

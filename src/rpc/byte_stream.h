@@ -27,13 +27,17 @@ class ByteStream {
 
   // Uses TLS if `tls` is enabled; see TlsSession for the other parameters.
   explicit ByteStream(TcpSocket socket, const TlsContext& tls = {},
-                      std::string_view protocol = {},
+                      std::string_view protocols = {},
                       const std::string& server_host = {});
 
   // Must succeed before the first read or write. Without TLS, calls `callback`
   // before it returns. Has no timeout: the caller enforces one with Close. The
-  // status is Unauthenticated for an invalid certificate, or else Unavailable.
+  // status is Unauthenticated for an invalid certificate, InvalidArgument for a
+  // plaintext HTTP request, or else Unavailable.
   void StartHandshake(HandshakeCallback callback);
+
+  // Continues in plaintext, in order to explain a failed handshake.
+  void DisableTls() { tls_.reset(); }
 
   // Tells the peer that nothing more follows. Requires no pending write.
   void ShutDownWriting();
@@ -100,7 +104,7 @@ class ByteStream {
 Task<absl::StatusOr<ByteStream>> ConnectStream(AsioEventLoop& loop,
                                                NetworkAddress address,
                                                TlsContext tls,
-                                               std::string protocol,
+                                               std::string protocols,
                                                MonotonicTime deadline);
 
 // Like boost::asio::transfer_all, without its limit of 64 KiB per system call.

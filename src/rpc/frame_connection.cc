@@ -1,7 +1,7 @@
 #include "rpc/frame_connection.h"
 
+#include <boost/asio/ssl/error.hpp>
 #include <boost/asio/write.hpp>
-#include <limits>
 #include <utility>
 
 #include "base/bytes.h"
@@ -21,24 +21,31 @@ constexpr size_t kLargePayloadBytes = size_t{64} << 10;
 constexpr size_t kMaxWriteBufferBytes = size_t{256} << 10;
 
 absl::Status ConvertError(error_code error) {
-  return error ? absl::UnavailableError(error.message()) : absl::OkStatus();
-}
-
-// Like boost::asio::transfer_all, without its limit of 64 KiB per system call.
-size_t GetMaxWriteBytes(error_code error, size_t /*written_byte_count*/) {
-  return error ? 0 : std::numeric_limits<size_t>::max();
+  // In TLS 1.3, a client learns from a read that its certificate was refused.
+  return error.category() == boost::asio::error::get_ssl_category()
+             ? absl::UnauthenticatedError(error.message())
+             : absl::UnavailableError(error.message());
 }
 
 }  // namespace
 
-void FrameConnection::StartReading(TcpSocket socket) {
+void FrameConnection::StartReading(ByteStream stream) {
   if (is_closed_) return;
-  socket_ = std::move(socket);
-  // Uninitialized, so that a quiet connection touches only the first page.
-  read_buffer_ =
-      std::make_unique_for_overwrite<std::array<char, kReadBufferBytes>>();
-  ReadBytes();
+  stream_ = std::move(stream);
   ScheduleHeartbeat();
+  ReadBytes();
+}
+
+void FrameConnection::StartServing(ByteStream stream) {
+  stream_ = std::move(stream);
+  ScheduleHeartbeat();
+  stream_.StartHandshake(
+      [this, self = shared_from_this()](const absl::Status& status) {
+        if (!status.ok()) Close(status);
+        if (is_closed_) return;
+        ReadBytes();
+        StartWriting();
+      });
 }
 
 void FrameConnection::StartWriting() {
@@ -67,14 +74,19 @@ void FrameConnection::Close(absl::Status reason) {
   loop_.Post([self = shared_from_this(), reason = std::move(reason)] {
     self->HandleClose(reason);
   });
-  CloseSocket(socket_);
+  stream_.Close();
   queue_.clear();
   queued_bytes_ = 0;
   loop_.CancelTimer(heartbeat_timer_id_);
 }
 
 void FrameConnection::ReadBytes() {
-  socket_.async_read_some(
+  if (read_buffer_ == nullptr) {
+    // Uninitialized, so that a quiet connection touches only the first page.
+    read_buffer_ =
+        std::make_unique_for_overwrite<std::array<char, kReadBufferBytes>>();
+  }
+  stream_.async_read_some(
       boost::asio::buffer(*read_buffer_),
       [this, self = shared_from_this()](error_code error, size_t byte_count) {
         silent_interval_count_ = 0;
@@ -132,7 +144,7 @@ void FrameConnection::WriteFrames() {
   if (!is_write_pending_) return;
   has_written_since_heartbeat_ = true;
   boost::asio::async_write(
-      socket_,
+      stream_,
       std::array{boost::asio::buffer(write_buffer_),
                  boost::asio::buffer(large_payload_)},
       GetMaxWriteBytes, [self = shared_from_this()](error_code error, size_t) {

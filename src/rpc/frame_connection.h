@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
+#include "rpc/byte_stream.h"
 #include "rpc/frame.h"
-#include "rpc/tcp_socket.h"
 
 namespace sivf {
 
@@ -25,11 +25,15 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   };
 
   FrameConnection(AsioEventLoop& loop, Limits limits)
-      : loop_(loop), limits_(limits), socket_(loop.GetIoContext()) {}
+      : loop_(loop), limits_(limits), stream_(TcpSocket(loop.GetIoContext())) {}
   virtual ~FrameConnection() = default;
 
-  // Starts reading from the connected `socket`, unless Close came first.
-  void StartReading(TcpSocket socket);
+  // Starts reading from the connected `stream`, unless Close came first.
+  void StartReading(ByteStream stream);
+
+  // Performs the handshake of the accepted `stream`, which must finish within
+  // the silence timeout, then starts reading and writing.
+  void StartServing(ByteStream stream);
 
   // Starts writing the queued frames. Requires StartReading.
   void StartWriting();
@@ -75,7 +79,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
   AsioEventLoop& loop_;
   const Limits limits_;
-  TcpSocket socket_;
+  ByteStream stream_;
   bool is_closed_ = false;
 
   FrameDecoder decoder_;

@@ -1,5 +1,6 @@
 #include "rpc/tcp_socket.h"
 
+#include <algorithm>
 #include <boost/asio/connect.hpp>
 #include <memory>
 #include <string>
@@ -85,6 +86,17 @@ absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,
     return absl::UnavailableError(absl::StrFormat(
         "cannot listen on %s: %s", address.ToString(), error.code().message()));
   }
+}
+
+bool IsLoopbackHost(const std::string& host) {
+  boost::asio::io_context io_context;
+  error_code error;
+  const auto entries = tcp::resolver(io_context)
+                           .resolve(host, "0", tcp::resolver::passive, error);
+  return !error &&
+         std::all_of(entries.begin(), entries.end(), [](const auto& entry) {
+           return entry.endpoint().address().is_loopback();
+         });
 }
 
 void CloseSocket(TcpSocket& socket) {

@@ -31,6 +31,9 @@ Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
 absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,
                                       const NetworkAddress& address);
 
+// Returns whether `host` resolves to loopback addresses only. Blocks.
+bool IsLoopbackHost(const std::string& host);
+
 // Closes `socket`, which aborts its operations. Idempotent.
 void CloseSocket(TcpSocket& socket);
 

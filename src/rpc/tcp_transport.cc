@@ -20,6 +20,8 @@ using Response = absl::StatusOr<std::string>;
 constexpr Duration kConnectTimeout = 2s;
 // After a failed connect, calls fail at once for this long.
 constexpr Duration kReconnectDelay = 10ms;
+// A refused certificate persists, and each handshake occupies both loops.
+constexpr Duration kUnauthenticatedReconnectDelay = 1s;
 // Avoids a busy loop while the process is out of file descriptors.
 constexpr Duration kAcceptRetryDelay = 100ms;
 
@@ -43,12 +45,13 @@ class OutboundConnection final : public FrameConnection {
         node_id_(node_id),
         calls_(loop, node_id) {}
 
-  void Connect(const NetworkAddress& address) {
+  void Connect(const NetworkAddress& address, const TlsContext& tls) {
     Spawn(GetLoop(),
-          ConnectTcp(GetLoop(), address, GetLoop().GetTime() + kConnectTimeout),
-          [this, self = shared_from_this()](absl::StatusOr<TcpSocket> socket) {
-            if (socket.ok()) return StartReading(*std::move(socket));
-            Close(socket.status());
+          ConnectStream(GetLoop(), address, tls, /*protocols=*/"",
+                        GetLoop().GetTime() + kConnectTimeout),
+          [this, self = shared_from_this()](absl::StatusOr<ByteStream> stream) {
+            if (stream.ok()) return StartReading(*std::move(stream));
+            Close(stream.status());
           });
   }
 
@@ -99,6 +102,10 @@ class OutboundConnection final : public FrameConnection {
   void HandleClose(const absl::Status& reason) override {
     reconnect_time_ = GetLoop().GetTime() + kReconnectDelay;
     close_error_ = MakeError(GetMessage(reason));
+    if (absl::IsUnauthenticated(reason)) {
+      reconnect_time_ = GetLoop().GetTime() + kUnauthenticatedReconnectDelay;
+      LogWarning("%s", close_error_.message());
+    }
     calls_.FailAllCalls(close_error_);
   }
 
@@ -227,9 +234,8 @@ void Listener::AddConnection(TcpSocket socket) {
   const auto connection =
       std::make_shared<InboundConnection>(shared_from_this());
   connections.insert(connection);
-  connection->StartReading(std::move(socket));
   connection->QueueFrame({.kind = FrameKind::kHello, .payload = node_id});
-  connection->StartWriting();
+  connection->StartServing(ByteStream(std::move(socket), options.tls.server));
 }
 
 class TcpTransportImpl final : public TcpTransport {
@@ -337,7 +343,7 @@ class TcpTransportImpl final : public TcpTransport {
                                  : options.interactive_silence_timeout,
           .max_queued_bytes = options.max_queued_bytes};
       connection = std::make_shared<OutboundConnection>(loop_, limits, node_id);
-      connection->Connect(peer.address);
+      connection->Connect(peer.address, options.tls.client);
     }
     return *connection;
   }

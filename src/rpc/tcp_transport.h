@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "rpc/asio_event_loop.h"
+#include "rpc/mutual_tls.h"
 #include "rpc/transport.h"
 
 namespace sivf {
@@ -25,6 +26,8 @@ struct TcpTransportOptions {
   size_t max_incomplete_request_bytes = 4 * kMaxMessageBytes;
   // Two for each node of a large cluster.
   size_t max_inbound_connection_count = 8192;
+  // Enabled on all nodes or on none.
+  MutualTls tls;
 };
 
 // Multiplexes calls over one TCP connection per peer and traffic class, opened

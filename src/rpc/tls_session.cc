@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <boost/asio/error.hpp>
 
+#include "absl/strings/str_split.h"
 #include "base/logging.h"
 #include "rpc/openssl_support.h"
 
@@ -37,14 +38,15 @@ void SetExpectedHost(SSL* ssl, const std::string& host) {
 }  // namespace
 
 // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init)
-TlsSession::TlsSession(const TlsContext& context, std::string_view protocol,
+TlsSession::TlsSession(const TlsContext& context, std::string_view protocols,
                        const std::string& server_host)
     : ssl_(SSL_new(context.context_.get())) {
   SIVF_CHECK(ssl_ != nullptr);
   BIO* const bio = CreateBio();
   SSL_set_bio(ssl_, bio, bio);
-  if (!protocol.empty()) {
-    protocol_list_ = static_cast<char>(protocol.size()) + std::string(protocol);
+  for (const absl::string_view name :
+       absl::StrSplit(std::string(protocols), ',', absl::SkipEmpty())) {
+    protocol_list_ += static_cast<char>(name.size()) + std::string(name);
   }
   if (SSL_is_server(ssl_) == 1) {
     SSL_set_accept_state(ssl_);
@@ -68,6 +70,10 @@ absl::StatusOr<bool> TlsSession::ContinueHandshake() {
   }
   const error_code error = GetCallError(result);
   if (!error) return false;
+  if (ERR_GET_REASON(error.value()) == SSL_R_HTTP_REQUEST) {
+    return absl::InvalidArgumentError(
+        "received an http:// request, expected https://");
+  }
   const auto verification = SSL_get_verify_result(ssl_);
   if (verification != X509_V_OK) {
     return absl::UnauthenticatedError(

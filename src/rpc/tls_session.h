@@ -20,10 +20,10 @@ namespace sivf {
 // Not thread-safe.
 class TlsSession {
  public:
-  // `protocol` is the ALPN name that a client offers and a server accepts, or
-  // empty. A client requires a certificate for `server_host`, a host name or an
-  // IP address. Requires an enabled `context`.
-  TlsSession(const TlsContext& context, std::string_view protocol,
+  // `protocols` has the ALPN names that a client offers and a server accepts,
+  // separated by commas, preferred first. A client requires a certificate for
+  // `server_host`, a host name or an IP address. Requires an enabled `context`.
+  TlsSession(const TlsContext& context, std::string_view protocols,
              const std::string& server_host);
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;

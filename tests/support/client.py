@@ -3,8 +3,10 @@
 import base64
 import http.client
 import json
+import ssl
 from collections.abc import Iterable
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -58,16 +60,24 @@ class Client:
 
     endpoint: str
     timeout_s: float = DEFAULT_TIMEOUT_S
+    ssl_context: ssl.SSLContext | None = None  # Required for https.
+    api_key: str | None = None
 
     def connect(self) -> http.client.HTTPConnection:
-        address = self.endpoint.removeprefix("http://")
+        address = self.endpoint.partition("://")[2]
+        if self.ssl_context is not None:
+            return http.client.HTTPSConnection(
+                address, timeout=self.timeout_s, context=self.ssl_context
+            )
         return http.client.HTTPConnection(address, timeout=self.timeout_s)
 
     def send(self, method: str, path: str, body: Json | bytes | None = None) -> Response:
         """Sends one request. Raises one of CONNECTION_ERRORS if there is no response."""
+        content = json.dumps(body) if isinstance(body, dict) else body
+        headers = {} if self.api_key is None else {"Authorization": f"Bearer {self.api_key}"}
         connection = self.connect()
         try:
-            connection.request(method, path, json.dumps(body) if isinstance(body, dict) else body)
+            connection.request(method, path, content, headers)
             response = connection.getresponse()
             return Response(response.status, response.headers, response.read())
         finally:
@@ -104,6 +114,15 @@ class Client:
             return job if job["state"] in ("succeeded", "failed") else None
 
         return wait_until(get_finished_job, f"job {job_id} finishes")
+
+
+def create_secure_client(endpoint: str, credentials_directory: Path) -> Client:
+    """Returns a client with the authority and the read-write key of `sivf credentials`."""
+    return Client(
+        endpoint,
+        ssl_context=ssl.create_default_context(cafile=credentials_directory / "ca.pem"),
+        api_key=(credentials_directory / "read-write.key").read_text().strip(),
+    )
 
 
 @dataclass(frozen=True)

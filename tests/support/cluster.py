@@ -11,7 +11,7 @@ import subprocess
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from support.client import Client, Collection, Json
+from support.client import Client, Collection, Json, create_secure_client
 from support.ports import reserve_ports
 from support.waiting import wait_until
 
@@ -68,10 +68,13 @@ class Cluster:
         node_count: int = 3,
         serve_arguments: Sequence[object] = (),
         threads_per_node: int = 2,
+        is_secure: bool = False,
     ) -> None:
         self.directory = directory
+        self.credentials_directory = directory / "credentials"  # Exists if `is_secure`.
         self.node_ids = [f"n{index}" for index in range(node_count)]
         self._up_arguments = ["--nodes", node_count, "--threads-per-node", threads_per_node]
+        self._up_arguments += ["--secure"] if is_secure else []
         self._up_arguments += ["--", *serve_arguments] if serve_arguments else []
         self._stopped_pids: set[int] = set()
         self._crashes: set[str] = set()
@@ -108,7 +111,10 @@ class Cluster:
         return [self.get_processes()[node_id]["endpoint"] for node_id in self.node_ids]
 
     def get_client(self, node_id: str = "n0") -> Client:
-        return Client(self.get_processes()[node_id]["endpoint"])
+        endpoint = self.get_processes()[node_id]["endpoint"]
+        if endpoint.startswith("https://"):
+            return create_secure_client(endpoint, self.credentials_directory)
+        return Client(endpoint)
 
     def get_collection(self, name: str, node_id: str = "n0") -> Collection:
         return Collection(self.get_client(node_id), name)

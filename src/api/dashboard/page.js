@@ -2,6 +2,7 @@
 // text nodes, never as markup.
 
 const REQUEST_TIMEOUT_MS = 65_000; // Above the longest timeout of a search.
+const HTTP_UNAUTHORIZED = 401;
 
 export const getElement = (id) => document.getElementById(id);
 
@@ -13,13 +14,20 @@ export function createElement(tag, content, properties = {}) {
   return element;
 }
 
-// Returns the response body as text, or throws the API's error message.
+// Returns the response body as text, or throws the API's error message. The API
+// key's field appears once the node asks for a key, which is stored nowhere else.
 export async function fetchText(path, { body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+  const apiKey = getElement("api-key").value.trim();
   const response = await fetch(path, {
     method: body === undefined ? "GET" : "POST",
+    headers: apiKey === "" ? {} : { Authorization: `Bearer ${apiKey}` },
     body,
     signal: AbortSignal.timeout(timeoutMs),
   });
+  if (response.status === HTTP_UNAUTHORIZED) {
+    getElement("api-key-label").hidden = false;
+    getElement("metrics-link").hidden = true; // A link cannot send the key.
+  }
   if (!response.ok) throw new Error((await response.json()).error.message);
   return response.text();
 }

@@ -5,11 +5,12 @@ The blocking client and the asyncio client run the same operations.
 """
 
 import itertools
+import os
 import random
 import ssl
 import time
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,7 +18,7 @@ from urllib.parse import urlsplit
 
 import orjson
 
-from sivf.errors import ConnectionFailedError, InvalidArgumentError, SivfError, decode_error
+from sivf.errors import ConnectionFailedError, InvalidArgumentError, SivfError, UnauthenticatedError, decode_error
 
 # Longer than the failover of a log leader and the restart of a node.
 DEFAULT_RETRY_TIMEOUT_S = 30.0
@@ -43,7 +44,7 @@ class Attempt:
     method: str
     endpoint: str
     path: str
-    headers: dict[str, str]
+    headers: dict[str, str] = field(repr=False)  # They contain the API key.
     body: bytes | None
     response_timeout_s: float  # From the end of the request, and between reads.
 
@@ -79,12 +80,8 @@ class Dispatcher:
         if not self.endpoints:
             raise InvalidArgumentError("endpoints is empty, expected at least one URL")
         uses_tls = any(endpoint.startswith("https:") for endpoint in self.endpoints)
-        self.ssl_context = ssl.create_default_context(cafile=ca_file) if uses_tls else None
-        self._headers = {}
-        if api_key is not None:
-            if not (api_key.isascii() and api_key.isprintable()):
-                raise InvalidArgumentError("api_key has a character that is not printable ASCII")
-            self._headers["Authorization"] = f"Bearer {api_key}"
+        self.ssl_context = _create_ssl_context(ca_file) if uses_tls else None
+        self._headers = _create_authorization_headers(api_key)
         self._retry_timeout_s = retry_timeout_s
         self._request_counter = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._exclusion_end_times = dict.fromkeys(self.endpoints, 0.0)
@@ -101,6 +98,7 @@ class Dispatcher:
         headers = {**self._headers, "Content-Type": content_type}
         timeout_s = server_timeout_s + NETWORK_TIMEOUT_S
         errors: dict[str, SivfError] = {}  # The latest of each endpoint.
+        untrusted_endpoints = set()
         outcome_unknown = False
         delay_s, backoff_s, deadline = 0.0, MIN_BACKOFF_S, None
         while True:
@@ -110,7 +108,12 @@ class Dispatcher:
             result = _decode_outcome(endpoint, outcome)
             if not isinstance(result, SivfError):
                 return result
-            outcome_unknown |= isinstance(outcome, Exception) or outcome.status >= 500
+            if _is_certificate_error(outcome):
+                untrusted_endpoints.add(endpoint)
+                if len(untrusted_endpoints) == len(self.endpoints):
+                    result = UnauthenticatedError(str(result))
+            else:
+                outcome_unknown |= isinstance(outcome, Exception) or outcome.status >= 500
             if not result.retryable:
                 break
             now = time.monotonic()
@@ -138,6 +141,27 @@ class Dispatcher:
         if included := [url for url in candidates if end_times[url] <= now]:
             return included[next(self._request_counter) % len(included)]
         return min(candidates, key=end_times.__getitem__)
+
+
+def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
+    path = ca_file or os.environ.get("SIVF_CA_FILE") or None
+    try:
+        return ssl.create_default_context(cafile=path)
+    except OSError as error:
+        raise InvalidArgumentError(f"cannot load the CA file {path}: {error}") from None
+
+
+def _create_authorization_headers(api_key: str | None) -> dict[str, str]:
+    key = (os.environ.get("SIVF_API_KEY", "") if api_key is None else api_key).strip()
+    if not (key.isascii() and key.isprintable()):
+        raise InvalidArgumentError("api_key has a character that is not printable ASCII")
+    return {"Authorization": f"Bearer {key}"} if key else {}
+
+
+def _is_certificate_error(outcome: Outcome) -> bool:
+    """aiohttp raises a subclass of ssl's error, and urllib3 wraps it."""
+    causes = (outcome, *outcome.args) if isinstance(outcome, Exception) else ()
+    return any(isinstance(cause, ssl.SSLCertVerificationError) for cause in causes)
 
 
 def _normalize_endpoint(endpoint: str) -> str:

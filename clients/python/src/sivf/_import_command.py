@@ -44,7 +44,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--segment-rows", type=int, help="maximum rows per segment")
     add("--max-part-rows", type=int, help="maximum rows per request")
     add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
-    add("--ca-file", default=os.environ.get("SIVF_CA_FILE"), help="default: $SIVF_CA_FILE")
+    add("--ca-file", help="default: $SIVF_CA_FILE")
+    add("--api-key-file", type=argparse.FileType(), help="default: the key in $SIVF_API_KEY")
     arguments = parser.parse_args()
     arguments.endpoint = ",".join(arguments.endpoint or [endpoint or ""])
     if arguments.attributes is not None:
@@ -101,7 +102,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         state_file=arguments.state_file or Path(f"sivf-import-{arguments.collection}.json"),
         report_progress=display.show_progress,
     )
-    api_key = os.environ.get("SIVF_API_KEY") or None
+    api_key = arguments.api_key_file and arguments.api_key_file.read()
     client = Client(arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file)
     with client, contextlib.closing(display):
         import_dataset(client, arguments.collection, dataset, options)

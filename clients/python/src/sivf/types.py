@@ -17,8 +17,8 @@ Ids = Iterable[SupportsIndex]
 
 
 class ClientOptions(TypedDict, total=False):
-    api_key: str | None
-    ca_file: str | Path | None  # Replaces the system's certificate authorities.
+    api_key: str | None  # Default: $SIVF_API_KEY.
+    ca_file: str | Path | None  # Default: $SIVF_CA_FILE, or else the system's authorities.
     retry_timeout_s: float  # Counts from a request's first failure; 0 disables retries.
 
 

@@ -1,0 +1,38 @@
+#include "cli/ready_command.h"
+
+#include <CLI/CLI.hpp>
+#include <memory>
+
+#include "cli/command.h"
+#include "client/cluster_client.h"
+#include "rpc/asio_event_loop.h"
+
+namespace sivf {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+
+absl::Status RunReady(const ClientOptions& options) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(const auto clients,
+                        CreateHttpClients(loop, options.endpoints));
+  for (const auto& client : clients) {
+    auto response = loop.RunTask(
+        client->Send({"GET", "/readyz"}, loop.GetTime() + kRequestTimeout));
+    SIVF_RETURN_IF_ERROR(ExtractBody(std::move(response)).status());
+  }
+  absl::PrintF("%s\n", options.prints_json ? R"({"ready":true})" : "ready");
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void AddReadyCommand(CLI::App& app) {
+  const auto options = std::make_shared<ClientOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "ready", "Fail unless the node at each endpoint is ready");
+  AddClientOptions(command, *options);
+  SetCommandAction(command, [options] { return RunReady(*options); });
+}
+
+}  // namespace sivf

@@ -1,0 +1,100 @@
+#include "node/node_security.h"
+
+#include <array>
+#include <cstdlib>
+
+#include "rpc/endpoint.h"
+#include "rpc/tcp_socket.h"
+
+namespace sivf {
+namespace {
+
+struct ApiKeySource {
+  const char* file_name;
+  const char* variable_name;
+  Permission permission;
+};
+
+constexpr auto kApiKeySources = std::to_array<ApiKeySource>({
+    {kReadWriteKeyFileName, "SIVF_READ_WRITE_KEYS", Permission::kWrite},
+    {kReadOnlyKeyFileName, "SIVF_READ_ONLY_KEYS", Permission::kRead},
+});
+
+absl::StatusOr<ApiKeys> LoadApiKeys(const SecurityOptions& options) {
+  ApiKeys keys;
+  for (const auto& [file_name, variable_name, permission] : kApiKeySources) {
+    if (const char* text = std::getenv(variable_name)) {
+      SIVF_RETURN_IF_ERROR(
+          AddContext(keys.AddKeys(text, permission), variable_name));
+    }
+    if (!options.HasCredentials()) continue;
+    const Path path = options.credentials_directory / file_name;
+    const auto text = ReadWholeFile(GetPosixFileSystem(), path);
+    if (absl::IsNotFound(text.status())) continue;
+    SIVF_RETURN_IF_ERROR(text.status());
+    SIVF_RETURN_IF_ERROR(
+        AddContext(keys.AddKeys(*text, permission), path.string()));
+  }
+  if (keys.IsEmpty() && options.HasCredentials() && !options.is_insecure) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "there is no API key, expected %s in %s, or $%s, or --insecure",
+        kApiKeySources[0].file_name, options.credentials_directory.string(),
+        kApiKeySources[0].variable_name));
+  }
+  return keys;
+}
+
+absl::Status CheckListenAddresses(const ServerOptions& options) {
+  for (const auto& [option_name, text] :
+       {std::pair("--http-address", options.http_address),
+        std::pair("--rpc-address", options.rpc_address)}) {
+    SIVF_ASSIGN_OR_RETURN(const NetworkAddress address,
+                          ParseNetworkAddress(text));
+    SIVF_RETURN_IF_ERROR(
+        options.security.CheckListenHost(option_name, address.host));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CheckEtcdIsProtected(const std::vector<std::string>& urls,
+                                  const TlsContext& tls) {
+  for (const std::string& url : urls) {
+    SIVF_ASSIGN_OR_RETURN(const ParsedEndpoint endpoint,
+                          ParseEndpoint(url, {tls}));
+    if (!endpoint.tls.IsEnabled() && !IsLoopbackHost(endpoint.address.host)) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "--etcd-endpoints has %s, expected https:// or --insecure", url));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<NodeSecurity> LoadNodeSecurity(
+    const ServerOptions& options, const std::string& advertised_host) {
+  SIVF_RETURN_IF_ERROR(CheckListenAddresses(options));
+  NodeSecurity security;
+  const TlsFiles node_files = options.security.GetTlsFiles();
+  if (options.security.HasCredentials()) {
+    SIVF_ASSIGN_OR_RETURN(security.cluster_tls,
+                          LoadMutualTls(node_files, advertised_host));
+    if (!options.security.is_insecure) {
+      SIVF_RETURN_IF_ERROR(CheckEtcdIsProtected(options.etcd_endpoints,
+                                                security.cluster_tls.client));
+    }
+  }
+  const TlsFiles& api_files = options.api_tls_files.certificate.empty()
+                                  ? node_files
+                                  : options.api_tls_files;
+  if (!api_files.certificate.empty()) {
+    // Clients present a key instead of a certificate.
+    SIVF_ASSIGN_OR_RETURN(security.api.tls,
+                          TlsContext::CreateForServer(
+                              {api_files.certificate, api_files.private_key}));
+  }
+  SIVF_ASSIGN_OR_RETURN(security.api.keys, LoadApiKeys(options.security));
+  return security;
+}
+
+}  // namespace sivf
