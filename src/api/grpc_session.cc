@@ -92,9 +92,7 @@ void GrpcSession::CompleteRequest(GrpcRequestHandle handle,
   Call* const call = FindCall(handle.stream_id);
   if (call == nullptr) return;
   if (!response.ok()) return FinishCall(handle.stream_id, response.status());
-  if (!std::exchange(call->has_response_started, true)) {
-    http2_.StartResponse(handle.stream_id, MakeResponseHeaders());
-  }
+  StartResponse(handle.stream_id, *call);
   http2_.SendData(handle.stream_id, *std::move(response));
   --call->pending_request_count;
   FinishCallIfDrained(handle.stream_id, *call);
@@ -156,6 +154,8 @@ void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
   absl::StatusOr<Call> call = CreateCall(headers);
   if (!call.ok()) return FinishCall(stream_id, call.status());
   next_deadline_ = std::min(next_deadline_, call->deadline);
+  // Some clients send no message until they have the response's headers.
+  if (call->method->is_streaming) StartResponse(stream_id, *call);
   calls_.emplace(stream_id, *std::move(call));
 }
 
@@ -216,6 +216,11 @@ GrpcSession::Call* GrpcSession::FindCall(Http2StreamId stream_id) {
 void GrpcSession::MarkReadable(Http2StreamId stream_id, Call& call) {
   if (std::exchange(call.is_readable, true)) return;
   readable_stream_ids_.push_back(stream_id);
+}
+
+void GrpcSession::StartResponse(Http2StreamId stream_id, Call& call) {
+  if (std::exchange(call.has_response_started, true)) return;
+  http2_.StartResponse(stream_id, MakeResponseHeaders());
 }
 
 bool GrpcSession::IsSaturated() const {

@@ -116,6 +116,7 @@ class GrpcSession final : private Http2Listener {
   absl::StatusOr<Call> CreateCall(const RequestHeaders& headers) const;
   Call* FindCall(Http2StreamId stream_id);
   void MarkReadable(Http2StreamId stream_id, Call& call);
+  void StartResponse(Http2StreamId stream_id, Call& call);  // Idempotent.
   bool IsSaturated() const;
 
   // Returns the next message that `call` may execute, if there is one.

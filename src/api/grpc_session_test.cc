@@ -126,6 +126,13 @@ TEST_F(GrpcSessionTest, RefusedCallsReturnTheirReceiveWindow) {
   EXPECT_THAT(ExchangeBytes().at(0).message, SizeIs(9 << 20));
 }
 
+TEST_F(GrpcSessionTest, StreamRespondsWithHeadersBeforeItsFirstMessage) {
+  const Http2StreamId stream_id = client_.StartCall("Stream");
+  ExchangeBytes();
+  EXPECT_EQ(client_.GetCall(stream_id).headers[":status"], "200");
+  EXPECT_FALSE(client_.GetCall(stream_id).is_closed);
+}
+
 TEST_F(GrpcSessionTest, StreamEndsAfterItsLastResponseInAnyOrder) {
   const auto stream_id = client_.SendCall("Stream", RepeatBytes(message_, 3));
   const std::vector<GrpcRequest> requests = ExchangeBytes();
