@@ -3,6 +3,8 @@
 import json
 import math
 import queue
+import re
+from pathlib import Path
 
 import grpc
 import numpy as np
@@ -11,7 +13,14 @@ from google.protobuf.json_format import MessageToDict
 
 from support.client import MAX_TIMEOUT_MS, get_hits
 from support.cluster import run_sivf
-from support.grpc_client import expect_error, messages, open_channel, open_stub
+from support.grpc_client import (
+    expect_error,
+    get_address,
+    messages,
+    open_channel,
+    open_stub,
+    services,
+)
 from support.oracle import generate_vectors
 from support.waiting import wait_until
 from support.workload import DIMENSION, populate_collection
@@ -85,6 +94,14 @@ def upsert_catalog(stub, collection, ids):
         request.rows.add(id=i, vector=vector, attributes=attributes)
     stub.Upsert(request)
     return vectors
+
+
+def test_documented_example_prints_its_comments(collection, capsys):
+    page = (Path(__file__).parents[1] / "docs/grpc.md").read_text()
+    example = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]
+    example = example.replace("127.0.0.1:7400", get_address(collection.client))
+    exec(example.replace("products", collection.name), {})
+    assert capsys.readouterr().out.splitlines() == re.findall("  # (.*)", example)
 
 
 def test_collection_lifecycle_agrees_with_http(stub, collection):
@@ -370,14 +387,68 @@ def test_deadline_and_overload_fail_only_their_calls(start_cluster):
         assert [len(result.ids) for result in batch_call.result().results] == 100 * [1000]
 
 
-@pytest.mark.parametrize("protocol", ["grpc", "http"])
-def test_bench_gets_right_answers_also_beside_a_dead_endpoint(start_cluster, protocol):
-    cluster = start_cluster(node_count=4)
+def test_secure_cluster_requires_tls_and_a_sufficient_key(start_cluster):
+    cluster = start_cluster(is_secure=True)
+    collection = cluster.get_collection("items")
+    collection.create(DIMENSION)
+    authority = grpc.ssl_channel_credentials(
+        (cluster.credentials_directory / "ca.pem").read_bytes()
+    )
+    read_key = (cluster.credentials_directory / "read-only.key").read_text().strip()
+    methods = set(messages.DESCRIPTOR.services_by_name["VectorSearch"].methods_by_name)
+
+    def connect(key):
+        credentials = authority
+        if key is not None:
+            token = grpc.access_token_call_credentials(key)
+            credentials = grpc.composite_channel_credentials(authority, token)
+        return grpc.secure_channel(get_address(collection.client), credentials)
+
+    def find_refusals(key):
+        """Returns the access error of each method that has one."""
+        with connect(key) as channel:
+            paths = {name: f"/sivf.v1.VectorSearch/{name}" for name in methods}
+            codes = {
+                name: channel.unary_unary(paths[name]).future(b"").code().name for name in methods
+            }
+        return {
+            name: code for name, code in codes.items() if code not in ("OK", "INVALID_ARGUMENT")
+        }
+
+    def get_stream_codes(key):
+        requests = [
+            {"search": make_search(collection)},
+            {"upsert": {"collection": "items", "rows": [{"id": 1, "vector": QUERY}]}},
+            {"delete": {"collection": "items", "ids": [2]}},
+        ]
+        with connect(key) as channel:
+            responses = exchange_on_stream(services.VectorSearchStub(channel), requests)
+        return [response.error.code for response in responses]
+
+    for key in (None, read_key + "0"):
+        assert find_refusals(key) == dict.fromkeys(methods, "UNAUTHENTICATED")
+    write_methods = ["CreateCollection", "DeleteCollection", "CreateSession", "Upsert", "Delete"]
+    assert find_refusals(read_key) == dict.fromkeys(write_methods, "PERMISSION_DENIED")
+    assert get_stream_codes(read_key) == [0, *2 * [grpc.StatusCode.PERMISSION_DENIED.value[0]]]
+    assert collection.get_rows([1]) == {}
+    assert find_refusals(collection.client.api_key) == {}
+    assert get_stream_codes(collection.client.api_key) == [0, 0, 0]
+    assert collection.get_rows([1]) == {1: QUERY}
+    with open_stub(collection.client) as plaintext_stub, expect_error("UNAVAILABLE"):
+        plaintext_stub.ListCollections(messages.Empty())
+
+
+@pytest.mark.parametrize(("protocol", "is_secure"), [("grpc", True), ("http", False)])
+def test_bench_gets_right_answers_also_beside_a_dead_endpoint(start_cluster, protocol, is_secure):
+    cluster = start_cluster(node_count=4, is_secure=is_secure)
     arguments = ["bench", "--rows", 2000, "--dimension", 16, "--mix", "uniform", "--json"]
     arguments += ["--rate", 50, "--write-rate", 20, "--duration", 2, "--exact-queries", 8]
     arguments += ["--protocol", protocol, "--threads", 1]
     for endpoint in cluster.get_endpoints():
         arguments += ["--endpoint", endpoint]
+    if is_secure:
+        arguments += ["--ca-file", cluster.credentials_directory / "ca.pem"]
+        arguments += ["--api-key-file", cluster.credentials_directory / "read-write.key"]
 
     def run_trial(*extra_arguments):
         report = json.loads(run_sivf(*arguments, *extra_arguments).stdout)["mixes"]["uniform"]
