@@ -192,7 +192,7 @@ def test_api_key_is_sent_only_to_a_trusted_certificate(connect, shared_cluster, 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(ca_file := tmp_path / "certificate.pem", tmp_path / "key.pem")
     with HttpProxy(shared_cluster.get_client(), context) as proxy:
-        with pytest.raises(sivf.ConnectionFailedError, match="certificate verify failed"):
+        with pytest.raises(sivf.UnauthenticatedError, match="certificate verify failed"):
             connect(proxy.endpoint, api_key="secret", retry_timeout_s=0).list_collections()
         assert proxy.last_authorization is None
         connect(proxy.endpoint, api_key="secret", ca_file=ca_file).list_collections()

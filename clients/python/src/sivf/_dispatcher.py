@@ -18,7 +18,13 @@ from urllib.parse import urlsplit
 
 import orjson
 
-from sivf.errors import ConnectionFailedError, InvalidArgumentError, SivfError, UnauthenticatedError, decode_error
+from sivf.errors import (
+    ConnectionFailedError,
+    InvalidArgumentError,
+    SivfError,
+    UnauthenticatedError,
+    decode_error,
+)
 
 # Longer than the failover of a log leader and the restart of a node.
 DEFAULT_RETRY_TIMEOUT_S = 30.0
