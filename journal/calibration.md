@@ -28,9 +28,9 @@ The first interface returned only IDs, so that only the query's own ID could be 
 | The own ID | 8 | 0.924 |
 | Every row at the own distance | 12 | 0.963 |
 
-## Margin
+## The first margin
 
-The rule is mean − 2 standard errors ≥ 0.955. On 1M `catalog` rows with 1,000 lists, 2,000 unseen queries give:
+The rule was mean − 2 standard errors ≥ 0.955. On 1M `catalog` rows with 1,000 lists, 2,000 unseen queries give:
 
 | `nprobe` | 32 | 36 | 40 | **42** | 44 | 48 | 56 | 95 |
 |---|---|---|---|---|---|---|---|---|
@@ -62,6 +62,62 @@ the sample grows to one row in 2,500, up to 4,096 queries, and above 2M rows the
 0.952. On 3M × 64 rows with 8,192 lists (1,200 queries) it chose `nprobe` 68; unseen queries under writes then had a
 recall of 0.954 (567 queries) and 0.957 (200 queries). The full 4,096 queries are not measured; the estimate is 0.954.
 A smaller margin would fail checks that use only 1,000 queries, whose own standard error is about 0.002.
+
+## Why 300M rows got 0.9503
+
+The rule above should give 0.954, but the cluster measured 0.9503, and one run on 10M rows 0.9493. Both bias and sampling
+error were at work.
+
+**The bias came from the shuffle.** An import calibrates on row-range segments, whose lists are too short for
+[sub-lists](sub-lists.md). The shuffle then joins each list, its sub-lists begin to prune, and nothing calibrated again. With
+2M rows in 100 segments and 512 lists, on a local cluster, 10,000 unseen queries gave:
+
+| `nprobe` | Row ranges | List ranges |
+|---|---|---|
+| 24 | 0.9550 | 0.9500 |
+| 26 | 0.9612 | 0.9556 |
+
+Rewriting a quarter of the rows now triggers a calibration, whatever the codec; here it moved the default from 24 to 26.
+The calibration before the first shuffle uses only 512 queries, since it is about to be replaced.
+
+**The suspected biases were small.** We computed the true neighbors and their lists' ranks offline, so without the scan's
+losses, for 20,000 queries of each kind (6,000 at 300M). Recall at the smallest count that gives unseen queries 0.95:
+
+| Rows, lists | `nprobe` | Unseen | Stored | The 1,000 truth queries | Zipf mix | Deviation of one query |
+|---|---|---|---|---|---|---|
+| 25,000, 158 | 27 | 0.9536 | 0.9543 | 0.9549 | 0.9628 | 0.045 |
+| 200,000, 447 | 33 | 0.9510 | 0.9520 | 0.9546 | 0.9603 | 0.054 |
+| 1M, 1,000 | 35 | 0.9517 | 0.9523 | 0.9552 | 0.9633 | 0.060 |
+| 10M, 2,048 | 29 | 0.9509 | 0.9515 | 0.9535 | 0.9586 | 0.069 |
+| 300M, 65,536 | 55 | 0.9506 | 0.9523 | 0.9532 | 0.9474 | 0.082 |
+
+Stored rows are easier by under 0.001, about one standard error of the difference, even when all of them trained the
+model. So the 0.003 reserved for training rows was a wrong guess. A truth of 1,024 of 65,536 lists misses 0.0002. The
+Zipf mix gives as much weight to a few anchors as 89 equal ones would, so its recall differs from the mean by about a
+ninth of one query's deviation, in either direction. No calibration on stored rows can see that.
+
+**The rest is the error of the check.** We repeated each rule 400 times on resampled stored rows, for 10M rows:
+
+| Rule | Queries | Mean `nprobe` | Recall | Calibrations below 0.95 | A check fails with 200; 1,000; 5,000 queries |
+|---|---|---|---|---|---|
+| Mean − 2 errors ≥ 0.955 | 512 | 34.3 | 0.9614 | 0 | 1.6%; 0.1%; 0.1% |
+| Mean − 2 errors ≥ 0.952 | 4,096 | 30.7 | 0.9547 | 0 | 17%; 2.7%; 0.1% |
+| **Mean − 3 errors ≥ 0.951** | 512 | 33.1 | 0.9594 | 1 | 3.8%; 0.5%; 0.3% |
+| | **4,096** | 30.6 | 0.9546 | 0 | 17%; 3.5%; 0.3% |
+| | 16,384 | 30.0 | 0.9532 | 0 | 24%; 7.7%; 0.6% |
+
+The 0.9493 came from 200 queries, which miss 0.95 in one run of six although the recall is 0.9546. Making that one in 60
+would cost 12% more lists, so such a check needs more queries instead. The new rule states each term once: the target,
+0.001 of bias, and three standard errors. 16,384 queries would save 2% of the lists, and 4% at 300M rows, but the Zipf mix
+would then fall below 0.95 there.
+
+**Small collections** had a margin of four standard errors above 0.955, below 50,000 rows, because about one check in a
+hundred had failed. In the simulation on 25,000 rows, no calibration of any rule was below 0.95: those were errors of the
+check too. But users do check with a few hundred queries, and 1.5 more lists of 158 rows cost next to nothing, while
+failures of a 200-query check fall from 2.5% to under 0.05%. The rule stays, as an addition of 0.006 below 250,000 rows.
+
+A count is now judged after every 256 queries, as soon as the remaining ones are unlikely to change the outcome. Only the
+last steps of the bisection use the whole sample, which pays for a resolution of 1/32.
 
 ## Drift
 

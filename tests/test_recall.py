@@ -13,6 +13,11 @@ DIMENSION = 32
 METRICS = ["l2", "cosine", "dot"]
 
 
+def wait_for_retraining(collection, old_fingerprints):
+    wait_until(lambda: get_fingerprints(collection) != old_fingerprints, "the model is replaced")
+    collection.post("compact")  # Waits for the calibration, because jobs run in order.
+
+
 @pytest.mark.parametrize("metric", METRICS)
 @pytest.mark.parametrize("distribution", ["offset", "duplicates", "varying_norms"])
 def test_default_nprobe_reaches_target_recall(collection, distribution, metric):
@@ -45,6 +50,28 @@ def test_default_nprobe_reaches_target_recall_after_drifted_inserts(collection, 
     assert datasets.measure_recall(collection, metric, rows, np.concatenate(queries))[0] >= 0.95
 
 
+@pytest.mark.parametrize("auto_compaction", [False, True])
+def test_default_nprobe_reaches_target_recall_after_few_drifted_inserts(collection, auto_compaction):
+    """Calibration restores the mean recall, and retraining also that of the new rows."""
+    dimension, drifted_share = 128, 0.04
+    old_rows = datasets.generate_clustered(ROW_COUNT, dimension, 1)
+    new_rows = datasets.generate_drifted(int(drifted_share * ROW_COUNT), dimension, 1)
+    collection.create(dimension, metric="dot", auto_compaction=auto_compaction)
+    import_vectors(collection, old_rows)
+    old_fingerprints = get_fingerprints(collection)
+
+    datasets.insert_and_compact(collection, len(old_rows), new_rows)
+
+    queries = datasets.generate_drifted(QUERY_COUNT, dimension, 2)
+    if auto_compaction:
+        wait_for_retraining(collection, old_fingerprints)
+    else:
+        old_count = int(QUERY_COUNT / (1 + drifted_share))
+        queries[:old_count] = datasets.generate_clustered(old_count, dimension, 2)
+    rows = np.concatenate([old_rows, new_rows])
+    assert datasets.measure_recall(collection, "dot", rows, queries)[0] >= 0.95
+
+
 def test_model_is_retrained_when_replaced_rows_have_drifted(collection):
     rows = datasets.generate_clustered(2 * ROW_COUNT, DIMENSION, 1)
     import_vectors(collection, rows, "--metric", "dot")
@@ -53,8 +80,7 @@ def test_model_is_retrained_when_replaced_rows_have_drifted(collection):
     rows[:ROW_COUNT] = datasets.generate_drifted(ROW_COUNT, DIMENSION, 1)
     import_vectors(collection, rows[:ROW_COUNT], "--first-id", 0)
 
-    wait_until(lambda: get_fingerprints(collection) != old_fingerprints, "the model is replaced")
-    collection.post("compact")  # Waits for the calibration, because jobs run in order.
+    wait_for_retraining(collection, old_fingerprints)
     generators = (datasets.generate_clustered, datasets.generate_drifted)
     queries = np.concatenate([generate(QUERY_COUNT // 2, DIMENSION, 2) for generate in generators])
     recall, scanned_share = datasets.measure_recall(collection, "dot", rows, queries)

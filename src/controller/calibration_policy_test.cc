@@ -8,8 +8,6 @@
 namespace sivf {
 namespace {
 
-using ::testing::ElementsAre;
-
 TEST(CalibrationPolicyTest, RecalibratesWhenRowsOrModelsChange) {
   proto::Manifest manifest = MakeTestManifest();
   EXPECT_FALSE(NeedsCalibration(manifest, 0.1));
@@ -41,33 +39,91 @@ TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   EXPECT_EQ(MakeProvisionalCalibration(manifest, 1024).probe_count(), 200);
 }
 
+TEST(CalibrationPolicyTest, RecalibratesWhenAQuarterOfTheRowsIsRewritten) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (int i = 0; i < 8; ++i) AddTestSegment(manifest, 1000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, 5);
+  for (const bool expected : {false, true}) {
+    manifest.mutable_segments()->DeleteSubrange(0, 1);
+    AddTestSegment(manifest, 1000);
+    EXPECT_EQ(NeedsCalibration(manifest, 0.1), expected);
+  }
+}
+
+TEST(CalibrationPolicyTest, UsesFewQueriesOnlyBeforeTheFirstShuffle) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(2048);
+  AddTestSegment(manifest, 10'000'000).set_list_end(2048);
+  manifest.mutable_settings()->set_layout(proto::LAYOUT_LIST_RANGE);
+  EXPECT_EQ(ChooseCalibrationQueryCount(manifest, 4), 512);
+  manifest.mutable_settings()->set_auto_compaction(false);
+  EXPECT_EQ(ChooseCalibrationQueryCount(manifest, 4), 4000);
+}
+
+TEST(CalibrationPolicyTest, ChecksDriftOncePerQuarterPercentOfAddedRows) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 100'000);
+  manifest.set_added_row_count(100'000);
+  EXPECT_FALSE(NeedsDriftCheck(manifest, 0));
+  *manifest.mutable_calibration() = MakeCalibration(manifest, 5);
+  EXPECT_FALSE(NeedsDriftCheck(manifest, 0));
+  manifest.set_added_row_count(100'300);
+  EXPECT_TRUE(NeedsDriftCheck(manifest, 0));
+  EXPECT_FALSE(NeedsDriftCheck(manifest, 100'100));
+}
+
+TEST(CalibrationPolicyTest, AccumulatesSignificantRecallDeficitsPerModel) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 100'000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, 5, 100);
+  proto::SegmentInfo& segment = AddTestSegment(manifest, 1000);
+  manifest.set_added_row_count(1000);
+  std::vector<double> recalls(90, 1.0);
+  recalls.resize(100, 0.0);  // Mean 0.9, standard error 0.03.
+  EXPECT_EQ(ComputeRecallDeficit(manifest, recalls), 0);
+  recalls.resize(120, 0.0);
+  EXPECT_NEAR(ComputeRecallDeficit(manifest, recalls), 200, 1e-6);
+  EXPECT_EQ(MakeCalibration(manifest, 5, 200).recall_deficit(), 300);
+  segment.set_fingerprint("b");
+  EXPECT_EQ(MakeCalibration(manifest, 5).recall_deficit(), 0);
+}
+
 TEST(CalibrationPolicyTest, ComputesRecallAtTheCommonDepth) {
-  using IdLists = std::vector<std::vector<RowId>>;
-  std::vector<RowId> ids(100);
+  using Ids = std::vector<RowId>;
+  Ids ids(100);
   std::iota(ids.begin(), ids.end(), 0);
-  const std::vector<RowId> shifted_ids(ids.begin() + 5, ids.end());
-  EXPECT_THAT(ComputeRecalls(IdLists{shifted_ids, {1, 3}, {}},
-                             IdLists{ids, {1, 2, 3}, {1}}),
-              ElementsAre(0.9, 0.5));
+  EXPECT_EQ(ComputeRecall(std::span(ids).subspan(5), ids), 0.9);
+  EXPECT_EQ(ComputeRecall(Ids{1, 3}, Ids{1, 2, 3}), 0.5);
+  EXPECT_EQ(ComputeRecall({}, ids), std::nullopt);
 }
 
 TEST(CalibrationPolicyTest, RequiresALargerMarginForNoisierRecalls) {
-  EXPECT_TRUE(IsRecallSufficient(std::vector<double>(500, 0.96), 100'000));
-  EXPECT_FALSE(IsRecallSufficient(std::vector<double>(500, 0.95), 100'000));
+  constexpr uint64_t kRowCount = 1'000'000;
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.952), 0, kRowCount), true);
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.9505), 0, kRowCount), false);
   std::vector<double> recalls(480, 1.0);
-  recalls.resize(500, 0.0);  // The mean is again 0.96.
-  EXPECT_FALSE(IsRecallSufficient(recalls, 100'000));
-  const std::vector<double> marginal(4000, 0.953);
-  EXPECT_FALSE(IsRecallSufficient(marginal, 100'000));
-  EXPECT_TRUE(IsRecallSufficient(marginal, 10'000'000));
-  EXPECT_FALSE(IsRecallSufficient({}, 100'000));
+  recalls.resize(500, 0.0);  // Mean 0.96.
+  EXPECT_EQ(JudgeRecalls(recalls, 0, kRowCount), false);
+  EXPECT_EQ(JudgeRecalls({}, 0, kRowCount), false);
 }
 
 TEST(CalibrationPolicyTest, RequiresALargerMarginForSmallCollections) {
   std::vector<double> recalls(250, 1.0);
   recalls.resize(500, 0.92);  // Mean 0.96, standard error 0.0018.
-  EXPECT_TRUE(IsRecallSufficient(recalls, 50'000));
-  EXPECT_FALSE(IsRecallSufficient(recalls, 49'999));
+  EXPECT_EQ(JudgeRecalls(recalls, 0, 250'000), true);
+  EXPECT_EQ(JudgeRecalls(recalls, 0, 249'999), false);
+}
+
+TEST(CalibrationPolicyTest, JudgesEarlyOnlyFarFromTheTarget) {
+  const auto judge_mean = [](double mean) {
+    std::vector<double> recalls(128, mean - 0.03);
+    recalls.resize(256, mean + 0.03);
+    return JudgeRecalls(recalls, 4000, 10'000'000);
+  };
+  EXPECT_EQ(judge_mean(0.94), false);
+  EXPECT_EQ(judge_mean(0.95), std::nullopt);
+  EXPECT_EQ(judge_mean(0.955), std::nullopt);
+  EXPECT_EQ(judge_mean(0.96), true);
 }
 
 TEST(ProbeCountSearchTest, FindsASufficientCountNearTheSmallestInFewSteps) {
@@ -79,8 +135,8 @@ TEST(ProbeCountSearchTest, FindsASufficientCountNearTheSmallestInFewSteps) {
         search.RecordOutcome(search.GetCandidate() >= smallest);
       }
       EXPECT_GE(search.GetResult(), smallest);
-      EXPECT_LE(search.GetResult(), smallest + smallest / 16);
-      EXPECT_LE(step_count, 13);
+      EXPECT_LE(search.GetResult(), smallest + smallest / 32);
+      EXPECT_LE(step_count, 14);
     }
   }
 }

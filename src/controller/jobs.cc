@@ -3,8 +3,6 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "controller/calibrate.h"
-#include "controller/calibration_policy.h"
 #include "controller/flush.h"
 #include "controller/import.h"
 #include "controller/merge.h"
@@ -27,8 +25,7 @@ constexpr Duration kUploadTimeout = 60min;
 // Shorter jobs write no progress to the log.
 constexpr Duration kProgressInterval = 500ms;
 
-// The share of new rows after which the collection is calibrated again. Rows of
-// another distribution can lower the mean recall by up to their share.
+// The share of new rows after which the collection is calibrated again.
 constexpr double kJobAddedShare = 0.05;
 constexpr double kBackgroundAddedShare = 0.1;
 
@@ -80,16 +77,13 @@ Task<absl::Status> EditCollection(const Scope& scope, const proto::Job& job) {
   return CompactCollection(scope, job.is_full());
 }
 
-Task<absl::Status> RunJob(Term& term, const proto::Job& job) {
+Task<absl::Status> RunJob(Term& term, const proto::Job& job,
+                          Calibrator& calibrator) {
   const Scope scope{term, job.job_id(), job.job_id()};
   if (!job.is_published()) {
     SIVF_CO_RETURN_IF_ERROR(co_await EditCollection(scope, job));
   }
-  if (!NeedsCalibration(*term.GetManifest(), kJobAddedShare)) {
-    co_return absl::OkStatus();
-  }
-  scope.ReportProgress("calibrating nprobe");
-  co_return co_await CalibrateCollection(term);
+  co_return co_await calibrator.UpdateCalibration(scope, kJobAddedShare);
 }
 
 }  // namespace
@@ -98,12 +92,10 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const proto::Job* job = FindNextJob(*manifest);
   if (job == nullptr) {
-    if (!NeedsCalibration(*manifest, kBackgroundAddedShare)) {
-      co_return absl::OkStatus();
-    }
-    co_return co_await CalibrateCollection(term);
+    co_return co_await calibrator_.UpdateCalibration({term},
+                                                     kBackgroundAddedShare);
   }
-  absl::Status status = co_await RunJob(term, *job);
+  absl::Status status = co_await RunJob(term, *job, calibrator_);
   term.GetJobProgress().clear();
   if (!status.ok() && !IsPermanent(status)) {
     if (!term.IsActive() ||

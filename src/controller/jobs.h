@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "controller/calibrate.h"
 #include "controller/term.h"
 
 namespace sivf {
@@ -19,6 +20,7 @@ class JobExecutor {
   // Returns whether the job has been failing for too long to try it again.
   bool RecordFailure(LogIndex job_id, MonotonicTime now);
 
+  Calibrator calibrator_;
   LogIndex failing_job_id_ = 0;
   MonotonicTime first_failure_time_;
   int failure_count_ = 0;

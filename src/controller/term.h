@@ -81,8 +81,8 @@ struct Scope {
   void ReportProgress(std::string progress) const;
 
   Term& term;
-  LogIndex owner_id = 0;
-  LogIndex job_id = 0;  // 0 for background work.
+  LogIndex owner_id = 0;  // 0 for work that writes no file.
+  LogIndex job_id = 0;    // 0 for background work.
 };
 
 }  // namespace sivf

@@ -27,6 +27,10 @@ constexpr uint32_t kMinListGrowthFactor = 2;
 constexpr double kDriftProbeFactor = 1.5;
 // Keeps small counts from reaching that factor by noise.
 constexpr uint32_t kMinDriftProbeGain = 4;
+// A few drifted rows barely raise the probe count, although queries like them
+// find little. The model is replaced once they lack this much recall per row of
+// the collection, so the milder the drift, the more rows pay for the rewrite.
+constexpr double kMaxRecallDeficitPerRow = 0.005;
 
 uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
@@ -48,13 +52,16 @@ bool HasDriftedFromModel(const proto::Manifest& manifest,
                          const proto::ModelInfo& model) {
   const proto::Calibration& calibration = manifest.calibration();
   const uint32_t first_count = calibration.first_probe_count();
+  const bool has_risen =
+      calibration.probe_count() >= kDriftProbeFactor * first_count &&
+      calibration.probe_count() >= first_count + kMinDriftProbeGain;
   // A user may rely on supplied centroids, of this model or of another.
   return model.trained_row_count() > 0 && manifest.models_size() == 1 &&
          manifest.settings().list_count() == 0 && first_count > 0 &&
          CountUnmarkedRows(manifest) >=
              GetTrainingThreshold(manifest.settings()) &&
-         calibration.probe_count() >= kDriftProbeFactor * first_count &&
-         calibration.probe_count() >= first_count + kMinDriftProbeGain;
+         (has_risen || calibration.recall_deficit() >
+                           kMaxRecallDeficitPerRow * calibration.row_count());
 }
 
 }  // namespace

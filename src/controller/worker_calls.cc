@@ -43,6 +43,7 @@ proto::TaskScope MakeTaskScope(const Scope& scope) {
   proto::TaskScope task_scope;
   task_scope.set_collection_id(collection.GetId());
   task_scope.set_owner_id(scope.owner_id);
+  task_scope.set_is_read_only(scope.owner_id == 0);
   task_scope.set_min_index(collection.GetLatestSnapshot().index);
   return task_scope;
 }

@@ -231,7 +231,11 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     const size_t controller = collection.FindController().value();
     const size_t source = (controller + 2) % nodes.GetNodeCount();
     const size_t destination = collection.GetClientIndex();
-    // These may include files of the compaction that await garbage collection.
+    // A move copies nothing to a node that still has the file from building it.
+    nodes.RunFor(20s);
+    ASSERT_EQ(AuditFiles(nodes, destination, collection.GetManifest())
+                  .unassigned_count,
+              0);
     const auto old_files = ReadWorkerFiles(nodes, destination);
     const LogIndex commit_index = collection.GetManifest().commit_index();
     nodes.GetNetwork().GetConditions().delay = {40ms, 60ms};
