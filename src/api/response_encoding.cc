@@ -384,7 +384,7 @@ std::string EncodeBackup(const BackupDescription& backup) {
       {"snapshot_version", std::to_string(backup.snapshot_version)},
       {"settings", std::move(settings)},
       {"row_count", backup.row_count},
-      {"part_count", backup.part_count},
+      {"part_node_ids", ConvertArray(backup.part_node_ids, ConvertStrings)},
       {"centroid_part_count", backup.centroid_part_count},
       {"trained_row_count", backup.trained_row_count}});
 }

@@ -28,6 +28,10 @@ inline size_t CountResultValues(const CollectionDescription& collection) {
   return collection.segments.size() * kValuesPerSegment;
 }
 
+inline size_t CountResultValues(const BackupDescription& backup) {
+  return backup.part_node_ids.size();
+}
+
 inline size_t CountResultValues(const std::vector<SearchResult>& results) {
   size_t count = 0;
   for (const SearchResult& result : results) {

@@ -81,7 +81,7 @@ void AddBackupCommand(CLI::App& app) {
                       "waits for the next one (default: %d)",
                       kDefaultBackupTimeout / 1s));
   AddIntegerOption(command, "--file-rows", settings.file_rows, 1, kMaxUint32,
-                   "Maximum rows per file (default and limit: about 16 MiB)");
+                   "Maximum rows per file (default and limit: about 6 MiB)");
   SetCommandAction(command, [arguments] {
     return RunTransfer(*arguments, BackUpCollection, "Backed up");
   });

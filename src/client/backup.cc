@@ -20,23 +20,32 @@ namespace {
 
 namespace json = boost::json;
 
-// Each holds a part of up to 16 MiB, and has a thread to hash and sync it.
-constexpr size_t kMaxConcurrentParts = 8;
+// A stream requests one part at a time, and has a thread to hash and sync it.
+// Within these limits there is one per endpoint.
+constexpr size_t kMinStreamCount = 8;
+constexpr size_t kMaxStreamCount = 64;
 
 // A paused node delays each request that it receives by this long.
 constexpr Duration kMaxAttemptTimeout = 30s;
 constexpr Duration kReleaseTimeout = 5s;
 
+bool ContainsValue(const json::value& array, const json::value& value) {
+  return array.is_array() && std::ranges::count(array.get_array(), value) > 0;
+}
+
 // Downloads the parts of one backup job, up to the first error or a signal.
 class BackupDownloader {
  public:
-  BackupDownloader(const BackupSettings& settings, BackupWriter& writer)
-      : settings_(settings),
+  BackupDownloader(const ClusterEndpoints& endpoints,
+                   const BackupSettings& settings, BackupWriter& writer)
+      : endpoints_(endpoints),
+        settings_(settings),
         writer_(writer),
-        write_pool_("backup", kMaxConcurrentParts) {}
+        write_pool_("backup", std::clamp(endpoints.urls.size(), kMinStreamCount,
+                                         kMaxStreamCount)) {}
 
-  absl::Status Run(const ClusterEndpoints& endpoints) {
-    SIVF_ASSIGN_OR_RETURN(client_, ClusterClient::Create(loop_, endpoints));
+  absl::Status Run() {
+    SIVF_ASSIGN_OR_RETURN(client_, ClusterClient::Create(loop_, endpoints_));
     boost::asio::signal_set signals(loop_.GetIoContext(), SIGINT, SIGTERM);
     signals.async_wait([this](boost::system::error_code, int) {
       Finish(absl::CancelledError("the backup was interrupted"));
@@ -71,34 +80,42 @@ class BackupDownloader {
                                       json::serialize(options)},
                                      loop_.GetTime() + settings_.timeout,
                                      {.attempt_timeout = GetAttemptTimeout()}));
-    SIVF_CO_RETURN_IF_ERROR(co_await DownloadParts(
-        kBackupCentroids, GetCountField(job_, "centroid_part_count")));
-    co_return co_await DownloadParts(kBackupRows,
-                                     GetCountField(job_, "part_count"));
+    const size_t stream_count = write_pool_.GetConcurrency();
+    SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
+        loop_, GetCountField(job_, "centroid_part_count"), stream_count,
+        [this](size_t index) {
+          return DownloadPart(kBackupCentroids, index,
+                              /*endpoint_index=*/index);
+        }));
+    is_part_requested_.resize(GetArrayField(job_, "part_node_ids").size());
+    co_return co_await RunConcurrently(
+        loop_, stream_count, stream_count,
+        [this](size_t index) { return RunStream(index); });
   }
 
-  // Each stream prefers one endpoint, so a slow node receives fewer requests.
-  Task<absl::Status> DownloadParts(const BackupSequence& sequence,
-                                   size_t part_count) {
-    size_t next_index = 0;
-    const auto run_stream = [&](size_t endpoint_index) {
-      return DownloadRemainingParts(sequence, part_count, next_index,
-                                    endpoint_index);
-    };
-    co_return co_await RunConcurrently(loop_, kMaxConcurrentParts,
-                                       kMaxConcurrentParts, run_stream);
-  }
-
-  Task<absl::Status> DownloadRemainingParts(const BackupSequence& sequence,
-                                            size_t part_count,
-                                            size_t& next_index,
-                                            size_t endpoint_index) {
-    absl::Status status;
-    while (status.ok() && next_index < part_count) {
-      status = co_await DownloadPart(sequence, next_index++, endpoint_index);
+  // Requests parts from one endpoint, so that a slow node receives fewer
+  // requests. Begins with those that the node holds.
+  Task<absl::Status> RunStream(size_t endpoint_index) {
+    const absl::StatusOr<json::value> cluster = co_await client_->Call(
+        {"GET", "/v1/cluster"}, loop_.GetTime() + settings_.timeout,
+        {endpoint_index, GetAttemptTimeout()});
+    const json::value node_id = GetField(cluster.value_or(nullptr), "node_id");
+    const json::array& parts = GetArrayField(job_, "part_node_ids");
+    for (const bool requires_holder : {true, false}) {
+      for (size_t index = 0; index < parts.size(); ++index) {
+        if (is_part_requested_[index] ||
+            (requires_holder && !ContainsValue(parts[index], node_id))) {
+          continue;
+        }
+        is_part_requested_[index] = true;
+        const absl::Status status =
+            co_await DownloadPart(kBackupRows, index, endpoint_index);
+        if (status.ok()) continue;
+        Finish(status);
+        co_return status;
+      }
     }
-    if (!status.ok()) Finish(status);
-    co_return status;
+    co_return absl::OkStatus();
   }
 
   Task<absl::Status> DownloadPart(const BackupSequence& sequence, size_t index,
@@ -120,9 +137,11 @@ class BackupDownloader {
     co_return absl::OkStatus();
   }
 
+  const ClusterEndpoints& endpoints_;
   const BackupSettings& settings_;
   BackupWriter& writer_;
   json::value job_;
+  std::vector<bool> is_part_requested_;
   uint64_t saved_row_count_ = 0;
   std::optional<absl::Status> result_;
   AsioEventLoop loop_;
@@ -152,8 +171,9 @@ absl::StatusOr<BackupSummary> BackUpCollection(
       const std::unique_ptr<BackupWriter> writer,
       BackupWriter::Create(GetPosixFileSystem(), settings.directory));
   const absl::Time start_time = absl::Now();
-  auto downloader = std::make_unique<BackupDownloader>(settings, *writer);
-  const absl::Status status = downloader->Run(endpoints);
+  auto downloader =
+      std::make_unique<BackupDownloader>(endpoints, settings, *writer);
+  const absl::Status status = downloader->Run();
   const json::value job = downloader->GetJob();
   downloader.reset();
   if (!job.is_null()) ReleaseSnapshot(endpoints, GetStringField(job, "job_id"));

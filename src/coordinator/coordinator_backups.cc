@@ -13,9 +13,10 @@
 namespace sivf {
 namespace {
 
-// Amortizes a request and a file's sync, and keeps several parts in progress
-// small against a node's memory.
-constexpr size_t kMaxBackupPartBytes = size_t{16} << 20;
+// Amortizes a request and a file's sync. jemalloc returns a buffer of 8 MiB or
+// more to the kernel at once, so each copy of a larger part would fault its
+// pages in again.
+constexpr size_t kMaxBackupPartBytes = size_t{6} << 20;
 
 uint32_t GetMaxPartRows(const proto::CollectionSettings& settings) {
   return kMaxBackupPartBytes /
@@ -54,6 +55,24 @@ struct PartDivision {
   uint64_t position_count;
   uint64_t part_rows;
 };
+
+std::vector<std::vector<NodeId>> FindPartHolders(const Snapshot& snapshot) {
+  const PartDivision division(snapshot, /*has_centroids=*/false);
+  std::vector<std::vector<NodeId>> holders;
+  uint64_t end = 0;
+  const auto add_parts = [&](uint64_t position_count,
+                             const std::vector<NodeId>& node_ids) {
+    end += position_count;
+    while (division.GetPartBegin(holders.size()) < end)
+      holders.push_back(node_ids);
+  };
+  add_parts(snapshot.tail.GetRowCount(), {});
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    add_parts(segment.row_count(),
+              {segment.node_ids().begin(), segment.node_ids().end()});
+  }
+  return holders;
+}
 
 RowBatch CopyCentroids(const RoutingModel& model, size_t begin, size_t end) {
   const auto values = model.GetCentroids().GetRows(begin, end - begin).values;
@@ -94,8 +113,7 @@ Service::Result<BackupDescription> Coordinator::DescribeBackup(
       .snapshot_version = snapshot.index,
       .settings = collection.settings,
       .row_count = collection.row_count,
-      .part_count =
-          PartDivision(snapshot, /*has_centroids=*/false).GetPartCount(),
+      .part_node_ids = FindPartHolders(snapshot),
       .centroid_part_count =
           PartDivision(snapshot, /*has_centroids=*/true).GetPartCount(),
       .trained_row_count = GetCurrentModel(snapshot).trained_row_count()};

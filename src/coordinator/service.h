@@ -167,7 +167,8 @@ struct BackupDescription {
   LogIndex snapshot_version = 0;
   proto::CollectionSettings settings;
   uint64_t row_count = 0;  // Of all parts.
-  uint64_t part_count = 0;
+  // Per part, the holders of its first row; none if that is in the tail.
+  std::vector<std::vector<NodeId>> part_node_ids;
   // Of the current model; both are 0 if there is none.
   uint64_t centroid_part_count = 0;
   uint64_t trained_row_count = 0;

@@ -36,7 +36,7 @@ class BackupJobTest : public testing::Test {
 
   absl::StatusOr<RowsById> ReadAllParts(const BackupDescription& backup) {
     RowsById rows;
-    for (uint32_t index = 0; index < backup.part_count; ++index) {
+    for (uint32_t index = 0; index < backup.part_node_ids.size(); ++index) {
       SIVF_ASSIGN_OR_RETURN(const RowBatch part,
                             collection_.Call(&Service::ReadBackupPart,
                                              backup.job_id, index, false));

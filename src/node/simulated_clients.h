@@ -376,7 +376,7 @@ class SimulatedClients {
   Task<bool> ReadBackupParts(const BackupDescription& backup, Read& read) {
     constexpr int kMaxFailureCount = 20;
     int failure_count = 0;
-    for (uint32_t index = 0; index < backup.part_count;) {
+    for (uint32_t index = 0; index < backup.part_node_ids.size();) {
       co_await SleepUpTo(2s);
       const auto rows = co_await CallNode<RowBatch>(
           ChooseNode(), [=](Service& service, MonotonicTime) {

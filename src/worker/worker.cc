@@ -30,7 +30,7 @@ constexpr uint64_t kMinBulkRequestBytes = uint64_t{256} << 10;
 // are short, so they do not wait behind builds.
 constexpr size_t kMaxConcurrentShortTasks = 4;
 
-// Each holds up to two copies of a backup's part: 512 MiB in all.
+// Each holds up to two copies of a backup's part: 192 MiB in all.
 constexpr size_t kMaxConcurrentSnapshotReads = 16;
 
 constexpr Duration kDirectoryRemovalRetryDelay = 5s;
