@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from support.client import CONNECTION_ERRORS, Client, Collection
+from support.client import CONNECTION_ERRORS, Client, Collection, create_secure_client
 from support.cluster import BINARY, is_running, run_sivf
 from support.ports import reserve_ports
 from support.waiting import wait_until
@@ -49,6 +49,13 @@ class Deployment:
         for path in paths:
             path.unlink()
 
+    def replace_first_host(self) -> None:
+        self.kill_hosts(0)
+        for name in ("etcd0", "n0"):
+            shutil.rmtree(self.directory / name)
+        assert self.start_hosts(0) == [0]
+        self.wait_for_log_line("etcd0", "starts under a new identity")
+
     def call_etcd(self, index: int, verb: str, **fields: bytes) -> dict:
         client = Client(f"http://127.0.0.1:{self.ports[index] + ETCD_PORT_OFFSET}", timeout_s=2)
         body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
@@ -71,27 +78,48 @@ class Deployment:
 
 
 @pytest.fixture
-def deployment(tmp_path: Path) -> Iterator[Deployment]:
+def stopped_deployment(tmp_path: Path) -> Iterator[Deployment]:
     with contextlib.ExitStack() as stack:
         deployment = Deployment(tmp_path, reserve_ports(PORTS_PER_HOST * len(HOST_INDEXES), stack))
         for index in HOST_INDEXES:
             stack.callback(shutil.rmtree, tmp_path / f"etcd{index}", ignore_errors=True)
         stack.callback(deployment.kill_hosts, *HOST_INDEXES)
-        assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
-        deployment.call_etcd(0, "put", key=b"old")
-        deployment.assert_key_on_all_members(b"old")
         yield deployment
+
+
+@pytest.fixture
+def deployment(stopped_deployment: Deployment) -> Deployment:
+    assert stopped_deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    stopped_deployment.call_etcd(0, "put", key=b"old")
+    stopped_deployment.assert_key_on_all_members(b"old")
+    return stopped_deployment
+
+
+def test_requires_credentials_or_consent_beyond_loopback():
+    result = subprocess.run([DEPLOY, "a", "b", "c"], capture_output=True, text=True)
+    assert "requires --credentials-dir or --insecure" in result.stderr
+    printed = subprocess.check_output([DEPLOY, "--insecure", "a", "b", "c"], text=True)
+    assert printed.count("--insecure") == 6
+
+
+def test_secure_deployment_replaces_a_machine(stopped_deployment):
+    deployment, credentials = stopped_deployment, stopped_deployment.directory / "credentials"
+    run_sivf("credentials", "--output-dir", credentials, "127.0.0.1")
+    deployment.command += ["--credentials-dir", credentials]
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    client = create_secure_client(f"https://{deployment.hosts[0]}", credentials)
+    collection = Collection(client, "items")
+    collection.create(2)
+    collection.upsert([7], [[1.0, 2.0]])
+    deployment.replace_first_host()
+    assert collection.get_rows([7]) == {7: [1.0, 2.0]}
 
 
 def test_keeps_rows_when_a_machine_is_replaced_and_all_restart(deployment):
     collection = Collection(Client(f"http://{deployment.hosts[0]}"), "items")
     collection.create(2)
     collection.upsert([7], [[1.0, 2.0]])
-    deployment.kill_hosts(0)
-    for name in ("etcd0", "n0"):
-        shutil.rmtree(deployment.directory / name)
-    assert deployment.start_hosts(0) == [0]
-    deployment.wait_for_log_line("etcd0", "starts under a new identity")
+    deployment.replace_first_host()
     deployment.assert_key_on_all_members(b"old")
 
     deployment.kill_hosts(*HOST_INDEXES)

@@ -159,8 +159,8 @@ def test_each_request_of_a_connection_needs_the_key(cluster):
         for headers, status in (({"authorization": f"bearer {client.api_key}"}, 200), ({}, 401)):
             connection.request("GET", "/v1/collections", headers=headers)
             response = connection.getresponse()
-            assert response.status == status, response.read()
-            response.read()
+            content = response.read()
+            assert response.status == status, content
 
 
 def test_large_body_without_a_key_is_refused_before_it_is_sent(cluster):

@@ -77,6 +77,20 @@ TEST_F(ByteStreamTest, TransfersBuffersThatSpanRecordsAndWrites) {
   EXPECT_EQ(read_error_, asio::error::eof);
 }
 
+TEST_F(ByteStreamTest, OneWriteCarriesSeveralBuffersAndRecords) {
+  ASSERT_OK(Connect(files_, files_));
+  const std::string bytes = GenerateRandomHex(50'000);
+  size_t written_bytes = 0;
+  client_->async_write_some(
+      std::array{asio::buffer(bytes), asio::buffer(bytes)},
+      [&](error_code, size_t byte_count) {
+        written_bytes = byte_count;
+        client_->ShutDownWriting();
+      });
+  EXPECT_TRUE(ReadOnServer(3 * bytes.size()) == bytes + bytes);
+  EXPECT_EQ(written_bytes, 2 * bytes.size());
+}
+
 TEST_F(ByteStreamTest, ReportsDecryptedBytesAsUnreadInput) {
   ASSERT_OK(Connect(files_, files_));
   asio::async_write(*client_, asio::buffer("abc", 3),

@@ -8,6 +8,7 @@
 #include "base/test_support.h"
 #include "rpc/frame.h"
 #include "rpc/tcp_socket.h"
+#include "rpc/test_authority.h"
 
 namespace sivf {
 namespace {
@@ -205,6 +206,29 @@ TEST_F(TcpTransportTest, ClosesConnectionAboveTheIncompleteRequestLimit) {
   SendBytesUntilClosed(std::string(ViewAsBytes(EncodeFrameHeader(frame))) +
                        std::string(1001, 'a'));
   EXPECT_OK(Await(StartCall(kEcho, "")));
+}
+
+TEST_F(TcpTransportTest, MutualTlsAdmitsOnlyNodesOfTheSameAuthority) {
+  const TestAuthority authority;
+  RestartTransports(
+      {.tls = *LoadMutualTls(authority.IssueFiles(), "127.0.0.1")});
+  const std::string request = GenerateRandomHex(size_t{1} << 20);
+  EXPECT_TRUE(Await(StartCall(kBulkEcho, request)) == Response(request));
+
+  const TestAuthority other_authority;
+  TlsFiles foreign = other_authority.IssueFiles();
+  foreign.ca = authority.GetCaFile();
+  client_ = StartTransport(
+      "client", {.tls = {.client = *TlsContext::CreateForClient(foreign)}});
+  SetServerPort(server_->GetPort());
+  EXPECT_THAT(Await(StartCall(kHold, "")),
+              IsError(StatusCode::kUnavailable, "unknown ca"));
+  client_ = StartTransport("client", {.heartbeat_interval = 50ms,
+                                      .interactive_silence_timeout = 200ms});
+  SetServerPort(server_->GetPort());
+  EXPECT_THAT(Await(StartCall(kHold, "")),
+              IsError(StatusCode::kUnavailable, "received nothing"));
+  EXPECT_TRUE(held_calls_.empty());
 }
 
 TEST_F(TcpTransportTest, ListenReportsInvalidAndOccupiedAddresses) {

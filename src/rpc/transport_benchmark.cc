@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "rpc/tcp_transport.h"
+#include "rpc/test_authority.h"
 
 namespace sivf {
 namespace {
@@ -15,17 +16,22 @@ constexpr MethodInfo kMethod{.id = 1};
 constexpr size_t kRequestBytes = 512;
 
 // Calls a transport on another thread over loopback. The arguments are the
-// number of outstanding calls and the response size. The CPU time is the sum of
-// both sides.
+// number of outstanding calls, the response size, and whether to use TLS. The
+// CPU time is the sum of both sides.
 void CallRemoteNode(benchmark::State& state) {
+  TcpTransportOptions options;
+  if (state.range(2) != 0) {
+    options.tls = *LoadMutualTls(TestAuthority().IssueFiles(), "127.0.0.1");
+  }
   AsioEventLoop server_loop;
   const auto server =
-      *TcpTransport::Listen(server_loop, "server", "127.0.0.1:0");
+      *TcpTransport::Listen(server_loop, "server", "127.0.0.1:0", options);
   server->RegisterHandler(kMethod, [&](Transport::IncomingCall call) {
     call.respond(std::string(state.range(1), 'r'));
   });
   AsioEventLoop loop;
-  const auto client = *TcpTransport::Listen(loop, "client", "127.0.0.1:0");
+  const auto client =
+      *TcpTransport::Listen(loop, "client", "127.0.0.1:0", options);
   client->SetAddress("server",
                      "127.0.0.1:" + std::to_string(server->GetPort()));
   const std::jthread server_thread([&] { server_loop.Run(); });
@@ -49,8 +55,8 @@ void CallRemoteNode(benchmark::State& state) {
   server_loop.Stop();
 }
 BENCHMARK(CallRemoteNode)
-    ->ArgsProduct({{1, 32, 128}, {1024}})
-    ->Args({4, 4 << 20})
+    ->ArgsProduct({{1, 32, 128}, {1024}, {0, 1}})
+    ->ArgsProduct({{4}, {4 << 20}, {0, 1}})
     ->MeasureProcessCPUTime()
     ->UseRealTime();
 
