@@ -6,6 +6,7 @@
 
 #include "controller/calibration_policy.h"
 #include "controller/install_step.h"
+#include "controller/shard_policy.h"
 #include "controller/worker_calls.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
@@ -36,6 +37,13 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
   proto::BuildModelRequest request;
   request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
   request.set_list_count(list_count);
+  if (const size_t shard_count =
+          ChooseShardCount(scope.term.GetManifest()->settings(), list_count,
+                           input.row_count, workers.size());
+      shard_count > 0) {
+    request.set_worker_count(std::min(shard_count, workers.size()));
+    request.set_shards_per_worker(shard_count / request.worker_count());
+  }
   request.set_seed(scope.term.GetLoop().GenerateRandomBits());
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::BuildModelResponse response,

@@ -93,16 +93,22 @@ size_t ChooseShardCount(const proto::Manifest& manifest, uint64_t row_count,
                         size_t worker_count) {
   const proto::ModelInfo* model =
       FindModel(manifest, manifest.current_fingerprint());
-  if (model == nullptr || worker_count == 0 ||
-      manifest.settings().layout() != proto::LAYOUT_LIST_RANGE) {
+  if (model == nullptr) return 0;
+  return ChooseShardCount(manifest.settings(), model->list_count(), row_count,
+                          worker_count);
+}
+
+size_t ChooseShardCount(const proto::CollectionSettings& settings,
+                        size_t list_count, uint64_t row_count,
+                        size_t worker_count) {
+  if (worker_count == 0 || settings.layout() != proto::LAYOUT_LIST_RANGE) {
     return 0;
   }
-  const uint64_t min_row_count =
-      std::min(kMinShardRowCount,
-               kMinShardSegmentCount * manifest.settings().segment_rows());
+  const uint64_t min_row_count = std::min(
+      kMinShardRowCount, kMinShardSegmentCount * settings.segment_rows());
   const size_t count =
       std::min(kShardsPerWorker * worker_count, row_count / min_row_count);
-  const size_t max_count = model->list_count() / kMinListsPerShard;
+  const size_t max_count = list_count / kMinListsPerShard;
   // Too few shards would leave workers without rows.
   if (max_count < std::min(count, worker_count)) return 0;
   if (count < worker_count) return count;

@@ -38,6 +38,11 @@ class ListSizes {
 size_t ChooseShardCount(const proto::Manifest& manifest, uint64_t row_count,
                         size_t worker_count);
 
+// The same, for a model of `list_count` lists.
+size_t ChooseShardCount(const proto::CollectionSettings& settings,
+                        size_t list_count, uint64_t row_count,
+                        size_t worker_count);
+
 // Returns boundaries for about `shard_count` shards, or none if fewer than two
 // result. Keeps those of `current` except around shards that are far from the
 // mean size. Its result as `current` yields the same result.

@@ -45,7 +45,7 @@ class Trainer {
         centroids_(list_count * sample.dimension),
         candidates_((list_count + kGroupLists - 1) / kGroupLists) {}
 
-  std::vector<float> TrainCentroids() {
+  void TrainCentroids() {
     InitializeLists(all_rows_, 0, list_count_);
     for (size_t remaining = kRefinementIterations;; --remaining) {
       const ClusterPartition lists(all_rows_, list_ids_, list_count_);
@@ -63,8 +63,21 @@ class Trainer {
       }
       ReassignRows(lists);
     }
-    return GatherRows(GetCentroids(),
-                      OrderByLocality(metric_, GetCentroids(), executor_));
+  }
+
+  // `query_metric` is the one by which queries select lists.
+  std::vector<float> OrderCentroids(Metric query_metric,
+                                    ListDivision division) const {
+    const std::vector<uint32_t> order =
+        OrderByLocality(metric_, GetCentroids(), executor_);
+    const std::vector<float> values = GatherRows(GetCentroids(), order);
+    const MatrixView centroids = {values, sample_.dimension};
+    std::vector<double> sizes(list_count_, 1);
+    for (const ListId list : list_ids_) ++sizes[list];
+    std::vector<double> weights;
+    for (const ListId list : order) weights.push_back(sizes[list]);
+    return GatherRows(centroids, PartitionLists(query_metric, centroids,
+                                                weights, division, executor_));
   }
 
  private:
@@ -208,15 +221,15 @@ class Trainer {
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(
     Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
-    Executor& executor) {
+    Executor& executor, ListDivision division) {
   SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, sample, "sample row"));
   if (list_count == 0) {
     return absl::InvalidArgumentError("list_count is 0, expected at least 1");
   }
-  const std::vector<float> centroids =
-      Trainer(GetAssignmentMetric(metric), sample,
-              std::min(list_count, sample.GetRowCount()), seed, executor)
-          .TrainCentroids();
+  Trainer trainer(GetAssignmentMetric(metric), sample,
+                  std::min(list_count, sample.GetRowCount()), seed, executor);
+  trainer.TrainCentroids();
+  const std::vector<float> centroids = trainer.OrderCentroids(metric, division);
   return RoutingModel::Create(metric, {centroids, sample.dimension});
 }
 

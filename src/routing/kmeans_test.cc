@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include <set>
+
 #include "base/test_support.h"
 #include "base/thread_pool.h"
 #include "kernels/search_problem.h"
@@ -124,6 +126,55 @@ TEST(KmeansTest, NumbersListsOnALineMonotonically) {
   const std::span<const float> centroids = model->GetCentroids().values;
   EXPECT_TRUE(std::ranges::is_sorted(centroids) ||
               std::ranges::is_sorted(centroids, std::greater()));
+}
+
+// Returns how many of `range_count` ranges of equal rows a query touches.
+double MeasureFanOut(const RoutingModel& model, MatrixView rows,
+                     size_t range_count) {
+  constexpr size_t kQueryCount = 1000;
+  constexpr size_t kProbeCount = 20;
+  std::vector<size_t> ranges;
+  for (size_t offset = 0; const size_t size : CountListSizes(model, rows)) {
+    ranges.push_back((offset + size / 2) * range_count / rows.GetRowCount());
+    offset += size;
+  }
+  const std::vector<ListId> lists =
+      model.SelectLists(rows.GetRows(0, kQueryCount), kProbeCount);
+  std::set<std::pair<size_t, size_t>> pairs;
+  for (size_t i = 0; i < lists.size(); ++i)
+    pairs.emplace(i / kProbeCount, ranges[lists[i]]);
+  return static_cast<double>(pairs.size()) / kQueryCount;
+}
+
+TEST(KmeansTest, DivisionLowersTheWorkersAndShardsThatAQueryTouches) {
+  constexpr size_t kHighDimension = 12;
+  const std::vector<float> values =
+      GenerateTestRows(Distribution::kNormal, 20'000, kHighDimension, 1);
+  const MatrixView sample = {values, kHighDimension};
+  ThreadPool pool("kmeans", 2);
+  const auto plain = Train(Metric::kL2, sample, 1000);
+  const auto divided =
+      TrainRoutingModel(Metric::kL2, sample, 1000, /*seed=*/1, pool, {5, 4})
+          .value();
+  EXPECT_EQ(SumErrors(*divided, sample), SumErrors(*plain, sample));
+  for (const size_t range_count : {5, 20}) {
+    EXPECT_LT(MeasureFanOut(*divided, sample, range_count),
+              0.95 * MeasureFanOut(*plain, sample, range_count));
+  }
+}
+
+RC_GTEST_PROP(KmeansTest, PartitionIsAPermutationForAnyDivision, ()) {
+  const SearchProblem problem = GenerateSearchProblem(/*max_row_count=*/100);
+  const size_t list_count = problem.rows.ids.size();
+  std::vector<double> weights(list_count, 1);
+  weights.back() = *rc::gen::inRange(1, 1000);
+  ThreadPool pool("partition", 2);
+  const ListDivision division = {*rc::gen::inRange<size_t>(0, 20),
+                                 *rc::gen::inRange<size_t>(0, 5)};
+  RC_ASSERT(std::ranges::is_permutation(
+      PartitionLists(problem.metric, problem.rows.GetVectors(), weights,
+                     division, pool),
+      ListAllRows(list_count)));
 }
 
 TEST(KmeansTest, RejectsInvalidArguments) {

@@ -121,9 +121,10 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
             const std::shared_ptr<const RoutingModel> model,
             request.list_count() == 0
                 ? RoutingModel::Create(metric, rows.GetVectors())
-                : TrainRoutingModel(metric, rows.GetVectors(),
-                                    request.list_count(), request.seed(),
-                                    context.node.background_executor));
+                : TrainRoutingModel(
+                      metric, rows.GetVectors(), request.list_count(),
+                      request.seed(), context.node.background_executor,
+                      {request.worker_count(), request.shards_per_worker()}));
         info.set_fingerprint(model->GetFingerprint());
         info.set_list_count(model->GetListCount());
         return model->Serialize();
