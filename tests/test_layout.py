@@ -49,6 +49,27 @@ def test_shuffle_follows_the_layout_setting_and_changes_no_result(collection):
     assert_rows_equal(collection, oracle)
 
 
+def test_hot_shard_gains_copies_and_no_result_changes(start_cluster):
+    cluster = start_cluster(node_count=6)
+    collection = cluster.get_collection("items")
+    populate_collection(collection, 24)
+    collection.post("compact", full=True)
+    queries = np.ones((256, DIMENSION))
+    expected_hits = collection.search(queries[0], k=100, nprobe=2)["hits"]
+
+    def find_copied_segments() -> list:
+        for result in collection.search_batch(queries, k=100, nprobe=2):
+            assert result["hits"] == expected_hits
+        return [s for s in collection.describe()["segments"] if len(s["node_ids"]) > 2]
+
+    copied_segments = wait_until(find_copied_segments, "a segment has an extra copy")
+    assert len(copied_segments) < len(collection.describe()["segments"]) / 3
+
+    collection.upsert([1 << 20], queries[:1] * 1.001)
+    collection.post("compact")
+    assert len(collection.describe()["segments"][-1]["node_ids"]) > 2
+
+
 def test_unknown_layout_is_refused(collection):
     response = collection.client.send("PUT", collection.path, {"dimension": 2, "layout": "hash"})
     assert_error(response, 400, "INVALID_ARGUMENT", "layout", "list_range")

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "controller/background_work.h"
+#include "controller/extra_copies.h"
 #include "controller/jobs.h"
 #include "controller/term.h"
 #include "controller/transaction.h"
@@ -60,6 +61,7 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("transaction abort", AbortOrphanedTransactions);
   add_activity("log repair", RepairLog);
   add_activity("segment repair", SegmentMover());
+  add_activity("extra copies", ExtraCopyBalancer());
   add_activity("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
   add_activity("merge", SegmentMerger());

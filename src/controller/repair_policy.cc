@@ -35,7 +35,8 @@ NodeIds ChooseRepairedHolders(const PlacementGroup& group,
   const NodeIds live = FilterNodes(current, workers.live_node_ids, true);
   if (live.empty()) return current;
   const NodeIds staying = FilterNodes(live, workers.draining_node_ids, false);
-  if (staying.size() >= replication_factor) {
+  if (staying.size() >= replication_factor &&
+      !group.GetAnchor().has_extra_copies()) {
     return placement.ChooseHolders({}, replication_factor, row_count, staying);
   }
   NodeIds holders =
@@ -72,16 +73,21 @@ bool IsLocked(const proto::Manifest& manifest, const PlacementGroup& group) {
 bool NeedsRepair(const PlacementGroup& group, int replication_factor,
                  const WorkerAvailability& workers) {
   const auto& holders = group.GetAnchor().node_ids();
-  return holders.size() != replication_factor ||
+  return holders.size() < replication_factor ||
+         (holders.size() > replication_factor &&
+          !group.GetAnchor().has_extra_copies()) ||
          std::ranges::any_of(
              holders,
              [&](const NodeId& node_id) {
                return ContainsNode(workers.lost_node_ids, node_id) ||
                       ContainsNode(workers.draining_node_ids, node_id);
              }) ||
-         std::ranges::any_of(group.segments, [&](const auto* segment) {
-           return !std::ranges::is_permutation(segment->node_ids(), holders);
-         });
+         std::ranges::any_of(
+             group.segments,
+             [&](const auto* segment) {
+               return !std::ranges::is_permutation(segment->node_ids(),
+                                                   holders);
+             });
 }
 
 // Collects the moves of one transaction.
@@ -156,6 +162,10 @@ class Rebalancer {
     for (PlacementGroup& group : GroupSegments(manifest)) {
       const uint64_t row_count = group.CountUnmarkedRows();
       NodeIds holders = group.GetHolders();
+      // Extra copies are temporary, so they neither count nor move.
+      const size_t copy_count = holders.size();
+      holders.resize(std::min<size_t>(
+          copy_count, manifest.settings().replication_factor()));
       size_t worker_count = 0;
       for (const NodeId& holder : holders) {
         const auto entry = row_counts_.find(holder);
@@ -163,7 +173,7 @@ class Rebalancer {
         entry->second += row_count;
         ++worker_count;
       }
-      if (worker_count == holders.size() && !IsLocked(manifest, group)) {
+      if (worker_count == copy_count && !IsLocked(manifest, group)) {
         candidates_.push_back(
             {std::move(group), std::move(holders), row_count});
       }

@@ -28,8 +28,9 @@ struct WorkerAvailability {
 
 // Returns the next batch of moves toward `replication_factor` copies of each
 // unlocked segment on nodes that are not lost. Skips a segment without a live
-// holder, and drops a lost holder only for a replacement or as a surplus. The
-// segments of a shard move together, to the holders of its largest one.
+// holder, and drops a lost holder only for a replacement or as a surplus. Keeps
+// the extra copies of hot shards. The segments of a shard move together, to the
+// holders of its largest one.
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
                                      const WorkerAvailability& workers);
 

@@ -30,6 +30,9 @@ inline constexpr Method<proto::CountListRowsRequest,
                         proto::CountListRowsResponse>
     kCountListRows{{116, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::TakeShardLoadsRequest, proto::ShardLoads>
+    kTakeShardLoads{{130, TrafficClass::kBulk}};
+
 inline constexpr Method<proto::FindIntactFilesRequest,
                         proto::FindIntactFilesResponse>
     kFindIntactFiles{{119, TrafficClass::kBulk}};

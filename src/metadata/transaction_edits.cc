@@ -70,6 +70,12 @@ absl::Status CheckHolders(const proto::SegmentInfo& segment,
       holders.size(), segment.node_ids_size(), min_count));
 }
 
+void MarkExtraCopies(const proto::CollectionSettings& settings,
+                     proto::SegmentInfo& segment) {
+  segment.set_has_extra_copies(
+      std::cmp_greater(segment.node_ids_size(), settings.replication_factor()));
+}
+
 absl::Status UpdateSegments(const proto::CommitTransactions& command,
                             const Locks& locks, proto::Manifest& manifest) {
   std::map<SegmentId, const proto::SegmentInfo*> updates;
@@ -87,6 +93,7 @@ absl::Status UpdateSegments(const proto::CommitTransactions& command,
     }
     segment.set_base_index(update.base_index());
     *segment.mutable_node_ids() = update.node_ids();
+    MarkExtraCopies(manifest.settings(), segment);
     segment.set_deleted_row_count(update.deleted_row_count());
     segment.clear_delete_bitmap();
     if (update.has_delete_bitmap()) {
@@ -118,6 +125,7 @@ absl::Status AddSegments(const proto::CommitTransactions& command,
     manifest.set_last_segment_id(manifest.last_segment_id() + 1);
     proto::SegmentInfo& added = *manifest.add_segments() = segment;
     added.set_segment_id(manifest.last_segment_id());
+    MarkExtraCopies(manifest.settings(), added);
   }
   return absl::OkStatus();
 }

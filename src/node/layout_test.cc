@@ -174,6 +174,48 @@ TEST(LayoutTest, RepairAndReplicationFactorMoveWholeShards) {
   collection.VerifyRows();
 }
 
+int GetMaxHolderCount(const proto::Manifest& manifest) {
+  return std::ranges::max_element(manifest.segments(), {},
+                                  &proto::SegmentInfo::node_ids_size)
+      ->node_ids_size();
+}
+
+TEST(LayoutTest, HotShardHasExtraCopiesThroughFlushesAndAControllerCrash) {
+  MaintainedCollection collection({.node_count = 6, .auto_compaction = true});
+  ImportTestRows(collection);
+  ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
+  SimulatedNodes& nodes = collection.GetNodes();
+  const std::vector<float> queries(100 * MaintainedCollection::kDimension, 1);
+  const auto run_crowd = [&](int seconds) {
+    for (int step = 0; step < 4 * seconds; ++step) {
+      ASSERT_OK(nodes.Search(collection.GetClientIndex(), kName,
+                             {queries, MaintainedCollection::kDimension},
+                             {.k = 50, .probe_count = 2, .timeout = 30s}));
+      nodes.RunFor(250ms);
+    }
+  };
+  run_crowd(10);
+  const int holder_count = GetMaxHolderCount(collection.GetManifest());
+  ASSERT_GT(holder_count, 2);
+
+  for (RowId id = 0; id < 4000; id += 1000) {
+    collection.UpsertRows(id, 500);
+    ASSERT_OK(collection.Compact());
+    ASSERT_TRUE(IsSharded(collection.GetManifest()));
+  }
+  const size_t controller = *collection.FindController();
+  nodes.CrashNode(controller);
+  nodes.StartNode(controller);
+  run_crowd(15);
+  EXPECT_TRUE(IsSharded(collection.GetManifest()));
+  EXPECT_GE(GetMaxHolderCount(collection.GetManifest()), holder_count);
+  collection.VerifyRows();
+
+  nodes.RunFor(75s);
+  EXPECT_EQ(GetMaxHolderCount(collection.GetManifest()), 2);
+  collection.VerifyRows();
+}
+
 absl::StatusOr<NodeAssignments> SetNodeState(MaintainedCollection& collection,
                                              size_t node_index,
                                              proto::NodeIntent::State state) {

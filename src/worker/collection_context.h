@@ -7,6 +7,7 @@
 #include "worker/file_cache.h"
 #include "worker/file_store.h"
 #include "worker/file_transfer.h"
+#include "worker/load_counter.h"
 
 namespace sivf {
 
@@ -42,6 +43,7 @@ struct CollectionContext {
   FileStore store;
   FileTransfer transfer;
   FileCache cache;
+  LoadCounter load_counter{node.loop.GetTime()};
 };
 
 }  // namespace sivf

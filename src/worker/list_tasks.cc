@@ -88,4 +88,17 @@ Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
   co_return response;
 }
 
+Task<absl::StatusOr<proto::ShardLoads>> TakeShardLoads(
+    const TaskContext& task, const proto::TakeShardLoadsRequest& /*request*/) {
+  const NodeContext& node = task.context.node;
+  proto::ShardLoads loads =
+      task.context.load_counter.TakeLoads(node.loop.GetTime());
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint64_t byte_count, co_await task.context.store.RunOnDisk([&] {
+        return node.file_system.GetAvailableBytes(node.data_directory);
+      }));
+  loads.set_available_disk_bytes(byte_count);
+  co_return loads;
+}
+
 }  // namespace sivf

@@ -35,6 +35,9 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
 Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
     const TaskContext& task, const proto::StageImportPartRequest& request);
 
+Task<absl::StatusOr<proto::ShardLoads>> TakeShardLoads(
+    const TaskContext& task, const proto::TakeShardLoadsRequest& request);
+
 // How many files one task writes or loads at a time, so that the syncs and
 // round trips of small files overlap.
 inline constexpr size_t kMaxConcurrentFileCount = 16;

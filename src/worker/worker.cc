@@ -78,6 +78,7 @@ class WorkerImpl final : public Worker {
     ServeTask(kStageImportPart, StageImportPart);
     ServeTask(kInstallFiles, InstallFiles);
     ServeTask(kFindIntactFiles, FindIntactFiles);
+    ServeTask(kTakeShardLoads, TakeShardLoads);
     ServeTask(kSampleRows, SampleRows, &short_task_slots_);
     ServeTask(kBuildBitmaps, BuildBitmaps, &short_task_slots_);
     ServeTask(kAssignTailRows, AssignTailRows, &short_task_slots_);
