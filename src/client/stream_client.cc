@@ -41,7 +41,7 @@ Http2Headers MakeRequestHeaders(const ParsedEndpoint& endpoint,
 
 absl::Status ConvertError(const v1::Error& error) {
   const auto code = static_cast<absl::StatusCode>(error.code());
-  const absl::Status status(
+  absl::Status status(
       code == absl::StatusCode::kOk ? absl::StatusCode::kUnknown : code,
       error.message());
   const auto& missing_ids = error.missing_segment_ids();
