@@ -11,7 +11,7 @@ readonly VIRTUAL_ENVIRONMENT=$CACHE_DIRECTORY/venv
 readonly LINKED_PACKAGES=(
   libabsl-dev libboost1.81-dev libboost-json1.81-dev libcli11-dev libfmt-dev
   libjemalloc-dev libnghttp2-dev libprotobuf-dev libspdlog-dev libssl-dev
-  libstdc++-12-dev
+  libstdc++-12-dev libtomlplusplus-dev
 )
 readonly BUILD_PACKAGES=(
   "${LINKED_PACKAGES[@]}" clang-19 lld-19 cmake ninja-build protobuf-compiler

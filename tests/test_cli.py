@@ -92,6 +92,20 @@ def test_serve_refuses_an_unknown_option_in_its_file(tmp_path):
     assert "threds" in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ([], "is missing, expected one of: up, down"),
+        (["stats"], "is 'stats', expected one of: up, down"),
+        (["node", "n1"], "is 'n1', expected one of: drain, remove"),
+    ],
+)
+def test_unknown_subcommand_lists_the_valid_ones(arguments, message):
+    result = run_sivf(*arguments, check=False)
+    assert result.returncode != 0
+    assert message in result.stderr
+
+
 def test_search_prints_the_hits_of_the_api(collection, tmp_path):
     collection.create(2)
     collection.upsert([71, 82, 93], [[-1, 0], [2, 0], [9, 9]])

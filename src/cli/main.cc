@@ -16,7 +16,9 @@
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
+#include "cli/toml_config.h"
 #include "cli/up_command.h"
+#include "formats/quoted_text.h"
 
 namespace {
 
@@ -28,6 +30,26 @@ void RaiseOpenFileLimit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
+// CLI11 names neither a misspelled subcommand nor the valid ones.
+std::string DescribeUsageError(const CLI::App& root, const CLI::Error& error) {
+  if (std::string_view(error.what()) !=
+      CLI::RequiredError::Subcommand(1).what()) {
+    return error.what();
+  }
+  const CLI::App* command = &root;
+  while (!command->get_subcommands().empty()) {
+    command = command->get_subcommands().front();
+  }
+  std::string names;
+  for (const CLI::App* subcommand : command->get_subcommands(/*filter=*/{})) {
+    names += (names.empty() ? "" : ", ") + subcommand->get_name();
+  }
+  const std::vector<std::string> words = command->remaining();
+  return absl::StrFormat(
+      "the subcommand is %s, expected one of: %s",
+      words.empty() ? "missing" : sivf::QuoteText(words.front()), names);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -35,9 +57,10 @@ int main(int argc, char** argv) {
   CLI::App app("A distributed vector search engine.", "sivf");
   app.set_version_flag("--version", SIVF_VERSION);
   app.require_subcommand(1);
-  app.failure_message([](const CLI::App* /*app*/, const CLI::Error& error) {
+  sivf::UseTomlConfig(app);
+  app.failure_message([](const CLI::App* root, const CLI::Error& error) {
     return absl::StrFormat("error: %s\nRun with --help for usage.\n",
-                           error.what());
+                           DescribeUsageError(*root, error));
   });
 
   // Subcommands, in the order of the help text.
