@@ -360,7 +360,7 @@ def test_nothing_existing_is_overwritten(collection, target, tmp_path):
     for command, subject, message in [
         ("backup", collection, "expected an empty or new directory"),
         ("restore", collection, f"exists with {len(mirror.rows)} rows"),
-        ("restore", target, "exists with other settings"),
+        ("restore", target, "exists with other settings: metric, segment_rows"),
     ]:
         result = run_client_command(command, subject, tmp_path, check=False)
         assert result.returncode == 1

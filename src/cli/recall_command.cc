@@ -94,7 +94,7 @@ void AddRecallCommand(CLI::App& app) {
                    absl::StrFormat("Number of queries (default: %d)",
                                    RecallRequest().query_count));
   AddIntegerOption(
-      command, "-k", arguments->k, 1, kMaxRecallK,
+      command, "-k,--k", arguments->k, 1, kMaxRecallK,
       absl::StrFormat("Neighbors per query (default: %d)", RecallRequest().k));
   AddIntegerOption(command, "--nprobe", arguments->probe_count, 1,
                    kMaxListCount, "Lists to probe (default: calibrated)");

@@ -24,6 +24,21 @@ absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
 }
 
+// Returns the names of the settings, which equal those of the API.
+std::string ListDifferentSettings(const proto::CollectionSettings& first,
+                                  const proto::CollectionSettings& second) {
+  const auto& descriptor = *proto::CollectionSettings::descriptor();
+  std::string names;
+  for (int i = 0; i < descriptor.field_count(); ++i) {
+    const auto* field = descriptor.field(i);
+    if (!google::protobuf::util::MessageDifferencer().CompareWithFields(
+            first, second, {field}, {field})) {
+      names += (names.empty() ? "" : ", ") + field->name();
+    }
+  }
+  return names;
+}
+
 void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
                       CollectionHealth& health) {
   std::set<NodeId> awaited_node_ids;
@@ -94,9 +109,10 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
   const proto::CollectionSettings& expected = requested.initial_settings();
   if (!MessageDifferencer::Equals(expected, entry.initial_settings()) &&
       !MessageDifferencer::Equals(expected, description.settings)) {
-    co_return absl::AlreadyExistsError(
-        absl::StrFormat("collection '%s' exists with other settings: %s", name,
-                        description.settings.ShortDebugString()));
+    co_return absl::AlreadyExistsError(absl::StrFormat(
+        "collection '%s' exists with other settings: %s; GET shows their "
+        "values",
+        name, ListDifferentSettings(expected, description.settings)));
   }
   co_return description;
 }
