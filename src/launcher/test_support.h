@@ -39,8 +39,9 @@ class LauncherTest : public testing::Test {
     table_ = ProcessTable::Open(GetDirectory(), GetDeadline()).value();
     std::random_device random;
     for (bool is_free = false; !is_free;) {
-      // Below the ephemeral ports, which any connection may take.
-      const auto port = static_cast<uint16_t>(10'000 + (random() % 200 * 50));
+      // Below the ephemeral ports, which any connection may take, and below
+      // those of tests/support/ports.py.
+      const auto port = static_cast<uint16_t>(20'000 + (random() % 100 * 50));
       table_->GetCluster().set_port(port + 1);
       reservation_ = ListenTcp(loop_.GetIoContext(), {kLoopbackHost, port});
       is_free = reservation_.ok();

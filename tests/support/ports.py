@@ -1,18 +1,24 @@
 """Reservation of loopback ports across concurrent test processes."""
 
 import contextlib
-import os
 import socket
+from pathlib import Path
 
 from support.waiting import wait_until
 
-# Below Linux's ephemeral ports, so that no outgoing connection takes a stopped node's port.
-FIRST_PORT, LAST_PORT = map(int, os.environ.get("SIVF_TEST_PORTS", "25000-26999").split("-"))
+# The C++ tests of the launcher use 20000 to 24999.
+FIRST_PORT, LAST_PORT = 25000, 32759
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 PORTS_PER_LOCK = 10
 
 
 def reserve_ports(port_count: int, stack: contextlib.ExitStack) -> int:
     """Returns the first of `port_count` consecutive free ports, reserved until `stack` closes."""
+    first_ephemeral_port = int(EPHEMERAL_RANGE_PATH.read_text().split()[0])
+    assert first_ephemeral_port > LAST_PORT, (
+        f"{EPHEMERAL_RANGE_PATH} starts at {first_ephemeral_port}, expected more than {LAST_PORT}: "
+        "an outgoing connection could take the port of a stopped node"
+    )
 
     def try_reserve(first_port: int) -> bool:
         ports = range(first_port, first_port + port_count)
@@ -31,5 +37,5 @@ def reserve_ports(port_count: int, stack: contextlib.ExitStack) -> int:
     candidates = range(FIRST_PORT, LAST_PORT + 2 - port_count, PORTS_PER_LOCK)
     return wait_until(
         lambda: next(filter(try_reserve, candidates), None),
-        f"{port_count} free ports in SIVF_TEST_PORTS={FIRST_PORT}-{LAST_PORT}",
+        f"{port_count} free ports between {FIRST_PORT} and {LAST_PORT}",
     )
