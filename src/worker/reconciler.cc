@@ -126,7 +126,7 @@ Task<absl::Status> Reconciler::LoadModel(const proto::ModelInfo& info,
       (co_await cache.LoadModel(info, throttle)).status();
   // Searches need the model even if this disk cannot store it. The error makes
   // the caller try to store it again.
-  if (!status.ok() && !absl::IsUnavailable(status)) {
+  if (!status.ok()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await cache.LoadModelWithoutStoring(info, throttle));
   }

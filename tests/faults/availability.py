@@ -77,8 +77,8 @@ def list_gaps(calls: list[Call], is_write: bool) -> list[tuple[float, float]]:
 
 
 def check_reads_on_full_disks(record: Record) -> Iterator[Violation]:
-    """A 503 means that a node considers itself unable to read, which a full disk must not cause."""
-    faults = [fault for fault in record.faults if fault.kind.startswith("fill_disk")]
+    """A 503 means that a node considers itself unable to read, which no write error may cause."""
+    faults = [f for f in record.faults if f.kind.startswith(("fill_disk", "fail_sync"))]
     for call in record.calls:
         is_refused = call.operation in READ_OPERATIONS and call.status in (429, 503)
         if is_refused and any(get_overlap(fault, call.start, call.end) for fault in faults):
