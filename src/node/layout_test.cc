@@ -272,13 +272,16 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     ASSERT_OK(collection.Compact());
     const size_t controller = collection.FindController().value();
     const size_t source = (controller + 2) % nodes.GetNodeCount();
-    const size_t destination = collection.GetClientIndex();
     // A move copies nothing to a node that still has the file from building it.
     nodes.RunFor(20s);
-    ASSERT_EQ(AuditFiles(nodes, destination, collection.GetManifest())
-                  .unassigned_count,
-              0);
-    const auto old_files = ReadWorkerFiles(nodes, destination);
+    std::map<size_t, std::map<std::string, std::string>> old_files;
+    for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+      if (node == controller) continue;
+      ASSERT_EQ(
+          AuditFiles(nodes, node, collection.GetManifest()).unassigned_count,
+          0);
+      old_files[node] = ReadWorkerFiles(nodes, node);
+    }
     const LogIndex commit_index = collection.GetManifest().commit_index();
     nodes.GetNetwork().GetConditions().delay = {40ms, 60ms};
 
@@ -291,17 +294,19 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     nodes.CrashNode(controller);
     nodes.RunFor(1s);
     was_committed = collection.GetManifest().commit_index() != commit_index;
-    aborted_copy_count +=
-        !was_committed &&
-        !std::ranges::includes(old_files, ReadWorkerFiles(nodes, destination));
+    for (const auto& [node, files] : old_files) {
+      aborted_copy_count +=
+          !was_committed &&
+          !std::ranges::includes(files, ReadWorkerFiles(nodes, node));
+    }
     const MonotonicTime end_time = nodes.GetTime() + 20s;
     while (nodes.GetTime() < end_time) {
       ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
     }
-    if (!was_committed) {
-      EXPECT_EQ(collection.GetManifest().commit_index(), commit_index);
-      const FileAudit audit =
-          AuditFiles(nodes, destination, collection.GetManifest());
+    if (was_committed) break;
+    EXPECT_EQ(collection.GetManifest().commit_index(), commit_index);
+    for (const auto& [node, files] : old_files) {
+      const FileAudit audit = AuditFiles(nodes, node, collection.GetManifest());
       EXPECT_EQ(audit.missing_count, 0);
       EXPECT_EQ(audit.unassigned_count, 0);
     }
