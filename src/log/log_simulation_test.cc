@@ -17,6 +17,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 2000;
 constexpr size_t kFaultCount = 14;
+constexpr size_t kResumedLeaderCount = 4;
 
 // How often the runs reached the outcomes that the checks depend on.
 struct Coverage {
@@ -53,16 +54,32 @@ class FaultRun {
       cluster_.RunFor(random_.GenerateDuration(
           {0ms, kMaxGaps[random_.GenerateIndex(kMaxGaps.size())]}));
     }
+    HealAndCheck();
+    return cluster_.GetEventCount();
+  }
+
+  // A deposed leader can only do harm between a replica's vote and the first
+  // commit of its successor. Faults at random times miss those milliseconds.
+  void RunWithResumedLeaders() {
+    StartRequest();
+    for (size_t i = 0; i < kResumedLeaderCount; ++i) {
+      cluster_.RunFor(500ms);
+      ASSERT_TRUE(cluster_.WaitUntilCaughtUp());
+      ResumeLeaderDuringElection();
+    }
+    HealAndCheck();
+  }
+
+ private:
+  using Fault = void (FaultRun::*)();
+
+  void HealAndCheck() {
     Heal();
     is_requesting_ = false;
     CheckProgress();
     CheckOutcomes();
     coverage_.restore_count += cluster_.GetHistory().restore_count;
-    return cluster_.GetEventCount();
   }
-
- private:
-  using Fault = void (FaultRun::*)();
 
   void Trace(std::string_view event, size_t node_index = 0) {
     if (!is_verbose_) return;
@@ -323,6 +340,19 @@ class FaultRun {
           });
   }
 
+  void ResumeLeaderDuringElection() {
+    const size_t leader = cluster_.GetReplicaIndexes(0)[0];
+    const uint64_t epoch = GetStoredRecord().epoch();
+    Trace("pause leader", leader);
+    cluster_.PauseNode(leader);
+    ASSERT_TRUE(cluster_.RunUntil(
+        [&] { return GetStoredRecord().epoch() > epoch; }, 10s));
+    cluster_.RunFor(random_.GenerateDuration({0ms, 15ms}));
+    Trace("resume leader", leader);
+    cluster_.ResumeNode(leader);
+    StartAppend(leader);
+  }
+
   void CheckProgress() {
     const bool is_caught_up = cluster_.WaitUntilCaughtUp(20s);
     for (size_t node = 0; node < cluster_.GetNodeCount(); ++node) {
@@ -395,6 +425,14 @@ TEST_P(LogSimulationTest, UpholdsInvariantsUnderRandomFaults) {
     std::cout << name << ": " << count << '\n';
     EXPECT_TRUE(count > 0 || !is_full_run) << "no " << name;
   }
+}
+
+TEST_P(LogSimulationTest, FencesDeposedLeadersUnderRandomFaults) {
+  Coverage coverage;
+  RunSeeds(/*default_count=*/500, GetParam(),
+           [&](uint64_t seed, bool is_verbose) {
+             FaultRun(seed, is_verbose, coverage).RunWithResumedLeaders();
+           });
 }
 
 TEST_P(LogSimulationTest, ReplaysASeedIdentically) {
