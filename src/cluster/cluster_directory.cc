@@ -77,6 +77,11 @@ class StoreBackedDirectory final : public ClusterDirectory {
     subscribers_.push_back(std::move(callback));
   }
 
+  void SetControllerCandidacy(bool is_candidate) override {
+    is_candidate_ = is_candidate;
+    state_changed_.NotifyAll();
+  }
+
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline) override {
     entry.set_is_dropped(false);
@@ -278,9 +283,12 @@ class StoreBackedDirectory final : public ClusterDirectory {
           {MakeClusterKey(KeyKind::kLiveness, node_id), holder, lease_id_});
       const NodeId& controller = view_->controller_node_id;
       if (registration_.is_controller() &&
-          (controller.empty() || controller == node_id)) {
+          (controller == node_id || (controller.empty() && is_candidate_))) {
+        // A holder without a node ID starts an election.
         writes.push_back(
-            {MakeClusterKey(KeyKind::kController, ""), holder, lease_id_});
+            {MakeClusterKey(KeyKind::kController, ""),
+             is_candidate_ ? holder : EncodeLeaseHolder("", lease_id_),
+             lease_id_});
       }
     }
     for (const Write& write : writes) {
@@ -321,6 +329,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
   // The entries of `view_` that `range_` lacks, or has without the tombstone.
   std::vector<CollectionId> lost_collection_ids_;
   KeyValueStore::LeaseId lease_id_ = 0;
+  bool is_candidate_ = true;
 
   bool is_reading_ = false;
   uint64_t started_read_count_ = 0;
@@ -328,7 +337,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
   uint64_t completed_read_number_ = 0;
   absl::Status last_read_status_;
   Notifier read_completed_;
-  Notifier state_changed_;  // For `view_` and `lease_id_`.
+  Notifier state_changed_;  // For `view_`, `lease_id_` and `is_candidate_`.
 };
 
 }  // namespace

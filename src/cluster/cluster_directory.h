@@ -64,6 +64,10 @@ class ClusterDirectory {
   // Calls `callback` after each change of the view.
   virtual void Subscribe(std::function<void()> callback) = 0;
 
+  // While `is_candidate` is false, this node gives up the controller's role if
+  // it has it, and takes part in no election.
+  virtual void SetControllerCandidacy(bool is_candidate) = 0;
+
   // Adds `entry` to the catalog under a new collection_id, unless a collection
   // has its name. Yields the entry that then has the name. GetView includes it.
   virtual Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(

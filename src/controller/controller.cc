@@ -74,7 +74,7 @@ class ControllerImpl final : public Controller {
   ControllerImpl(const NodeContext& node, ClusterDirectory& directory,
                  CollectionRegistry& registry, SearchFunction search,
                  ControllerOptions options)
-      : nodes_(node.loop, directory, options.repair_delay),
+      : nodes_(node, directory, options.repair_delay),
         context_{
             node.node_id, node.loop,         node.GetRpc(),           directory,
             nodes_,       std::move(search), node.background_executor},

@@ -12,22 +12,24 @@ constexpr Duration kFailureExpiry = 5s;
 
 }  // namespace
 
-NodeTracker::NodeTracker(EventLoop& loop, ClusterDirectory& directory,
+NodeTracker::NodeTracker(const NodeContext& node, ClusterDirectory& directory,
                          Duration repair_delay)
-    : loop_(loop), directory_(directory), repair_delay_(repair_delay) {
+    : loop_(node.loop),
+      directory_(directory),
+      repair_delay_(repair_delay),
+      reachability_(node, directory, [this] { UpdateAbsences(); }) {
   directory_.Subscribe([this] { UpdateAbsences(); });
 }
 
 bool NodeTracker::IsLive(const NodeId& node_id) const {
-  const std::shared_ptr<const ClusterView> view = directory_.GetView();
-  const auto member = view->members.find(node_id);
-  return member != view->members.end() && member->second.is_live;
+  return directory_.GetView()->IsLive(node_id) &&
+         !reachability_.IsUnreachable(node_id);
 }
 
-NodeIds NodeTracker::GetLostNodes() const {
+NodeIds NodeTracker::GetAbsentNodes(Duration min_duration) const {
   NodeIds node_ids;
   for (const auto& [node_id, start_time] : absence_start_times_) {
-    if (loop_.GetTime() - start_time >= repair_delay_) {
+    if (loop_.GetTime() - start_time >= min_duration) {
       node_ids.push_back(node_id);
     }
   }
@@ -47,7 +49,7 @@ NodeIds NodeTracker::GetLiveNodes() const {
   NodeIds node_ids;
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   for (const auto& [node_id, member] : view->members) {
-    if (!member.is_live) continue;
+    if (!IsLive(node_id)) continue;
     node_ids.push_back(node_id);
     std::swap(node_ids.back(),
               node_ids[loop_.GenerateRandomBits() % node_ids.size()]);
@@ -95,7 +97,7 @@ NodeIds NodeTracker::SelectResponsive(NodeIds node_ids,
 void NodeTracker::UpdateAbsences() {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   for (const auto& [node_id, member] : view->members) {
-    if (member.is_live) {
+    if (IsLive(node_id)) {
       absence_start_times_.erase(node_id);
     } else {
       absence_start_times_.try_emplace(node_id, loop_.GetTime());

@@ -6,6 +6,7 @@
 #include "base/event_loop.h"
 #include "cluster/cluster_directory.h"
 #include "controller/placement.h"
+#include "controller/reachability_monitor.h"
 
 namespace sivf {
 
@@ -13,13 +14,17 @@ namespace sivf {
 // for long, and whose tasks failed recently. Use it on the event loop.
 class NodeTracker {
  public:
-  NodeTracker(EventLoop& loop, ClusterDirectory& directory,
+  NodeTracker(const NodeContext& node, ClusterDirectory& directory,
               Duration repair_delay);
 
+  // Returns whether the node has a lease and responds to pings. Any other node
+  // is absent.
   bool IsLive(const NodeId& node_id) const;
 
-  // Returns the nodes that have been absent for the repair delay.
-  NodeIds GetLostNodes() const;
+  // Returns the nodes that have been absent for at least `min_duration`.
+  NodeIds GetAbsentNodes(Duration min_duration) const;
+
+  NodeIds GetLostNodes() const { return GetAbsentNodes(repair_delay_); }
 
   // Returns the nodes that are draining or removed, whether live or not.
   NodeIds GetDrainingNodes() const;
@@ -43,6 +48,7 @@ class NodeTracker {
   EventLoop& loop_;
   ClusterDirectory& directory_;
   const Duration repair_delay_;
+  ReachabilityMonitor reachability_;
   std::map<NodeId, MonotonicTime> absence_start_times_;
   std::map<NodeId, MonotonicTime> failure_times_;
 };

@@ -45,6 +45,9 @@ proto::TaskScope MakeTaskScope(const Scope& scope) {
   task_scope.set_owner_id(scope.owner_id);
   task_scope.set_is_read_only(scope.owner_id == 0);
   task_scope.set_min_index(collection.GetLatestSnapshot().index);
+  for (const NodeId& node_id : scope.term.GetNodes().GetAbsentNodes(0s)) {
+    task_scope.add_absent_node_ids(node_id);
+  }
   return task_scope;
 }
 
@@ -54,8 +57,8 @@ Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
   while (!is_finished()) {
     SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
     if (!scope.term.GetNodes().IsLive(node_id)) {
-      co_return absl::UnavailableError(
-          absl::StrFormat("node %s has lost its lease", node_id));
+      co_return absl::UnavailableError(absl::StrFormat(
+          "node %s has lost its lease or is unreachable", node_id));
     }
     co_await finished.WaitUntil(scope.term.GetLoop().GetTime() +
                                 kWatchInterval);

@@ -42,7 +42,7 @@ inline bool IsPermanent(const absl::Status& status) {
 
 // Returns a timeout that a loaded worker meets when it reads `row_count` rows
 // and compares each with `centroid_count` centroids. It matters only if a
-// worker keeps its lease but does not reply.
+// worker responds to pings but does not finish the task.
 Duration EstimateTaskTimeout(const Scope& scope, uint64_t row_count,
                              uint64_t centroid_count);
 
@@ -51,7 +51,7 @@ namespace internal {
 proto::TaskScope MakeTaskScope(const Scope& scope);
 
 // Yields OK once `is_finished` holds, or an error soon after the scope ends or
-// the node loses its lease.
+// the node becomes absent.
 Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
                              Notifier& finished,
                              std::function<bool()> is_finished);
@@ -63,7 +63,7 @@ absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,
 }  // namespace internal
 
 // Runs a task in `scope` on `node_id`. Gives up as soon as the scope ends or
-// the node loses its lease, because a paused worker never replies.
+// the node becomes absent, because a paused worker never replies.
 template <typename Request, typename Response>
 Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
                                           Method<Request, Response> method,

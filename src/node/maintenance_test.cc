@@ -392,6 +392,26 @@ TEST(RepairTest, MovesSegmentsAndLogReplicaOnlyAfterTheRepairDelay) {
   collection.VerifyRows();
 }
 
+TEST(RepairTest, MovesSegmentsOfAnUnreachableNodeThatKeepsItsLease) {
+  for (const bool is_controller : {false, true}) {
+    MaintainedCollection collection({});
+    ASSERT_OK(collection.WaitForJob(
+        collection.StartImport({collection.GenerateRows(0, 4000)})));
+    SimulatedNodes& nodes = collection.GetNodes();
+    const size_t victim = is_controller ? collection.FindController().value()
+                                        : GetThirdNode(collection);
+    const auto count_victim_copies = [&] {
+      return CountCopies(collection.GetManifest())[nodes.GetNodeId(victim)];
+    };
+    nodes.IsolateNodeFromPeers(victim);
+    nodes.RunFor(60s);
+    EXPECT_EQ(count_victim_copies(), 2);
+    nodes.RunFor(20s);
+    EXPECT_EQ(count_victim_copies(), 0);
+    collection.VerifyRows();
+  }
+}
+
 TEST(RepairTest, FollowsReplicationFactorInBothDirections) {
   MaintainedCollection collection({});
   WriteSegmentsAndTail(collection);
@@ -432,7 +452,13 @@ TEST(UnreliableNetworkTest, JobsFinishAndLeakNoTransaction) {
 }
 
 enum class JobKind : uint8_t { kFullCompaction, kTraining, kImport };
-enum class Fault : uint8_t { kCrash, kRestart, kPause, kPartition };
+enum class Fault : uint8_t {
+  kCrash,
+  kRestart,
+  kPause,
+  kPartition,
+  kPeerPartition
+};
 
 class JobFaultTest
     : public ::testing::TestWithParam<
@@ -463,6 +489,8 @@ class JobFaultTest
         return nodes.PauseNode(victim);
       case Fault::kPartition:
         return nodes.IsolateNode(victim);
+      case Fault::kPeerPartition:
+        return nodes.IsolateNodeFromPeers(victim);
     }
   }
 };
@@ -493,9 +521,11 @@ TEST_P(JobFaultTest, FinishesWithTheExpectedRowsAfterAFaultAtAnyStep) {
     }
     nodes.RunFor(duration * step / (kStepCount - 1));
     InjectFault(nodes, victim);
+    const MonotonicTime fault_time = nodes.GetTime();
     collection.DeleteRows(0, 50);
     collection.UpsertRows(40, 20);
     EXPECT_OK(collection.WaitForJob(job_id));
+    EXPECT_LT((nodes.GetTime() - fault_time) / 1s, 20);
     collection.VerifyRows();
 
     // A deposed controller that continues its procedure must change nothing.
@@ -514,7 +544,8 @@ INSTANTIATE_TEST_SUITE_P(
     ::testing::Combine(::testing::Values(JobKind::kFullCompaction,
                                          JobKind::kTraining, JobKind::kImport),
                        ::testing::Values(Fault::kCrash, Fault::kRestart,
-                                         Fault::kPause, Fault::kPartition),
+                                         Fault::kPause, Fault::kPartition,
+                                         Fault::kPeerPartition),
                        ::testing::Bool()));
 
 }  // namespace

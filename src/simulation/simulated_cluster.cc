@@ -125,13 +125,17 @@ MemoryFileSystem& SimulatedCluster::GetFileSystem(size_t node_index) {
   return nodes_.at(node_index)->file_system;
 }
 
-void SimulatedCluster::IsolateNode(size_t node_index) {
+void SimulatedCluster::IsolateNodeFromPeers(size_t node_index) {
   const NodeId node_id = GetNodeId(node_index);
   for (size_t other_index = 0; other_index < nodes_.size(); ++other_index) {
     network_.BlockLink(node_id, GetNodeId(other_index));
     network_.BlockLink(GetNodeId(other_index), node_id);
   }
-  store_.SetReachable(node_id, false);
+}
+
+void SimulatedCluster::IsolateNode(size_t node_index) {
+  IsolateNodeFromPeers(node_index);
+  store_.SetReachable(GetNodeId(node_index), false);
 }
 
 void SimulatedCluster::HealPartitions() {

@@ -82,6 +82,9 @@ class SimulatedCluster : public Simulator {
   SimulatedStore& GetStore() { return store_; }
   ExecutorDelays& GetExecutorDelays() { return executor_delays_; }
 
+  // Blocks the links between the node and all others. It keeps its lease.
+  void IsolateNodeFromPeers(size_t node_index);
+
   // Cuts the node off from all other nodes and from the store.
   void IsolateNode(size_t node_index);
 

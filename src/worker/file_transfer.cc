@@ -38,8 +38,8 @@ std::vector<NodeId> FileTransfer::OrderPeers(
   std::vector<std::tuple<bool, uint64_t, NodeId>> peers;
   for (NodeId& node_id : node_ids) {
     if (node_id == node_.node_id) continue;
-    const bool is_live = view && view->members.contains(node_id) &&
-                         view->members.at(node_id).is_live;
+    const bool is_live =
+        view && view->IsLive(node_id) && !absent_peer_ids_.contains(node_id);
     peers.emplace_back(!is_live, node_.loop.GenerateRandomBits(),
                        std::move(node_id));
   }

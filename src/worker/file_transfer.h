@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -17,7 +18,12 @@ class FileTransfer {
   FileTransfer(const NodeContext& node, const ClusterDirectory& directory,
                CollectionId collection_id, FileStore& store);
 
-  // Returns `node_ids` without this node, the live members first and otherwise
+  // Replaces the nodes that count as absent even if they have a lease.
+  void SetAbsentPeers(std::set<NodeId> node_ids) {
+    absent_peer_ids_ = std::move(node_ids);
+  }
+
+  // Returns `node_ids` without this node, the absent ones last and otherwise
   // in random order, which spreads the load.
   std::vector<NodeId> OrderPeers(std::vector<NodeId> node_ids) const;
 
@@ -57,6 +63,7 @@ class FileTransfer {
   const ClusterDirectory& directory_;
   const CollectionId collection_id_;
   FileStore& store_;
+  std::set<NodeId> absent_peer_ids_;
 };
 
 }  // namespace sivf

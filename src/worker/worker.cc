@@ -228,6 +228,8 @@ class WorkerImpl final : public Worker {
     SIVF_CO_RETURN_IF_ERROR(
         co_await context.collection->GetLog().WaitUntilApplied(
             std::max(scope.min_index(), scope.owner_id()), deadline));
+    context.transfer.SetAbsentPeers(
+        {scope.absent_node_ids().begin(), scope.absent_node_ids().end()});
     const TaskContext task{context, scope, deadline,
                            context.GetLatestManifest()->settings()};
     std::optional<Semaphore::Permit> slot;
