@@ -98,8 +98,8 @@ Task<absl::StatusOr<uint32_t>> MeasureProbeCount(
 
 // Yields the recall deficit of the rows added since the calibration. Needs no
 // transaction, because it writes nothing.
-Task<absl::StatusOr<double>> MeasureRecallDeficit(Term& term) {
-  const Scope scope{term};
+Task<absl::StatusOr<double>> MeasureRecallDeficit(const Scope& scope) {
+  Term& term = scope.term;
   const auto manifest = term.GetManifest();
   const uint32_t list_count = GetMaxListCount(*manifest);
   const uint32_t probe_count = manifest->calibration().probe_count();
@@ -123,15 +123,16 @@ Task<absl::StatusOr<double>> MeasureRecallDeficit(Term& term) {
   co_return ComputeRecallDeficit(*manifest, recalls);
 }
 
-Task<absl::Status> CalibrateCollection(Term& term, double recall_deficit) {
+Task<absl::Status> CalibrateCollection(Scope scope, double recall_deficit) {
+  Term& term = scope.term;
   // The transaction locks nothing. A job aborts it before changing the models,
   // so a delayed commit cannot overwrite the job's provisional calibration.
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, {}));
+  scope.owner_id = transaction->GetId();
   const auto manifest = term.GetManifest();
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const uint32_t probe_count,
-      co_await MeasureProbeCount(transaction->GetScope(), *manifest));
+  SIVF_CO_ASSIGN_OR_RETURN(const uint32_t probe_count,
+                           co_await MeasureProbeCount(scope, *manifest));
   proto::CommitTransactions edit;
   *edit.mutable_calibration() =
       MakeCalibration(*manifest, probe_count, recall_deficit);
@@ -153,11 +154,12 @@ Task<absl::Status> Calibrator::UpdateCalibration(const Scope& scope,
   double recall_deficit = 0;
   if (checks_drift) {
     SIVF_CO_ASSIGN_OR_RETURN(recall_deficit,
-                             co_await MeasureRecallDeficit(term));
+                             co_await MeasureRecallDeficit(scope));
   }
   if (recall_deficit > 0 || NeedsCalibration(*manifest, added_share)) {
     scope.ReportProgress("calibrating nprobe");
-    SIVF_CO_RETURN_IF_ERROR(co_await CalibrateCollection(term, recall_deficit));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await CalibrateCollection(scope, recall_deficit));
   }
   if (checks_drift) checked_added_row_count_ = manifest->added_row_count();
   co_return absl::OkStatus();

@@ -92,8 +92,9 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const proto::Job* job = FindNextJob(*manifest);
   if (job == nullptr) {
-    co_return co_await calibrator_.UpdateCalibration({term},
-                                                     kBackgroundAddedShare);
+    // A job would make the result obsolete, and calibrates afterwards itself.
+    co_return co_await calibrator_.UpdateCalibration(
+        {.term = term, .yields_to_jobs = true}, kBackgroundAddedShare);
   }
   absl::Status status = co_await RunJob(term, *job, calibrator_);
   term.GetJobProgress().clear();

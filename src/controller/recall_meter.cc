@@ -22,8 +22,21 @@ constexpr size_t kWorkersPerConcurrentBatch = 4;
 // node awaits would grow with the square of the worker count.
 constexpr size_t kMaxConcurrentBatchCount = 16;
 
+// A batch on so few rows mostly waits for round trips, and all batches together
+// cost a fraction of a second. See journal/job-stalls.md.
+constexpr uint64_t kMaxSmallRowCount = 50'000;
+constexpr size_t kSmallConcurrentBatchCount = 8;
+
 // Leaves kRecallDepth rows after the excluded ones are removed.
 constexpr uint32_t kTruthK = 200;
+
+size_t ChooseBatchConcurrency(const Term& term) {
+  const bool is_small =
+      CountUnmarkedRows(*term.GetManifest()) <= kMaxSmallRowCount;
+  return std::clamp<size_t>(
+      term.GetNodes().GetLiveWorkers().size() / kWorkersPerConcurrentBatch,
+      is_small ? kSmallConcurrentBatchCount : 1, kMaxConcurrentBatchCount);
+}
 
 ChangeSnapshot GetLatestChanges(const Scope& scope) {
   return scope.term.GetCollection()->GetLatestSnapshot().changes;
@@ -123,13 +136,10 @@ Task<absl::StatusOr<std::vector<double>>> RecallMeter::MeasureRecalls(
 Task<absl::StatusOr<RecallMeter::Results>> RecallMeter::Search(
     uint32_t k, uint32_t probe_count, size_t begin, size_t end) const {
   Results results(end - begin);
-  const size_t worker_count = scope_.term.GetNodes().GetLiveWorkers().size();
   SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
       scope_.term.GetLoop(),
       (results.size() + kQueryBatchSize - 1) / kQueryBatchSize,
-      std::clamp<size_t>(worker_count / kWorkersPerConcurrentBatch, 1,
-                         kMaxConcurrentBatchCount),
-      [&](size_t batch_index) {
+      ChooseBatchConcurrency(scope_.term), [&](size_t batch_index) {
         const size_t offset = batch_index * kQueryBatchSize;
         return SearchQueries(
             begin + offset, k, probe_count,

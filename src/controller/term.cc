@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "controller/training_policy.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -41,6 +42,9 @@ absl::Status Scope::CheckActive() const {
       return absl::AbortedError(
           absl::StrFormat("transaction or job %d has ended", id));
     }
+  }
+  if (yields_to_jobs && FindNextJob(*term.GetManifest()) != nullptr) {
+    return absl::AbortedError("a job is waiting");
   }
   return absl::OkStatus();
 }

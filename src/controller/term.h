@@ -83,6 +83,8 @@ struct Scope {
   Term& term;
   LogIndex owner_id = 0;  // 0 for work that writes no file.
   LogIndex job_id = 0;    // 0 for background work.
+  // The scope also ends as soon as a job is waiting to run.
+  bool yields_to_jobs = false;
 };
 
 }  // namespace sivf

@@ -294,6 +294,31 @@ TEST(CalibrationTest, UnseenQueriesReachTheTargetWithoutExcessLists) {
   }
 }
 
+TEST(CalibrationTest, JobDoesNotWaitForABackgroundCalibration) {
+  MaintainedCollection collection({.segment_rows = 8000});
+  collection.UpsertRows(0, 8000);
+  ASSERT_OK(collection.Compact());
+  collection.GetNodes().GetExecutorDelays().query = {100ms, 200ms};
+  collection.DeleteRows(0, 3000);
+  const auto is_calibration = [](const proto::Transaction& transaction) {
+    return !transaction.locks_tail() && transaction.segment_ids().empty();
+  };
+  ASSERT_TRUE(collection.WaitForManifest(
+      [&](const auto& manifest) {
+        return std::ranges::any_of(manifest.transactions(), is_calibration);
+      },
+      5min));
+
+  const auto job_id =
+      collection.StartImport({collection.GenerateRows(8000, 1000)});
+  ASSERT_TRUE(collection.WaitForManifest(
+      [](const auto& manifest) { return manifest.segments_size() == 2; },
+      5min));
+  EXPECT_EQ(collection.GetManifest().calibration().row_count(), 8000);
+  ASSERT_OK(collection.WaitForJob(job_id));
+  EXPECT_EQ(collection.GetManifest().calibration().row_count(), 6000);
+}
+
 // A fault can stall a calibration for long enough that this happens.
 TEST(CalibrationTest, KeepsRecallWhenMostRowsAreReplacedDuringMeasurement) {
   constexpr size_t kRowCount = 8000;
