@@ -23,5 +23,17 @@ TEST(Crc32cTest, ContinuesFromEverySplitOffset) {
   }
 }
 
+TEST(Crc32cTest, LongInputsMatchTheBytewiseChecksum) {
+  std::string bytes;
+  uint32_t expected = 7;
+  for (const size_t size : {16'383, 16'384, 16'385, 100'003}) {
+    while (bytes.size() < size) {
+      bytes += static_cast<char>(bytes.size() % 251);
+      expected = ComputeCrc32c({&bytes.back(), 1}, expected);
+    }
+    EXPECT_EQ(ComputeCrc32c(bytes, 7), expected) << "size=" << size;
+  }
+}
+
 }  // namespace
 }  // namespace sivf

@@ -20,6 +20,13 @@
 #include "cli/up_command.h"
 #include "formats/quoted_text.h"
 
+// The options of jemalloc. By default it unmaps a freed buffer of 8 MiB at
+// once, so every import part would fault in new pages. The thread releases
+// unused pages also while the process is idle. See journal/import-speed.md.
+const char* malloc_conf =
+    "oversize_threshold:134217728,background_thread:true,max_background_"
+    "threads:1";
+
 namespace {
 
 // Nodes and the load generator need a file descriptor per connection.

@@ -26,9 +26,6 @@ constexpr float kMinMagnitude = 0x1p-60F;
 // In code units: covers the float32 rounding of scaling and of the error.
 constexpr double kQuantizationMargin = 0x1p-8;
 
-// Exceeds every product of codes by more than the highest level.
-constexpr int32_t kPaddingHalfNorm = 1 << 29;
-
 constexpr size_t kPrefetchRows = 24;
 
 // Memory for the projection of one vector at a time.
@@ -88,12 +85,13 @@ ProjectionFilter::ProjectionFilter(Projection projection, MatrixView rows,
   const size_t block_count = rows.GetRowCount() / kScreenBlockRows;
   const size_t group_count =
       projection_.GetOutputDimension() / kScreenGroupComponents;
-  FilterNorms padding;
-  padding.values.fill(kPaddingHalfNorm);
-  half_norms_.assign((block_count + kScreenTileBlocks - 1) / kScreenTileBlocks *
-                         kScreenTileBlocks,
-                     padding);
-  groups_.resize(half_norms_.size() * group_count);
+  half_norms_.resize((block_count + kScreenTileBlocks - 1) / kScreenTileBlocks *
+                     kScreenTileBlocks);
+  group_buffer_.emplace(half_norms_.size() * group_count *
+                        sizeof(ScreenCodeGroup));
+  groups_ = {
+      reinterpret_cast<ScreenCodeGroup*>(group_buffer_->GetBytes().data()),
+      half_norms_.size() * group_count};
   std::array<int8_t, kMaxProjectionDimension> codes{};
   for (size_t row = 0; row < block_count * kScreenBlockRows; ++row) {
     const double rounding_error = buffers.ProjectVector(rows.GetRow(row));
@@ -185,6 +183,11 @@ void ProjectionFilter::ComputeLevels(const ScreenKernel& kernel,
                 std::accumulate(query_codes.begin(), query_codes.end(), 0)};
   }
   kernel.compute_levels({groups_, half_norms_}, encoded_queries, levels);
+  for (size_t i = 0; i < encoded_queries.size();
+       ++i, levels += GetLevelCount()) {
+    std::fill(levels + row_factors_.size(), levels + GetLevelCount(),
+              kMaxFilterLevel);
+  }
 }
 
 uint8_t ProjectionFilter::GetLevelLimit(double error, double threshold) const {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -68,7 +69,8 @@ class ProjectionFilter {
   const Projection projection_;
   float inverse_scale_ = 1;  // Code units per unit of distance.
   double row_error_ = 0;     // The maximum over the rows, in code units.
-  std::vector<ScreenCodeGroup> groups_;
+  std::optional<ResidentBuffer> group_buffer_;
+  std::span<ScreenCodeGroup> groups_;
   std::vector<FilterNorms> half_norms_;
 
   const size_t screen_code_count_;

@@ -3,14 +3,31 @@
 #include <sys/mman.h>
 
 #include <cstdint>
+#include <memory>
+#include <new>
 
 #include "base/status.h"
+#include "kernels/prefetch.h"
 
 namespace sivf {
+namespace {
+
+constexpr std::align_val_t kAlignment{kCacheLineByteCount};
+
+}  // namespace
+
+void AdviseHugePages(void* address, size_t byte_count) {
+  if (std::align(kHugePageByteCount, kHugePageByteCount, address, byte_count) ==
+      nullptr) {
+    return;
+  }
+  // A failure costs only speed.
+  madvise(address, byte_count - byte_count % kHugePageByteCount, MADV_HUGEPAGE);
+}
 
 ResidentBuffer::ResidentBuffer(size_t byte_count) {
   if (byte_count < kHugePageByteCount) {
-    bytes_ = {new char[byte_count](), byte_count};
+    bytes_ = {new (kAlignment) char[byte_count](), byte_count};
     return;
   }
   // The excess allows for alignment. It is never touched, so it uses no memory.
@@ -21,14 +38,12 @@ ResidentBuffer::ResidentBuffer(size_t byte_count) {
   mapping_ = {static_cast<char*>(address), mapped_byte_count};
   bytes_ = mapping_.subspan(
       -reinterpret_cast<uintptr_t>(address) % kHugePageByteCount, byte_count);
-  // A failure costs only speed.
-  madvise(bytes_.data(), byte_count - byte_count % kHugePageByteCount,
-          MADV_HUGEPAGE);
+  AdviseHugePages(bytes_.data(), byte_count);
 }
 
 ResidentBuffer::~ResidentBuffer() {
   if (mapping_.empty()) {
-    delete[] bytes_.data();
+    operator delete[](bytes_.data(), kAlignment);
   } else {
     munmap(mapping_.data(), mapping_.size());
   }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <cstring>
 #include <limits>
+#include <utility>
 
 namespace sivf {
 namespace {
@@ -145,21 +146,24 @@ void ComputeResidual(Metric metric, std::span<const float> vector,
 }
 
 ScreenRowCodes::ScreenRowCodes(Metric metric, size_t dimension,
-                               size_t row_capacity)
+                               size_t row_capacity,
+                               std::span<const float> center)
     : metric_(metric),
       group_count_((dimension + kScreenGroupComponents - 1) /
                    kScreenGroupComponents),
+      has_center_(!center.empty()),
       center_(dimension),
       groups_(
           new ScreenCodeGroup[row_capacity / kScreenBlockRows * group_count_]),
       factors_(new ScreenBlockFactors[row_capacity / kScreenBlockRows]) {
   SIVF_CHECK(dimension >= 1 && dimension <= kMaxScreenDimension);
+  std::ranges::copy(center, center_.begin());
 }
 
 void ScreenRowCodes::EncodeNewBlocks(MatrixView rows) {
   const size_t end = rows.GetRowCount() / kScreenBlockRows * kScreenBlockRows;
   if (end == encoded_row_count_) return;
-  if (encoded_row_count_ == 0) center_ = ChooseCenter(metric_, rows);
+  if (!std::exchange(has_center_, true)) center_ = ChooseCenter(metric_, rows);
   ScreenEncoder encoder(metric_, rows.dimension);
   for (; encoded_row_count_ < end; encoded_row_count_ += kScreenBlockRows) {
     const size_t block = encoded_row_count_ / kScreenBlockRows;

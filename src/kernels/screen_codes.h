@@ -32,11 +32,13 @@ void ComputeResidual(Metric metric, std::span<const float> vector,
 // never change, so other threads may read them during EncodeNewBlocks.
 class ScreenRowCodes {
  public:
-  // Requires `dimension` in [1, kMaxScreenDimension].
-  ScreenRowCodes(Metric metric, size_t dimension, size_t row_capacity);
+  // Requires `dimension` in [1, kMaxScreenDimension]. If `center` is empty, the
+  // first blocks determine it.
+  ScreenRowCodes(Metric metric, size_t dimension, size_t row_capacity,
+                 std::span<const float> center = {});
 
   // Encodes the complete blocks of `rows` that earlier calls did not. `rows`
-  // are all rows so far, and valid. The first blocks determine the center.
+  // are all rows so far, and valid.
   void EncodeNewBlocks(MatrixView rows);
 
   // Returns the first tile of the encoded blocks [first_block, end_block).
@@ -57,6 +59,7 @@ class ScreenRowCodes {
   const Metric metric_;
   const size_t group_count_;
   size_t encoded_row_count_ = 0;
+  bool has_center_;
   std::vector<float> center_;
   // Not vectors, so that the pages of unused capacity stay untouched.
   std::unique_ptr<ScreenCodeGroup[]> groups_;

@@ -129,7 +129,8 @@ using TileLanes = std::array<IntLanes, kScreenTileBlocks>;
 constexpr int kLevelShift = std::countr_zero(unsigned{kFilterLevelWidth});
 
 // In each variant, Multiply computes the products of kQueries queries with
-// kBlocks blocks, and StoreLevels converts halves of squared distances.
+// kBlocks blocks and prefetches one block, and StoreLevels converts halves of
+// squared distances.
 struct ScalarVariant {
   static constexpr int kMaxQueryCode = INT8_MAX;
 
@@ -196,8 +197,55 @@ struct Avx2Variant {
     }
   }
 
-  SIVF_TARGET_AVX2 static void StoreLevels(const TileLanes& halves,
-                                           uint8_t* levels) {
+  // Computes the products modulo 2^16, which halves the multiplications.
+  template <size_t kQueries>
+  SIVF_TARGET_AVX2 static void Multiply(
+      const FilterTile& tile, const ScreenQuery* queries,
+      const ScreenCodeGroup* prefetch_groups,
+      std::array<TileLanes, kQueries>& products) {
+    using HalfLanes = int32_t __attribute__((ext_vector_type(8)));
+    using PairLanes = uint16_t __attribute__((ext_vector_type(16)));
+    for (size_t group = 0; group < tile.group_count; ++group) {
+      __builtin_prefetch(&prefetch_groups[group], 0, 2);
+    }
+    for (size_t block = 0; block < kScreenTileBlocks; ++block) {
+      std::array<std::array<PairLanes, 2>, kQueries> sums{};
+      // Unrolling lets the compiler reassociate the sums, which then spill.
+#pragma nounroll
+      for (size_t group = 0; group < tile.group_count; ++group) {
+        const auto* halves = reinterpret_cast<const __m256i*>(
+            &tile.groups[block * tile.group_count + group]);
+#pragma unroll
+        for (size_t i = 0; i < kQueries; ++i) {
+          const __m256i codes =
+              _mm256_set1_epi32(LoadQueryGroup(queries[i], group));
+          sums[i][0] += __builtin_bit_cast(
+              PairLanes, _mm256_maddubs_epi16(halves[0], codes));
+          sums[i][1] += __builtin_bit_cast(
+              PairLanes, _mm256_maddubs_epi16(halves[1], codes));
+        }
+      }
+#pragma unroll
+      for (size_t i = 0; i < kQueries; ++i) {
+        std::array<HalfLanes, 2> totals;
+#pragma unroll
+        for (size_t half = 0; half < 2; ++half) {
+          totals[half] = __builtin_bit_cast(
+              HalfLanes,
+              _mm256_madd_epi16(__builtin_bit_cast(__m256i, sums[i][half]),
+                                _mm256_set1_epi16(1)));
+        }
+        products[i][block] =
+            __builtin_bit_cast(IntLanes, totals) + queries[i].initial_sum;
+      }
+    }
+  }
+
+  SIVF_TARGET_AVX2 static void StoreLevels(TileLanes& halves, uint8_t* levels) {
+    // With a query step of 2, `halves` are right modulo 2^17. The true values
+    // are not negative, so their remainders are lower bounds.
+#pragma unroll
+    for (IntLanes& lanes : halves) lanes &= (1 << 17) - 1;
     const auto* input = reinterpret_cast<const __m256i*>(halves.data());
     auto* output = reinterpret_cast<__m256i*>(levels);
 #pragma unroll
@@ -363,13 +411,14 @@ template <typename Variant, size_t kQueries = kRegisterQueries>
   if constexpr (kQueries > 1) FindBestRows<Variant, 1>(blocks, queries, output);
 }
 
+constexpr size_t kPrefetchBlocks = 4 * kScreenTileBlocks;
+
 // Computes the levels of the tile at `first_block` for the queries from index
 // `first` on, kQueries at a time and then fewer.
 template <typename Variant, size_t kQueries>
 [[gnu::always_inline]] inline void ComputeTileLevels(
     const FilterRows& rows, size_t group_count, size_t first_block,
     std::span<const ScreenQuery> queries, size_t first, uint8_t* levels) {
-  constexpr size_t kPrefetchBlocks = 4 * kScreenTileBlocks;
   constexpr int kStep = GetFilterQueryStep(Variant::kMaxQueryCode);
   const size_t block_count = rows.half_norms.size();
   for (; first + kQueries <= queries.size(); first += kQueries) {
@@ -406,6 +455,16 @@ template <typename Variant>
   const size_t group_count = rows.groups.size() / rows.half_norms.size();
   for (size_t block = 0; block < rows.half_norms.size();
        block += kScreenTileBlocks) {
+    // Each step prefetches one block, and a small batch has too few steps.
+    for (size_t group = (block + kPrefetchBlocks +
+                         ((queries.size() - 1) / kRegisterQueries) + 1) *
+                        group_count;
+         group <
+         std::min((block + kPrefetchBlocks + kScreenTileBlocks) * group_count,
+                  rows.groups.size());
+         ++group) {
+      __builtin_prefetch(&rows.groups[group], 0, 2);
+    }
     ComputeTileLevels<Variant, kRegisterQueries>(rows, group_count, block,
                                                  queries, 0, levels);
   }

@@ -137,14 +137,15 @@ struct ScreenKernel {
                          std::span<const ScreenQuery> queries,
                          ScreenedRow* best_rows);
   // Writes one level per row, query after query. Half the squared distance is
-  // the row's half norm minus the query step times `product`.
+  // the row's half norm minus the query step times `product`. The AVX2
+  // kernel may understate the level of a row that is far beyond the highest.
   void (*compute_levels)(const FilterRows& rows,
                          std::span<const ScreenQuery> queries, uint8_t* levels);
   // The largest magnitude of a query code that cannot saturate a sum.
   int max_query_code;
 };
 
-// Given equal inputs and query steps, all kernels have equal outputs.
+// Given equal inputs, all kernels have equal scores.
 ScreenKernel GetScreenKernel(InstructionSet instruction_set);
 
 // Returns the mask of the survivors that have the lowest score of the tile.

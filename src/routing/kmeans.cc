@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "kernels/approximate_index.h"
 #include "kernels/exact_search.h"
 #include "routing/clustering.h"
 #include "routing/list_order.h"
@@ -40,6 +41,7 @@ class Trainer {
         seed_(seed),
         executor_(executor),
         clustering_(metric, sample, executor),
+        encoded_sample_(metric, sample),
         all_rows_(ListAllRows(sample.GetRowCount())),
         list_ids_(sample.GetRowCount()),
         centroids_(list_count * sample.dimension),
@@ -87,13 +89,33 @@ class Trainer {
     return {&centroids_[list * sample_.dimension], sample_.dimension};
   }
 
+  // Like Clustering::AssignRows, which it calls only for the rows that need
+  // codes relative to the center of these `centroids`.
+  std::vector<uint32_t> AssignRows(RowIndexes rows,
+                                   MatrixView centroids) const {
+    std::vector<uint32_t> nearest(rows.size());
+    const std::vector<uint32_t> positions =
+        ApproximateIndex(metric_, centroids, encoded_sample_.GetCenter())
+            .FindNearRows(encoded_sample_, rows, nearest.data());
+    if (positions.empty()) return nearest;
+    std::vector<uint32_t> undecided_rows;
+    for (const uint32_t position : positions) {
+      undecided_rows.push_back(rows[position]);
+    }
+    for (size_t i = 0; const uint32_t cluster :
+                       clustering_.AssignRows(undecided_rows, centroids)) {
+      nearest[positions[i++]] = cluster;
+    }
+    return nearest;
+  }
+
   // Divides `rows` among `list_count` lists, which do not outnumber them.
   void InitializeLists(RowIndexes rows, size_t first_list, size_t list_count) {
     const size_t branch_count = std::min(list_count, kBranchCount);
     const std::vector<float> centers =
         clustering_.FitCentroids(rows, branch_count, seed_ + first_list);
     const std::vector<uint32_t> branches =
-        clustering_.AssignRows(rows, {centers, sample_.dimension});
+        AssignRows(rows, {centers, sample_.dimension});
     if (branch_count == list_count) {
       std::ranges::copy(centers, GetCentroid(first_list).data());
       for (size_t i = 0; i < rows.size(); ++i) {
@@ -198,7 +220,7 @@ class Trainer {
       const std::vector<float> values = GatherRows(GetCentroids(), candidates);
       const RowIndexes rows = lists.GetRows(first, count);
       const std::vector<uint32_t> nearest =
-          clustering_.AssignRows(rows, {values, sample_.dimension});
+          AssignRows(rows, {values, sample_.dimension});
       for (size_t i = 0; i < rows.size(); ++i) {
         list_ids_[rows[i]] = candidates[nearest[i]];
       }
@@ -211,6 +233,7 @@ class Trainer {
   const uint64_t seed_;
   Executor& executor_;
   const Clustering clustering_;
+  const EncodedQueries encoded_sample_;
   const std::vector<uint32_t> all_rows_;
   std::vector<ListId> list_ids_;  // Per sample row.
   std::vector<float> centroids_;

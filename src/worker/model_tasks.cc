@@ -2,6 +2,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 #include "routing/kmeans.h"
 #include "worker/row_stream.h"
@@ -35,6 +36,8 @@ Task<absl::StatusOr<RowBatch>> ReadSample(const TaskContext& task,
   constexpr uint64_t kMarginDivisor = 16;
   sample.values.reserve((row_count + row_count / kMarginDivisor + 1) *
                         sample.dimension);
+  AdviseHugePages(sample.values.data(),
+                  sample.values.capacity() * sizeof(float));
   while (!stream.IsAtEnd()) {
     SIVF_CO_ASSIGN_OR_RETURN(const auto chunks, co_await stream.ReadChunks());
     co_await task.RunInBackground([&] {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "attributes/record.h"
+#include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 #include "segment/segment_writer.h"
 #include "worker/row_stream.h"
@@ -94,6 +95,8 @@ class SegmentBuilder {
     segment.rows.dimension = model_->GetDimension();
     segment.rows.values.reserve(segment.target_row_count *
                                 segment.rows.dimension);
+    AdviseHugePages(segment.rows.values.data(),
+                    segment.rows.values.capacity() * sizeof(float));
   }
 
   Task<absl::Status> WriteAndLoad(PendingSegment segment,
