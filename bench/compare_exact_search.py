@@ -81,9 +81,13 @@ def time_engine(pattern: str) -> Timings:
     }
 
 
-def time_import_command(rows: np.ndarray) -> float:
+def time_import_command(rows: np.ndarray, instruction_set: str) -> float:
     """Returns the CPU time of the command and of all nodes, which store two copies."""
-    with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory, "nodes")) as cluster:
+    options = ["--instruction-set", instruction_set]
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        Cluster(Path(directory, "nodes"), serve_arguments=options) as cluster,
+    ):
         path = Path(directory, "rows.npy")
         np.save(path, rows)
         start = get_cpu_seconds(cluster)
@@ -95,8 +99,16 @@ def time_import_command(rows: np.ndarray) -> float:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--filter", default="Lists/lists:65536|TailScan|(Training|Import).*2048")
+    parser.add_argument("--filter", default="Lists.*65536|TailScan|(Training|Import).*2048")
+    parser.add_argument(
+        "--instruction-set",
+        choices=["avx512", "avx2"],
+        default="avx512",
+        help="of Faiss and the nodes",
+    )
     arguments = parser.parse_args()
+    if arguments.instruction_set == "avx2":
+        faiss.SIMDConfig.set_level(faiss.SIMDLevel_AVX2)
     faiss.omp_set_num_threads(1)
     rows = generate_clustered(ROW_COUNT, DIMENSION, 1)
     all_cores = os.sched_getaffinity(0)
@@ -106,7 +118,7 @@ def main() -> None:
         timings = {f"Faiss {name}": value for name, value in time_faiss(rows).items()}
         os.sched_setaffinity(0, all_cores)
         timings |= time_engine(arguments.filter)
-        timings["`sivf import`"] = time_import_command(rows)
+        timings["`sivf import`"] = time_import_command(rows, arguments.instruction_set)
         for name, seconds in timings.items():
             results[name].append(seconds)
     for name, values in results.items():

@@ -22,6 +22,7 @@ from support.datasets import generate_clustered
 from support.workload import run_client_command
 
 FILE_ROW_COUNT = 250_000
+REPLICATION_FACTOR = 2
 WARM_UP_DELAY_S = 5
 MAX_BODY_BYTES = 64 << 20
 REQUEST_COUNTS = {1: 50, 100: 20, 10_000: 3}  # By the number of rows per request.
@@ -47,6 +48,12 @@ def get_cpu_seconds(cluster: Cluster) -> float:
         tick_count += sum(map(int, status.rpartition(")")[2].split()[11:13]))
     times = os.times()
     return tick_count / os.sysconf("SC_CLK_TCK") + times.children_user + times.children_system
+
+
+def get_anonymous_bytes(cluster: Cluster) -> int:
+    """Returns the resident memory of the nodes without the page cache."""
+    paths = (Path(f"/proc/{cluster.get_pid(node_id)}/status") for node_id in cluster.node_ids)
+    return sum(1024 * int(path.read_text().partition("RssAnon:")[2].split()[0]) for path in paths)
 
 
 class OperationTimer:
@@ -98,12 +105,14 @@ class OperationTimer:
         for path in paths:
             path.unlink()
         self.time_searches("First searches after the import", 10)
+        self.time_job("Shuffle into list ranges", "compact", full=True)
 
     def time_reads(self) -> None:
         self.time_requests("GET of the collection", "", [{}] * 20)
         for k, request_count in ((1, 50), (50, 50), (10_000, 5)):
             self.time_searches(f"Search, k = {k:,}", request_count, k=k)
         self.time_id_requests("Get", "get")
+        self.time_id_requests("Get as base64", "get", vector_encoding="base64")
         self.time_searches("Exact search over all lists", 10, **BRUTE_FORCE)
         for name, query_count, options in (("", 1024, {}), (", exact", 200, BRUTE_FORCE)):
             vectors = list(map(encode_vector, self.generate_rows(query_count)))
@@ -112,9 +121,9 @@ class OperationTimer:
                 f"Batch of {query_count:,} searches{name}", "search_batch", [body] * 2
             )
 
-    def time_id_requests(self, name: str, action: str) -> None:
+    def time_id_requests(self, name: str, action: str, **options: object) -> None:
         for size, request_count in REQUEST_COUNTS.items():
-            bodies = ({"ids": self.draw_ids(size)} for _ in range(request_count))
+            bodies = ({"ids": self.draw_ids(size), **options} for _ in range(request_count))
             self.time_requests(f"{name} {size:,}", action, bodies)
 
     def create_upsert(self, row_count: int, is_base64: bool) -> Json:
@@ -135,17 +144,17 @@ class OperationTimer:
         self.time_requests("GET of the collection after the writes", "", [{}] * 20)
         self.time_searches("Search after the writes", 50)
 
+    def time_job(self, name: str, action: str, **options: object) -> None:
+        with time_block(name):
+            job_id = self.collection.post(action, wait=False, **options)["job_id"]
+            job = self.collection.client.wait_for_job(job_id)
+        if job["state"] != "succeeded":
+            raise RuntimeError(f"{name} ended as {job}")
+
     def time_maintenance(self) -> None:
-        for name, action, options in (
-            ("Compaction", "compact", {}),
-            ("Full compaction", "compact", {"full": True}),
-            ("Training", "train", {}),
-        ):
-            with time_block(name):
-                job_id = self.collection.post(action, wait=False, **options)["job_id"]
-                job = self.collection.client.wait_for_job(job_id)
-            if job["state"] != "succeeded":
-                raise RuntimeError(f"{name} ended as {job}")
+        self.time_job("Compaction", "compact")
+        self.time_job("Full compaction", "compact", full=True)
+        self.time_job("Training", "train")
 
     def time_restart(self, cache_state: str) -> None:
         """Restarts all nodes, so that no other replica can answer for one."""
@@ -158,6 +167,8 @@ class OperationTimer:
         self.time_searches(f"First searches, {cache_state} page cache", 10)
         time.sleep(WARM_UP_DELAY_S)
         self.time_searches(f"Searches {WARM_UP_DELAY_S} s later", 10)
+        row_bytes = get_anonymous_bytes(self.cluster) / (REPLICATION_FACTOR * self.row_count)
+        print(f"| Anonymous bytes per row copy, not ms | 1 | {row_bytes:.1f} | |")
 
 
 def evict_files(directory: Path) -> None:

@@ -134,3 +134,16 @@ def test_every_node_reports_its_health_and_the_members(shared_cluster):
         view = client.call("GET", "/v1/cluster")
         assert view["node_id"] == node_id
         assert {node["node_id"]: node["endpoint"] for node in view["nodes"]} == endpoints
+
+
+@pytest.mark.parametrize("id_count", [2, 500])
+def test_get_returns_the_same_rows_as_numbers_and_base64(collection, id_count):
+    """A worker searches for few IDs, and scans a segment's IDs for many."""
+    oracle = populate_collection(collection, 2)
+    collection.post("delete", ids=[3])
+    ids = [*range(3 * id_count, 0, -3), 1 << 40]
+    expected = [(row_id, encode_vector(oracle.rows[row_id])) for row_id in ids[:-2]]
+
+    for encoding, to_base64 in (("numbers", encode_vector), ("base64", str)):
+        rows = collection.post("get", ids=ids, vector_encoding=encoding)["rows"]
+        assert [(int(row["id"]), to_base64(row["vector"])) for row in rows] == expected

@@ -51,7 +51,9 @@ def test_default_nprobe_reaches_target_recall_after_drifted_inserts(collection, 
 
 
 @pytest.mark.parametrize("auto_compaction", [False, True])
-def test_default_nprobe_reaches_target_recall_after_few_drifted_inserts(collection, auto_compaction):
+def test_default_nprobe_reaches_target_recall_after_few_drifted_inserts(
+    collection, auto_compaction
+):
     """Calibration restores the mean recall, and retraining also that of the new rows."""
     dimension, drifted_share = 128, 0.04
     old_rows = datasets.generate_clustered(ROW_COUNT, dimension, 1)

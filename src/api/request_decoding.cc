@@ -289,10 +289,13 @@ absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body) {
   return request;
 }
 
-absl::StatusOr<std::vector<RowId>> DecodeGetRequest(std::string_view body) {
-  std::vector<RowId> ids;
-  SIVF_RETURN_IF_ERROR(DecodeObject(body, {MakeIdsField(ids)}));
-  return ids;
+absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body) {
+  GetRowsRequest request;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {MakeIdsField(request.ids),
+             {"vector_encoding",
+              MakeChoiceDecoder(request.is_base64, "numbers", "base64")}}));
+  return request;
 }
 
 absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,

@@ -32,7 +32,12 @@ absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(std::string_view body);
 
 absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body);
 absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body);
-absl::StatusOr<std::vector<RowId>> DecodeGetRequest(std::string_view body);
+struct GetRowsRequest {
+  std::vector<RowId> ids;
+  bool is_base64 = false;  // The encoding of the response's vectors.
+};
+
+absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body);
 
 // Leaves `arrival_time` to the caller.
 absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,

@@ -158,9 +158,10 @@ TEST(RequestDecodingTest, EnforcesElementLimitsExactly) {
 }
 
 TEST(RequestDecodingTest, IdsCoverUint64AsStringsAndIntegers) {
-  ASSERT_OK_AND_ASSIGN(const auto ids, DecodeGetRequest(R"({"ids":
+  ASSERT_OK_AND_ASSIGN(const auto request, DecodeGetRequest(R"({"ids":
       [0, "7", 9007199254740993, 18446744073709551615, "18446744073709551615"]})"));
-  EXPECT_THAT(ids, ElementsAre(0, 7, 9007199254740993, ~RowId{0}, ~RowId{0}));
+  EXPECT_THAT(request.ids,
+              ElementsAre(0, 7, 9007199254740993, ~RowId{0}, ~RowId{0}));
   for (const char* id : {"-1", "1.0", "1e3", "18446744073709551616", R"("")",
                          R"(" 1")", R"("+1")", R"("0x1")", "true", "null"}) {
     EXPECT_THAT(DecodeDeleteRequest(absl::StrFormat(R"({"ids":[1,%s]})", id)),

@@ -10,7 +10,9 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
 #include "attributes/schema.h"
+#include "base/bytes.h"
 #include "formats/import_part.h"
 #include "kernels/distance.h"
 
@@ -299,13 +301,19 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
   return body;
 }
 
-std::string EncodeRows(const RowBatch& rows) {
+std::string EncodeRows(const RowBatch& rows, bool is_base64) {
   std::string body = R"({"rows":)";
   AppendArray(body, rows.ids.size(), [&](size_t row_index) {
     const std::span<const float> vector = rows.GetVectors().GetRow(row_index);
     Append(body, R"({"id":")", rows.ids[row_index], R"(","vector":)");
-    AppendArray(body, vector.size(),
-                [&](size_t i) { AppendFloat(body, vector[i]); });
+    if (is_base64) {
+      const std::string_view bytes = ViewAsBytes(vector);
+      Append(body, "\"", absl::Base64Escape({bytes.data(), bytes.size()}),
+             "\"");
+    } else {
+      AppendArray(body, vector.size(),
+                  [&](size_t i) { AppendFloat(body, vector[i]); });
+    }
     AppendAttributes(body,
                      GetAttributeRecord(rows.attribute_records, row_index));
     body += '}';

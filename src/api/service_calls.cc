@@ -269,14 +269,16 @@ BoundCall BindDelete(CallArguments arguments) {
 }
 
 BoundCall BindGet(CallArguments arguments) {
-  SIVF_ASSIGN_OR_RETURN(std::vector<RowId> ids,
+  SIVF_ASSIGN_OR_RETURN(GetRowsRequest request,
                         DecodeGetRequest(arguments.body));
   return MakeCall(
       [name = std::move(arguments.name),
-       ids = std::move(ids)](Service& service) mutable {
+       ids = std::move(request.ids)](Service& service) mutable {
         return service.GetRows(std::move(name), std::move(ids));
       },
-      EncodeRows);
+      [is_base64 = request.is_base64](const RowBatch& rows) {
+        return EncodeRows(rows, is_base64);
+      });
 }
 
 BoundCall BindSearch(CallArguments arguments) {

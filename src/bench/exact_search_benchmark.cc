@@ -11,6 +11,8 @@
 #include "base/thread_pool.h"
 #include "bench/catalog.h"
 #include "kernels/instruction_set.h"
+#include "kernels/prefetch.h"
+#include "kernels/resident_buffer.h"
 #include "routing/kmeans.h"
 #include "segment/segment_writer.h"
 #include "tail/tail.h"
@@ -20,6 +22,7 @@ namespace {
 
 constexpr size_t kDimension = 128;
 constexpr size_t kQueryCount = 4096;
+constexpr size_t kColdBatchCount = 256;
 constexpr size_t kProbeCount = 64;
 constexpr size_t kResultSize = 50;
 constexpr size_t kSetupThreads = 8;
@@ -71,10 +74,18 @@ const TailSnapshot& GetTail(size_t row_count) {
   return snapshots[row_count];
 }
 
+void EvictCaches() {
+  static const ResidentBuffer buffer(size_t{64} << 20);
+  const std::span<char> bytes = buffer.GetBytes();
+  for (size_t i = 0; i < bytes.size(); i += kCacheLineByteCount) ++bytes[i];
+}
+
 // Times `search` on changing batches. Argument 1 is the batch size and argument
-// 2 the instruction set.
+// 2 the instruction set. With `is_cold`, each batch starts with evicted caches,
+// as on a node that also scans segments.
 void MeasureBatches(benchmark::State& state,
-                    absl::FunctionRef<void(MatrixView)> search) {
+                    absl::FunctionRef<void(MatrixView)> search,
+                    bool is_cold = false) {
   static const RowBatch queries =
       GetCatalog().GenerateRows(Catalog::kFirstQueryId, kQueryCount);
   const auto batch_size = static_cast<size_t>(state.range(1));
@@ -87,6 +98,11 @@ void MeasureBatches(benchmark::State& state,
   SetInstructionSet(instruction_set);
   size_t first = 0;
   for ([[maybe_unused]] const auto iteration : state) {
+    if (is_cold) {
+      state.PauseTiming();
+      EvictCaches();
+      state.ResumeTiming();
+    }
     search(queries.GetVectors().GetRows(first, batch_size));
     first = (first + batch_size) % kQueryCount;
   }
@@ -97,11 +113,14 @@ void MeasureBatches(benchmark::State& state,
                                      benchmark::Counter::kInvert};
 }
 
-void BenchmarkSelectLists(benchmark::State& state) {
+void BenchmarkSelectLists(benchmark::State& state, bool is_cold) {
   const RoutingModel& model = GetModel(state.range(0));
-  MeasureBatches(state, [&](MatrixView queries) {
-    benchmark::DoNotOptimize(model.SelectLists(queries, kProbeCount));
-  });
+  MeasureBatches(
+      state,
+      [&](MatrixView queries) {
+        benchmark::DoNotOptimize(model.SelectLists(queries, kProbeCount));
+      },
+      is_cold);
 }
 
 void BenchmarkAssignLists(benchmark::State& state) {
@@ -112,16 +131,19 @@ void BenchmarkAssignLists(benchmark::State& state) {
 }
 
 // Argument 3 says whether segments have supplied a threshold.
-void BenchmarkTailScan(benchmark::State& state) {
+void BenchmarkTailScan(benchmark::State& state, bool is_cold) {
   const TopK initial_result = state.range(3) == 0
                                   ? TopK(kResultSize)
                                   : TopK(kResultSize, kSegmentThreshold);
   const TailSnapshot& tail = GetTail(state.range(0));
-  MeasureBatches(state, [&](MatrixView queries) {
-    std::vector<TopK> results(queries.GetRowCount(), initial_result);
-    tail.Scan(queries, results);
-    benchmark::DoNotOptimize(results);
-  });
+  MeasureBatches(
+      state,
+      [&](MatrixView queries) {
+        std::vector<TopK> results(queries.GetRowCount(), initial_result);
+        tail.Scan(queries, results);
+        benchmark::DoNotOptimize(results);
+      },
+      is_cold);
 }
 
 // Includes dropping the rows again, as a flush does.
@@ -181,13 +203,21 @@ void BenchmarkImport(benchmark::State& state) {
 constexpr auto kAvx2 = static_cast<int64_t>(InstructionSet::kAvx2);
 constexpr auto kAvx512 = static_cast<int64_t>(InstructionSet::kAvx512);
 
-BENCHMARK(BenchmarkSelectLists)
+BENCHMARK_CAPTURE(BenchmarkSelectLists, cold, true)
+    ->ArgNames({"lists", "batch", "set"})
+    ->ArgsProduct({{65'536}, {4, 16}, {kAvx512, kAvx2}})
+    ->Iterations(kColdBatchCount);
+BENCHMARK_CAPTURE(BenchmarkSelectLists, warm, false)
     ->ArgNames({"lists", "batch", "set"})
     ->ArgsProduct({{2048, 65'536}, {1, 8, 64}, {kAvx512, kAvx2}});
 BENCHMARK(BenchmarkAssignLists)
     ->ArgNames({"lists", "batch", "set"})
     ->ArgsProduct({{2048, 65'536}, {1024}, {kAvx512, kAvx2}});
-BENCHMARK(BenchmarkTailScan)
+BENCHMARK_CAPTURE(BenchmarkTailScan, cold, true)
+    ->ArgNames({"rows", "batch", "set", "threshold"})
+    ->ArgsProduct({{60'000}, {4, 16}, {kAvx512, kAvx2}, {1}})
+    ->Iterations(kColdBatchCount);
+BENCHMARK_CAPTURE(BenchmarkTailScan, warm, false)
     ->ArgNames({"rows", "batch", "set", "threshold"})
     ->ArgsProduct({{20'000}, {1, 4, 32}, {kAvx512, kAvx2}, {0, 1}})
     ->ArgsProduct({{2'000'000}, {256}, {kAvx512, kAvx2}, {0}});

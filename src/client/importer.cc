@@ -44,9 +44,8 @@ struct TargetCollection {
   uint64_t segment_rows = 0;
 };
 
-absl::StatusOr<std::string> ReadPart(const RowReader& reader,
-                                     const PlannedPart& part, Metric metric,
-                                     bool has_ids) {
+absl::StatusOr<RowBatch> ReadValidRows(const RowReader& reader,
+                                       const PlannedPart& part, Metric metric) {
   SIVF_ASSIGN_OR_RETURN(const RowBatch rows,
                         reader.ReadRows(part.row_begin, part.row_count));
   for (size_t i = 0; i < part.row_count; ++i) {
@@ -57,7 +56,7 @@ absl::StatusOr<std::string> ReadPart(const RowReader& reader,
           "%s %s", reader.DescribeRow(part.row_begin + i), GetMessage(status)));
     }
   }
-  return EncodePartWithAttributes(rows, has_ids);
+  return rows;
 }
 
 std::string MakeJobPath(const std::string& job_id) {
@@ -219,8 +218,11 @@ class Importer {
   Task<absl::Status> ProcessPart(const Pass& pass, PlannedPart part) {
     const bool has_ids = &pass.reader == &rows_;
     SIVF_CO_ASSIGN_OR_RETURN(
-        std::string body, co_await RunOn(loop_, read_pool_, [&] {
-          return ReadPart(pass.reader, part, pass.metric, has_ids);
+        std::string body,
+        co_await RunOn(loop_, read_pool_, [&]() -> absl::StatusOr<std::string> {
+          SIVF_ASSIGN_OR_RETURN(const RowBatch rows,
+                                ReadValidRows(pass.reader, part, pass.metric));
+          return pass.uploads ? EncodePartWithAttributes(rows, has_ids) : "";
         }));
     if (!pass.uploads) co_return absl::OkStatus();
     const std::string path =

@@ -13,6 +13,9 @@ namespace {
 constexpr std::array<std::string_view, 3> kMetricNames = {"l2", "cosine",
                                                           "dot"};
 
+// All set in infinity and NaN.
+constexpr uint32_t kExponentMask = 0x7f800000;
+
 // The summation order: term i is added to lane i % 16 in ascending order of i,
 // then the upper half of the lanes is added to the lower until one remains.
 // Sixteen lanes are two AVX-512 registers, which hides the latency of addition.
@@ -105,10 +108,18 @@ absl::StatusOr<Metric> ParseMetric(std::string_view name) {
 }
 
 absl::Status ValidateVector(Metric metric, std::span<const float> vector) {
-  // Counting has no early exit, so it vectorizes.
-  const auto is_not_finite = [](float value) { return !std::isfinite(value); };
-  if (std::ranges::count_if(vector, is_not_finite) != 0) {
-    const auto component = std::ranges::find_if(vector, is_not_finite);
+  // Without an early exit, the loop vectorizes.
+  const uint32_t max_exponent = RunVectorized([=] {
+    uint32_t exponent = 0;
+    for (const float value : vector) {
+      exponent =
+          std::max(exponent, std::bit_cast<uint32_t>(value) & kExponentMask);
+    }
+    return exponent;
+  });
+  if (max_exponent == kExponentMask) {
+    const auto component = std::ranges::find_if(
+        vector, [](float value) { return !std::isfinite(value); });
     return absl::InvalidArgumentError(
         absl::StrFormat("has the non-finite component %f at index %d",
                         *component, component - vector.begin()));

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "metadata/manifest.h"
 #include "worker/attribute_reads.h"
+#include "worker/row_look_up.h"
 #include "worker/scan_operation.h"
 #include "worker/wire_rows.h"
 
@@ -54,28 +55,21 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
 // Runs on the query executor.
 Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     ReadOperation& read, const proto::LookUpRows& request) {
-  std::vector<RowId> ids(request.ids().begin(), request.ids().end());
-  std::ranges::sort(ids);
-  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  const RowLookUp look_up(
+      {request.ids().data(), static_cast<size_t>(request.ids_size())});
   proto::Rows rows;
   TimeSlice slice(read);
   for (const LiveSegment& live : read.segments) {
-    const std::span<const RowId> candidate_ids(
-        std::ranges::lower_bound(ids, live.info->min_row_id()),
-        std::ranges::upper_bound(ids, live.info->max_row_id()));
     SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(candidate_ids.size() * kRowSearchBytes));
-    for (const RowId id : candidate_ids) {
-      const auto found = live.segment->FindRow(id);
-      if (!found.ok()) co_return read.ReportCorruption(live, found.status());
-      const std::optional<RowPosition> position = *found;
-      if (!position || !live.IsLive(read.snapshot.changes, *position, id)) {
-        continue;
-      }
-      const auto vector = live.segment->GetVector(*position);
+        co_await slice.BeginStep(look_up.EstimateByteCount(live)));
+    const auto found = look_up.FindRows(live);
+    if (!found.ok()) co_return read.ReportCorruption(live, found.status());
+    for (const auto& [position, id] : *found) {
+      if (!live.IsLive(read.snapshot.changes, position, id)) continue;
+      const auto vector = live.segment->GetVector(position);
       if (!vector.ok()) co_return read.ReportCorruption(live, vector.status());
       SetAttributeRecord(*rows.mutable_attribute_records(), rows.ids_size(),
-                         live.segment->GetAttributes().GetRecord(*position));
+                         live.segment->GetAttributes().GetRecord(position));
       rows.add_ids(id);
       rows.mutable_vectors()->append(ViewAsBytes(*vector));
     }

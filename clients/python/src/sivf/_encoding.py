@@ -84,8 +84,8 @@ def decode_search_result(fields: Mapping[str, Any]) -> SearchResult:
 
 
 def decode_rows(rows: Sequence[Mapping[str, Any]]) -> Rows:
-    vectors = np.array([row["vector"] for row in rows], np.float32)
-    return Rows(_decode_ids(rows), vectors, [row["attributes"] for row in rows])
+    vectors = [np.frombuffer(base64.b64decode(row["vector"]), "<f4") for row in rows]
+    return Rows(_decode_ids(rows), np.array(vectors, "f4"), [row["attributes"] for row in rows])
 
 
 def concatenate_rows(batches: Sequence[Rows]) -> Rows:

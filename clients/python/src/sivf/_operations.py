@@ -136,7 +136,7 @@ class CollectionOperations:
         """Returns the rows that exist, in the order of `ids`."""
         batches = []
         for batch in _split_ids(ids, MAX_IDS_PER_GET):
-            response = yield from self._post("get", {"ids": batch})
+            response = yield from self._post("get", {"ids": batch, "vector_encoding": "base64"})
             batches.append(encoding.decode_rows(response["rows"]))
         return encoding.concatenate_rows(batches)
 
