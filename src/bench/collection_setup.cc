@@ -67,4 +67,39 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
   co_return block + kMaxProcessCount;
 }
 
+Task<absl::Status> BuildTailBacklog(ClusterAccess cluster,
+                                    const RequestFactory& requests,
+                                    const Catalog& catalog, WritePlan plan,
+                                    uint64_t row_count) {
+  constexpr size_t kRequestComponentCount = size_t{1} << 19;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      uint64_t block, co_await FindFirstUnwrittenBlock(cluster, requests, plan,
+                                                       catalog.GetDimension()));
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await cluster.CallUntimed(requests.CreateDisableCompactionRequest()))
+          .status());
+  for (uint64_t added_count = 0; added_count < row_count;) {
+    const size_t request_row_count =
+        std::min(row_count - added_count,
+                 kRequestComponentCount / catalog.GetDimension());
+    std::vector<RowId> deleted_ids;
+    std::vector<RowId> upserted_ids;
+    for (; upserted_ids.size() < request_row_count; ++block) {
+      for (uint64_t i = 0; i < kBlockSize; ++i) {
+        const PlannedWrite write = plan.GetWrite((block * kBlockSize) + i);
+        (write.kind == WriteKind::kDelete ? deleted_ids : upserted_ids)
+            .push_back(write.id);
+      }
+    }
+    // The upsert goes first, since a later run finds its start by the inserts.
+    for (const HttpRequest& request :
+         {requests.CreateBulkUpsertRequest(catalog, upserted_ids),
+          requests.CreateBulkDeleteRequest(deleted_ids)}) {
+      SIVF_CO_RETURN_IF_ERROR((co_await cluster.CallUntimed(request)).status());
+    }
+    added_count += upserted_ids.size();
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace sivf

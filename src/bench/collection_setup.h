@@ -38,6 +38,13 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
     ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,
     size_t dimension);
 
+// Turns off automatic compaction, then sends the next writes of `plan` in large
+// requests until they have added at least `row_count` rows to the tail.
+Task<absl::Status> BuildTailBacklog(ClusterAccess cluster,
+                                    const RequestFactory& requests,
+                                    const Catalog& catalog, WritePlan plan,
+                                    uint64_t row_count);
+
 // FindFirstUnwrittenBlock relies on this limit on the load processes of a run.
 inline constexpr uint64_t kMaxProcessCount = 64;
 

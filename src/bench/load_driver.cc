@@ -35,8 +35,16 @@ LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload,
 Task<Measurements> LoadDriver::DriveSearches(QueryMix mix, double rate,
                                              TrialSchedule& schedule) {
   schedule_ = &schedule;
+  // The crowd arrives at once, after the first quarter of the trial.
+  const MonotonicTime crowd_time =
+      schedule.measurement_start +
+      ((schedule.end - schedule.measurement_start) / 4);
   co_return co_await DriveArrivals(rate, [&](MonotonicTime scheduled_time) {
-    return SendSearch(queries_.DrawLoadQuery(mix), scheduled_time);
+    const bool precedes_crowd =
+        mix == QueryMix::kCrowd && scheduled_time < crowd_time;
+    return SendSearch(
+        queries_.DrawLoadQuery(precedes_crowd ? QueryMix::kUniform : mix),
+        scheduled_time);
   });
 }
 

@@ -36,6 +36,11 @@ std::vector<float> GenerateWrittenVector(const Catalog& catalog, RowId id) {
       RowVersion{.id = id, .is_written = true}.GetCatalogId());
 }
 
+std::string EncodeWrittenRow(const Catalog& catalog, RowId id) {
+  return absl::StrFormat(R"({"id":%d,"vector":"%s"})", id,
+                         EncodeVector(GenerateWrittenVector(catalog, id)));
+}
+
 // Throws, as Boost.JSON's accessors do, unless `value` is an integer.
 uint64_t ConvertToInteger(const json::value& value) {
   const json::string* text = value.if_string();
@@ -108,10 +113,28 @@ HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
         "delete", absl::StrFormat(R"({%s,"ids":[%d]})", identity, write.id));
   }
   return CreatePostRequest(
-      "upsert",
-      absl::StrFormat(R"({%s,"rows":[{"id":%d,"vector":"%s"}]})", identity,
-                      write.id,
-                      EncodeVector(GenerateWrittenVector(catalog, write.id))));
+      "upsert", absl::StrFormat(R"({%s,"rows":[%s]})", identity,
+                                EncodeWrittenRow(catalog, write.id)));
+}
+
+HttpRequest RequestFactory::CreateBulkDeleteRequest(
+    std::span<const RowId> ids) const {
+  return CreatePostRequest("delete", CreateGetRequest(ids).body);
+}
+
+HttpRequest RequestFactory::CreateBulkUpsertRequest(
+    const Catalog& catalog, std::span<const RowId> ids) const {
+  const std::string rows =
+      absl::StrJoin(ids, ",", [&](std::string* text, RowId id) {
+        *text += EncodeWrittenRow(catalog, id);
+      });
+  return CreatePostRequest("upsert", absl::StrFormat(R"({"rows":[%s]})", rows));
+}
+
+HttpRequest RequestFactory::CreateDisableCompactionRequest() const {
+  return {.method = "PATCH",
+          .target = path_,
+          .body = R"({"auto_compaction":false})"};
 }
 
 v1::StreamRequest RequestFactory::CreateSearchMessage(

@@ -58,7 +58,14 @@ class RequestFactory {
                                  std::string_view session_id,
                                  uint64_t sequence_number) const;
 
-  // The same search and write for the gRPC stream.
+  // These need no session, because no ID is written twice.
+  HttpRequest CreateBulkDeleteRequest(std::span<const RowId> ids) const;
+  HttpRequest CreateBulkUpsertRequest(const Catalog& catalog,
+                                      std::span<const RowId> ids) const;
+
+  HttpRequest CreateDisableCompactionRequest() const;
+
+  // A search and a write for the gRPC stream.
   v1::StreamRequest CreateSearchMessage(std::span<const float> query) const;
   v1::StreamRequest CreateWriteMessage(const Catalog& catalog,
                                        PlannedWrite write,

@@ -9,6 +9,9 @@ constexpr size_t kAnchorCount = 100'000;
 constexpr RowId kFirstUniformId = kFirstAnchorId + kAnchorCount;
 constexpr uint64_t kUniformIdCount = uint64_t{1} << 60;
 
+constexpr uint64_t kCrowdAnchorCount = 3;
+constexpr uint64_t kCrowdPercent = 30;
+
 // Verifying regenerates all 50 rows, which costs as much as the request itself.
 constexpr uint64_t kVerifiedPercent = 5;
 
@@ -18,6 +21,7 @@ constexpr int kMaxStoredRowDrawCount = 256;
 }  // namespace
 
 std::string_view GetMixName(QueryMix mix) {
+  if (mix == QueryMix::kCrowd) return "crowd";
   return mix == QueryMix::kUniform ? "uniform" : "zipf";
 }
 
@@ -33,12 +37,15 @@ QuerySource::QuerySource(const Catalog& catalog, const WriteHistory& history,
 
 Query QuerySource::DrawMixQuery(QueryMix mix) {
   Query query = {.verifies_hits = true};
-  if (mix == QueryMix::kUniform) {
+  const bool is_crowd = mix == QueryMix::kCrowd;
+  if (mix == QueryMix::kUniform ||
+      (is_crowd && random_() % 100 >= kCrowdPercent)) {
     query.vector =
         catalog_.GenerateRow(kFirstUniformId + (random_() % kUniformIdCount));
   } else {
-    query.vector =
-        catalog_.GenerateRow(kFirstAnchorId + anchor_ranks_(random_));
+    const RowId rank =
+        is_crowd ? random_() % kCrowdAnchorCount : anchor_ranks_(random_);
+    query.vector = catalog_.GenerateRow(kFirstAnchorId + rank);
     catalog_.AddNoise(random_(), query.vector);
   }
   return query;

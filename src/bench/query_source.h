@@ -14,9 +14,10 @@ namespace sivf {
 enum class QueryMix : uint8_t {
   kUniform,  // A new unstored row each time.
   kZipf,     // One of 100,000 unstored rows by Zipf(1.0), plus fresh noise.
+  kCrowd,    // 30% are one of three such rows, and the others uniform.
 };
 
-// Returns "uniform" or "zipf".
+// Returns "uniform", "zipf" or "crowd".
 std::string_view GetMixName(QueryMix mix);
 
 // The truth queries are the first rows from Catalog::kFirstQueryId.

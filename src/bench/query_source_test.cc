@@ -11,6 +11,19 @@ namespace {
 
 class QuerySourceTest : public testing::Test {
  protected:
+  // Returns how many of 20,000 queries of `mix` are near the anchor `rank`.
+  int CountAnchorQueries(QueryMix mix, RowId rank) {
+    const std::vector<float> anchor =
+        catalog_.GenerateRow(Catalog::kFirstQueryId + kTruthQueryCount + rank);
+    int near_count = 0;
+    for (int i = 0; i < 20'000; ++i) {
+      // The noise adds about 128 * 0.06^2 = 0.46.
+      const Query query = source_.DrawMixQuery(mix);
+      if (ComputeDistance(Metric::kL2, anchor, query.vector) < 1) ++near_count;
+    }
+    return near_count;
+  }
+
   const Catalog catalog_{/*dimension=*/128, /*seed=*/1};
   const WriteHistory history_{WritePlan(1000), {}};
   QuerySource source_{catalog_, history_, /*random_seed=*/1};
@@ -38,16 +51,15 @@ TEST_F(QuerySourceTest, NoMixRepeatsAVector) {
 }
 
 TEST_F(QuerySourceTest, FirstZipfAnchorReceivesItsHarmonicShare) {
-  const std::vector<float> anchor =
-      catalog_.GenerateRow(Catalog::kFirstQueryId + kTruthQueryCount);
-  int near_count = 0;
-  for (int i = 0; i < 20'000; ++i) {
-    // The noise adds about 128 * 0.06^2 = 0.46.
-    const Query query = source_.DrawMixQuery(QueryMix::kZipf);
-    if (ComputeDistance(Metric::kL2, anchor, query.vector) < 1) ++near_count;
-  }
   // The 100,000th harmonic number is 12.09.
-  EXPECT_NEAR(near_count, 20'000 / 12.09, 150);
+  EXPECT_NEAR(CountAnchorQueries(QueryMix::kZipf, 0), 20'000 / 12.09, 150);
+}
+
+TEST_F(QuerySourceTest, CrowdSendsATenthToEachOfThreeAnchors) {
+  for (const RowId rank : {0, 1, 2}) {
+    EXPECT_NEAR(CountAnchorQueries(QueryMix::kCrowd, rank), 2000, 150);
+  }
+  EXPECT_EQ(CountAnchorQueries(QueryMix::kCrowd, 3), 0);
 }
 
 }  // namespace

@@ -35,9 +35,11 @@ absl::Status ValidateProcessSettings(const BenchmarkSettings& settings) {
                         settings.process_index, settings.process_count));
   }
   if (settings.process_count > 1 &&
-      (settings.search_rate == 0 || !settings.skips_load)) {
+      (settings.search_rate == 0 || !settings.skips_load ||
+       settings.backlog_row_count > 0)) {
     return absl::InvalidArgumentError(
-        "--process-count above 1 requires --rate and --skip-load");
+        "--process-count above 1 requires --rate and --skip-load, and excludes "
+        "--backlog-rows");
   }
   return absl::OkStatus();
 }
@@ -212,6 +214,12 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
 
   const RequestFactory requests(settings.collection_name);
   const WritePlan plan(settings.row_count);
+  if (settings.backlog_row_count > 0) {
+    const MonotonicTime start = Clock::now();
+    SIVF_RETURN_IF_ERROR(loop.RunTask(BuildTailBacklog(
+        {loop, client}, requests, catalog, plan, settings.backlog_row_count)));
+    ReportStep(settings, "built the backlog", start);
+  }
   SIVF_ASSIGN_OR_RETURN(
       const uint64_t first_block,
       loop.RunTask(FindFirstUnwrittenBlock({loop, client}, requests, plan,

@@ -24,8 +24,9 @@ struct BenchmarkSettings {
   size_t dimension = 128;
   uint64_t seed = 1;
   bool skips_load = false;
-  uint32_t list_count = 0;    // 0 selects the server's default.
-  uint32_t segment_rows = 0;  // Likewise.
+  uint64_t backlog_row_count = 0;  // See BuildTailBacklog.
+  uint32_t list_count = 0;         // 0 selects the server's default.
+  uint32_t segment_rows = 0;       // Likewise.
 
   // Without a file, the truth is computed, and cached if a directory is given.
   Path truth_file;

@@ -25,7 +25,7 @@ constexpr uint64_t kMaxExactQueryCount = 100'000;
 struct BenchArguments {
   ClientOptions client;
   BenchmarkSettings settings;
-  std::string mix_name;  // Empty for both mixes.
+  std::string mix_name;  // Empty for the default mixes.
   bool starts_shared_load = false;
   std::string load_job_id;
 };
@@ -61,6 +61,10 @@ void AddDatasetOptions(CLI::App& command, BenchmarkSettings& settings) {
   command.add_flag("--skip-load", settings.skips_load,
                    "Use the rows that a run with the same --rows, --dimension "
                    "and --seed loaded");
+  AddSetting(command, "--backlog-rows", settings.backlog_row_count, 1,
+             WritePlan::kMaxLoadedRowCount,
+             "Turn off auto_compaction and add this many rows to the tail "
+             "before the trials");
   CLI::Option* truth = command.add_option(
       "--truth", settings.truth_file,
       "Read the true neighbors from this .ibin file instead of computing them");
@@ -74,8 +78,10 @@ void AddDatasetOptions(CLI::App& command, BenchmarkSettings& settings) {
 
 void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
   BenchmarkSettings& settings = arguments.settings;
-  command.add_option("--mix", arguments.mix_name, "Query mix (default: both)")
-      ->check(CLI::IsMember({"uniform", "zipf"}));
+  command
+      .add_option("--mix", arguments.mix_name,
+                  "Query mix (default: uniform, then zipf)")
+      ->check(CLI::IsMember({"uniform", "zipf", "crowd"}));
   AddSetting(command, "--rate", settings.search_rate, 1, kMaxRate,
              "Searches per second (default: find the highest sustained rate)");
   AddSetting(command, "--write-rate", settings.write_rate, 0, kMaxRate,
@@ -133,9 +139,10 @@ void AddSharedLoadOptions(CLI::App& command, BenchArguments& arguments) {
 
 absl::Status RunBench(const BenchArguments& arguments) {
   BenchmarkSettings settings = arguments.settings;
-  std::erase_if(settings.mixes, [&](QueryMix mix) {
-    return !arguments.mix_name.empty() && arguments.mix_name != GetMixName(mix);
-  });
+  for (const QueryMix mix :
+       {QueryMix::kUniform, QueryMix::kZipf, QueryMix::kCrowd}) {
+    if (arguments.mix_name == GetMixName(mix)) settings.mixes = {mix};
+  }
   std::optional<ProgressLine> progress;
   settings.report_import_progress = [&](std::string_view step) {
     if (!progress.has_value()) progress.emplace();
