@@ -20,9 +20,9 @@ constexpr uint32_t kCheckpointFormatVersion = 1;
 // The memory of a tail row besides its components.
 constexpr size_t kTailRowOverheadBytes = 64;
 
-// The tail is compacted when it stores more than this many rows per live row,
-// plus a constant that spares small tails.
-constexpr size_t kMaxStoredRowsPerLiveRow = 4;
+// The tail is compacted when it has more than this many removed rows per live
+// row, or half its limit, plus a constant that spares small tails.
+constexpr size_t kMaxRemovedRowsPerLiveRow = 3;
 constexpr size_t kMinCompactedRowCount = 16'384;
 
 // Hashing more IDs, or copying a manifest with more segments, is slow.
@@ -84,9 +84,10 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
 bool CollectionState::IsSlowCommand(const proto::Command& command) const {
   if (command.has_write_rows()) {
     const proto::WriteRows& write = command.write_rows();
-    return changes_.CountCopiedChanges(write.upsert_ids_size() +
-                                       write.delete_ids_size()) >
-           kMaxFastIdCount;
+    const size_t change_count =
+        write.upsert_ids_size() + write.delete_ids_size();
+    return changes_.CountCopiedChanges(change_count) > kMaxFastIdCount ||
+           NeedsTailCompaction(change_count);
   }
   if (command.has_open_session() ||
       command.action_case() == proto::Command::ACTION_NOT_SET) {
@@ -150,14 +151,11 @@ absl::Status CollectionState::ValidateRows(const proto::WriteRows& write,
   }
   // Applied entries precede `index_`, so this snapshot restricts no change.
   const size_t tail_row_count = tail_->GetSnapshot(index_ - 1).GetRowCount();
-  const size_t row_bytes =
-      (vectors.dimension * sizeof(float)) + kTailRowOverheadBytes;
   size_t attribute_bytes = tail_->GetAttributeByteCount();
   for (const std::string& record : write.upsert_attribute_records()) {
     attribute_bytes += record.size();
   }
-  const size_t max_row_count =
-      (kMaxTailBytes - std::min(attribute_bytes, kMaxTailBytes)) / row_bytes;
+  const size_t max_row_count = GetMaxTailRowCount(attribute_bytes);
   if (tail_row_count + row_count > max_row_count) {
     return absl::ResourceExhaustedError(absl::StrFormat(
         "the tail has %d rows and its limit is %d; retry after compaction",
@@ -241,12 +239,25 @@ void CollectionState::TrimChanges() {
   changes_.DropChanges(min_base_index);
 }
 
-void CollectionState::CompactTail() {
+size_t CollectionState::GetMaxTailRowCount(size_t attribute_bytes) const {
+  const size_t row_bytes = (manifest_->settings().dimension() * sizeof(float)) +
+                           kTailRowOverheadBytes;
+  return (kMaxTailBytes - std::min(attribute_bytes, kMaxTailBytes)) / row_bytes;
+}
+
+bool CollectionState::NeedsTailCompaction(size_t change_count) const {
   const TailSnapshot rows = tail_->GetSnapshot(index_);
-  if (rows.GetStoredRowCount() <=
-      (kMaxStoredRowsPerLiveRow * rows.GetRowCount()) + kMinCompactedRowCount) {
-    return;
-  }
+  const size_t live_count =
+      rows.GetRowCount() - std::min(change_count, rows.GetRowCount());
+  return rows.GetStoredRowCount() - live_count >
+         kMinCompactedRowCount +
+             std::min(kMaxRemovedRowsPerLiveRow * live_count,
+                      GetMaxTailRowCount(tail_->GetAttributeByteCount()) / 2);
+}
+
+void CollectionState::CompactTail() {
+  if (!NeedsTailCompaction(0)) return;
+  const TailSnapshot rows = tail_->GetSnapshot(index_);
   tail_ = CreateTail();
   rows.VisitRowsWithAttributes([this](RowId id, LogIndex index,
                                       std::span<const float> row,

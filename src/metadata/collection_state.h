@@ -54,6 +54,13 @@ class CollectionState {
   // Releases the changes that no segment or transaction depends on.
   void TrimChanges();
 
+  // Returns the most live rows that the tail may have with `attribute_bytes`.
+  size_t GetMaxTailRowCount(size_t attribute_bytes) const;
+
+  // Returns whether CompactTail has work once `change_count` more rows are
+  // removed.
+  bool NeedsTailCompaction(size_t change_count) const;
+
   // Releases removed tail rows once they dominate, which bounds the memory of a
   // collection that is never flushed.
   void CompactTail();
