@@ -150,6 +150,10 @@ void WriteFanoutMetrics(const FanoutMetrics& metrics, MetricsWriter& writer) {
   writer.StartFamily("expired_snapshots_total", "counter",
                      "Reads repeated because a worker lacked their snapshot.");
   writer.AddSample({}, metrics.expired_snapshot_count);
+  writer.StartFamily("tail_parts_total", "counter",
+                     "Parts of divided tail scans, by the scanning node.");
+  writer.AddSamples("scanner", {{"local", metrics.local_tail_part_count},
+                                {"remote", metrics.remote_tail_part_count}});
 }
 
 void WriteCollectionMetrics(const std::vector<CollectionHealth>& collections,

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -47,6 +48,8 @@ struct ActiveQuery {
   std::vector<ProbedList> lists;
   std::vector<ProbedList> deferred_lists;
   SegmentMatches matches;
+  // If present, the tail rows that can be in the result.
+  std::optional<std::vector<Candidate>> tail_candidates;
   std::vector<NodeId> asked_node_ids;  // Distinct; without hedges and retries.
   SearchResult result;                 // Each stage fills in what it knows.
 };

@@ -24,6 +24,8 @@ struct CoordinatorOptions {
   Duration target_latency = 60ms;
   // Scans the nearest lists first, and sends their threshold with the others.
   bool seeds_thresholds = true;
+  // A tail of at least four such parts is scanned by several nodes.
+  uint64_t min_tail_part_bytes = uint64_t{64} << 20;
 };
 
 // Implements the public API on any node. Holds no state that another node
@@ -153,6 +155,7 @@ class Coordinator final : public Service {
   const CheckFiles check_files_;
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
+  TailFanout tail_fanout_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
   bool is_measuring_recall_ = false;

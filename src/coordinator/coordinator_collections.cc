@@ -74,8 +74,11 @@ Coordinator::Coordinator(const NodeContext& context,
       snapshot_rows_(snapshot_rows),
       check_files_(std::move(check_files)),
       fanout_(context, metrics_),
-      search_context_{context.loop, context.query_executor,  fanout_, models,
-                      metrics_,     options.seeds_thresholds},
+      tail_fanout_(context, directory, registry, metrics_.fanout,
+                   options.min_tail_part_bytes),
+      search_context_{
+          context.loop, context.query_executor,  fanout_, tail_fanout_, models,
+          metrics_,     options.seeds_thresholds},
       batcher_(search_context_, options.max_batch_delay,
                options.target_latency) {
   Spawn(context.loop, MonitorDiskSpace());

@@ -66,6 +66,8 @@ struct FanoutMetrics {
   uint64_t hedge_count = 0;
   uint64_t failover_count = 0;
   uint64_t expired_snapshot_count = 0;
+  uint64_t local_tail_part_count = 0;
+  uint64_t remote_tail_part_count = 0;
 };
 
 struct CoordinatorMetrics {

@@ -4,6 +4,7 @@
 #include "base/executor.h"
 #include "coordinator/fanout_driver.h"
 #include "coordinator/metrics.h"
+#include "coordinator/tail_fanout.h"
 #include "metadata/model_source.h"
 
 namespace sivf {
@@ -13,6 +14,7 @@ struct SearchContext {
   EventLoop& loop;
   Executor& executor;
   FanoutDriver& fanout;
+  TailFanout& tail_fanout;
   ModelSource& models;
   CoordinatorMetrics& metrics;
   bool seeds_thresholds = true;

@@ -83,12 +83,17 @@ void MergeWithTail(const Snapshot& snapshot, const SearchOptions& options,
   top_ks.reserve(queries.size());
   for (ActiveQuery& query : queries) {
     top_ks.push_back(AdvanceMatches(snapshot, options.k, query));
+    if (!query.tail_candidates.has_value()) continue;
+    for (const Candidate& row : *query.tail_candidates)
+      top_ks.back().Offer(row);
   }
   const TailSnapshot& tail = snapshot.tail;
   proto::Filter filter;
   SIVF_CHECK(filter.ParseFromString(options.compiled_filter));
-  tail.Scan(GatherVectors(queries).GetVectors(), top_ks,
-            options.compiled_filter.empty() ? nullptr : &filter);
+  if (!queries.front().tail_candidates.has_value()) {
+    tail.Scan(GatherVectors(queries).GetVectors(), top_ks,
+              options.compiled_filter.empty() ? nullptr : &filter);
+  }
   for (size_t i = 0; i < queries.size(); ++i) {
     SearchResult& result = queries[i].result;
     result.hits = OrderByDistance(std::move(top_ks[i]));
@@ -154,6 +159,8 @@ Task<absl::Status> CompleteSearch(const SearchContext& context,
   }
   std::erase_if(queries, is_refused);
 
+  SIVF_CO_RETURN_IF_ERROR(co_await context.tail_fanout.ScanBacklog(
+      snapshot, options, queries, deadline));
   if (!co_await RunQueryChunks(context.loop, context.executor, queries.size(),
                                deadline, [&](size_t begin, size_t count) {
                                  MergeWithTail(

@@ -44,7 +44,9 @@ Collection::Collection(EventLoop& loop, Executor& executor,
       log_(log_service.OpenLog(id_,
                                {entry.initial_log_node_ids().begin(),
                                 entry.initial_log_node_ids().end()},
-                               *this)) {}
+                               *this)) {
+  snapshots_.front().snapshot.collection_id = id_;
+}
 
 Collection::~Collection() = default;
 
@@ -190,6 +192,7 @@ StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
 
 void Collection::PublishSnapshot() {
   Snapshot snapshot = state_->GetSnapshot();
+  snapshot.collection_id = id_;
   if (snapshot.manifest != GetLatestSnapshot().manifest) {
     UpdateSnapshotPins(snapshot, pins_);
     manifest_changed_.NotifyAll();

@@ -18,6 +18,7 @@ struct Snapshot {
   TailSnapshot tail;
   // Complete after the base index of each segment and open transaction.
   ChangeSnapshot changes;
+  CollectionId collection_id = 0;
 };
 
 }  // namespace sivf

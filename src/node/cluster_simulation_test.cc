@@ -35,6 +35,7 @@ NodeOptions MakeNodeOptions(uint64_t seed) {
   if (seed % 2 == 1) options.log = kSmallLogOptions;
   options.controller.repair_delay = kRepairDelay;
   options.worker.scrub_period = 5s;
+  if (seed % 5 == 4) options.coordinator.min_tail_part_bytes = 64;
   return options;
 }
 

@@ -27,10 +27,14 @@ class MaintainedCollection {
     size_t node_count = 4;
     uint32_t segment_rows = 1000;
     bool auto_compaction = false;
+    uint64_t min_tail_part_bytes = CoordinatorOptions().min_tail_part_bytes;
   };
 
   explicit MaintainedCollection(Options options)
-      : nodes_(options.seed, options.node_count), next_seed_(options.seed) {
+      : nodes_(options.seed, options.node_count,
+               {.coordinator = {.min_tail_part_bytes =
+                                    options.min_tail_part_bytes}}),
+        next_seed_(options.seed) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SIVF_CHECK(
         nodes_.RunUntil([&] { return FindController().has_value(); }, 1min));

@@ -28,6 +28,9 @@ void RunFuzzInput(std::string_view input) {
   cluster.AddExample<proto::ReadSegmentsRequest>(absl::StrFormat(
       "snapshot_index: %d segment_ids: 1 scan { k: 3 probe_count: 1 %s }",
       collection.GetCollection().GetLatestSnapshot().index, vectors));
+  cluster.AddExample<proto::ScanTailRequest>(absl::StrFormat(
+      "snapshot_index: %d index_end: 99 k: 3 max_keys: 1e9 %s",
+      collection.GetCollection().GetLatestSnapshot().index, vectors));
   cluster.AddExample<proto::StageImportPartRequest>(
       absl::StrFormat("job_id: %d rows { ids: 1 %s }", job_id, vectors));
   cluster.AddExample<proto::SampleRowsRequest>(scope + sources +
@@ -43,7 +46,7 @@ void RunFuzzInput(std::string_view input) {
   cluster.AddExample<proto::ReadRowsRequest>(
       scope + "segment_id: 1 selection { end: 4 stratum_count: 2 }");
 
-  cluster.SendRequests(kReadSegments, kStageImportPart, kSampleRows,
+  cluster.SendRequests(kReadSegments, kScanTail, kStageImportPart, kSampleRows,
                        kBuildModel, kBuildSegments, kInstallFiles,
                        kBuildBitmaps, kReadFile, kReadRows);
   collection.VerifyRows();

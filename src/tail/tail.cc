@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <ranges>
 
 #include "attributes/filter.h"
 #include "kernels/exact_search.h"
@@ -105,6 +106,44 @@ void TailSnapshot::VisitRowsWithAttributes(
             chunk.GetAttributeRecord(i));
     }
   });
+}
+
+LogIndex TailSnapshot::GetInsertIndex(size_t position) const {
+  position += first_chunk_begin_;
+  auto chunk = chunks_->begin();
+  for (; position >= (*chunk)->GetCapacity(); ++chunk) {
+    position -= (*chunk)->GetCapacity();
+  }
+  return (*chunk)->GetRow(position).insert_index;
+}
+
+TailSnapshot TailSnapshot::SelectRows(LogIndex index_begin,
+                                      LogIndex index_end) const {
+  TailSnapshot selection = *this;
+  selection.stored_row_count_ = 0;
+  const auto chunks = std::make_shared<ChunkList>();
+  size_t chunk_count = 0;
+  VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
+    ++chunk_count;
+    const auto get_index = [&](size_t row) {
+      return chunk.GetRow(row).insert_index;
+    };
+    if (get_index(begin) >= index_end || get_index(end - 1) < index_begin)
+      return;
+    const auto find_row = [&](LogIndex index) {
+      const auto rows = std::views::iota(begin, end);
+      return *std::ranges::lower_bound(rows, index, {}, get_index);
+    };
+    begin = find_row(index_begin);
+    end = find_row(index_end);
+    if (chunks->empty()) selection.first_chunk_begin_ = begin;
+    chunks->push_back((*chunks_)[chunk_count - 1]);
+    selection.stored_row_count_ += end - begin;
+  });
+  selection.chunks_ = selection.stored_row_count_ == 0 ? nullptr : chunks;
+  selection.live_row_count_ =
+      std::min(live_row_count_, selection.stored_row_count_);
+  return selection;
 }
 
 Tail::Tail(Metric metric, size_t dimension) : dimension_(dimension) {

@@ -54,6 +54,14 @@ class TailSnapshot {
   // not dropped ones, of which less than one chunk (4 MiB) can remain.
   size_t GetStoredRowCount() const { return stored_row_count_; }
 
+  // Returns the log index that inserted the stored row at `position`, which
+  // must be less than GetStoredRowCount. It ascends with `position`.
+  LogIndex GetInsertIndex(size_t position) const;
+
+  // Returns the rows that the log indexes [`index_begin`, `index_end`)
+  // inserted. GetRowCount of the result is only an upper bound.
+  TailSnapshot SelectRows(LogIndex index_begin, LogIndex index_end) const;
+
  private:
   friend class Tail;
   using ChunkList = std::vector<std::shared_ptr<TailChunk>>;

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "cluster/node_context.h"
+#include "metadata/collection_registry.h"
+#include "sivf/tail_scan.pb.h"
+
+namespace sivf {
+
+inline constexpr Method<proto::ScanTailRequest, proto::ScanTailResponse>
+    kScanTail{{131, TrafficClass::kInteractive}};
+
+// Scans parts of this node's tails, and serves kScanTail. Use it on the loop.
+class TailPartScanner {
+ public:
+  TailPartScanner(const NodeContext& node, CollectionRegistry& registry);
+
+  // Returns the number of scans in progress, including those for other nodes.
+  size_t GetActiveScanCount() const { return active_scan_count_; }
+
+  // Requires that `snapshot` is the one that `request` names.
+  Task<absl::StatusOr<proto::ScanTailResponse>> ScanPart(
+      const Snapshot& snapshot, const proto::ScanTailRequest& request,
+      MonotonicTime deadline);
+
+ private:
+  Task<absl::StatusOr<proto::ScanTailResponse>> ServeRequest(
+      proto::ScanTailRequest request, MonotonicTime deadline);
+
+  const NodeContext& node_;
+  CollectionRegistry& registry_;
+  size_t active_scan_count_ = 0;
+};
+
+}  // namespace sivf
