@@ -8,6 +8,8 @@
 #include "api/mock_node.h"
 #include "base/async.h"
 #include "base/test_support.h"
+#include "rpc/http_client.h"
+#include "rpc/test_authority.h"
 
 namespace sivf {
 namespace {
@@ -91,6 +93,29 @@ TEST(HttpServerTest, AnswersPipelinedRequestsInOrder) {
   EXPECT_EQ(connection.ReadResponse().body(), R"({"snapshot_version":"5"})");
   EXPECT_EQ(connection.ReadResponse(/*has_body=*/false).result_int(), 200);
   EXPECT_EQ(connection.ReadResponse().result_int(), 404);
+}
+
+TEST(HttpServerTest, BurstOfOneTlsClientSharesConnections) {
+  constexpr size_t kRequestCount = 500;
+  const TestAuthority authority;
+  const TlsFiles files = authority.IssueFiles();
+  // With a connection per request, the last ones would get 429.
+  const MockNode node({.max_connection_count = kRequestCount * 3 / 4},
+                      {.tls = *TlsContext::CreateForServer(
+                           {files.certificate, files.private_key})});
+  AsioEventLoop loop;
+  const auto client = *HttpClient::Create(
+      loop, absl::StrFormat("https://127.0.0.1:%d", node.GetPort()),
+      {.tls = *TlsContext::CreateForClient({.ca = files.ca})});
+  std::vector<Task<absl::StatusOr<HttpResponse>>> calls;
+  while (calls.size() < kRequestCount) {
+    calls.push_back(client->Send({"GET", "/livez"}, loop.GetTime() + 5min));
+  }
+  for (const auto& response :
+       loop.RunTask(WaitForAll(loop, std::move(calls)))) {
+    ASSERT_OK(response);
+    ASSERT_EQ(response->status_code, 200);
+  }
 }
 
 TEST(HttpServerTest, KeepsHttp10ConnectionOnlyOnRequest) {

@@ -83,9 +83,10 @@ auto Yield(Value value) {
 // Serves on a free loopback port. An unexpected call fails the test.
 class MockNode {
  public:
-  explicit MockNode(const HttpLimits& limits = {})
+  explicit MockNode(const HttpLimits& limits = {},
+                    const ApiSecurity& security = {})
       : server_(*HttpServer::Start("127.0.0.1:0", /*thread_count=*/1, loop_,
-                                   service_, limits)),
+                                   service_, limits, security)),
         loop_thread_([this] { loop_.Run(); }) {}
   ~MockNode() { loop_.Stop(); }
 

@@ -2,6 +2,7 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <deque>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -21,6 +22,9 @@ constexpr uint64_t kMaxResponseBytes = uint64_t{1} << 30;
 constexpr size_t kReadBufferBytes = size_t{32} << 10;
 // Below the idle timeout of common servers, whose close could race a request.
 constexpr Duration kMaxIdleDuration = 10s;
+// With a handshake for each waiting request, a short stall would saturate both
+// sides with handshakes, and never end. See journal/security.md.
+constexpr size_t kMaxConcurrentHandshakeCount = 2;
 constexpr unsigned kHttpVersion = 11;
 
 // The header values that all requests of a client share.
@@ -130,10 +134,45 @@ struct ConnectionPool {
     return nullptr;
   }
 
+  // Yields a new connection, or one that becomes idle first. The pool must
+  // outlive the task.
+  Task<absl::StatusOr<std::shared_ptr<HttpConnection>>> AcquireConnection(
+      MonotonicTime deadline) {
+    while (endpoint.tls.IsEnabled() &&
+           connecting_count >= kMaxConcurrentHandshakeCount) {
+      const bool was_woken =
+          co_await waiters.emplace_back(loop).WaitUntil(deadline, false);
+      if (!was_woken) {
+        co_return absl::DeadlineExceededError(
+            headers.host + ": no connection by the deadline");
+      }
+      if (auto connection = TakeIdleConnection()) co_return connection;
+    }
+    ++connecting_count;
+    absl::StatusOr<ByteStream> stream = co_await ConnectStream(
+        loop, endpoint.address, endpoint.tls, "http/1.1", deadline);
+    --connecting_count;
+    WakeFirstWaiter();
+    SIVF_CO_RETURN_IF_ERROR(stream.status());
+    co_return std::make_shared<HttpConnection>(loop, *std::move(stream));
+  }
+
+  // Call it when a connection becomes idle or closes, or a handshake ends.
+  void WakeFirstWaiter() {
+    while (!waiters.empty() && waiters.front().await_ready()) {
+      waiters.pop_front();  // It has timed out.
+    }
+    if (waiters.empty()) return;
+    waiters.front().Resolve(true);
+    waiters.pop_front();
+  }
+
   AsioEventLoop& loop;
   ParsedEndpoint endpoint;
   CommonHeaders headers;
   std::vector<std::shared_ptr<HttpConnection>> idle_connections;
+  size_t connecting_count = 0;
+  std::deque<Promise<bool>> waiters;
 };
 
 Task<absl::StatusOr<HttpResponse>> SendWithPool(
@@ -141,12 +180,8 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
     MonotonicTime deadline) {
   std::shared_ptr<HttpConnection> connection = pool->TakeIdleConnection();
   if (connection == nullptr) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        ByteStream stream,
-        co_await ConnectStream(pool->loop, pool->endpoint.address,
-                               pool->endpoint.tls, "http/1.1", deadline));
-    connection =
-        std::make_shared<HttpConnection>(pool->loop, std::move(stream));
+    SIVF_CO_ASSIGN_OR_RETURN(connection,
+                             co_await pool->AcquireConnection(deadline));
   }
   absl::StatusOr<HttpResponse> response =
       co_await connection->Send(pool->headers, std::move(request), deadline);
@@ -156,6 +191,7 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
     // After the server's host has restarted, all its connections are dead.
     pool->idle_connections.clear();
   }
+  pool->WakeFirstWaiter();
   co_return response;
 }
 
