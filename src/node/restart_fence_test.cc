@@ -50,7 +50,7 @@ bool WipeNodeDuringFlush(size_t node_index, Duration delay) {
       });
 }
 
-TEST(RestartFenceTest, CommitCountsNoFileThatAReadyNodeHasLost) {
+TEST(RestartFenceSimulationTest, CommitCountsNoFileThatAReadyNodeHasLost) {
   SetMinimumSeverity(Severity::kError);
   size_t checked_count = 0;
   for (size_t node_index = 0; node_index < kNodeCount; ++node_index) {
