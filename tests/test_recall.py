@@ -74,6 +74,19 @@ def test_default_nprobe_reaches_target_recall_after_few_drifted_inserts(
     assert datasets.measure_recall(collection, "dot", rows, queries)[0] >= 0.95
 
 
+def test_model_refined_on_further_samples_suits_sorted_rows(collection):
+    """With few lists, the rows suffice for mini-batches, each of which must cover all parts."""
+    rows = datasets.generate_clustered(200_000, 4, 1)
+    rows = rows[np.argsort(rows[:, 0])]
+    import_vectors(collection, rows, "--list-count", 16)
+
+    queries = datasets.generate_clustered(200, 4, 2)
+    recall, scanned_share = datasets.measure_recall(collection, "l2", rows, queries)
+
+    assert recall >= 0.95
+    assert scanned_share < 0.25
+
+
 def test_model_is_retrained_when_replaced_rows_have_drifted(collection):
     rows = datasets.generate_clustered(2 * ROW_COUNT, DIMENSION, 1)
     import_vectors(collection, rows, "--metric", "dot")

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "kernels/approximate_index.h"
+#include "kernels/exact_search.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {
@@ -101,6 +102,22 @@ std::vector<float> Clustering::FitCentroids(RowIndexes rows,
     }
   }
   return centroids;
+}
+
+std::vector<uint32_t> FindNearestRowsInParallel(Metric metric, MatrixView rows,
+                                                MatrixView queries, size_t k,
+                                                Executor& executor) {
+  const ExactIndex index(metric, rows);
+  const size_t query_count = queries.GetRowCount();
+  std::vector<uint32_t> nearest(query_count * k);
+  const size_t task_count = (query_count + kRowsPerTask - 1) / kRowsPerTask;
+  ParallelFor(executor, task_count, [&](size_t task) {
+    const size_t first = task * kRowsPerTask;
+    const size_t count = std::min(kRowsPerTask, query_count - first);
+    std::ranges::copy(index.FindNearestRows(queries.GetRows(first, count), k),
+                      &nearest[first * k]);
+  });
+  return nearest;
 }
 
 std::vector<uint32_t> ListAllRows(size_t row_count) {

@@ -58,6 +58,11 @@ class Clustering {
   Executor& executor_;
 };
 
+// Returns the result of an ExactIndex of `rows`, computed in parallel.
+std::vector<uint32_t> FindNearestRowsInParallel(Metric metric, MatrixView rows,
+                                                MatrixView queries, size_t k,
+                                                Executor& executor);
+
 // Returns 0, 1, ..., `row_count` - 1.
 std::vector<uint32_t> ListAllRows(size_t row_count);
 

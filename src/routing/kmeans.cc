@@ -1,6 +1,8 @@
 #include "routing/kmeans.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 #include <vector>
 
 #include "kernels/approximate_index.h"
@@ -28,6 +30,9 @@ constexpr size_t kSmallListDivisor = 4;
 // Small lists are moved, and candidates chosen, once in this many iterations.
 constexpr size_t kIterationsPerRound = 4;
 static_assert(kRefinementIterations % kIterationsPerRound == 0);
+// In a mini-batch step, earlier rows count this much, because older centroids
+// assigned them.
+constexpr double kEarlierRowWeight = 0.4;
 
 // Initializes by a tree of small k-means problems, then runs Lloyd iterations
 // in which a row considers only the centroids around its current one.
@@ -47,7 +52,8 @@ class Trainer {
         centroids_(list_count * sample.dimension),
         candidates_((list_count + kGroupLists - 1) / kGroupLists) {}
 
-  void TrainCentroids() {
+  // Sets the `values` and `row_counts` of `output`.
+  void Train(TrainedCentroids& output) && {
     InitializeLists(all_rows_, 0, list_count_);
     for (size_t remaining = kRefinementIterations;; --remaining) {
       const ClusterPartition lists(all_rows_, list_ids_, list_count_);
@@ -65,21 +71,9 @@ class Trainer {
       }
       ReassignRows(lists);
     }
-  }
-
-  // `query_metric` is the one by which queries select lists.
-  std::vector<float> OrderCentroids(Metric query_metric,
-                                    ListDivision division) const {
-    const std::vector<uint32_t> order =
-        OrderByLocality(metric_, GetCentroids(), executor_);
-    const std::vector<float> values = GatherRows(GetCentroids(), order);
-    const MatrixView centroids = {values, sample_.dimension};
-    std::vector<double> sizes(list_count_, 1);
-    for (const ListId list : list_ids_) ++sizes[list];
-    std::vector<double> weights;
-    for (const ListId list : order) weights.push_back(sizes[list]);
-    return GatherRows(centroids, PartitionLists(query_metric, centroids,
-                                                weights, division, executor_));
+    output.values = std::move(centroids_);
+    output.row_counts.assign(list_count_, 1);
+    for (const ListId list : list_ids_) ++output.row_counts[list];
   }
 
  private:
@@ -242,18 +236,75 @@ class Trainer {
 
 }  // namespace
 
-absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(
-    Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
-    Executor& executor, ListDivision division) {
+absl::StatusOr<TrainedCentroids> TrainCentroids(Metric metric,
+                                                MatrixView sample,
+                                                size_t list_count,
+                                                uint64_t seed,
+                                                Executor& executor) {
   SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, sample, "sample row"));
   if (list_count == 0) {
     return absl::InvalidArgumentError("list_count is 0, expected at least 1");
   }
-  Trainer trainer(GetAssignmentMetric(metric), sample,
-                  std::min(list_count, sample.GetRowCount()), seed, executor);
-  trainer.TrainCentroids();
-  const std::vector<float> centroids = trainer.OrderCentroids(metric, division);
-  return RoutingModel::Create(metric, {centroids, sample.dimension});
+  TrainedCentroids centroids = {metric, sample.dimension};
+  Trainer(GetAssignmentMetric(metric), sample,
+          std::min(list_count, sample.GetRowCount()), seed, executor)
+      .Train(centroids);
+  return centroids;
+}
+
+void RefineCentroids(MatrixView sample, Executor& executor,
+                     TrainedCentroids& centroids) {
+  const Metric metric = GetAssignmentMetric(centroids.metric);
+  const size_t list_count = centroids.row_counts.size();
+  const ClusterPartition lists(
+      ListAllRows(sample.GetRowCount()),
+      FindNearestRowsInParallel(metric, centroids.GetVectors(), sample, 1,
+                                executor),
+      list_count);
+  const Clustering clustering(metric, sample, executor);
+  ParallelFor(executor, list_count, [&](size_t list) {
+    const std::span centroid(&centroids.values[list * sample.dimension],
+                             sample.dimension);
+    std::vector<float> target(centroid.begin(), centroid.end());
+    clustering.UpdateCentroid(lists.GetRows(list), target);
+    const auto row_count = static_cast<double>(lists.GetRows(list).size());
+    const double share =
+        row_count /
+        (row_count + kEarlierRowWeight * centroids.row_counts[list]);
+    centroids.row_counts[list] += row_count;
+    for (size_t i = 0; i < target.size(); ++i) {
+      target[i] = static_cast<float>(
+          std::lerp(double{centroid[i]}, double{target[i]}, share));
+    }
+    if (ValidateVector(metric, target).ok()) {
+      std::ranges::copy(target, centroid.begin());
+    }
+  });
+}
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> CreateOrderedModel(
+    const TrainedCentroids& centroids, ListDivision division,
+    Executor& executor) {
+  const Metric metric = centroids.metric;
+  const std::vector<uint32_t> order = OrderByLocality(
+      GetAssignmentMetric(metric), centroids.GetVectors(), executor);
+  const std::vector<float> ordered_values =
+      GatherRows(centroids.GetVectors(), order);
+  const MatrixView ordered = {ordered_values, centroids.dimension};
+  std::vector<double> weights;
+  for (const ListId list : order) weights.push_back(centroids.row_counts[list]);
+  const std::vector<float> values = GatherRows(
+      ordered, PartitionLists(metric, ordered, weights, division, executor));
+  return RoutingModel::Create(metric, {values, centroids.dimension});
+}
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(
+    Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
+    Executor& executor, ListDivision division) {
+  SIVF_ASSIGN_OR_RETURN(
+      const TrainedCentroids centroids,
+      TrainCentroids(metric, sample, list_count, seed, executor));
+  return CreateOrderedModel(centroids, division, executor);
 }
 
 }  // namespace sivf

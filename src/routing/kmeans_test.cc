@@ -95,6 +95,40 @@ TEST(KmeansTest, MatchesPlainLloydAndBalancesLists) {
   }
 }
 
+TEST(KmeansTest, FurtherSamplesLowerTheErrorOfUnseenRows) {
+  constexpr size_t kSampleRowCount = 2000;
+  const std::vector<float> values = GenerateSample(10 * kSampleRowCount);
+  const auto get_sample = [&](size_t index) {
+    return MatrixView{values, kDimension}.GetRows(index * kSampleRowCount,
+                                                  kSampleRowCount);
+  };
+  ThreadPool pool("kmeans", 2);
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    TrainedCentroids centroids =
+        TrainCentroids(metric, get_sample(0), 200, /*seed=*/1, pool).value();
+    const auto initial = CreateOrderedModel(centroids, {}, pool).value();
+    for (size_t i = 1; i < 9; ++i)
+      RefineCentroids(get_sample(i), pool, centroids);
+    const auto refined = CreateOrderedModel(centroids, {}, pool).value();
+    EXPECT_LT(SumErrors(*refined, get_sample(9)),
+              0.98 * SumErrors(*initial, get_sample(9)));
+  }
+}
+
+RC_GTEST_PROP(KmeansTest, RefinementKeepsCentroidsValid, ()) {
+  const SearchProblem problem = GenerateSearchProblem(/*max_row_count=*/100);
+  const MatrixView rows = problem.rows.GetVectors();
+  ThreadPool pool("kmeans", 2);
+  TrainedCentroids centroids =
+      TrainCentroids(problem.metric,
+                     rows.GetRows(0, 1 + rows.GetRowCount() / 3), problem.k,
+                     /*seed=*/1, pool)
+          .value();
+  RefineCentroids(rows.GetRows(0, 0), pool, centroids);
+  RefineCentroids(rows, pool, centroids);
+  RC_ASSERT(CreateOrderedModel(centroids, {}, pool).ok());
+}
+
 TEST(KmeansTest, RepairsEmptyListsWhenHalfOfTheRowsAreEqual) {
   std::vector<float> values = GenerateSample(8000);
   std::fill_n(values.begin(), values.size() / 2, 1.0F);

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <ranges>
 
-#include "kernels/exact_search.h"
 #include "routing/clustering.h"
 
 namespace sivf {
@@ -12,7 +11,6 @@ namespace {
 
 // Each centroid stands for a query that probes at most this many lists.
 constexpr size_t kMaxProbeCount = 64;
-constexpr size_t kQueriesPerTask = 256;
 
 // A query with n lists in a range counts as touching it with the probability
 // 1 - this^n. Unlike the plain count, that rewards each step toward leaving a
@@ -36,16 +34,8 @@ ClusterPartition FindProbingQueries(Metric metric, MatrixView centroids,
   const size_t list_count = centroids.GetRowCount();
   const size_t probe_count =
       std::min(kMaxProbeCount, static_cast<size_t>(std::sqrt(list_count)));
-  const ExactIndex index(metric, centroids);
-  std::vector<uint32_t> lists(list_count * probe_count);
-  ParallelFor(executor, ((list_count - 1) / kQueriesPerTask) + 1,
-              [&](size_t task) {
-                const size_t first = task * kQueriesPerTask;
-                const MatrixView queries = centroids.GetRows(
-                    first, std::min(kQueriesPerTask, list_count - first));
-                std::ranges::copy(index.FindNearestRows(queries, probe_count),
-                                  &lists[first * probe_count]);
-              });
+  const std::vector<uint32_t> lists = FindNearestRowsInParallel(
+      metric, centroids, centroids, probe_count, executor);
   std::vector<uint32_t> queries(lists.size());
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = i / probe_count;
   return {queries, lists, list_count};

@@ -1,5 +1,7 @@
 #include <algorithm>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 #include "kernels/resident_buffer.h"
@@ -20,6 +22,13 @@ constexpr uint64_t kPreferredSampleRowCount = uint64_t{1} << 18;
 
 // Holds 64 rows for each of 65,536 lists at dimension 128.
 constexpr uint64_t kMaxSampleBytes = uint64_t{5} << 29;
+
+// Where the sources are much larger than the sample, mini-batches of further
+// rows refine the centroids. They lower nprobe by up to 7%; see
+// journal/kmeans.md.
+constexpr uint64_t kMaxBatchCount = 12;
+constexpr uint64_t kBatchesPerSample = 4;
+constexpr uint64_t kSourceRowsPerBatchRow = 16;
 
 // Reads about `row_count` of the `source_row_count` rows of `stream`.
 Task<absl::StatusOr<RowBatch>> ReadSample(const TaskContext& task,
@@ -72,6 +81,65 @@ absl::StatusOr<uint64_t> ChooseSampleRowCount(uint64_t list_count,
                  list_count * kMaxSampleRowsPerList));
 }
 
+// Overlaps the read of the next batch with the step on the previous one.
+Task<absl::Status> RefineOnBatches(const TaskContext& task, RowStream& stream,
+                                   uint64_t source_row_count,
+                                   uint64_t batch_row_count, uint64_t seed,
+                                   TrainedCentroids& centroids) {
+  const uint64_t batch_count =
+      std::min(kMaxBatchCount,
+               source_row_count / kSourceRowsPerBatchRow / batch_row_count);
+  const NodeContext& node = task.context.node;
+  RowBatch batch;
+  for (uint64_t index = 0; index <= batch_count; ++index) {
+    std::vector<Task<absl::StatusOr<RowBatch>>> steps;
+    steps.push_back(task.RunInBackground([&]() -> absl::StatusOr<RowBatch> {
+      const RowBatch rows = std::exchange(batch, {});  // Freed on this thread.
+      if (!rows.ids.empty()) {
+        RefineCentroids(rows.GetVectors(), node.background_executor, centroids);
+      }
+      return RowBatch();
+    }));
+    if (index < batch_count) {
+      stream.Rewind();
+      steps.push_back(ReadSample(task, stream, source_row_count,
+                                 batch_row_count, seed + 1 + index));
+    }
+    auto results = co_await WaitForAll(node.loop, std::move(steps));
+    SIVF_CO_ASSIGN_OR_RETURN(batch, std::move(results.back()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
+    const TaskContext& task, const proto::BuildModelRequest& request,
+    RowStream& stream, uint64_t source_row_count, RowBatch sample) {
+  const Metric metric = GetMetric(task.settings);
+  if (request.list_count() == 0) {
+    co_return co_await task.RunInBackground([&] {
+      return RoutingModel::Create(metric,
+                                  std::exchange(sample, {}).GetVectors());
+    });
+  }
+  Executor& executor = task.context.node.background_executor;
+  const uint64_t batch_row_count =
+      DivideRoundingUp(sample.ids.size(), kBatchesPerSample);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      TrainedCentroids centroids, co_await task.RunInBackground([&] {
+        const RowBatch rows = std::move(sample);  // Freed on this thread.
+        return TrainCentroids(metric, rows.GetVectors(), request.list_count(),
+                              request.seed(), executor);
+      }));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RefineOnBatches(task, stream, source_row_count, batch_row_count,
+                               request.seed(), centroids));
+  co_return co_await task.RunInBackground([&] {
+    return CreateOrderedModel(
+        centroids, {request.worker_count(), request.shards_per_worker()},
+        executor);
+  });
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::SampleRowsResponse>> SampleRows(
@@ -116,22 +184,13 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
   CollectionContext& context = task.context;
   proto::ModelInfo& info = *response.mutable_model();
   SIVF_CO_ASSIGN_OR_RETURN(
-      const std::string contents,
-      co_await task.RunInBackground([&]() -> absl::StatusOr<std::string> {
-        const RowBatch rows = std::move(sample);  // Freed on this thread.
-        const Metric metric = GetMetric(task.settings);
-        SIVF_ASSIGN_OR_RETURN(
-            const std::shared_ptr<const RoutingModel> model,
-            request.list_count() == 0
-                ? RoutingModel::Create(metric, rows.GetVectors())
-                : TrainRoutingModel(
-                      metric, rows.GetVectors(), request.list_count(),
-                      request.seed(), context.node.background_executor,
-                      {request.worker_count(), request.shards_per_worker()}));
-        info.set_fingerprint(model->GetFingerprint());
-        info.set_list_count(model->GetListCount());
-        return model->Serialize();
-      }));
+      std::shared_ptr<const RoutingModel> model,
+      co_await CreateModel(task, request, stream, source_row_count,
+                           std::move(sample)));
+  info.set_fingerprint(model->GetFingerprint());
+  info.set_list_count(model->GetListCount());
+  const std::string contents = co_await task.RunInBackground(
+      [&] { return std::exchange(model, nullptr)->Serialize(); });
   SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
   info.set_trained_row_count(request.list_count() == 0 ? 0 : source_row_count);
   SIVF_CO_ASSIGN_OR_RETURN(

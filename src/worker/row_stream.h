@@ -55,6 +55,9 @@ class RowStream {
 
   bool IsAtEnd() const { return next_source_index_ == sources_.size(); }
 
+  // Starts again at the first row.
+  void Rewind() { next_source_index_ = next_offset_ = 0; }
+
   // Reads the next few chunks concurrently, unless the task is cancelled.
   Task<absl::StatusOr<std::vector<SourceChunk>>> ReadChunks();
 
