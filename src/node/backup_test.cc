@@ -70,6 +70,17 @@ class BackupJobTest : public testing::Test {
   SimulatedNodes& nodes_ = collection_.GetNodes();
 };
 
+TEST_F(BackupJobTest, IgnoresLaterWritesToItsRows) {
+  const RowsById expected_rows = collection_.GetExpectedRows();
+  ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
+
+  collection_.UpsertRows(0, 100);
+  collection_.DeleteRows(2800, 200);
+
+  ASSERT_OK_AND_ASSIGN(const RowsById rows, ReadAllParts(backup));
+  EXPECT_TRUE(rows == expected_rows);
+}
+
 TEST_F(BackupJobTest, ReadsItsSnapshotAfterRetrainingAndLossOfNode) {
   const RowsById expected_rows = collection_.GetExpectedRows();
   const std::string fingerprint =
