@@ -1,6 +1,7 @@
 #include "client/balanced_client.h"
 
 #include <algorithm>
+#include <random>
 #include <tuple>
 #include <utility>
 
@@ -17,6 +18,12 @@ constexpr int kMaxBudget = 100 * kExtraAttemptCost;
 
 // A dead endpoint fails at once, so it always has the fewest outstanding.
 constexpr Duration kAvoidanceDuration = 250ms;
+
+// Endpoints with equally many outstanding attempts take turns, and a slow one
+// waits longer for its turn, by this multiple of its mean latency. The mean is
+// weighted by time, because the answers of a group are not independent.
+constexpr int kLatencyWeight = 100;
+constexpr Duration kLatencyWindow = 2s;
 
 // The first retry is immediate. The pause before each later one doubles.
 constexpr Duration kInitialBackoff = 10ms;
@@ -60,9 +67,22 @@ struct BalancedClient::Endpoint {
            (clients.stream != nullptr && clients.stream->IsStalled());
   }
 
+  void RecordLatency(Duration latency, MonotonicTime now) {
+    const double weight =
+        std::min(1.0, 1.0 * (now - std::exchange(last_answer_time, now)) /
+                          kLatencyWindow);
+    mean_latency +=
+        std::chrono::duration_cast<Duration>(weight * (latency - mean_latency));
+  }
+
   NodeClients clients;
+  MonotonicTime last_send_time;
+  MonotonicTime last_answer_time;
+  Duration mean_latency{};
   size_t outstanding_count = 0;
   MonotonicTime avoided_until;
+  // The members of the next group whose last attempt went here.
+  size_t repeated_count = 0;
 };
 
 template <typename Request, typename Response>
@@ -72,7 +92,7 @@ struct BalancedClient::CallState {
   Request request;
   MonotonicTime deadline;
   Notifier attempt_finished;
-  const Endpoint* last_endpoint = nullptr;
+  Endpoint* last_endpoint = nullptr;
   size_t outstanding_count = 0;
   // Retryable until an attempt finishes.
   absl::StatusOr<Response> outcome =
@@ -82,14 +102,15 @@ struct BalancedClient::CallState {
 BalancedClient::BalancedClient(EventLoop& loop,
                                std::vector<NodeClients> endpoints,
                                Duration linger)
-    : loop_(loop),
-      linger_(linger),
-      rotation_(loop.GenerateRandomBits()),
-      budget_(kMaxBudget) {
+    : loop_(loop), linger_(linger), budget_(kMaxBudget) {
   for (NodeClients& clients : endpoints) {
     endpoints_.push_back(std::make_shared<Endpoint>(std::move(clients)));
   }
+  // Otherwise all clients would visit the same endpoint at the same time.
+  std::ranges::shuffle(endpoints_, std::mt19937_64(loop.GenerateRandomBits()));
 }
+
+BalancedClient::~BalancedClient() { loop_.CancelTimer(group_timer_id_); }
 
 Task<absl::StatusOr<std::string>> BalancedClient::Call(HttpRequest request,
                                                        MonotonicTime deadline,
@@ -110,18 +131,18 @@ Task<absl::StatusOr<Response>> BalancedClient::RunCall(Request request,
   const auto call = std::make_shared<CallState<Request, Response>>(
       std::move(request), deadline, Notifier(loop_));
   const bool may_hedge = hedging == Hedging::kEnabled && endpoints_.size() > 1;
-  StartAttempt(call, co_await JoinGroup());
-  const MonotonicTime start_time = loop_.GetTime();
+  const MonotonicTime start_time = std::max(loop_.GetTime(), next_group_time_);
+  QueueAttempt(call);
   for (Duration backoff = 0s;;
        backoff = std::clamp(2 * backoff, kInitialBackoff, kMaxBackoff)) {
     // Every attempt ends by the deadline.
     while (!call->IsDecided() && call->outstanding_count > 0) {
       const bool has_finished = co_await call->attempt_finished.WaitUntil(
-          loop_.GetTime() + hedge_delay_);
+          std::max(loop_.GetTime(), start_time) + hedge_delay_);
       if (!has_finished && may_hedge && call->outstanding_count == 1 &&
           !call->IsDecided() && loop_.GetTime() < deadline &&
           TrySpendBudget()) {
-        StartAttempt(call, SelectEndpoint(call->last_endpoint));
+        QueueAttempt(call);
       }
     }
     if (may_hedge && call->outcome.ok()) {
@@ -133,62 +154,62 @@ Task<absl::StatusOr<Response>> BalancedClient::RunCall(Request request,
       co_return std::move(call->outcome);
     }
     co_await SleepFor(loop_, backoff);
-    StartAttempt(call, SelectEndpoint(call->last_endpoint));
+    QueueAttempt(call);
   }
+}
+
+void BalancedClient::QueueAttempt(const auto& call) {
+  ++call->outstanding_count;
+  if (call->last_endpoint != nullptr) ++call->last_endpoint->repeated_count;
+  group_.emplace_back([this, call](const std::shared_ptr<Endpoint>& endpoint) {
+    if (!call->IsDecided()) StartAttempt(call, endpoint);
+  });
+  if (linger_ == 0s) return StartGroup();
+  if (group_.size() > 1) return;
+  const MonotonicTime start_time = std::max(loop_.GetTime(), next_group_time_);
+  next_group_time_ = start_time + linger_;
+  // The second timer lets a caller that sleeps until `start_time` join the
+  // group.
+  group_timer_id_ = loop_.StartTimer(start_time, [this] {
+    group_timer_id_ =
+        loop_.StartTimer(loop_.GetTime() + 1ns, [this] { StartGroup(); });
+  });
 }
 
 void BalancedClient::StartAttempt(const auto& call,
                                   std::shared_ptr<Endpoint> endpoint) {
   call->last_endpoint = endpoint.get();
-  ++call->outstanding_count;
   ++endpoint->outstanding_count;
   Spawn(loop_, SendRequest(endpoint->clients, call->request, call->deadline),
-        [&loop = loop_, call, endpoint](auto outcome) {
+        [&loop = loop_, call, endpoint,
+         send_time = loop_.GetTime()](auto outcome) {
+          const MonotonicTime now = loop.GetTime();
           --call->outstanding_count;
           --endpoint->outstanding_count;
-          if (absl::IsUnavailable(outcome.status())) {
-            endpoint->avoided_until = loop.GetTime() + kAvoidanceDuration;
+          if (outcome.ok()) {
+            endpoint->RecordLatency(now - send_time, now);
+          } else if (absl::IsUnavailable(outcome.status())) {
+            endpoint->avoided_until = now + kAvoidanceDuration;
           }
           if (!call->IsDecided()) call->outcome = std::move(outcome);
           call->attempt_finished.NotifyAll();
         });
 }
 
-Promise<std::shared_ptr<BalancedClient::Endpoint>> BalancedClient::JoinGroup() {
-  Promise<std::shared_ptr<Endpoint>> endpoint = group_.emplace_back(loop_);
-  if (linger_ == 0s) {
-    StartGroup();
-  } else if (group_.size() == 1) {
-    const MonotonicTime start_time =
-        std::max(loop_.GetTime(), next_group_time_);
-    next_group_time_ = start_time + linger_;
-    loop_.StartTimer(start_time, [this] { StartGroup(); });
-  }
-  return endpoint;
-}
-
 void BalancedClient::StartGroup() {
-  const std::shared_ptr<Endpoint> endpoint = SelectEndpoint(nullptr);
-  for (const auto& member : group_) member.Resolve(endpoint);
-  group_.clear();
-}
-
-std::shared_ptr<BalancedClient::Endpoint> BalancedClient::SelectEndpoint(
-    const Endpoint* previous) {
   const MonotonicTime now = loop_.GetTime();
-  const auto get_cost = [&](size_t index) {
-    const Endpoint& endpoint = *endpoints_[index];
-    return std::tuple(&endpoint == previous, endpoint.IsAvoided(now),
-                      endpoint.outstanding_count);
-  };
-  // Ties go to the endpoints in turn.
-  const size_t first = rotation_++ % endpoints_.size();
-  size_t best = first;
-  for (size_t offset = 1; offset < endpoints_.size(); ++offset) {
-    const size_t index = (first + offset) % endpoints_.size();
-    if (get_cost(index) < get_cost(best)) best = index;
+  const std::shared_ptr<Endpoint> selected = std::ranges::min(
+      endpoints_, {}, [&](const std::shared_ptr<Endpoint>& endpoint) {
+        return std::tuple(endpoint->repeated_count, endpoint->IsAvoided(now),
+                          endpoint->outstanding_count,
+                          endpoint->last_send_time +
+                              (kLatencyWeight * endpoint->mean_latency));
+      });
+  for (const auto& endpoint : endpoints_) endpoint->repeated_count = 0;
+  selected->last_send_time = now;
+  for (const auto& start_attempt : std::exchange(group_, {})) {
+    start_attempt(selected);
   }
-  return endpoints_[best];
 }
 
 void BalancedClient::UpdateHedgeDelay(Duration latency) {

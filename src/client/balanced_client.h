@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -29,9 +30,9 @@ absl::StatusOr<std::vector<NodeClients>> CreateNodeClients(
 // that a slow or dead node delays few of them. Use it on its loop.
 //
 // An attempt goes to the endpoint with the fewest outstanding attempts, and
-// avoids those that are stalled or have just been unavailable. Hedges, and
-// retries after an overload error, share a budget of one per ten calls, so they
-// cannot multiply an overload.
+// avoids those that are slow, are stalled or have just been unavailable.
+// Hedges, and retries after an overload error, share a budget of one per ten
+// calls, so they cannot multiply an overload.
 class BalancedClient {
  public:
   // An attempt is repeated on another endpoint once it is slower than 99% of
@@ -39,13 +40,14 @@ class BalancedClient {
   // latency would spend the whole budget on attempts that are about to finish.
   static constexpr Duration kMinHedgeDelay = 30ms;
 
-  // A packet costs both sides far more CPU time than a request in it. So first
+  // A packet costs both sides far more CPU time than a request in it. So
   // attempts start in groups at least `linger` apart, and a group goes to one
   // endpoint. A call after an idle `linger` starts at once.
   //
   // Requires at least one endpoint.
   BalancedClient(EventLoop& loop, std::vector<NodeClients> endpoints,
                  Duration linger = 0s);
+  ~BalancedClient();
 
   // Yields the body of the first 2xx response or the first error that is not
   // retryable. Otherwise retries until `deadline` or, after an overload error,
@@ -74,11 +76,10 @@ class BalancedClient {
                                          Hedging hedging);
   void StartAttempt(const auto& call, std::shared_ptr<Endpoint> endpoint);
 
-  // The promise yields the group's endpoint when the group starts.
-  Promise<std::shared_ptr<Endpoint>> JoinGroup();
+  // Adds an attempt to the next group.
+  void QueueAttempt(const auto& call);
   void StartGroup();
 
-  std::shared_ptr<Endpoint> SelectEndpoint(const Endpoint* previous);
   bool TrySpendBudget();
   void UpdateHedgeDelay(Duration latency);
 
@@ -86,9 +87,9 @@ class BalancedClient {
   // Shared with the attempts, which may outlast their call and this client.
   std::vector<std::shared_ptr<Endpoint>> endpoints_;
   const Duration linger_;
-  std::vector<Promise<std::shared_ptr<Endpoint>>> group_;
+  std::vector<std::function<void(const std::shared_ptr<Endpoint>&)>> group_;
+  EventLoop::TimerId group_timer_id_ = 0;
   MonotonicTime next_group_time_;
-  size_t rotation_;
   int budget_;
   Duration hedge_delay_ = kMinHedgeDelay;
 };
