@@ -256,7 +256,10 @@ absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message) {
 absl::StatusOr<SearchRequest> DecodeMessage(const v1::SearchRequest& message) {
   RequestVectors queries{.field_name = "vector"};
   AppendVector(message.vector(), queries);
-  return DecodeSearch(std::move(queries), message.options());
+  absl::StatusOr<SearchRequest> request =
+      DecodeSearch(std::move(queries), message.options());
+  if (request.ok()) request->has_successor = message.has_successor();
+  return request;
 }
 
 absl::StatusOr<SearchRequest> DecodeMessage(

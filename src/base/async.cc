@@ -32,8 +32,8 @@ Task<> SleepFor(EventLoop& loop, Duration duration) {
 }
 
 void TaskGroup::Start(Task<absl::Status> task) {
-  Spawn(loop_, std::move(task),
-        [promise = statuses_.emplace_back(loop_)](absl::Status status) {
+  Spawn(*loop_, std::move(task),
+        [promise = statuses_.emplace_back(*loop_)](absl::Status status) {
           promise.Resolve(std::move(status));
         });
 }

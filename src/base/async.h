@@ -133,7 +133,7 @@ Task<std::vector<T>> WaitForAll(EventLoop& loop, std::vector<Task<T>> tasks) {
 // Tasks that run concurrently and may start at different times.
 class TaskGroup {
  public:
-  explicit TaskGroup(EventLoop& loop) : loop_(loop) {}
+  explicit TaskGroup(EventLoop& loop) : loop_(&loop) {}
 
   // Runs `task` up to its first suspension.
   void Start(Task<absl::Status> task);
@@ -143,7 +143,7 @@ class TaskGroup {
   Task<absl::Status> Join();
 
  private:
-  EventLoop& loop_;
+  EventLoop* loop_;
   std::list<Promise<absl::Status>> statuses_;
 };
 

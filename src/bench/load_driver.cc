@@ -20,6 +20,9 @@ constexpr uint64_t kMaxOutstandingWriteCount = 1000;
 constexpr int kMaxHttpBurstSize = 16;
 constexpr int kMaxGrpcBurstSize = 4096;
 
+// Lets the first part of a large group leave while the group still fills.
+constexpr Duration kMaxWakeUpInterval = 1500us;
+
 }  // namespace
 
 LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload,
@@ -77,7 +80,9 @@ Task<Measurements> LoadDriver::DriveArrivals(
     // Suspends also when behind schedule, so that replies are handled. One
     // wake-up per group, not per arrival, halves the CPU time.
     co_await SleepFor(
-        loop_, std::max(next, client_.GetNextGroupTime()) - loop_.GetTime());
+        loop_, std::max(next, std::min(client_.GetNextGroupTime(),
+                                       loop_.GetTime() + kMaxWakeUpInterval)) -
+                   loop_.GetTime());
     const MonotonicTime now = loop_.GetTime();
     for (int i = 0; i < max_burst_size && next <= now && next < schedule_->end;
          ++i, next += draw_gap()) {

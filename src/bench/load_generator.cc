@@ -29,6 +29,21 @@ constexpr double kMaxWriteP99Ms = 1000;
 constexpr double kStreamRatePerThread = 15'000;
 constexpr double kReferenceDimension = 128;
 
+// A group of searches becomes a batch, which costs messages to every worker. A
+// group of writes saves only its own packets. See journal/client-bursts.md.
+constexpr Duration kLingerPerEndpoint = 250us;
+constexpr Duration kMinLinger = 2ms;
+constexpr Duration kMaxLinger = 12ms;
+
+Duration ChooseLinger(const GeneratorSettings& settings,
+                      size_t endpoint_count) {
+  // HTTP/1.1 requests cannot share a packet, so they gain nothing by waiting.
+  if (settings.protocol == ClientProtocol::kHttp) return 0s;
+  if (settings.linger_us >= 0) return settings.linger_us * 1us;
+  return std::clamp<Duration>(kLingerPerEndpoint * endpoint_count, kMinLinger,
+                              kMaxLinger);
+}
+
 // Returns a count of slow searches above which p99 certainly misses the limit:
 // 1% of the expected searches, with slack for the variance of their count.
 uint64_t ComputeMaxSlowSearchCount(const TrialSettings& settings) {
@@ -66,16 +81,14 @@ absl::StatusOr<LoadGenerator> LoadGenerator::Create(
     const ClusterEndpoints& endpoints, Workload workload,
     const GeneratorSettings& settings) {
   LoadGenerator generator(settings, workload.catalog.GetDimension());
-  // HTTP/1.1 requests cannot share a packet, so they gain nothing by waiting.
-  const Duration linger = settings.protocol == ClientProtocol::kGrpc
-                              ? settings.linger_us * 1us
-                              : 0us;
+  const Duration linger = ChooseLinger(settings, endpoints.urls.size());
   for (size_t i = 0; i < 1 + settings.max_search_thread_count; ++i) {
     ThreadState& thread =
         *generator.threads_.emplace_back(std::make_unique<ThreadState>());
     SIVF_ASSIGN_OR_RETURN(auto clients,
                           CreateNodeClients(thread.loop, endpoints));
-    thread.client.emplace(thread.loop, std::move(clients), linger);
+    thread.client.emplace(thread.loop, std::move(clients),
+                          i == 0 ? std::min(linger, kMinLinger) : linger);
     thread.driver.emplace(ClusterAccess{thread.loop, *thread.client}, workload,
                           settings.protocol);
   }

@@ -40,7 +40,8 @@ struct TrialResult {
 
 struct GeneratorSettings {
   ClientProtocol protocol = ClientProtocol::kGrpc;
-  int64_t linger_us = 2000;  // For gRPC; see BalancedClient.
+  // For gRPC; see BalancedClient. If negative, it grows with the endpoints.
+  int64_t linger_us = -1;
   size_t max_search_thread_count = 1;
   std::vector<pid_t> server_pids;  // Local processes whose usage is measured.
 };

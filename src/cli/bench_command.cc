@@ -104,7 +104,8 @@ void AddGeneratorOptions(CLI::App& command, GeneratorSettings& settings) {
           "Protocol of the searches and writes (default: grpc)")
       ->check(CLI::IsMember({"grpc", "http"}));
   AddSetting(command, "--linger-us", settings.linger_us, 0, kLatencyLimit / 1us,
-             "Microseconds that a gRPC request may wait to share a packet");
+             "Microseconds that a gRPC request may wait to share a packet "
+             "(default: 250 per endpoint, from 2000 to 12000)");
   settings.max_search_thread_count =
       std::min(GetAvailableCoreCount(), kMaxThreadCount);
   AddSetting(command, "--threads", settings.max_search_thread_count, 1,

@@ -25,6 +25,10 @@ constexpr Duration kAvoidanceDuration = 250ms;
 constexpr int kLatencyWeight = 100;
 constexpr Duration kLatencyWindow = 2s;
 
+// A large group leaves in parts of this size, so that its endpoint routes the
+// first searches while the group still fills.
+constexpr size_t kGroupPartSize = 32;
+
 // The first retry is immediate. The pause before each later one doubles.
 constexpr Duration kInitialBackoff = 10ms;
 constexpr Duration kMaxBackoff = 500ms;
@@ -44,6 +48,14 @@ Task<absl::StatusOr<v1::StreamResponse>> SendRequest(NodeClients& clients,
                                                      v1::StreamRequest& request,
                                                      MonotonicTime deadline) {
   return clients.stream->Send(request, deadline);
+}
+
+void AnnounceSuccessor(HttpRequest& /*request*/, bool /*has_successor*/) {}
+
+void AnnounceSuccessor(v1::StreamRequest& request, bool has_successor) {
+  if (request.has_search()) {
+    request.mutable_search()->set_has_successor(has_successor);
+  }
 }
 
 }  // namespace
@@ -131,8 +143,9 @@ Task<absl::StatusOr<Response>> BalancedClient::RunCall(Request request,
   const auto call = std::make_shared<CallState<Request, Response>>(
       std::move(request), deadline, Notifier(loop_));
   const bool may_hedge = hedging == Hedging::kEnabled && endpoints_.size() > 1;
-  const MonotonicTime start_time = std::max(loop_.GetTime(), next_group_time_);
   QueueAttempt(call);
+  const MonotonicTime start_time =
+      std::max(loop_.GetTime(), next_group_time_ - linger_);
   for (Duration backoff = 0s;;
        backoff = std::clamp(2 * backoff, kInitialBackoff, kMaxBackoff)) {
     // Every attempt ends by the deadline.
@@ -161,18 +174,27 @@ Task<absl::StatusOr<Response>> BalancedClient::RunCall(Request request,
 void BalancedClient::QueueAttempt(const auto& call) {
   ++call->outstanding_count;
   if (call->last_endpoint != nullptr) ++call->last_endpoint->repeated_count;
-  group_.emplace_back([this, call](const std::shared_ptr<Endpoint>& endpoint) {
-    if (!call->IsDecided()) StartAttempt(call, endpoint);
+  group_.emplace_back([this, call](bool has_successor) {
+    // The last attempt ends the group, so it is sent even if it is obsolete.
+    if (has_successor && call->IsDecided()) return;
+    AnnounceSuccessor(call->request, has_successor);
+    StartAttempt(call, group_endpoint_);
   });
   if (linger_ == 0s) return StartGroup();
-  if (group_.size() > 1) return;
+  if (group_.size() > kGroupPartSize)
+    StartAllButLastAttempt();
+  else if (group_.size() == 1)
+    ScheduleGroup();
+}
+
+void BalancedClient::ScheduleGroup() {
   const MonotonicTime start_time = std::max(loop_.GetTime(), next_group_time_);
   next_group_time_ = start_time + linger_;
   // The second timer lets a caller that sleeps until `start_time` join the
   // group.
   group_timer_id_ = loop_.StartTimer(start_time, [this] {
     group_timer_id_ =
-        loop_.StartTimer(loop_.GetTime() + 1ns, [this] { StartGroup(); });
+        loop_.StartTimer(loop_.GetTime(), [this] { StartGroup(); });
   });
 }
 
@@ -196,7 +218,26 @@ void BalancedClient::StartAttempt(const auto& call,
         });
 }
 
+void BalancedClient::StartAllButLastAttempt() {
+  if (group_endpoint_ == nullptr) group_endpoint_ = SelectEndpoint();
+  for (; group_.size() > 1; group_.pop_front()) {
+    group_.front()(/*has_successor=*/true);
+  }
+}
+
 void BalancedClient::StartGroup() {
+  StartAllButLastAttempt();
+  group_.front()(/*has_successor=*/false);
+  group_.clear();
+  group_endpoint_ = nullptr;
+}
+
+MonotonicTime BalancedClient::GetNextGroupTime() const {
+  const MonotonicTime pending_time = next_group_time_ - linger_;
+  return loop_.GetTime() < pending_time ? pending_time : next_group_time_;
+}
+
+std::shared_ptr<BalancedClient::Endpoint> BalancedClient::SelectEndpoint() {
   const MonotonicTime now = loop_.GetTime();
   const std::shared_ptr<Endpoint> selected = std::ranges::min(
       endpoints_, {}, [&](const std::shared_ptr<Endpoint>& endpoint) {
@@ -207,9 +248,7 @@ void BalancedClient::StartGroup() {
       });
   for (const auto& endpoint : endpoints_) endpoint->repeated_count = 0;
   selected->last_send_time = now;
-  for (const auto& start_attempt : std::exchange(group_, {})) {
-    start_attempt(selected);
-  }
+  return selected;
 }
 
 void BalancedClient::UpdateHedgeDelay(Duration latency) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <memory>
 #include <string>
@@ -61,9 +62,9 @@ class BalancedClient {
                                                 MonotonicTime deadline,
                                                 Hedging hedging);
 
-  // Returns the earliest start of a group that has no call yet. A caller that
-  // schedules its own calls delays none by sleeping until then.
-  MonotonicTime GetNextGroupTime() const { return next_group_time_; }
+  // Returns the earliest start of a group after the present moment. A caller
+  // that schedules its own calls delays none by sleeping until then.
+  MonotonicTime GetNextGroupTime() const;
 
  private:
   struct Endpoint;
@@ -78,7 +79,10 @@ class BalancedClient {
 
   // Adds an attempt to the next group.
   void QueueAttempt(const auto& call);
+  void ScheduleGroup();
+  void StartAllButLastAttempt();
   void StartGroup();
+  std::shared_ptr<Endpoint> SelectEndpoint();
 
   bool TrySpendBudget();
   void UpdateHedgeDelay(Duration latency);
@@ -87,7 +91,9 @@ class BalancedClient {
   // Shared with the attempts, which may outlast their call and this client.
   std::vector<std::shared_ptr<Endpoint>> endpoints_;
   const Duration linger_;
-  std::vector<std::function<void(const std::shared_ptr<Endpoint>&)>> group_;
+  // The next group's unstarted attempts, and its endpoint once one has started.
+  std::deque<std::function<void(bool has_successor)>> group_;
+  std::shared_ptr<Endpoint> group_endpoint_;
   EventLoop::TimerId group_timer_id_ = 0;
   MonotonicTime next_group_time_;
   int budget_;

@@ -19,6 +19,7 @@ struct NodeBehavior {
   Duration latency = 5ms;
   absl::StatusOr<HttpResponse> response = HttpResponse{200, "{}"};
   int request_count = 0;
+  int burst_count = 0;
   std::set<MonotonicTime> send_times;
   bool is_stalled = false;
 };
@@ -44,7 +45,8 @@ class FakeEndpoint final : public HttpClient, public StreamClient {
   }
 
   Task<absl::StatusOr<v1::StreamResponse>> Send(
-      v1::StreamRequest& /*request*/, MonotonicTime deadline) override {
+      v1::StreamRequest& request, MonotonicTime deadline) override {
+    node_.burst_count += request.search().has_successor() ? 0 : 1;
     SIVF_CO_RETURN_IF_ERROR((co_await Send(HttpRequest(), deadline)).status());
     co_return v1::StreamResponse();
   }
@@ -69,11 +71,12 @@ class BalancedClientTest : public testing::Test {
 
   // Starts one call per millisecond and waits for all of them.
   template <typename Request = HttpRequest>
-  void RunCalls(Hedging hedging = Hedging::kEnabled, Duration linger = 0s) {
+  void RunCalls(Hedging hedging = Hedging::kEnabled, Duration linger = 0s,
+                const Request& request = {}) {
     BalancedClient client = CreateClient(linger);
     for (int i = 0; i < kCallCount; ++i) {
       const MonotonicTime start = loop_.GetTime();
-      Spawn(loop_, client.Call(Request(), start + kTimeout, hedging),
+      Spawn(loop_, client.Call(request, start + kTimeout, hedging),
             [this, start](const auto& body) {
               ++counts_by_code_[body.status().code()];
               max_latency_ = std::max(max_latency_, loop_.GetTime() - start);
@@ -112,6 +115,25 @@ TEST_F(BalancedClientTest, CallsOfOneLingerIntervalGoToOneNodeTogether) {
     EXPECT_NEAR(node.request_count, 1000, 100);
     EXPECT_NEAR(node.send_times.size(), node.request_count / 8.0, 2);
   }
+}
+
+TEST_F(BalancedClientTest, LargeGroupLeavesInPartsAndEndsOneBurst) {
+  v1::StreamRequest request;
+  request.mutable_search();
+  RunCalls(Hedging::kEnabled, /*linger=*/80ms, request);
+  EXPECT_EQ(counts_by_code_[absl::StatusCode::kOk], kCallCount);
+  EXPECT_EQ(CountRequests(), kCallCount);
+  for (const NodeBehavior& node : nodes_) {
+    EXPECT_NEAR(node.burst_count, node.request_count / 80.0, 1.5);
+    EXPECT_NEAR(node.send_times.size(), 3 * node.burst_count, 3);
+  }
+}
+
+TEST_F(BalancedClientTest, SlowNodeGetsFewerTurns) {
+  nodes_[1].latency = 9ms;
+  RunCalls<v1::StreamRequest>(Hedging::kEnabled, /*linger=*/10ms);
+  EXPECT_GT(nodes_[1].request_count, 10);
+  EXPECT_LT(nodes_[1].request_count, nodes_[0].request_count / 4);
 }
 
 TEST_F(BalancedClientTest, LingerDelaysNoCallAtALowRate) {

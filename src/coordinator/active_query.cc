@@ -16,18 +16,33 @@ double SegmentMatches::KeepLowest(size_t k) {
   return candidates.back().key;
 }
 
-void AppendQueries(size_t request_index, MatrixView vectors,
+std::vector<QueryInput> CreateQueryInputs(MatrixView vectors) {
+  std::vector<QueryInput> inputs(vectors.GetRowCount());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const std::span<const float> vector = vectors.GetRow(index);
+    inputs[index].vector.assign(vector.begin(), vector.end());
+  }
+  return inputs;
+}
+
+void AppendQueries(size_t request_index, std::span<QueryInput> inputs,
                    ActiveQueries& queries) {
-  for (size_t index = 0; index < vectors.GetRowCount(); ++index) {
-    queries.push_back({request_index, index, vectors.GetRow(index)});
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    queries.push_back({request_index, index, &inputs[index]});
   }
 }
 
-RowBatch GatherVectors(std::span<const ActiveQuery> queries) {
-  RowBatch rows{queries.front().vector.size()};
-  rows.values.reserve(queries.size() * rows.dimension);
-  for (const ActiveQuery& query : queries) {
-    rows.AppendRow(query.query_index, query.vector);
+std::vector<QueryInput*> GetInputs(std::span<const ActiveQuery> queries) {
+  std::vector<QueryInput*> inputs(queries.size());
+  std::ranges::transform(queries, inputs.begin(), &ActiveQuery::input);
+  return inputs;
+}
+
+RowBatch GatherVectors(std::span<QueryInput* const> inputs) {
+  RowBatch rows{inputs.front()->vector.size()};
+  rows.values.reserve(inputs.size() * rows.dimension);
+  for (const QueryInput* input : inputs) {
+    rows.AppendRow(rows.ids.size(), input->vector);
   }
   return rows;
 }

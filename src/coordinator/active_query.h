@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -17,8 +18,18 @@
 #include "coordinator/service.h"
 #include "kernels/matrix.h"
 #include "kernels/top_k.h"
+#include "routing/routing_model.h"
 
 namespace sivf {
+
+// A query vector and its latest ranking, which outlasts a repeated search.
+struct QueryInput {
+  std::vector<float> vector;
+  std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
+  std::vector<ListId> list_ids;               // Nearest first.
+};
+
+std::vector<QueryInput> CreateQueryInputs(MatrixView vectors);
 
 struct ProbedList {
   ListId list_id = 0;
@@ -42,7 +53,7 @@ struct SegmentMatches {
 struct ActiveQuery {
   size_t request_index = 0;
   size_t query_index = 0;  // In its request.
-  std::span<const float> vector;
+  QueryInput* input = nullptr;
   // The lists of the next scan round and of the one after it, each nearest
   // first. Both are empty if the workers route.
   std::vector<ProbedList> lists;
@@ -59,11 +70,13 @@ using ActiveQueries = std::vector<ActiveQuery>;
 // Continues the search of some queries. Calls may run concurrently.
 using SearchStage = std::function<Task<absl::Status>(ActiveQueries)>;
 
-// Appends a query for each row of `vectors`, whose values it retains.
-void AppendQueries(size_t request_index, MatrixView vectors,
+// Appends a query for each of `inputs`, which it retains.
+void AppendQueries(size_t request_index, std::span<QueryInput> inputs,
                    ActiveQueries& queries);
 
-// Copies the vectors into a matrix. Requires at least one query.
-RowBatch GatherVectors(std::span<const ActiveQuery> queries);
+std::vector<QueryInput*> GetInputs(std::span<const ActiveQuery> queries);
+
+// Copies the vectors into a matrix. Requires at least one input.
+RowBatch GatherVectors(std::span<QueryInput* const> inputs);
 
 }  // namespace sivf

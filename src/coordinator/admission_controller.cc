@@ -52,7 +52,7 @@ void AdmissionController::UpdateLimit(Duration elapsed) {
   const double correction =
       std::sqrt(count * Seconds(target_latency_) / Seconds(latency_sum_));
   late_interval_count_ = correction < 1 ? late_interval_count_ + 1 : 0;
-  if (late_interval_count_ >= kMinLateIntervalCount) {
+  if (late_interval_count_ >= (has_refused_ ? 1 : kMinLateIntervalCount)) {
     limit_ = std::min(
         limit_ * std::max(correction, kMaxReduction),
         kMaxGrowth * peak_throughput_ * Seconds(target_latency_).count());

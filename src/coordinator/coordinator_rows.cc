@@ -73,7 +73,7 @@ Task<SearchBatcher::Results> CheckAndSearch(
     options.compiled_filter = filter.SerializeAsString();
   }
   co_return co_await batcher.Search(std::move(collection), queries, options,
-                                    deadline);
+                                    deadline, request.has_successor);
 }
 
 }  // namespace

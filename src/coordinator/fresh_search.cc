@@ -92,15 +92,13 @@ class BatchAttempt {
   };
 
   ActiveQueries StartQueries() {
-    const size_t dimension =
-        collection_.GetLatestSnapshot().manifest->settings().dimension();
     ActiveQueries queries;
     queries.reserve(batch_.requests.size());
-    for (const SearchBatch::Request& request : batch_.requests) {
-      const MatrixView vectors{request.query_values, dimension};
-      AppendQueries(responses_.size(), vectors, queries);
-      responses_.push_back({std::vector<QueryOutcome>(vectors.GetRowCount()),
-                            vectors.GetRowCount()});
+    for (SearchBatch::Request& request : batch_.requests) {
+      const size_t query_count = request.queries.size();
+      AppendQueries(responses_.size(), request.queries, queries);
+      responses_.push_back(
+          {std::vector<QueryOutcome>(query_count), query_count});
       RespondIfComplete(responses_.size() - 1);
     }
     return queries;

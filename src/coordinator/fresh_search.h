@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
+#include "coordinator/active_query.h"
 #include "coordinator/search_context.h"
 #include "coordinator/service.h"
 #include "metadata/collection.h"
@@ -16,7 +17,7 @@ struct SearchBatch {
   using Results = absl::StatusOr<std::vector<SearchResult>>;
 
   struct Request {
-    std::vector<float> query_values;
+    std::vector<QueryInput> queries;
     std::function<void(Results)> respond;
   };
 

@@ -9,10 +9,6 @@
 namespace sivf {
 namespace {
 
-// Enough queries to amortize reading a tile of centroids or tail rows, and few
-// enough that other requests get a thread soon.
-constexpr size_t kChunkQueryCount = 16;
-
 // Runs one chunk at a time, so that each waits behind other requests' work.
 Task<bool> RunRemainingChunks(EventLoop& loop, Executor& executor,
                               size_t& next_query, size_t query_count,

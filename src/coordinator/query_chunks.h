@@ -9,6 +9,10 @@
 
 namespace sivf {
 
+// Enough queries to amortize reading a tile of centroids or tail rows, and few
+// enough that other requests get a thread soon.
+inline constexpr size_t kChunkQueryCount = 16;
+
 // Calls `body(begin, count)` on `executor` for consecutive chunks that cover
 // `query_count` queries, in parallel. Yields false if it skipped chunks because
 // `deadline` passed.

@@ -186,7 +186,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   *scan.mutable_list_ids() = ViewAsBytes(list_ids);
   std::string& vectors = *scan.mutable_vectors();
   for (const uint32_t index : indexes) {
-    const std::string_view bytes = ViewAsBytes(queries_[index].vector);
+    const std::string_view bytes = ViewAsBytes(queries_[index].input->vector);
     vectors.reserve(indexes.size() * bytes.size());
     vectors += bytes;
   }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/query_chunks.h"
+#include "coordinator/query_routing.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -29,21 +31,25 @@ constexpr int kReservedTimeDivisor = 10;
 
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
-    const SearchOptions& options, MonotonicTime deadline) {
+    const SearchOptions& options, MonotonicTime deadline, bool has_successor) {
   const size_t hit_count = queries.GetRowCount() * options.k;
+  const Key key{collection->GetId(), options};
+  Queue& queue =
+      queues_.try_emplace(key, PendingBatch(context_.loop)).first->second;
+  PendingBatch& batch = queue.pending;
+  batch.has_burst_ended = batch.expects_request && !has_successor;
+  batch.expects_request = has_successor;
+  PostScheduling(key, queue);
   if (!admission_.TryAdmit(hit_count)) {
     co_return absl::ResourceExhaustedError(
         "this node has too many searches in progress");
   }
 
-  const Key key{collection->GetId(), options};
-  Queue& queue = queues_[key];
-  PendingBatch& batch = queue.pending;
   const MonotonicTime arrival_time = deadline - options.timeout;
   const Promise<Results> promise(context_.loop);
   batch.collection = std::move(collection);
   batch.requests.push_back(
-      {{queries.values.begin(), queries.values.end()},
+      {CreateQueryInputs(queries),
        [this, promise, hit_count, arrival_time](Results results) {
          const MonotonicTime now = context_.loop.GetTime();
          admission_.Release(hit_count, now - arrival_time, now);
@@ -52,11 +58,10 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   batch.arrival_times.push_back(arrival_time);
   batch.query_count += queries.GetRowCount();
   batch.deadline = std::min(batch.deadline, deadline);
-  if (batch.query_count >= kFullBatchQueryCount) {
-    StartPendingBatch(key, queue);
-  } else {
-    PostScheduling(key, queue);
+  for (QueryInput& query : batch.requests.back().queries) {
+    batch.unranked_queries.push_back(&query);
   }
+  if (batch.query_count >= kFullBatchQueryCount) StartPendingBatch(key, queue);
   static const auto* const timeout_error = new absl::Status(
       absl::DeadlineExceededError("the search did not finish in timeout_ms"));
   co_return co_await promise.WaitUntil(deadline, *timeout_error);
@@ -78,6 +83,9 @@ void SearchBatcher::ScheduleBatch(const Key& key, Queue& queue) {
   const Duration delay = GetBatchDelay(queue, key.second);
   if (delay == Duration::zero()) return StartPendingBatch(key, queue);
   PendingBatch& batch = queue.pending;
+  if (batch.unranked_queries.size() >= kChunkQueryCount) {
+    StartEarlyRanking(batch, key.second);
+  }
   const MonotonicTime start_time = context_.loop.GetTime() + delay;
   if (start_time >= batch.start_time) return;
   batch.start_time = start_time;
@@ -89,23 +97,37 @@ void SearchBatcher::ScheduleBatch(const Key& key, Queue& queue) {
 Duration SearchBatcher::GetBatchDelay(const Queue& queue,
                                       const SearchOptions& options) const {
   const PendingBatch& batch = queue.pending;
-  const bool is_idle = queue.running_batch_count == 0;
-  if (is_idle && batch.requests.size() == 1) return Duration::zero();
+  const bool is_ready =
+      !batch.expects_request && (queue.running_batch_count == 0 ||
+                                 batch.query_count >= kLargeBatchQueryCount);
+  if (is_ready && (batch.has_burst_ended || batch.requests.size() == 1)) {
+    return Duration::zero();
+  }
   const auto worker_count = static_cast<Duration::rep>(
       context_.fanout.GetLayout(batch.collection->GetLatestSnapshot())
           ->GetWorkerCount());
   const Duration delay =
       std::min({max_delay_, kDelayPerWorker * (worker_count + 1),
                 options.timeout / kReservedTimeDivisor});
-  return is_idle || batch.query_count >= kLargeBatchQueryCount
-             ? delay / kBurstDelayDivisor
-             : delay;
+  return is_ready ? delay / kBurstDelayDivisor : delay;
+}
+
+void SearchBatcher::StartEarlyRanking(PendingBatch& batch,
+                                      const SearchOptions& options) {
+  const Snapshot& snapshot = batch.collection->GetLatestSnapshot();
+  batch.early_rankings.Start(
+      RankListsEarly(context_,
+                     {batch.collection->GetId(), snapshot,
+                      context_.fanout.GetLayout(snapshot), batch.deadline},
+                     options, std::exchange(batch.unranked_queries, {})));
 }
 
 void SearchBatcher::StartPendingBatch(const Key& key, Queue& queue) {
   context_.loop.CancelTimer(queue.pending.timer_id);
   ++queue.running_batch_count;
-  Spawn(context_.loop, RunBatch(key, queue, std::exchange(queue.pending, {})));
+  Spawn(context_.loop,
+        RunBatch(key, queue,
+                 std::exchange(queue.pending, PendingBatch(context_.loop))));
 }
 
 Task<> SearchBatcher::RunBatch(Key key, Queue& queue, PendingBatch batch) {
@@ -115,6 +137,12 @@ Task<> SearchBatcher::RunBatch(Key key, Queue& queue, PendingBatch batch) {
   for (const MonotonicTime arrival_time : batch.arrival_times) {
     context_.metrics.stages.batch_wait.Record(now - arrival_time);
   }
+  // Otherwise the last queries would be ranked only after all the others.
+  if (batch.unranked_queries.size() < batch.query_count) {
+    StartEarlyRanking(batch, options);
+  }
+  // The search repeats a ranking that failed, and reports its error.
+  (co_await batch.early_rankings.Join()).IgnoreError();
   const Duration reserved_time =
       std::min(kMaxReservedTime, options.timeout / kReservedTimeDivisor);
   co_await SearchFreshSnapshot(

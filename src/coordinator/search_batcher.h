@@ -30,17 +30,24 @@ class SearchBatcher {
       : context_(context), max_delay_(max_delay), admission_(target_latency) {}
 
   // Yields by `deadline`, on a snapshot that includes every write acknowledged
-  // before this call. Requires valid queries.
+  // before this call. Requires valid queries. With `has_successor`, the batch
+  // waits for the next search.
   Task<Results> Search(std::shared_ptr<Collection> collection,
                        MatrixView queries, const SearchOptions& options,
-                       MonotonicTime deadline);
+                       MonotonicTime deadline, bool has_successor = false);
 
  private:
   struct PendingBatch {
+    explicit PendingBatch(EventLoop& loop) : early_rankings(loop) {}
+
     std::shared_ptr<Collection> collection;
     std::vector<SearchBatch::Request> requests;
     std::vector<MonotonicTime> arrival_times;  // Per request.
     size_t query_count = 0;
+    bool expects_request = false;  // The last one has a successor.
+    bool has_burst_ended = false;  // The last one was expected and has none.
+    TaskGroup early_rankings;
+    std::vector<QueryInput*> unranked_queries;  // They point into `requests`.
     MonotonicTime deadline = MonotonicTime::max();
     MonotonicTime start_time = MonotonicTime::max();
     EventLoop::TimerId timer_id = 0;  // For `start_time`.
@@ -60,6 +67,7 @@ class SearchBatcher {
   void ScheduleBatch(const Key& key, Queue& queue);
   Duration GetBatchDelay(const Queue& queue,
                          const SearchOptions& options) const;
+  void StartEarlyRanking(PendingBatch& batch, const SearchOptions& options);
   void StartPendingBatch(const Key& key, Queue& queue);
   Task<> RunBatch(Key key, Queue& queue, PendingBatch batch);
 

@@ -63,6 +63,20 @@ TEST_F(SegmentFanoutTest, SendsSmallReadToFewWorkers) {
   EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "b");
 }
 
+TEST_F(SegmentFanoutTest, AvoidsSlowHolderUntilItsSamplesExpire) {
+  for (int i = 0; i < 100; ++i) {
+    for (const std::string node_id : {"a", "b", "c", "d"}) {
+      tracker_.RecordRequest(node_id, 1ms, kStart);
+      tracker_.RecordResponse(node_id, 1ms, node_id == "b" ? 30ms : 5ms,
+                              kStart);
+    }
+  }
+  EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "acd");
+  tracker_.RecordRequest("a", 8ms, kStart);
+  EXPECT_LT(tracker_.GetCost("a", kStart), tracker_.GetCost("b", kStart));
+  EXPECT_EQ(tracker_.GetCost("b", kStart + 10s), WorkerTracker::Cost());
+}
+
 TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
   SegmentFanout fanout = StartFanout({"ab"});
   fanout.HandleOutcome(0, /*is_success=*/false, kStart);

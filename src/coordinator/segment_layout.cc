@@ -1,6 +1,7 @@
 #include "coordinator/segment_layout.h"
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -37,11 +38,6 @@ SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
   if (has_one_fingerprint_) IndexIntervals();
 }
 
-uint32_t SegmentLayout::FindInterval(ListId list_id) const {
-  return std::ranges::upper_bound(interval_begins_, list_id) -
-         interval_begins_.begin() - 1;
-}
-
 void SegmentLayout::GroupSegments() {
   std::map<std::vector<NodeId>, SegmentGroup> groups;
   std::set<NodeId> workers;
@@ -62,12 +58,15 @@ void SegmentLayout::GroupSegments() {
 }
 
 void SegmentLayout::IndexIntervals() {
-  std::set<ListId> begins = {0};
+  list_intervals_.resize(max_list_count_ + 1);
   for (const proto::SegmentInfo& segment : manifest_->segments()) {
-    begins.insert({segment.list_begin(), segment.list_end()});
+    list_intervals_.at(segment.list_begin()) = 1;
+    list_intervals_.at(segment.list_end()) = 1;
   }
-  interval_begins_.assign(begins.begin(), begins.end());
-  shares_.resize(begins.size());
+  list_intervals_.front() = 0;
+  std::partial_sum(list_intervals_.begin(), list_intervals_.end(),
+                   list_intervals_.begin());
+  shares_.resize(list_intervals_.back() + 1);
   for (uint32_t group_index = 0; group_index < groups_.size(); ++group_index) {
     SegmentGroup& group = groups_[group_index];
     for (const proto::SegmentInfo* segment : group.segments) {

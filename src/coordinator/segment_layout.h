@@ -45,8 +45,10 @@ class SegmentLayout {
 
   // The following are meaningful only if HasOneFingerprint.
 
-  size_t GetIntervalCount() const { return interval_begins_.size(); }
-  uint32_t FindInterval(ListId list_id) const;
+  size_t GetIntervalCount() const { return shares_.size(); }
+  uint32_t FindInterval(ListId list_id) const {
+    return list_intervals_[list_id];
+  }
   std::span<const Share> GetShares(uint32_t interval_index) const {
     return shares_[interval_index];
   }
@@ -66,7 +68,8 @@ class SegmentLayout {
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
   size_t worker_count_ = 0;
-  std::vector<ListId> interval_begins_;  // Ascending, from 0.
+  // By list ID, up to and including the list count.
+  std::vector<uint32_t> list_intervals_;
   std::vector<std::vector<Share>> shares_;
   std::vector<std::optional<uint32_t>> majority_groups_;
 };

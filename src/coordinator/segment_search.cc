@@ -11,7 +11,7 @@
 #include "attributes/schema.h"
 #include "base/async.h"
 #include "coordinator/filtered_probing.h"
-#include "coordinator/query_chunks.h"
+#include "coordinator/query_routing.h"
 #include "coordinator/scan_round.h"
 
 namespace sivf {
@@ -21,6 +21,9 @@ constexpr uint32_t kWideningFactor = 4;
 
 // Queries are divided among fan-outs so that no message is larger than this.
 constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
+
+// Planning more lists would occupy the event loop for over half a millisecond.
+constexpr size_t kMaxInlineListCount = 50'000;
 
 // The groups of the nearest 1/128 of the lists form the seed round, which is
 // worthwhile only if the threshold spares several workers their own top k. See
@@ -99,23 +102,21 @@ Task<absl::Status> RouteQueries(const Search& search,
   const bool may_seed = search.context.seeds_thresholds &&
                         layout.GetWorkerCount() >= kMinSeededWorkerCount &&
                         probe_count < layout.GetMaxListCount();
-  const StageTimer timer(search.context.loop,
-                         search.context.metrics.stages.routing);
-  const bool is_finished = co_await RunQueryChunks(
-      search.context.loop, search.context.executor, queries.size(),
-      search.scope.deadline, [&](size_t begin, size_t count) {
-        const std::span<ActiveQuery> chunk = queries.subspan(begin, count);
-        const std::vector<ListId> list_ids = search.model->SelectLists(
-            GatherVectors(chunk).GetVectors(), probe_count);
-        for (size_t i = 0; i < count; ++i) {
-          PlanQuery(layout,
-                    std::span(list_ids).subspan(i * probe_count, probe_count),
-                    may_seed, chunk[i]);
-          ++chunk[i].result.stats.routing_count;
-        }
-      });
-  if (is_finished) co_return absl::OkStatus();
-  co_return absl::DeadlineExceededError("the deadline passed during routing");
+  SIVF_CO_RETURN_IF_ERROR(co_await RankLists(search.context, search.model,
+                                             probe_count, search.scope.deadline,
+                                             GetInputs(queries)));
+  const auto plan_queries = [&] {
+    for (ActiveQuery& query : queries) {
+      PlanQuery(layout, query.input->list_ids, may_seed, query);
+      ++query.result.stats.routing_count;
+    }
+  };
+  if (queries.size() * probe_count <= kMaxInlineListCount) {
+    plan_queries();
+  } else {
+    co_await RunOn(search.context.loop, search.context.executor, plan_queries);
+  }
+  co_return absl::OkStatus();
 }
 
 // Returns more than the query's probe count if its lists did not suffice.
@@ -232,19 +233,6 @@ Task<absl::Status> ProbeListsInChunks(const Search& search,
   co_return co_await chunks.Join();
 }
 
-uint32_t GetInitialProbeCount(const Search& search) {
-  const SegmentLayout& layout = *search.scope.layout;
-  const SearchOptions& options = search.options;
-  const uint32_t requested =
-      options.probe_count != 0
-          ? options.probe_count
-          : layout.GetManifest()->calibration().probe_count();
-  // With fewer than k stored rows, widening would reach all lists anyway.
-  return requested == 0 || layout.GetRowCount() < search.required_count
-             ? layout.GetMaxListCount()
-             : std::min(requested, layout.GetMaxListCount());
-}
-
 }  // namespace
 
 Task<absl::Status> SearchSegments(const SearchContext& context,
@@ -272,7 +260,7 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
         co_await context.models.GetModel(scope.collection_id,
                                          search.fingerprint, scope.deadline));
   }
-  uint32_t probe_count = GetInitialProbeCount(search);
+  uint32_t probe_count = GetInitialProbeCount(*scope.layout, options);
   if (!options.compiled_filter.empty() && options.probe_count == 0) {
     search.filtered_probing.emplace(manifest, scope.layout->GetMaxListCount());
     probe_count =

@@ -65,6 +65,8 @@ struct SearchRequest {
   SearchOptions options;
   MonotonicTime arrival_time;  // The timeout counts from here.
   std::optional<FilterExpression> filter;
+  // The client is about to send further searches for the same batch.
+  bool has_successor = false;
 };
 
 struct Hit {

@@ -91,7 +91,7 @@ void MergeWithTail(const Snapshot& snapshot, const SearchOptions& options,
   proto::Filter filter;
   SIVF_CHECK(filter.ParseFromString(options.compiled_filter));
   if (!queries.front().tail_candidates.has_value()) {
-    tail.Scan(GatherVectors(queries).GetVectors(), top_ks,
+    tail.Scan(GatherVectors(GetInputs(queries)).GetVectors(), top_ks,
               options.compiled_filter.empty() ? nullptr : &filter);
   }
   for (size_t i = 0; i < queries.size(); ++i) {
@@ -127,8 +127,9 @@ void CountQuery(const ActiveQuery& query, const SearchOptions& options,
 Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
                                     const ReadScope& scope, MatrixView vectors,
                                     const SearchOptions& options) {
+  std::vector<QueryInput> inputs = CreateQueryInputs(vectors);
   ActiveQueries queries;
-  AppendQueries(/*request_index=*/0, vectors, queries);
+  AppendQueries(/*request_index=*/0, inputs, queries);
   std::vector<QueryOutcome> outcomes(queries.size());
   const auto deliver = [&](const ActiveQuery& query, QueryOutcome outcome) {
     outcomes[query.query_index] = std::move(outcome);

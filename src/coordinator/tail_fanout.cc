@@ -67,7 +67,8 @@ proto::ScanTailRequest MakeRequest(const Snapshot& snapshot,
   request.set_collection_id(snapshot.collection_id);
   request.set_snapshot_index(snapshot.index);
   request.set_k(options.k);
-  *request.mutable_vectors() = ViewAsBytes(GatherVectors(queries).values);
+  *request.mutable_vectors() =
+      ViewAsBytes(GatherVectors(GetInputs(queries)).values);
   request.set_filter(options.compiled_filter);
   // A query that loses more than its spare candidates is repeated anyway.
   for (ActiveQuery& query : queries) {

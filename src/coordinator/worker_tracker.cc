@@ -11,11 +11,19 @@ namespace {
 constexpr int kOverallSampleCount = 128;
 constexpr int kDeviationFactor = 5;
 
-constexpr int kWorkerSampleCount = 8;
+constexpr int kWorkerSampleCount = 16;
 
 // All coordinators see the same queue at a worker and react to it together, so
 // each weighs it less than its own work. Otherwise the load would oscillate.
 constexpr int kOverheadDivisor = 16;
+
+// A worker whose overhead exceeds the mean by more than this fraction of it
+// delays every round that includes it, so the rest of its excess counts fully.
+constexpr int kToleratedExcessDivisor = 2;
+
+// After this time without requests, one finds out whether a worker is still
+// slow. Its sample weighs as much as all earlier ones.
+constexpr Duration kExcessLifetime = 2s;
 
 }  // namespace
 
@@ -29,10 +37,13 @@ WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
       now < worker.penalty_end_time ||
       (worker.outstanding_work > Duration::zero() &&
        silence > worker.outstanding_work + GetHedgeDelay());
+  const Duration excess =
+      silence < kExcessLifetime ? worker.excess_overhead : Duration::zero();
+  const Duration intolerable_excess = std::max(
+      Duration::zero(), excess - (mean_overhead_ / kToleratedExcessDivisor));
   return {is_unresponsive, worker.outstanding_work +
-                               (silence < kPenaltyDuration
-                                    ? worker.excess_overhead / kOverheadDivisor
-                                    : Duration::zero())};
+                               (excess / kOverheadDivisor) +
+                               intolerable_excess};
 }
 
 void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
@@ -57,7 +68,10 @@ void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
   WorkerState& worker = workers_[node_id];
   worker.outstanding_work -= work;
   worker.excess_overhead +=
-      (error - worker.excess_overhead) / kWorkerSampleCount;
+      (error - worker.excess_overhead) /
+      (now - std::exchange(worker.last_response_time, now) < kExcessLifetime
+           ? kWorkerSampleCount
+           : 2);
   worker.last_activity_time = now;
   worker.penalty_end_time = MonotonicTime::min();
 }

@@ -20,7 +20,7 @@ class WorkerTracker {
 
   static constexpr Duration kMinHedgeDelay = 4ms;
   static constexpr Duration kMaxHedgeDelay = 20ms;
-  // How long a failure or a latency sample counts against a worker.
+  // How long a failure counts against a worker.
   static constexpr Duration kPenaltyDuration = 1s;
   // Hedges are limited to one per this many requests, after an initial burst.
   static constexpr size_t kRequestsPerHedge = 20;
@@ -51,6 +51,7 @@ class WorkerTracker {
     Duration excess_overhead{};
     // The last response, or the request that ended an idle period.
     MonotonicTime last_activity_time;
+    MonotonicTime last_response_time;
     MonotonicTime penalty_end_time = MonotonicTime::min();
   };
 

@@ -1,6 +1,7 @@
 // Searches of list-range segments on enough workers for a seed round.
 
 #include <algorithm>
+#include <numeric>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -35,6 +36,46 @@ class SeededSearchTest : public testing::Test {
         queries_.GetVectors(), options);
     EXPECT_OK(results);
     return std::move(results).value_or(std::vector<SearchResult>());
+  }
+
+  struct TimedResult {
+    SearchResult result;
+    Duration latency{};
+  };
+
+  // Sends each query as its own request, `interval` apart, announcing the next.
+  std::vector<TimedResult> SearchInBurst(const SearchOptions& options,
+                                         Duration interval,
+                                         bool is_ended = true) {
+    SimulatedNodes& nodes = collection_.GetNodes();
+    EventLoop& loop = nodes.GetContext(collection_.GetClientIndex()).loop;
+    std::vector<TimedResult> results(queries_.ids.size());
+    for (size_t i = 0; i < results.size(); ++i) {
+      SearchRequest request{
+          .queries = MakeRequestVectors(queries_.GetVectors().GetRows(i, 1)),
+          .options = options,
+          .arrival_time = loop.GetTime(),
+          .has_successor = !is_ended || i + 1 < results.size()};
+      Spawn(
+          loop,
+          GetService().Search(MaintainedCollection::kName, std::move(request)),
+          [&, i, start_time = loop.GetTime()](const auto& outcome) {
+            ASSERT_OK(outcome);
+            results[i] = {outcome->at(0), loop.GetTime() - start_time};
+          });
+      nodes.RunFor(interval);
+    }
+    nodes.RunFor(2 * options.timeout);
+    return results;
+  }
+
+  Service& GetService() {
+    return collection_.GetNodes().GetService(collection_.GetClientIndex());
+  }
+
+  uint64_t CountBatches() {
+    const Histogram sizes = GetService().GetMetrics().batch_sizes;
+    return std::reduce(sizes.GetCounts().begin(), sizes.GetCounts().end());
   }
 
   // Returns a segment that neither the client's node nor two log replicas hold.
@@ -183,6 +224,39 @@ TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   }
   EXPECT_GT(partial_count, 0);
   EXPECT_LT(partial_count, queries_.ids.size());
+}
+
+TEST_F(SeededSearchTest, AnnouncedBurstIsOneBatchWithTheSameResults) {
+  const SearchOptions options{.k = 10, .probe_count = 12};
+  const std::vector<SearchResult> expected = Search(options);
+  for (const bool is_ended : {true, false}) {
+    const auto batch_count = CountBatches();
+    const auto actual = SearchInBurst(options, 20us, is_ended);
+    EXPECT_EQ(CountBatches(), batch_count + 1);
+    for (size_t i = 0; i < actual.size(); ++i) {
+      ASSERT_EQ(actual[i].result.hits, expected[i].hits) << "i=" << i;
+      ASSERT_EQ(actual[i].result.stats.routing_count, 1);
+    }
+  }
+}
+
+TEST_F(SeededSearchTest, SilentHoldersDelayOnlyTheQueriesThatNeedThem) {
+  const SearchOptions options{.k = 10, .probe_count = 4, .allow_partial = true};
+  const std::vector<SearchResult> expected = Search(options);
+  const proto::SegmentInfo cut_off = FindSegmentToCutOff();
+  for (const NodeId& node_id : cut_off.node_ids()) PauseNode(node_id);
+  size_t partial_count = 0;
+  const auto actual = SearchInBurst(options, 1us);
+  for (size_t i = 0; i < actual.size(); ++i) {
+    if (!actual[i].result.missing_segment_ids.empty()) {
+      ++partial_count;
+      continue;
+    }
+    ASSERT_EQ(actual[i].result.hits, expected[i].hits) << "i=" << i;
+    ASSERT_LT(actual[i].latency, options.timeout / 10) << "i=" << i;
+  }
+  EXPECT_GT(partial_count, 0);
+  EXPECT_LT(partial_count, actual.size() / 2);
 }
 
 // The bounds of sub-lists depend on the number of candidates that a worker is

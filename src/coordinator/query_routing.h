@@ -1,0 +1,35 @@
+// Shared routing on the coordinator.
+
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "coordinator/active_query.h"
+#include "coordinator/search_context.h"
+#include "routing/routing_model.h"
+
+namespace sivf {
+
+// Returns the probe count of a search before any widening.
+uint32_t GetInitialProbeCount(const SegmentLayout& layout,
+                              const SearchOptions& options);
+
+// Sets each query's ranking to the nearest `probe_count` lists of `model`,
+// unless it already is that.
+Task<absl::Status> RankLists(const SearchContext& context,
+                             std::shared_ptr<const RoutingModel> model,
+                             uint32_t probe_count, MonotonicTime deadline,
+                             std::vector<QueryInput*> queries);
+
+// Computes the rankings with which a search in `scope` would begin, if any, so
+// that a batch can be routed while it waits for further requests.
+Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
+                                  SearchOptions options,
+                                  std::vector<QueryInput*> queries);
+
+}  // namespace sivf
