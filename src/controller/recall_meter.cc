@@ -27,15 +27,23 @@ constexpr size_t kMaxConcurrentBatchCount = 16;
 constexpr uint64_t kMaxSmallRowCount = 50'000;
 constexpr size_t kSmallConcurrentBatchCount = 8;
 
+// The searches have the priority of users' searches, so a background
+// measurement pauses after each batch for this multiple of its duration.
+constexpr int kPauseFactor = 4;
+constexpr Duration kMaxPauseDuration = 500ms;  // A job waits for it.
+
 // Leaves kRecallDepth rows after the excluded ones are removed.
 constexpr uint32_t kTruthK = 200;
 
+bool HasFewRows(const Term& term) {
+  return CountUnmarkedRows(*term.GetManifest()) <= kMaxSmallRowCount;
+}
+
 size_t ChooseBatchConcurrency(const Term& term) {
-  const bool is_small =
-      CountUnmarkedRows(*term.GetManifest()) <= kMaxSmallRowCount;
   return std::clamp<size_t>(
       term.GetNodes().GetLiveWorkers().size() / kWorkersPerConcurrentBatch,
-      is_small ? kSmallConcurrentBatchCount : 1, kMaxConcurrentBatchCount);
+      HasFewRows(term) ? kSmallConcurrentBatchCount : 1,
+      kMaxConcurrentBatchCount);
 }
 
 ChangeSnapshot GetLatestChanges(const Scope& scope) {
@@ -156,11 +164,18 @@ Task<absl::Status> RecallMeter::SearchQueries(
   for (size_t i = begin; i < begin + results.size(); ++i) {
     batch.AppendRow(queries_.ids[i], queries_.GetVectors().GetRow(i));
   }
+  EventLoop& loop = scope_.term.GetLoop();
+  const MonotonicTime start_time = loop.GetTime();
   SIVF_CO_ASSIGN_OR_RETURN(Results batch_results,
                            co_await RetryStep(scope_, [&] {
                              return SearchBatch(batch, k, probe_count);
                            }));
   std::ranges::move(batch_results, results.begin());
+  if (scope_.yields_to_jobs && !HasFewRows(scope_.term)) {
+    co_await SleepFor(loop,
+                      std::min(kMaxPauseDuration,
+                               kPauseFactor * (loop.GetTime() - start_time)));
+  }
   co_return absl::OkStatus();
 }
 
