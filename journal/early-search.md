@@ -18,13 +18,13 @@ left no room for the batching that 40 machines need.
 
 The coordinator has the change history and the tail of the fresh snapshot, so it needs nothing more from the workers.
 They are asked for `k` + 2 rows. If `k` remain, these are exactly the fresh snapshot's best segment rows. If more than two
-disappeared, or a commit lies between the snapshots, the batch is repeated in the ordinary way.
+disappeared, or a commit lies between the snapshots, the request is repeated in the ordinary way.
 
 Since any older snapshot will do, it takes one that is 100 ms old. Workers then never wait for the log, even when
 their relay is paused.
 
 The two spare rows matter although random deletes almost never hit a result: a client that deletes a row and searches
-for it at once always does, and would make its whole batch repeat.
+for it at once always does, and would search twice.
 
 Three kinds of search keep the sequential path. A partial result arrives at the deadline, too late to repeat. Attribute
 records would be those of the older row. A filter's probe count depends on the number of matching rows.
