@@ -3,9 +3,11 @@
 #include <google/protobuf/util/message_differencer.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
+#include "absl/strings/str_join.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
@@ -24,6 +26,23 @@ absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
 }
 
+// Returns the names of the attributes that lack an equal one in the other
+// schema.
+std::string ListDifferentAttributes(const proto::CollectionSettings& first,
+                                    const proto::CollectionSettings& second) {
+  std::map<std::string, std::vector<int>> types_by_name;
+  for (const auto* settings : {&first, &second}) {
+    for (const proto::AttributeField& field : settings->attributes()) {
+      types_by_name[field.name()].push_back(field.type());
+    }
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, types] : types_by_name) {
+    if (types.size() == 1 || types[0] != types[1]) names.push_back(name);
+  }
+  return absl::StrJoin(names, ", ");
+}
+
 // Returns the names of the settings, which equal those of the API.
 std::string ListDifferentSettings(const proto::CollectionSettings& first,
                                   const proto::CollectionSettings& second) {
@@ -34,6 +53,10 @@ std::string ListDifferentSettings(const proto::CollectionSettings& first,
     if (!google::protobuf::util::MessageDifferencer().CompareWithFields(
             first, second, {field}, {field})) {
       names += (names.empty() ? "" : ", ") + field->name();
+      if (field->number() ==
+          proto::CollectionSettings::kAttributesFieldNumber) {
+        names += " (" + ListDifferentAttributes(first, second) + ")";
+      }
     }
   }
   return names;
