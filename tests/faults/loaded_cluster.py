@@ -107,6 +107,7 @@ class LoadedCluster:
             wait_until(
                 lambda name=job: self.recorder.list_responding_nodes(name, start), f"a new {job}"
             )
+        print(f"each kind of job succeeded within {time.monotonic() - start:.1f} s")
 
     def _list_remaining_indexes(self) -> list[int]:
         return [i for i, name in enumerate(self.cluster.node_ids) if name not in self.lost_node_ids]
