@@ -100,7 +100,8 @@ install_python_tools() {
   install_packages ca-certificates python3-venv
   print_step "Installing Python tools into $VIRTUAL_ENVIRONMENT"
   /usr/bin/python3 -m venv --clear "$VIRTUAL_ENVIRONMENT"
-  "$VIRTUAL_ENVIRONMENT/bin/python" -m pip install --quiet -r "$requirements"
+  "$VIRTUAL_ENVIRONMENT/bin/python" -m pip install --quiet --no-compile \
+    -r "$requirements"
   cp "$requirements" "$installed"
 }
 
