@@ -27,7 +27,46 @@ constexpr double kCosineMargin = 0x1p-19;
 // Covers float32 underflow.
 constexpr double kUnderflowMargin = 0x1p-100;
 
-// Writes the product of the row `vector` and `matrix` to `output`.
+double ComputeProduct(std::span<const float> left,
+                      std::span<const float> right) {
+  return -ComputeDistance(Metric::kDot, left, right);
+}
+
+// Gram-Schmidt. A row that depends on the previous ones becomes zero.
+void OrthonormalizeRows(std::span<float> values, size_t dimension) {
+  // Below this share of its norm, the rest of a row is mostly rounding error.
+  constexpr double kMinIndependentShare = 1e-4;
+  for (size_t offset = 0; offset < values.size(); offset += dimension) {
+    const std::span<float> row = values.subspan(offset, dimension);
+    const double initial_norm = ComputeNorm(row);
+    for (size_t previous = 0; previous < offset; previous += dimension) {
+      const std::span<const float> axis = values.subspan(previous, dimension);
+      const auto product = static_cast<float>(ComputeProduct(row, axis));
+      for (size_t i = 0; i < dimension; ++i) row[i] -= product * axis[i];
+    }
+    const double norm = ComputeNorm(row);
+    const bool is_independent = norm > kMinIndependentShare * initial_norm;
+    for (float& value : row) {
+      value = is_independent ? static_cast<float>(value / norm) : 0;
+    }
+  }
+}
+
+// Applies Gershgorin's theorem to the products of the rows.
+double BoundSpectralNorm(MatrixView matrix) {
+  double max_sum = 1;
+  for (size_t i = 0; i < matrix.GetRowCount(); ++i) {
+    double sum = 0;
+    for (size_t j = 0; j < matrix.GetRowCount(); ++j) {
+      sum += std::abs(ComputeProduct(matrix.GetRow(i), matrix.GetRow(j)));
+    }
+    max_sum = std::max(max_sum, sum);
+  }
+  return std::sqrt(max_sum) * (1 + kRelativeMargin);
+}
+
+}  // namespace
+
 void MultiplyVector(std::span<const float> vector, MatrixView matrix,
                     float* output) {
   using Lanes =
@@ -73,46 +112,6 @@ std::vector<float> TransposeMatrix(MatrixView matrix) {
   }
   return transposed;
 }
-
-double ComputeProduct(std::span<const float> left,
-                      std::span<const float> right) {
-  return -ComputeDistance(Metric::kDot, left, right);
-}
-
-// Gram-Schmidt. A row that depends on the previous ones becomes zero.
-void OrthonormalizeRows(std::span<float> values, size_t dimension) {
-  // Below this share of its norm, the rest of a row is mostly rounding error.
-  constexpr double kMinIndependentShare = 1e-4;
-  for (size_t offset = 0; offset < values.size(); offset += dimension) {
-    const std::span<float> row = values.subspan(offset, dimension);
-    const double initial_norm = ComputeNorm(row);
-    for (size_t previous = 0; previous < offset; previous += dimension) {
-      const std::span<const float> axis = values.subspan(previous, dimension);
-      const auto product = static_cast<float>(ComputeProduct(row, axis));
-      for (size_t i = 0; i < dimension; ++i) row[i] -= product * axis[i];
-    }
-    const double norm = ComputeNorm(row);
-    const bool is_independent = norm > kMinIndependentShare * initial_norm;
-    for (float& value : row) {
-      value = is_independent ? static_cast<float>(value / norm) : 0;
-    }
-  }
-}
-
-// Applies Gershgorin's theorem to the products of the rows.
-double BoundSpectralNorm(MatrixView matrix) {
-  double max_sum = 1;
-  for (size_t i = 0; i < matrix.GetRowCount(); ++i) {
-    double sum = 0;
-    for (size_t j = 0; j < matrix.GetRowCount(); ++j) {
-      sum += std::abs(ComputeProduct(matrix.GetRow(i), matrix.GetRow(j)));
-    }
-    max_sum = std::max(max_sum, sum);
-  }
-  return std::sqrt(max_sum) * (1 + kRelativeMargin);
-}
-
-}  // namespace
 
 Projection::Projection(Metric metric, MatrixView rows, size_t output_dimension)
     : metric_(metric), output_dimension_(output_dimension) {

@@ -13,6 +13,17 @@ namespace sivf {
 inline constexpr size_t kProjectionDimensionStep = 32;
 inline constexpr size_t kMaxProjectionDimension = 128;
 
+// Writes the product of the row `vector` and `matrix` to `output`, with equal
+// bits on every instruction set. Requires that the dimension of `matrix` is a
+// multiple of kProjectionDimensionStep.
+void MultiplyVector(std::span<const float> vector, MatrixView matrix,
+                    float* output);
+
+// Returns the results of MultiplyVector for the rows of `left`.
+std::vector<float> MultiplyMatrices(MatrixView left, MatrixView right);
+
+std::vector<float> TransposeMatrix(MatrixView matrix);
+
 // Maps vectors to the principal components of a set of rows. The distance of
 // two outputs bounds the separation of their inputs from below, whatever the
 // rows are. Thread-safe.
@@ -22,6 +33,9 @@ class Projection {
   Projection(Metric metric, MatrixView rows, size_t output_dimension);
 
   size_t GetOutputDimension() const { return output_dimension_; }
+
+  // Returns one row per input component.
+  MatrixView GetBasis() const { return {basis_, output_dimension_}; }
 
   // Returns the share of a typical residual's squared norm that is kept.
   double GetVarianceShare() const { return variance_share_; }

@@ -9,6 +9,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "base/sha256.h"
+#include "kernels/code_basis.h"
 #include "kernels/exact_search.h"
 #include "kernels/resident_buffer.h"
 
@@ -143,6 +144,7 @@ struct RoutingModel::Contents {
   const ResidentBuffer buffer;
   const MatrixView centroids;
   const Fingerprint fingerprint;
+  const CodeBasis code_basis{metric, centroids};
   const ExactIndex selection_index;
   std::optional<ExactIndex> assignment_index;  // If its metric differs.
 };
@@ -210,5 +212,9 @@ size_t RoutingModel::GetListCount() const {
 }
 
 MatrixView RoutingModel::GetCentroids() const { return contents_->centroids; }
+
+const CodeBasis& RoutingModel::GetCodeBasis() const {
+  return contents_->code_basis;
+}
 
 }  // namespace sivf

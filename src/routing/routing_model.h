@@ -13,6 +13,8 @@
 
 namespace sivf {
 
+class CodeBasis;
+
 // The SHA-256 of everything that determines routing, as 64 lowercase hex
 // digits: format version, routing rule, metric, dimension, list count, scalar
 // type and the centroid bits in order.
@@ -63,6 +65,7 @@ class RoutingModel {
   size_t GetDimension() const;
   size_t GetListCount() const;
   MatrixView GetCentroids() const;
+  const CodeBasis& GetCodeBasis() const;
 
  private:
   struct Contents;

@@ -144,8 +144,9 @@ void AnswerSearches(Arguments arguments) {
   ThreadPool pool("build", kThreadCount);
   const size_t segment_count =
       (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
-  WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
-                  segment_count, pool, arguments[6]);
+  if (std::filesystem::is_empty(arguments[6]))
+    WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
+                    segment_count, pool, arguments[6]);
   const SegmentSet segments(model, segment_count, arguments[6]);
   std::cout << segments.GetResidentByteCount() << '\n' << std::flush;
 

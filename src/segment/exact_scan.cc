@@ -19,8 +19,9 @@ constexpr size_t kMaxChunkByteCount = size_t{512} << 10;
 template <typename Body>
 void ForEachRow(std::span<const ListRun> runs, Reranker& reranker,
                 const Body& body) {
-  for (auto [location, row_count] : runs) {
-    for (size_t i = 0; i < row_count; ++i, ++location.position) {
+  for (const ListRun& run : runs) {
+    RowLocation location = run.GetBegin();
+    for (size_t i = 0; i < run.GetRowCount(); ++i, ++location.position) {
       const std::optional<Segment::Row> row = reranker.ReadRow(location);
       if (!row.has_value()) return;
       body(location, *row);
@@ -67,7 +68,7 @@ void ScanExactly(std::span<const ListRun> runs,
                  std::span<const ScanQuery* const> queries,
                  Reranker& reranker) {
   size_t row_count = 0;
-  for (const ListRun& run : runs) row_count += run.row_count;
+  for (const ListRun& run : runs) row_count += run.GetRowCount();
   if (queries.size() < kMinScreenedQueryCount ||
       row_count < kMinScreenedRowCount) {
     ForEachRow(runs, reranker,

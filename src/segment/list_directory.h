@@ -6,28 +6,42 @@
 #include <utility>
 #include <vector>
 
+#include "segment/code_layout.h"
 #include "segment/segment_format.h"
 
 namespace sivf {
 
-// Maps list IDs to positions in constant time, with 4 bytes per non-empty list
+// Maps list IDs to entries in constant time, with 24 bytes per non-empty list
 // and 2 bits per list up to the last non-empty one.
 class ListDirectory {
  public:
+  struct Entry {
+    uint64_t code_offset = 0;  // In words; see CodeLayout::AlignList.
+    RowPosition begin = 0;
+    ListEncoding encoding;
+  };
+
   ListDirectory() = default;
 
   // Requires at least one entry, and ascending list IDs and ends.
-  explicit ListDirectory(std::span<const ListEntry> lists)
+  ListDirectory(std::span<const ListEntry> lists, const CodeLayout& layout)
       : first_list_id_(lists.front().list_id),
         last_list_id_(lists.back().list_id),
-        groups_(last_list_id_ / kGroupSize + 1),
-        begins_(1) {
-    begins_.reserve(lists.size() + 1);
+        groups_(last_list_id_ / kGroupSize + 1) {
+    entries_.reserve(lists.size() + 1);
+    Entry next;
     for (const ListEntry& list : lists) {
       groups_[list.list_id / kGroupSize].non_empty_bits |=
           1U << (list.list_id % kGroupSize);
-      begins_.push_back(list.end);
+      const bool is_divided = list.encoding.IsDivided();
+      const uint64_t offset =
+          CodeLayout::AlignList(next.code_offset, is_divided);
+      entries_.push_back({offset, next.begin, list.encoding});
+      next = {
+          offset + layout.GetListWordCount(list.end - next.begin, is_divided),
+          list.end};
     }
+    entries_.push_back(next);
     uint32_t rank = 0;
     for (Group& group : groups_) {
       group.rank = rank;
@@ -40,23 +54,27 @@ class ListDirectory {
   ListId GetLastListId() const { return last_list_id_; }
 
   size_t GetResidentByteCount() const {
-    return groups_.size() * sizeof(Group) +
-           begins_.size() * sizeof(RowPosition);
+    return groups_.size() * sizeof(Group) + entries_.size() * sizeof(Entry);
   }
+
+  uint64_t GetCodeWordCount() const { return entries_.back().code_offset; }
 
   // Returns the position of the first row whose list ID is at least `list_id`.
   RowPosition GetListBegin(ListId list_id) const {
-    return begins_[FindList(list_id).rank];
+    return entries_[FindList(list_id).rank].begin;
   }
 
   // Returns the begin and the end of the list.
   std::pair<RowPosition, RowPosition> GetListRange(ListId list_id) const {
     const auto [rank, is_non_empty] = FindList(list_id);
-    return {begins_[rank], begins_[rank + (is_non_empty ? 1 : 0)]};
+    return {entries_[rank].begin,
+            entries_[rank + (is_non_empty ? 1 : 0)].begin};
   }
 
-  void PrefetchList(ListId list_id) const {
-    __builtin_prefetch(&begins_[FindList(list_id).rank]);
+  // Returns null for an empty list. The next entry holds the list's end.
+  const Entry* FindEntry(ListId list_id) const {
+    const auto [rank, is_non_empty] = FindList(list_id);
+    return is_non_empty ? &entries_[rank] : nullptr;
   }
 
  private:
@@ -73,7 +91,7 @@ class ListDirectory {
   };
 
   ListRank FindList(ListId list_id) const {
-    if (list_id / kGroupSize >= groups_.size()) return {begins_.size() - 1};
+    if (list_id / kGroupSize >= groups_.size()) return {entries_.size() - 1};
     const Group& group = groups_[list_id / kGroupSize];
     const uint32_t bit = 1U << (list_id % kGroupSize);
     return {group.rank + std::popcount(group.non_empty_bits & (bit - 1)),
@@ -83,8 +101,8 @@ class ListDirectory {
   ListId first_list_id_ = 0;
   ListId last_list_id_ = 0;
   std::vector<Group> groups_;
-  // The begin of each non-empty list, then the row count.
-  std::vector<RowPosition> begins_;
+  // One per non-empty list, then one with the ends of the last.
+  std::vector<Entry> entries_;
 };
 
 }  // namespace sivf

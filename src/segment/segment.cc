@@ -1,12 +1,11 @@
 #include "segment/segment.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
-#include "segment/quantizer.h"
+#include "kernels/code_basis.h"
 #include "segment/section_table.h"
 
 namespace sivf {
@@ -65,6 +64,12 @@ absl::Status VerifyModel(const SegmentHeader& header,
         absl::StrFormat("segment has dimension %d, expected %d",
                         header.dimension, model.GetDimension()));
   }
+  if (header.is_projected != 0 &&
+      model.GetCodeBasis().GetPrincipalAxes() == nullptr) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment has projected codes, but fingerprint %s has no principal axes",
+        fingerprint));
+  }
   return absl::OkStatus();
 }
 
@@ -84,8 +89,6 @@ bool AreListsValid(std::span<const ListEntry> lists, size_t list_count,
 Segment::Segment(std::shared_ptr<const RoutingModel> model,
                  std::unique_ptr<MappedFile> mapping)
     : dimension_(model->GetDimension()),
-      code_word_count_(GetCodeWordCount(dimension_)),
-      refinement_word_count_(GetRefinementWordCount(dimension_)),
       model_(std::move(model)),
       mapping_(std::move(mapping)) {}
 
@@ -115,14 +118,16 @@ absl::Status Segment::LoadLists(const SectionTable& table) {
         "segment list directory does not divide %d rows among %d lists",
         header.row_count, model_->GetListCount()));
   }
-  const uint32_t checksum = ComputeCentroidChecksum(*model_, lists);
+  const uint32_t checksum =
+      ComputeCentroidChecksum(*model_, lists, header.is_projected != 0);
   if (checksum != header.centroid_checksum) {
     return absl::DataLossError(absl::StrFormat(
         "segment was encoded with centroids of checksum %08x, but those of "
         "fingerprint %s have checksum %08x",
         header.centroid_checksum, model_->GetFingerprint(), checksum));
   }
-  directory_ = ListDirectory(lists);
+  layout_ = MakeCodeLayout(dimension_, header.is_projected != 0);
+  directory_ = ListDirectory(lists, layout_);
   return absl::OkStatus();
 }
 
@@ -141,60 +146,23 @@ absl::Status Segment::LoadRows(const SectionTable& table) {
 absl::Status Segment::LoadCodes(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view codes,
-      table.GetUnverifiedSection(SectionKind::kCodes,
-                                 code_word_count_ * sizeof(uint32_t),
-                                 GetRowCount()));
+      table.GetUnverifiedSection(SectionKind::kCodes, sizeof(uint32_t),
+                                 directory_.GetCodeWordCount()));
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view refinements,
-      table.GetUnverifiedSection(SectionKind::kRefinements,
-                                 refinement_word_count_ * sizeof(uint64_t),
-                                 GetRowCount()));
-  SIVF_ASSIGN_OR_RETURN(
-      const std::string_view sub_lists,
-      table.GetUnverifiedSection(SectionKind::kSubLists, sizeof(uint32_t),
-                                 std::nullopt));
+      table.GetUnverifiedSection(
+          SectionKind::kRefinements,
+          layout_.refinement_word_count * sizeof(uint32_t), GetRowCount()));
   char* bytes =
-      resident_.emplace(AddGap(sub_lists) + AddGap(codes) + refinements.size())
+      resident_.emplace(kSectionAlignment + AddGap(codes) + AddGap(refinements))
           .GetBytes()
           .data();
-  const std::span sub_list_words(reinterpret_cast<const uint32_t*>(bytes),
-                                 sub_lists.size() / sizeof(uint32_t));
-  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kSubLists, bytes));
-  bytes += AddGap(sub_lists);
+  bytes += -reinterpret_cast<uintptr_t>(bytes) % kSectionAlignment;
   codes_ = reinterpret_cast<const uint32_t*>(bytes);
   SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kCodes, bytes));
   bytes += AddGap(codes);
-  refinements_ = reinterpret_cast<const uint64_t*>(bytes);
-  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kRefinements, bytes));
-  return LoadSubLists(table, sub_list_words);
-}
-
-absl::Status Segment::LoadSubLists(const SectionTable& table,
-                                   std::span<const uint32_t> words) {
-  SIVF_ASSIGN_OR_RETURN(
-      const std::vector<DividedListEntry> entries,
-      ReadArray<DividedListEntry>(table, SectionKind::kDividedLists));
-  const size_t dimension = GetRotatedDimension(dimension_);
-  for (const DividedListEntry& entry : entries) {
-    const auto [begin, end] = directory_.GetListRange(entry.list_id);
-    const auto make_error = [&] {
-      return absl::DataLossError(absl::StrFormat(
-          "segment does not divide the %d rows of list %d into %d sub-lists",
-          end - begin, entry.list_id, entry.sub_list_count));
-    };
-    const size_t word_count =
-        SubListTable::GetWordCount(entry.sub_list_count, dimension);
-    if (word_count == 0 || word_count > words.size()) return make_error();
-    const SubListTable sub_lists(entry, dimension, words.data());
-    const std::span<const uint32_t> ends = sub_lists.GetEnds();
-    if (ends.back() != end - begin || ends.back() < kMinDividedRowCount ||
-        std::ranges::adjacent_find(ends, std::greater_equal()) != ends.end()) {
-      return make_error();
-    }
-    sub_list_tables_.emplace(entry.list_id, sub_lists);
-    words = words.subspan(word_count);
-  }
-  return absl::OkStatus();
+  refinements_ = reinterpret_cast<const uint32_t*>(bytes);
+  return table.CopySection(SectionKind::kRefinements, bytes);
 }
 
 absl::Status Segment::LoadAttributes(const SectionTable& table) {
@@ -236,7 +204,6 @@ absl::Status Segment::VerifyAssignments() const {
 
 size_t Segment::GetResidentByteCount() const {
   return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
-         sub_list_tables_.capacity() * sizeof(*sub_list_tables_.begin()) +
          row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount();
 }
 

@@ -6,7 +6,6 @@
 #include <span>
 #include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "attributes/columns.h"
 #include "base/file_system.h"
@@ -14,9 +13,9 @@
 #include "base/types.h"
 #include "kernels/resident_buffer.h"
 #include "routing/routing_model.h"
+#include "segment/code_layout.h"
 #include "segment/list_directory.h"
 #include "segment/segment_format.h"
-#include "segment/sub_list_table.h"
 #include "segment/verified_array.h"
 
 namespace sivf {
@@ -85,19 +84,13 @@ class Segment {
 
   const ListDirectory& GetDirectory() const { return directory_; }
 
-  // Returns null unless the list is divided.
-  const SubListTable* FindSubLists(ListId list_id) const {
-    const auto entry = sub_list_tables_.find(list_id);
-    return entry == sub_list_tables_.end() ? nullptr : &entry->second;
-  }
+  const CodeLayout& GetCodeLayout() const { return layout_; }
 
-  // Returns the codes from `position` on, which begins a list or a sub-list.
-  const uint32_t* GetCodes(RowPosition position) const {
-    return codes_ + position * code_word_count_;
-  }
+  // Returns the words to which ListDirectory::Entry::code_offset refers.
+  const uint32_t* GetCodes() const { return codes_; }
 
-  const uint64_t* GetRefinement(RowPosition position) const {
-    return refinements_ + position * refinement_word_count_;
+  const uint32_t* GetRefinement(RowPosition position) const {
+    return refinements_ + position * layout_.refinement_word_count;
   }
 
   // Returns the unverified bytes that ReadRow reads.
@@ -130,8 +123,6 @@ class Segment {
   absl::Status LoadRows(const SectionTable& table);
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
-  absl::Status LoadSubLists(const SectionTable& table,
-                            std::span<const uint32_t> words);
   absl::Status LoadAttributes(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
@@ -140,14 +131,12 @@ class Segment {
 
   size_t row_count_ = 0;
   size_t dimension_;
-  size_t code_word_count_;
-  size_t refinement_word_count_;
+  CodeLayout layout_;
   ListDirectory directory_;
   std::optional<ResidentBuffer> resident_;
   // These point into `resident_`.
   const uint32_t* codes_ = nullptr;
-  const uint64_t* refinements_ = nullptr;
-  absl::flat_hash_map<ListId, SubListTable> sub_list_tables_;
+  const uint32_t* refinements_ = nullptr;
   std::shared_ptr<const RoutingModel> model_;
   std::unique_ptr<MappedFile> mapping_;
   // These point into `mapping_`.

@@ -15,11 +15,8 @@
 #include <string>
 #include <vector>
 
-#include "base/thread_pool.h"
-#include "bench/catalog.h"
 #include "kernels/instruction_set.h"
-#include "routing/kmeans.h"
-#include "segment/benchmark_support.h"
+#include "segment/catalog_segments.h"
 
 namespace sivf {
 namespace {
@@ -27,14 +24,11 @@ namespace {
 constexpr size_t kResultCount = 50;
 constexpr size_t kQueryCount = 4000;
 constexpr size_t kRecallQueryCount = 1000;
-constexpr size_t kTrainingRowsPerList = 64;
-constexpr size_t kBuildThreadCount = 4;
-constexpr uint64_t kSeed = 2;
 
 struct Options {
   Path directory;
-  size_t row_count, dimension, list_count, segment_count, probe_count;
-  bool has_list_ranges;
+  CatalogShape shape;
+  size_t probe_count = 0;
 };
 
 // Runs everything on the thread that calls ParallelFor.
@@ -47,10 +41,9 @@ class Workload {
  public:
   explicit Workload(const Options& options)
       : options_(options),
-        catalog_(options.dimension, kSeed),
-        queries_(catalog_.GenerateRows(Catalog::kFirstQueryId, kQueryCount)),
-        model_(LoadOrBuildFiles()),
-        segments_(model_, options.segment_count, options.directory),
+        segments_(options.shape, options.directory),
+        queries_(segments_.GenerateQueries(kQueryCount)),
+        model_(segments_.GetSharedModel()),
         list_ids_(
             model_->SelectLists(queries_.GetVectors(), options.probe_count)) {
     // Also maps the pages.
@@ -60,7 +53,7 @@ class Workload {
   }
 
   void MeasureWriting(benchmark::State& state) const {
-    RowBatch rows = {.dimension = options_.dimension};
+    RowBatch rows = {.dimension = options_.shape.dimension};
     const Segment& segment = *segments_.GetSegments().front();
     for (RowPosition i = 0; i < segment.GetRowCount(); ++i) {
       rows.AppendRow(i, segment.GetVector(i).value());
@@ -71,7 +64,7 @@ class Workload {
     SerialExecutor executor;
     for (auto _ : state) {
       WriteNumberedSegment(*model_, rows, list_ids, executor,
-                           options_.directory, options_.segment_count);
+                           options_.directory, options_.shape.segment_count);
     }
     state.SetItemsProcessed(state.iterations() * rows.ids.size());
   }
@@ -82,7 +75,7 @@ class Workload {
                             segments_.GetSegments().front()->GetRowCount());
     state.counters["resident_bytes_per_row"] =
         static_cast<double>(segments_.GetResidentByteCount()) /
-        options_.row_count;
+        options_.shape.row_count;
   }
 
   // With `has_max_keys`, a query arrives with the key of rank 2 * k, as at a
@@ -122,41 +115,6 @@ class Workload {
   }
 
  private:
-  std::shared_ptr<const RoutingModel> LoadOrBuildFiles() const {
-    FileSystem& file_system = GetPosixFileSystem();
-    const Path& directory = options_.directory;
-    SIVF_CHECK(file_system.CreateDirectories(directory).ok());
-    if (!std::filesystem::exists(directory / "model")) BuildFiles();
-    return RoutingModel::Parse(
-               ReadWholeFile(file_system, directory / "model").value(),
-               ReadWholeFile(file_system, directory / "fingerprint").value())
-        .value();
-  }
-
-  void BuildFiles() const {
-    ThreadPool pool("build", kBuildThreadCount);
-    const RowBatch sample =
-        catalog_.GenerateRows(0, kTrainingRowsPerList * options_.list_count);
-    const auto model = TrainRoutingModel(Metric::kL2, sample.GetVectors(),
-                                         options_.list_count, kSeed, pool)
-                           .value();
-    if (options_.has_list_ranges) {
-      const RowBatch rows = catalog_.GenerateRows(0, options_.row_count);
-      WriteListRanges(*model, rows.GetVectors(),
-                      model->AssignLists(rows.GetVectors()),
-                      options_.segment_count, pool, options_.directory);
-    } else {
-      const size_t row_count = options_.row_count / options_.segment_count;
-      for (size_t i = 0; i < options_.segment_count; ++i) {
-        WriteNumberedSegment(*model,
-                             catalog_.GenerateRows(i * row_count, row_count),
-                             {}, pool, options_.directory, i);
-      }
-    }
-    WriteFile(options_.directory / "fingerprint", model->GetFingerprint());
-    WriteFile(options_.directory / "model", model->Serialize());
-  }
-
   std::vector<TopK> Search(size_t first, size_t count, size_t k,
                            Precision precision = Precision::kQuantized,
                            bool has_max_keys = false) {
@@ -173,10 +131,9 @@ class Workload {
   }
 
   const Options options_;
-  const Catalog catalog_;
+  const CatalogSegments segments_;
   const RowBatch queries_;
   const std::shared_ptr<const RoutingModel> model_;
-  const SegmentSet segments_;
   const std::vector<ListId> list_ids_;
   std::vector<double> max_keys_;  // By query.
   size_t next_query_ = 0;
@@ -225,7 +182,9 @@ int main(int argc, char** argv) {
                  "SEGMENTS PROBES rows|lists\n";
     return 2;
   }
-  sivf::RunBenchmarks({argv[1], std::stoul(argv[2]), std::stoul(argv[3]),
-                       std::stoul(argv[4]), std::stoul(argv[5]),
-                       std::stoul(argv[6]), layout == "lists"});
+  sivf::RunBenchmarks(
+      {argv[1],
+       {std::stoul(argv[2]), std::stoul(argv[3]), std::stoul(argv[4]),
+        std::stoul(argv[5]), layout == "lists"},
+       std::stoul(argv[6])});
 }

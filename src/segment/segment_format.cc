@@ -2,13 +2,20 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "kernels/code_basis.h"
 
 namespace sivf {
 
 uint32_t ComputeCentroidChecksum(const RoutingModel& model,
-                                 std::span<const ListEntry> lists) {
+                                 std::span<const ListEntry> lists,
+                                 bool is_projected) {
   const MatrixView centroids = model.GetCentroids();
-  uint32_t checksum = 0;
+  const CodeBasis& basis = model.GetCodeBasis();
+  uint32_t checksum = ComputeCrc32c(ViewAsBytes(basis.GetOrigin().vector));
+  if (is_projected) {
+    checksum = ComputeCrc32c(
+        ViewAsBytes(basis.GetPrincipalAxes()->GetAxisValues()), checksum);
+  }
   for (const ListEntry& list : lists) {
     checksum =
         ComputeCrc32c(ViewAsBytes(centroids.GetRow(list.list_id)), checksum);

@@ -50,6 +50,25 @@ class ScanDistributionTest
         check();
       }
     }
+    // Rows of low rank get projected codes. Repeated centroids get no rows.
+    constexpr size_t kDimension = 120;
+    rows_.dimension = queries_.dimension = kDimension;
+    rows_.values = GenerateLowRankRows(distribution, 3000, kDimension, 1);
+    queries_.values = GenerateLowRankRows(distribution, 20, kDimension, 2);
+    RowBatch centroids = {.dimension = kDimension};
+    for (size_t i = 0; i < 64; ++i) {
+      centroids.AppendRow(i, rows_.GetVectors().GetRow(i % (list_count + 5)));
+    }
+    for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+      SCOPED_TRACE(
+          absl::StrFormat("low rank, metric=%s", GetMetricName(metric)));
+      metric_ = metric;
+      segments_ = BuildSegments(MakeModel(metric, centroids, 64), rows_, 3);
+      if (distribution == Distribution::kNormal) {
+        ASSERT_TRUE(segments_.front()->GetCodeLayout().is_projected);
+      }
+      check();
+    }
   }
 
   Metric metric_ = Metric::kL2;
@@ -128,17 +147,6 @@ TEST_P(ScanDistributionTest, KeepsEqualCandidatesHoweverTheWorkIsDivided) {
   });
 }
 
-TEST(SegmentScanTest, KeepsEqualCandidatesWhenShortListsAreMerged) {
-  const RowBatch rows = GenerateBatch(Distribution::kNormal, 250, 100, 1);
-  for (const Metric metric : kAllMetrics) {
-    const ModelPointer model = MakeModel(metric, rows, 3);
-    TestSearch search;
-    EXPECT_EQ(
-        search.Run(BuildSegments(model, rows, 1), rows.GetVectors()).value(),
-        search.Run(BuildSegments(model, rows, 4), rows.GetVectors()).value());
-  }
-}
-
 // Of the 3 segments, only the first has divided lists.
 TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
   const Catalog catalog(/*dimension=*/96, /*seed=*/3);
@@ -151,7 +159,8 @@ TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
       segments.push_back(
           BuildSegments(model, catalog.GenerateRows(first_id, 300), 1).front());
     }
-    ASSERT_NE(segments.front()->FindSubLists(0), nullptr);
+    ASSERT_TRUE(
+        segments.front()->GetDirectory().FindEntry(0)->encoding.IsDivided());
     TestSearch search;
     for (const size_t k : {1, 10, 1000}) {
       search.k = k;
@@ -164,12 +173,63 @@ TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
   }
 }
 
+// One call meets both layouts, both kinds of origin, and short and long lists.
+TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
+  constexpr size_t kDimension = 128;
+  const Catalog catalog(kDimension, /*seed=*/3);
+  const RowBatch clustered = catalog.GenerateRows(0, 12000);
+  const RowBatch isotropic =
+      GenerateBatch(Distribution::kNormal, 1000, kDimension, 1);
+  RowBatch near_centroids = isotropic;
+  for (size_t i = 0; i < isotropic.values.size(); ++i) {
+    near_centroids.values[i] =
+        clustered.values[i % (64 * kDimension)] + 1e-3F * isotropic.values[i];
+  }
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    const ModelPointer model = MakeModel(metric, clustered, 64);
+    RowBatch rows = {.dimension = kDimension};
+    RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 60);
+    std::vector<SegmentPointer> segments;
+    for (RowBatch part : {clustered, isotropic, near_centroids}) {
+      for (size_t i = 0; i < part.ids.size(); ++i) {
+        part.ids[i] = rows.ids.size();
+        rows.AppendRow(part.ids[i], part.GetVectors().GetRow(i));
+        if (i < 20) queries.AppendRow(i, part.GetVectors().GetRow(i));
+      }
+      segments.push_back(BuildSegments(model, part, 1).front());
+    }
+    ASSERT_TRUE(segments[0]->GetCodeLayout().is_projected);
+    ASSERT_FALSE(segments[1]->GetCodeLayout().is_projected);
+    ASSERT_TRUE(
+        segments[2]->GetDirectory().FindEntry(0)->encoding.has_own_origin);
+    TestSearch search;
+    search.k = 10;
+    const Results results = search.Run(segments, queries.GetVectors()).value();
+    EXPECT_GE(ComputeRecall(results, SearchAllByBruteForce(metric, queries,
+                                                           rows, search.k)),
+              0.99);
+    search.segments_per_call = 1;
+    EXPECT_EQ(search.Run(segments, queries.GetVectors()).value(), results);
+  }
+}
+
+TEST(SegmentScanTest, FindsEachStoredVectorInAListOfSeveralPieces) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 70000, 8, 1);
+  const auto segments = BuildSegments(MakeModel(Metric::kL2, rows, 1), rows, 1);
+  TestSearch search;
+  search.k = 1;
+  const Results results =
+      search.Run(segments, rows.GetVectors().GetRows(0, 200)).value();
+  for (RowId id = 0; id < results.size(); ++id)
+    EXPECT_EQ(results[id].at(0).id, id);
+}
+
 INSTANTIATE_TEST_SUITE_P(
     AllDistributions, ScanDistributionTest,
     testing::Combine(testing::Range(0, static_cast<int>(Distribution::kCount)),
                      testing::Bool()));
 
-// Exceeds the limits on queries per batch and visit, runs and survivors.
+// Exceeds the limits on the queries of an exact batch, on runs and on pieces.
 TEST(SegmentScanTest, KeepsEqualCandidatesPastTheScratchLimits) {
   for (const auto& [list_count, segment_count, query_count] :
        {std::tuple(2, 1, 100), std::tuple(300, 30, 1100)}) {

@@ -183,10 +183,11 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
   };
   expect_error([](Envelope& e) { e.header.version = 2; }, "version 2");
   expect_error([](Envelope& e) { e.header.dimension = 20; }, "dimension 20");
+  expect_error([](Envelope& e) { e.header.is_projected = 1; }, "no principal");
   expect_error([](Envelope& e) { e.header.row_count = 0; }, "0 rows");
   expect_error([](Envelope& e) { e.header.row_count = 41; }, "41 rows");
   expect_error([](Envelope& e) { e.header.section_count = ~0U; }, "at least");
-  for (size_t i = 0; i < 5; ++i) {
+  for (size_t i = 0; i < 6; ++i) {
     expect_error([i](Envelope& e) { e.entries[i].kind = {}; }, "missing");
     expect_error([i](Envelope& e) { e.entries[i].offset += 4; }, "aligned");
     expect_error([i](Envelope& e) { e.entries[i].offset = -64; }, "within");
@@ -201,7 +202,12 @@ TEST_F(SegmentCorruptionTest, RejectsChangedIndexesWithValidChecksums) {
     Envelope envelope(bytes_);
     SectionEntry& entry = envelope.entries[1 + trial % 3];
     char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
-    section[random() % entry.byte_count] ^= static_cast<char>(128);
+    const size_t offset = random() % entry.byte_count;
+    // Any encoding is well-formed.
+    if (entry.kind == SectionKind::kLists &&
+        offset % sizeof(ListEntry) >= offsetof(ListEntry, encoding))
+      continue;
+    section[offset] ^= static_cast<char>(128);
     entry.checksum = ComputeCrc32c({section, entry.byte_count});
     EXPECT_THAT(ReadEverything(envelope.Serialize(), model_),
                 IsError(kDataLoss, ""));
@@ -243,37 +249,15 @@ TEST(SegmentTest, NeverMisreportsIdsThatChangeAfterOpening) {
   }
 }
 
-TEST(SegmentTest, RejectsMalformedSubListsWithValidChecksums) {
-  const RowBatch rows = GenerateBatch(Distribution::kNormal, 400, 8, 1);
-  const ModelPointer model = MakeModel(Metric::kL2, rows, 1);
-  const std::string bytes = WriteSegmentFile(*model, rows).bytes;
-  // Changes a word of a section; a negative index counts from its end.
-  const auto expect_error = [&](SectionKind kind, int index, uint32_t value) {
-    Envelope envelope(bytes);
-    SectionEntry& entry =
-        *std::ranges::find(envelope.entries, kind, &SectionEntry::kind);
-    char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
-    std::memcpy(
-        section + (entry.byte_count + index * sizeof(value)) % entry.byte_count,
-        &value, sizeof(value));
-    entry.checksum = ComputeCrc32c({section, entry.byte_count});
-    EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
-                IsError(kDataLoss, "sub-lists"));
-  };
-  for (const uint32_t value : {1U, 401U, UINT32_MAX}) {
-    expect_error(SectionKind::kDividedLists, 0, value);
-    expect_error(SectionKind::kDividedLists, 1, value - 1);
-    expect_error(SectionKind::kSubLists, -1, value);
-    expect_error(SectionKind::kSubLists, -2, value);
-  }
-}
-
 TEST(SegmentTest, KeepsAtMost48BytesPerRowResidentAt128Dimensions) {
-  const RowBatch rows = GenerateBatch(Distribution::kNormal, 20000, 128, 1);
-  for (const size_t list_count : {4, 50, 2600}) {
-    const auto segments =
-        BuildSegments(MakeModel(Metric::kL2, rows, list_count), rows, 1);
-    EXPECT_LE(segments.front()->GetResidentByteCount(), 48 * rows.ids.size());
+  for (const auto generate_rows : {GenerateTestRows, GenerateLowRankRows}) {
+    RowBatch rows = GenerateBatch(Distribution::kNormal, 20000, 128, 1);
+    rows.values = generate_rows(Distribution::kNormal, 20000, 128, 1);
+    for (const size_t list_count : {4, 100, 2600}) {
+      const auto segments =
+          BuildSegments(MakeModel(Metric::kL2, rows, list_count), rows, 1);
+      EXPECT_LE(segments.front()->GetResidentByteCount(), 48 * rows.ids.size());
+    }
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -11,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "kernels/resident_buffer.h"
+#include "segment/list_directory.h"
 #include "segment/list_encoder.h"
 #include "segment/segment_format.h"
 
@@ -24,9 +24,9 @@ constexpr size_t kRowsPerCopyingTask = 256;
 constexpr size_t kWriteByteCount = size_t{8} << 20;
 // Rows are read in list order, which is random in the input.
 constexpr size_t kPrefetchRowCount = 8;
-constexpr uint32_t kRequiredSectionCount = 8;
+constexpr uint32_t kRequiredSectionCount = 6;
 
-// The order of the kept rows in the file: by (list ID, sub-list, row ID).
+// The order of the kept rows in the file: by list ID, then by block.
 struct RowLayout {
   std::vector<uint32_t> input_indexes;  // By position.
   std::vector<ListEntry> lists;
@@ -34,9 +34,7 @@ struct RowLayout {
 
 struct EncodedLists {
   std::vector<uint32_t> codes;
-  std::vector<uint64_t> refinements;
-  std::vector<DividedListEntry> divided_lists;
-  std::vector<uint32_t> sub_list_words;
+  std::vector<uint32_t> refinements;
 };
 
 // Appends to a file and maintains its checksum and section table.
@@ -143,42 +141,41 @@ RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
   return layout;
 }
 
-// Also sorts the rows of each list by sub-list.
-EncodedLists EncodeLists(const RoutingModel& model, MatrixView rows,
+// Also sorts the rows of each list by block, and sets the lists' encodings.
+EncodedLists EncodeLists(const RoutingModel& model,
+                         const CodeLayout& code_layout, MatrixView rows,
                          Executor& executor, RowLayout& layout) {
   const size_t row_count = layout.input_indexes.size();
-  const size_t code_word_count = GetCodeWordCount(rows.dimension);
-  const size_t refinement_word_count = GetRefinementWordCount(rows.dimension);
   EncodedLists encoded;
-  encoded.codes.resize(row_count * code_word_count);
-  encoded.refinements.resize(row_count * refinement_word_count);
-  const std::span<const ListEntry> lists = layout.lists;
-  std::vector<std::optional<DividedList>> divided_lists(lists.size());
+  encoded.refinements.resize(row_count * code_layout.refinement_word_count);
+  const std::span<ListEntry> lists = layout.lists;
+  std::vector<std::vector<uint32_t>> list_codes(lists.size());
   // A task takes the lists whose last row is in its range.
   ForEachRange(
       executor, row_count, kRowsPerEncodingTask,
       [&](size_t first, size_t last) {
-        ListEncoder encoder(model, rows);
+        ListEncoder encoder(model, code_layout, rows);
         for (size_t i =
                  std::ranges::upper_bound(lists, first, {}, &ListEntry::end) -
                  lists.begin();
              i < lists.size() && lists[i].end <= last; ++i) {
           const size_t begin = i == 0 ? 0 : lists[i - 1].end;
-          divided_lists[i] = encoder.EncodeList(
+          lists[i].encoding = encoder.EncodeList(
               {.list_id = lists[i].list_id,
                .input_indexes = {&layout.input_indexes[begin],
                                  lists[i].end - begin},
-               .codes = &encoded.codes[begin * code_word_count],
+               .codes = list_codes[i],
                .refinements =
-                   &encoded.refinements[begin * refinement_word_count]});
+                   &encoded.refinements[begin *
+                                        code_layout.refinement_word_count]});
         }
       });
-  for (const std::optional<DividedList>& divided : divided_lists) {
-    if (!divided.has_value()) continue;
-    encoded.divided_lists.push_back(divided->entry);
-    encoded.sub_list_words.insert(encoded.sub_list_words.end(),
-                                  divided->table_words.begin(),
-                                  divided->table_words.end());
+  const ListDirectory directory(lists, code_layout);
+  encoded.codes.resize(directory.GetCodeWordCount());
+  for (size_t i = 0; i < lists.size(); ++i) {
+    std::ranges::copy(
+        list_codes[i],
+        &encoded.codes[directory.FindEntry(lists[i].list_id)->code_offset]);
   }
   return encoded;
 }
@@ -263,12 +260,14 @@ std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
 }
 
 SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
-                         bool has_attributes) {
+                         bool is_projected, bool has_attributes) {
   SegmentHeader header = {
       .section_count = kRequiredSectionCount + (has_attributes ? 1 : 0),
       .row_count = layout.input_indexes.size(),
-      .dimension = static_cast<uint32_t>(model.GetDimension()),
-      .centroid_checksum = ComputeCentroidChecksum(model, layout.lists),
+      .dimension = static_cast<uint16_t>(model.GetDimension()),
+      .is_projected = static_cast<uint16_t>(is_projected),
+      .centroid_checksum =
+          ComputeCentroidChecksum(model, layout.lists, is_projected),
   };
   model.GetFingerprint().copy(header.fingerprint.data(),
                               header.fingerprint.size());
@@ -294,11 +293,14 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const std::vector<uint32_t> kept_indexes = SelectKeptRows(rows.ids);
   RowLayout layout =
       ComputeLayout(kept_indexes, list_ids, model.GetListCount());
+  const CodeLayout code_layout =
+      ChooseCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids);
   const EncodedLists encoded =
-      EncodeLists(model, rows.GetVectors(), executor, layout);
+      EncodeLists(model, code_layout, rows.GetVectors(), executor, layout);
 
   const std::string attributes = SerializeAttributes(rows, layout);
-  const std::array header = {MakeHeader(model, layout, !attributes.empty())};
+  const std::array header = {
+      MakeHeader(model, layout, code_layout.is_projected, !attributes.empty())};
   SectionWriter writer(file);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
   SIVF_RETURN_IF_ERROR(WriteRecords(rows, layout, executor, writer));
@@ -306,11 +308,8 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   for (const auto& [kind, bytes] :
        {std::pair(SectionKind::kLists, ViewAsBytes(layout.lists)),
         std::pair(SectionKind::kCodes, ViewAsBytes(encoded.codes)),
-        std::pair(SectionKind::kRefinements, ViewAsBytes(encoded.refinements)),
-        std::pair(SectionKind::kDividedLists,
-                  ViewAsBytes(encoded.divided_lists)),
-        std::pair(SectionKind::kSubLists,
-                  ViewAsBytes(encoded.sub_list_words))}) {
+        std::pair(SectionKind::kRefinements,
+                  ViewAsBytes(encoded.refinements))}) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));
   }
   if (!attributes.empty()) {

@@ -5,141 +5,175 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cmath>
 #include <limits>
+#include <utility>
 
+#include "kernels/compress.h"
 #include "kernels/instruction_set.h"
+#include "kernels/lanes.h"
 
 namespace sivf {
 namespace {
 
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
+constexpr size_t kMaxSampleCount = 512;
+constexpr size_t kGroupSize = SurvivorBuffer::kPaddingCount;
 
-struct Columns {
-  float* lower_bounds;
-  uint32_t* row_indexes;
-};
-
+// Both kernels compare several registers before they store any, because a load
+// may wait for the addresses of all earlier stores.
 template <bool kIsAbove>
-SIVF_TARGET_AVX512 size_t CopyRowsAvx512(const float* lower_bounds,
-                                         const uint32_t* row_indexes,
-                                         size_t size, float cutoff,
-                                         Columns output) {
+SIVF_TARGET_AVX512 size_t CopySurvivorsAvx512(SurvivorColumns input,
+                                              std::span<const float> keys,
+                                              float cutoff,
+                                              SurvivorColumns output) {
   size_t count = 0;
-  for (size_t i = 0; i < size; i += kCodeBlockRowCount) {
-    const __m512 bounds = _mm512_loadu_ps(lower_bounds + i);
-    const __m512i indexes = _mm512_loadu_si512(row_indexes + i);
-    const __mmask16 mask = _mm512_mask_cmp_ps_mask(
-        _bzhi_u32(0xffff, std::min(kCodeBlockRowCount, size - i)), bounds,
-        _mm512_set1_ps(cutoff), kIsAbove ? _CMP_GT_OQ : _CMP_NGT_UQ);
-    _mm512_storeu_ps(output.lower_bounds + count,
-                     _mm512_mask_compress_ps(bounds, mask, bounds));
-    _mm512_storeu_si512(output.row_indexes + count,
-                        _mm512_mask_compress_epi32(indexes, mask, indexes));
-    count += std::popcount(uint32_t{mask});
+  for (size_t first = 0; first < keys.size(); first += kGroupSize) {
+    uint64_t masks = 0;
+#pragma unroll
+    for (size_t i = 0; i < kGroupSize; i += kFloatLaneCount) {
+      masks |= uint64_t{_mm512_cmp_ps_mask(_mm512_loadu_ps(&keys[first] + i),
+                                           _mm512_set1_ps(cutoff),
+                                           kIsAbove ? _CMP_GT_OQ : _CMP_NGT_UQ)}
+               << i;
+    }
+    masks = _bzhi_u64(masks, std::min(kGroupSize, keys.size() - first));
+#pragma unroll
+    for (size_t i = 0; i < kGroupSize; i += kFloatLaneCount) {
+      const uint16_t mask = masks >> i;
+      const SurvivorColumns source = input.Skip(first + i);
+      StoreSelectedAvx512(mask, source.lower_bounds,
+                          output.lower_bounds + count);
+      StoreSelectedAvx512(mask, source.estimates, output.estimates + count);
+      StoreSelectedAvx512(mask, source.indexes, output.indexes + count);
+      count += std::popcount(mask);
+    }
   }
   return count;
 }
 
-constexpr size_t kAvx2LaneCount = 8;
-
-// Byte i of element m is the index of the i-th set bit of m.
-constexpr auto kSetBitIndexes = [] {
-  std::array<uint64_t, 1 << kAvx2LaneCount> table = {};
-  for (size_t mask = 1; mask < table.size(); ++mask) {
-    table[mask] = table[mask & (mask - 1)] << 8 | std::countr_zero(mask);
-  }
-  return table;
-}();
-
 template <bool kIsAbove>
-SIVF_TARGET_AVX2 size_t CopyRowsAvx2(const float* lower_bounds,
-                                     const uint32_t* row_indexes, size_t size,
-                                     float cutoff, Columns output) {
+SIVF_TARGET_AVX2 size_t CopySurvivorsAvx2(SurvivorColumns input,
+                                          std::span<const float> keys,
+                                          float cutoff,
+                                          SurvivorColumns output) {
   size_t count = 0;
-  for (size_t i = 0; i < size; i += kAvx2LaneCount) {
-    const __m256 bounds = _mm256_loadu_ps(lower_bounds + i);
-    const __m256i indexes =
-        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(row_indexes + i));
-    const uint32_t mask = _bzhi_u32(
-        _mm256_movemask_ps(_mm256_cmp_ps(bounds, _mm256_set1_ps(cutoff),
-                                         kIsAbove ? _CMP_GT_OQ : _CMP_NGT_UQ)),
-        std::min(kAvx2LaneCount, size - i));
-    const __m256i lanes =
-        _mm256_cvtepu8_epi32(_mm_cvtsi64_si128(kSetBitIndexes[mask]));
-    _mm256_storeu_ps(output.lower_bounds + count,
-                     _mm256_permutevar8x32_ps(bounds, lanes));
-    _mm256_storeu_si256(reinterpret_cast<__m256i*>(output.row_indexes + count),
-                        _mm256_permutevar8x32_epi32(indexes, lanes));
-    count += std::popcount(mask);
+  for (size_t first = 0; first < keys.size(); first += kGroupSize) {
+    uint64_t masks = 0;
+#pragma unroll
+    for (size_t i = 0; i < kGroupSize; i += kAvx2WordCount) {
+      const uint64_t mask = _mm256_movemask_ps(_mm256_cmp_ps(
+          _mm256_loadu_ps(&keys[first] + i), _mm256_set1_ps(cutoff),
+          kIsAbove ? _CMP_GT_OQ : _CMP_NGT_UQ));
+      masks |= mask << i;
+    }
+    masks = _bzhi_u64(masks, std::min(kGroupSize, keys.size() - first));
+    if (masks == 0) continue;
+#pragma unroll
+    for (size_t i = 0; i < kGroupSize; i += kAvx2WordCount) {
+      const uint8_t mask = masks >> i;
+      const __m256i lanes = SelectLanesAvx2(mask);
+      const SurvivorColumns source = input.Skip(first + i);
+      StoreSelectedAvx2(lanes, source.lower_bounds,
+                        output.lower_bounds + count);
+      StoreSelectedAvx2(lanes, source.estimates, output.estimates + count);
+      StoreSelectedAvx2(lanes, source.indexes, output.indexes + count);
+      count += std::popcount(mask);
+    }
   }
   return count;
 }
 
-// Copies the rows for which (bound > `cutoff`) equals `kIsAbove` and returns
-// their number. `output` may be the input.
+// Copies the survivors for which (key > `cutoff`) equals `kIsAbove` and returns
+// their number. `output` may be `input`.
 template <bool kIsAbove>
-size_t CopyRows(const float* lower_bounds, const uint32_t* row_indexes,
-                size_t size, float cutoff, Columns output) {
-  if (GetInstructionSet() == InstructionSet::kAvx512) {
-    return CopyRowsAvx512<kIsAbove>(lower_bounds, row_indexes, size, cutoff,
-                                    output);
+size_t CopySurvivors(SurvivorColumns input, std::span<const float> keys,
+                     float cutoff, SurvivorColumns output) {
+  const InstructionSet instruction_set = GetInstructionSet();
+  if (instruction_set == InstructionSet::kAvx512) {
+    return CopySurvivorsAvx512<kIsAbove>(input, keys, cutoff, output);
   }
-  if (GetInstructionSet() == InstructionSet::kAvx2) {
-    return CopyRowsAvx2<kIsAbove>(lower_bounds, row_indexes, size, cutoff,
-                                  output);
+  if (instruction_set == InstructionSet::kAvx2) {
+    return CopySurvivorsAvx2<kIsAbove>(input, keys, cutoff, output);
   }
   size_t count = 0;
-  for (size_t i = 0; i < size; ++i) {
-    const float bound = lower_bounds[i];
-    output.lower_bounds[count] = bound;
-    output.row_indexes[count] = row_indexes[i];
-    count += (bound > cutoff) == kIsAbove ? 1 : 0;
+  for (size_t i = 0; i < keys.size(); ++i) {
+    if ((keys[i] > cutoff) != kIsAbove) continue;
+    output.lower_bounds[count] = input.lower_bounds[i];
+    output.estimates[count] = input.estimates[i];
+    output.indexes[count++] = input.indexes[i];
   }
   return count;
+}
+
+// Maps the bits of a float32 number to an integer of the same order, and back.
+[[gnu::always_inline]] inline int32_t FlipNegativeBits(int32_t bits) {
+  return bits ^ ((bits >> 31) & INT32_MAX);
 }
 
 }  // namespace
 
-void SurvivorBuffer::AddPassingRows(const SurvivorBuffer& source,
-                                    float threshold) {
-  Reserve(size_ + source.size_);
-  size_ += CopyRows</*kIsAbove=*/false>(
-      source.lower_bounds_.data(), source.row_indexes_.data(), source.size_,
-      threshold, {&lower_bounds_[size_], &row_indexes_[size_]});
+void SurvivorBuffer::Grow(size_t count) {
+  indexes_.resize((size_ + count) * 3 / 2 + kPaddingCount);
+  lower_bounds_.resize(indexes_.size());
+  estimates_.resize(indexes_.size());
 }
 
-void SurvivorBuffer::KeepPassingRows(float threshold) {
-  size_ = CopyRows</*kIsAbove=*/false>(
-      lower_bounds_.data(), row_indexes_.data(), size_, threshold,
-      {lower_bounds_.data(), row_indexes_.data()});
+void SurvivorBuffer::AddPassing(SurvivorBuffer& source, float threshold) {
+  FinishAppend(CopySurvivors</*kIsAbove=*/false>(
+      source.GetColumns(), {source.lower_bounds_.data(), source.size_},
+      threshold, BeginAppend(source.size_)));
 }
 
-void SurvivorBuffer::MoveLowestRows(size_t count, SurvivorBuffer& output) {
-  const float cutoff = EstimateCutoff(count);
+void SurvivorBuffer::KeepPassing(float threshold) {
+  if (threshold == kInfinity) return;
+  size_ = CopySurvivors</*kIsAbove=*/false>(
+      GetColumns(), {lower_bounds_.data(), size_}, threshold, GetColumns());
+}
+
+void SurvivorBuffer::MoveLowest(size_t count, SurvivorBuffer& output) {
   output.Clear();
-  output.AddPassingRows(*this, cutoff);
-  size_ = CopyRows</*kIsAbove=*/true>(
-      lower_bounds_.data(), row_indexes_.data(), size_, cutoff,
-      {lower_bounds_.data(), row_indexes_.data()});
+  if (size_ <= count + count / 4) {
+    std::swap(*this, output);
+    return;
+  }
+  const float cutoff = EstimateCutoff(count);
+  const std::span<const float> keys(estimates_.data(), size_);
+  output.FinishAppend(CopySurvivors</*kIsAbove=*/false>(
+      GetColumns(), keys, cutoff, output.BeginAppend(size_)));
+  size_ = CopySurvivors</*kIsAbove=*/true>(GetColumns(), keys, cutoff,
+                                           GetColumns());
 }
 
+// Bisects the range of a sample, in which NaN counts as the lowest value.
 float SurvivorBuffer::EstimateCutoff(size_t count) const {
-  if (size_ <= count) return kInfinity;
-  // The 8th lowest of a sample has a rank that varies by about a third.
-  constexpr size_t kSampleRank = 8;
-  std::array<float, kSampleRank> lowest;
-  lowest.fill(kInfinity);
-  const size_t stride = std::max<size_t>(1, count / kSampleRank);
-  for (size_t i = 0; i < size_; i += stride) {
-    float bound = std::isnan(lower_bounds_[i]) ? -kInfinity : lower_bounds_[i];
-    for (float& kept : lowest) {  // Insertion without branches.
-      const float greater = std::max(kept, bound);
-      kept = std::min(kept, bound);
-      bound = greater;
+  return RunVectorized([count, size = size_, estimates = estimates_.data()] {
+    // An odd stride samples every lane of the blocks.
+    const size_t stride = (size + kMaxSampleCount - 1) / kMaxSampleCount | 1;
+    const size_t sample_count = size / stride;
+    const int rank = std::clamp<size_t>(count / stride, 1, sample_count);
+    alignas(64) std::array<int32_t, kMaxSampleCount + kFloatLaneCount> sample;
+    int32_t low = INT32_MAX;
+    int32_t high = INT32_MIN;
+    for (size_t i = 0; i < sample_count; ++i) {
+      sample[i] = FlipNegativeBits(
+          std::bit_cast<int32_t>(std::max(-kInfinity, estimates[i * stride])));
+      low = std::min(low, sample[i]);
+      high = std::max(high, sample[i]);
     }
-  }
-  return lowest.back();
+    std::fill_n(&sample[sample_count], kFloatLaneCount, INT32_MAX);
+    while (low < high) {
+      const auto middle = static_cast<int32_t>((int64_t{low} + high) >> 1);
+      Int32x16 counts = {};
+      for (size_t i = 0; i < sample_count; i += kFloatLaneCount) {
+        counts -= *reinterpret_cast<const Int32x16*>(&sample[i]) <= middle;
+      }
+      const int excess = __builtin_reduce_add(counts) - rank;
+      low = excess < 0 ? middle + 1 : low;
+      high = excess < 0 ? high : middle;
+      if (static_cast<unsigned>(excess) <= rank / 16U) break;
+    }
+    return std::bit_cast<float>(FlipNegativeBits(high));
+  });
 }
 
 }  // namespace sivf

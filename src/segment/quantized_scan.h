@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "segment/prepared_query.h"
+#include "segment/refiner.h"
+#include "segment/reranker.h"
+#include "segment/scanned_segments.h"
+#include "segment/segment_scan.h"
+#include "segment/survivor_buffer.h"
+
+namespace sivf {
+
+// Takes one query through four stages: centroid codes select blocks, row codes
+// select rows, refinement codes narrow their bounds, and the rest is reranked.
+// Each stage handles the survivors of all lists together, so that its cache
+// misses overlap, and the most promising ones first, so that the threshold is
+// nearly final when it meets the others. See journal/scan-loop.md. Memory is
+// reused.
+class QuantizedScan {
+ public:
+  QuantizedScan(const ScannedSegments& segments, Reranker& reranker)
+      : segments_(segments), reranker_(reranker) {}
+
+  // Offers the rows of `runs` that can be among the results of `query`.
+  // Reorders `runs`.
+  void ScanRuns(std::span<ListRun> runs, const ScanQuery& query);
+
+ private:
+  // A run, or a part of a long one. The index of a survivor consists of the
+  // index of its piece and that of the block or row within the piece.
+  struct Piece {
+    const uint32_t* codes = nullptr;
+    const uint32_t* refinements = nullptr;
+    uint32_t segment_index = 0;
+    RowPosition begin = 0;
+    uint32_t row_count = 0;
+    RunTerms terms;
+  };
+
+  // Scans runs that share a layout and an origin.
+  void ScanGroup(std::span<const ListRun> runs);
+  // Adds the pieces of `run`, and their centroid codes to `blocks_`.
+  void AddRun(const ListRun& run);
+  void AddCentroidCodes(const uint32_t* words);
+  void AddUndividedBlocks();
+  // Runs all stages, and removes the pieces.
+  void ScanPieces();
+
+  // These take about `count` survivors with the lowest estimates one stage on.
+  void ScanLowestBlocks(size_t count);
+  void RefineLowestRows(size_t count);
+  void RerankLowestRows(size_t count);
+
+  // Applies the filter's row masks to `blocks_`, and removes the empty ones.
+  void MaskBlocks();
+  RowLocation LocateRow(uint32_t index) const;
+  // Scans and removes `blocks_`.
+  void ScanBlocks(const CodeQuery& query, SurvivorBuffer& output);
+  // Returns the memory for `count` more elements of `blocks_`.
+  CodeBlock* ReserveBlocks(size_t count);
+
+  // Returns the query's threshold in the precision of lower bounds. Rounding is
+  // monotonic, so a bound above it is also above the float64 threshold.
+  float GetThreshold() const {
+    return static_cast<float>(query_->result->GetThreshold());
+  }
+
+  const ScannedSegments& segments_;
+  Reranker& reranker_;
+  const ScanQuery* query_ = nullptr;
+  const CodeLayout* layout_ = nullptr;
+  PreparedQuery prepared_;
+  Refiner refiner_;
+
+  std::vector<ListRun> group_runs_;
+  std::vector<Piece> pieces_;  // Never reallocated, as blocks refer to it.
+  size_t piece_row_count_ = 0;
+  SurvivorBuffer unscanned_blocks_;
+  SurvivorBuffer unrefined_rows_;
+  SurvivorBuffer refined_rows_;
+
+  // The input of the current stage. The vectors only grow, because resizing
+  // them would initialize every element twice.
+  SurvivorBuffer round_;
+  std::vector<CodeBlock> blocks_;
+  size_t block_count_ = 0;
+  std::vector<UnrefinedRow> refiner_rows_;
+  std::vector<RowLocation> locations_;
+};
+
+}  // namespace sivf
