@@ -43,6 +43,7 @@ No record held a stale, mixed or wrongly ordered result.
 | A node with a corrupt row reported ready. Loading skips the rows, and the scrub runs hourly. Wiping the next disk lost the segment. | `node_disks`, seed 2, at the 33rd fault: "corrupt node", then "wipe leader". Searches never resumed. | A restarted node verifies its segments whole before it is ready. It serves them as soon as they are loaded. |
 | A node with a full disk could not store a new model, and refused all searches. | 4 refusals in a passing test. The first version of the check asked only that some node answers. | The model is fetched into memory, and stored when space returns. |
 | Calibration chose `nprobe` 1. A partition stalled it for about 30 s, the load replaced most rows, its searches widened, and so every candidate looked sufficient. | A log line. The checker does not measure recall. In the simulation, replacing 7,000 of 8,000 rows gave recall 0.27. | A widened search counts as a miss. |
+| A node whose `fsync` fails refused all searches after a training. The fix for full disks had tested the error code, and EIO has that of an unreachable peer. | A test with a preloaded library. The test under load missed it, and the simulation does not require reads during a fault. | Any failure to store a model leads to the copy in memory. |
 
 The first defect needs the load not to touch the corrupt row between the two faults. One round of 6 faults missed it, and so
 did 30 faults of the same seed in an earlier run. It could have been called two damaged disks, but `/readyz` is the only
@@ -67,6 +68,10 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
 - The load never reached a search of list-range shards with shared routing. Its 5,120 rows made at most two shards, and its
   only full compaction came while two fingerprints existed. It now has 9,984 rows, a second full compaction and filters. The
   checker counts the searches with a seed round, and a schedule on six nodes requires some.
+- A variable chose the tests' ports, and nothing kept it below the ephemeral ones. That is our explanation of one
+  "Address already in use", which we could not reproduce. The range is now fixed and checked.
+
+job-stalls.md covers the timeouts under sanitizers.
 
 ## Runs
 
@@ -84,4 +89,4 @@ The run on separate machines has not been repeated with that load or the later c
 
 ## Not covered
 
-Large collections, the cosine and dot metrics, recall, failing `fsync` on a real disk, and torn blocks.
+Large collections, the cosine and dot metrics, recall, errors of a real block device, and torn blocks.
