@@ -9,9 +9,9 @@ constexpr std::string_view GetScheme(bool uses_tls) {
 
 // Shared, because loading the authorities takes tens of milliseconds.
 const TlsContext& GetDefaultClientContext() {
-  static const auto* const kContext =
+  static const auto* const context =
       new TlsContext(*TlsContext::CreateForClient({}));
-  return *kContext;
+  return *context;
 }
 
 }  // namespace

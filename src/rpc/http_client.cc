@@ -143,6 +143,9 @@ struct ConnectionPool {
       const bool was_woken =
           co_await waiters.emplace_back(loop).WaitUntil(deadline, false);
       if (!was_woken) {
+        while (!waiters.empty() && waiters.front().await_ready()) {
+          waiters.pop_front();
+        }
         co_return absl::DeadlineExceededError(
             headers.host + ": no connection by the deadline");
       }
@@ -152,19 +155,21 @@ struct ConnectionPool {
     absl::StatusOr<ByteStream> stream = co_await ConnectStream(
         loop, endpoint.address, endpoint.tls, "http/1.1", deadline);
     --connecting_count;
-    WakeFirstWaiter();
+    WakeNewestWaiter();
     SIVF_CO_RETURN_IF_ERROR(stream.status());
     co_return std::make_shared<HttpConnection>(loop, *std::move(stream));
   }
 
   // Call it when a connection becomes idle or closes, or a handshake ends.
-  void WakeFirstWaiter() {
-    while (!waiters.empty() && waiters.front().await_ready()) {
-      waiters.pop_front();  // It has timed out.
+  // Under overload, the oldest waiter would time out and so close the
+  // connection.
+  void WakeNewestWaiter() {
+    while (!waiters.empty() && waiters.back().await_ready()) {
+      waiters.pop_back();  // It has timed out.
     }
     if (waiters.empty()) return;
-    waiters.front().Resolve(true);
-    waiters.pop_front();
+    waiters.back().Resolve(true);
+    waiters.pop_back();
   }
 
   AsioEventLoop& loop;
@@ -191,7 +196,7 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
     // After the server's host has restarted, all its connections are dead.
     pool->idle_connections.clear();
   }
-  pool->WakeFirstWaiter();
+  pool->WakeNewestWaiter();
   co_return response;
 }
 

@@ -170,7 +170,7 @@ int TlsSession::SelectProtocol(SSL* ssl, const unsigned char** selected,
 }
 
 BIO* TlsSession::CreateBio() {
-  static const BIO_METHOD* const kMethod = [] {
+  static const BIO_METHOD* const shared_method = [] {
     BIO_METHOD* const method =
         BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "TlsSession");
     BIO_meth_set_read(method, ReadInput);
@@ -180,7 +180,7 @@ BIO* TlsSession::CreateBio() {
     });
     return method;
   }();
-  BIO* const bio = BIO_new(kMethod);
+  BIO* const bio = BIO_new(shared_method);
   SIVF_CHECK(bio != nullptr);
   BIO_set_data(bio, this);
   return bio;
