@@ -110,16 +110,17 @@ Task<absl::Status> TailFanout::ScanBacklog(const Snapshot& snapshot,
     TailParts::Part& part = scan->parts[i];
     part.is_awaited = true;
     SelectPart(part, request);
-    Spawn(
-        loop, node_.GetRpc().Call(peers[i], kScanTail, request, deadline),
-        [this, scan, &part](absl::StatusOr<proto::ScanTailResponse> response) {
-          part.is_awaited = false;
-          if (response.ok() && !part.response.has_value()) {
-            part.response = *std::move(response);
-            ++metrics_.remote_tail_part_count;
-          }
-          scan->changed.NotifyAll();
-        });
+    Spawn(loop, node_.GetRpc().Call(peers[i], kScanTail, request, deadline),
+          [this, scan, &part, query_count = request.max_keys_size()](
+              absl::StatusOr<proto::ScanTailResponse> response) {
+            part.is_awaited = false;
+            if (response.ok() && response->candidates_size() == query_count &&
+                !part.response.has_value()) {
+              part.response = *std::move(response);
+              ++metrics_.remote_tail_part_count;
+            }
+            scan->changed.NotifyAll();
+          });
   }
 
   std::optional<MonotonicTime> hedge_time;

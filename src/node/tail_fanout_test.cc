@@ -65,6 +65,18 @@ TEST_F(TailFanoutTest, ScansThePartOfAPausedOrCrashedNodeLocally) {
   EXPECT_EQ(VerifySearches(), kNodeCount - 2);
 }
 
+TEST_F(TailFanoutTest, ScansThePartOfAMalformedResponseLocally) {
+  const auto respond_without_queries = [](proto::ScanTailRequest /*request*/,
+                                          MonotonicTime /*deadline*/)
+      -> Task<absl::StatusOr<proto::ScanTailResponse>> {
+    co_return proto::ScanTailResponse();
+  };
+  nodes_.GetContext((client_ + 1) % kNodeCount)
+      .GetRpc()
+      .Serve(kScanTail, respond_without_queries);
+  EXPECT_EQ(VerifySearches(), kNodeCount - 2);
+}
+
 TEST_F(TailFanoutTest, ScansASmallTailLocally) {
   ASSERT_OK(collection_.Compact());
   collection_.UpsertRows(0, 50);
