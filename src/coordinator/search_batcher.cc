@@ -27,6 +27,11 @@ constexpr Duration kDelayPerWorker = 750us;
 constexpr Duration kMaxReservedTime = 50ms;
 constexpr int kReservedTimeDivisor = 10;
 
+// A batch has the earliest deadline of its requests, but takes at most this
+// fraction from the timeout of any. A request that was delayed for longer on
+// its way here times out alone.
+constexpr int kDeadlineSkewDivisor = 2;
+
 }  // namespace
 
 Task<SearchBatcher::Results> SearchBatcher::Search(
@@ -57,7 +62,10 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
        }});
   batch.arrival_times.push_back(arrival_time);
   batch.query_count += queries.GetRowCount();
-  batch.deadline = std::min(batch.deadline, deadline);
+  batch.latest_deadline = std::max(batch.latest_deadline, deadline);
+  batch.deadline = std::max(
+      std::min(batch.deadline, deadline),
+      batch.latest_deadline - (options.timeout / kDeadlineSkewDivisor));
   for (QueryInput& query : batch.requests.back().queries) {
     batch.unranked_queries.push_back(&query);
   }

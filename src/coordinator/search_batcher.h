@@ -49,6 +49,7 @@ class SearchBatcher {
     TaskGroup early_rankings;
     std::vector<QueryInput*> unranked_queries;  // They point into `requests`.
     MonotonicTime deadline = MonotonicTime::max();
+    MonotonicTime latest_deadline = MonotonicTime::min();  // Of any request.
     MonotonicTime start_time = MonotonicTime::max();
     EventLoop::TimerId timer_id = 0;  // For `start_time`.
   };
