@@ -7,6 +7,7 @@
 #include "attributes/schema.h"
 #include "base/async.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/fresh_read.h"
 #include "coordinator/snapshot_reads.h"
 #include "metadata/manifest.h"
 
@@ -17,6 +18,15 @@ namespace {
 // more to the kernel at once, so each copy of a larger part would fault its
 // pages in again.
 constexpr size_t kMaxBackupPartBytes = size_t{6} << 20;
+
+// Bounds the number of parts that `part_rows` may ask for, since the event loop
+// lists the holders of each.
+constexpr uint64_t kMaxRequestedPartCount = 100'000;
+
+Task<absl::StatusOr<uint64_t>> GetMinPartRows(const ReadScope& scope) {
+  co_return (CountPositions(scope.snapshot) + kMaxRequestedPartCount - 1) /
+      kMaxRequestedPartCount;
+}
 
 uint32_t GetMaxPartRows(const proto::CollectionSettings& settings) {
   return kMaxBackupPartBytes /
@@ -85,6 +95,18 @@ RowBatch CopyCentroids(const RoutingModel& model, size_t begin, size_t end) {
 
 Service::Result<BackupDescription> Coordinator::StartBackup(
     std::string name, proto::BackupOptions options) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  const auto get_min_part_rows = [&](const CollectionPointer& collection) {
+    return ReadFreshSnapshot(fanout_, *collection, deadline, GetMinPartRows);
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint64_t min_part_rows,
+      co_await CallWithCollection(name, deadline, get_min_part_rows));
+  if (options.part_rows() < min_part_rows) {
+    co_return absl::InvalidArgumentError(absl::StrFormat(
+        "part_rows is %d, expected at least %d for at most %d parts",
+        options.part_rows(), min_part_rows, kMaxRequestedPartCount));
+  }
   proto::Command command;
   proto::Job& job = *command.mutable_submit_job()->mutable_job();
   job.set_kind(proto::Job::BACKUP);

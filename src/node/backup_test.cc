@@ -27,10 +27,10 @@ class BackupJobTest : public testing::Test {
     collection_.UpsertRows(2900, 400);
   }
 
-  absl::StatusOr<BackupDescription> StartBackup() {
+  absl::StatusOr<BackupDescription> StartBackup(uint32_t part_rows = 300) {
     proto::BackupOptions options;
     options.set_idle_timeout_ms(kIdleTimeout / 1ms);
-    options.set_part_rows(300);
+    options.set_part_rows(part_rows);
     return collection_.Call(&Service::StartBackup, collection_.kName, options);
   }
 
@@ -69,6 +69,18 @@ class BackupJobTest : public testing::Test {
   MaintainedCollection collection_{{}};
   SimulatedNodes& nodes_ = collection_.GetNodes();
 };
+
+TEST_F(BackupJobTest, RefusesPartRowsThatYieldTooManyParts) {
+  for (RowId id = 10'000; id < 110'000; id += 10'000) {
+    collection_.UpsertRows(id, 10'000);
+  }
+  const int job_count = collection_.GetManifest().jobs_size();
+  EXPECT_THAT(StartBackup(/*part_rows=*/1).status(),
+              IsError(absl::StatusCode::kInvalidArgument,
+                      "part_rows is 1, expected at least 2"));
+  EXPECT_EQ(collection_.GetManifest().jobs_size(), job_count);
+  EXPECT_OK(StartBackup(/*part_rows=*/2));
+}
 
 TEST_F(BackupJobTest, IgnoresLaterWritesToItsRows) {
   const RowsById expected_rows = collection_.GetExpectedRows();
