@@ -35,8 +35,7 @@ NodeIds ChooseRepairedHolders(const PlacementGroup& group,
   const NodeIds live = FilterNodes(current, workers.live_node_ids, true);
   if (live.empty()) return current;
   const NodeIds staying = FilterNodes(live, workers.draining_node_ids, false);
-  if (staying.size() >= replication_factor &&
-      !group.GetAnchor().has_extra_copies()) {
+  if (staying.size() >= replication_factor && !group.HasExtraCopies()) {
     return placement.ChooseHolders({}, replication_factor, row_count, staying);
   }
   NodeIds holders =
@@ -59,7 +58,7 @@ std::vector<PlacementGroup> GroupSegments(const proto::Manifest& manifest) {
     return group.segments.empty();
   });
   for (const proto::SegmentInfo* segment : layout.GetUnshardedSegments()) {
-    groups.push_back({{segment}});
+    groups.push_back({.segments = {segment}, .is_unsharded = true});
   }
   return groups;
 }
@@ -74,8 +73,7 @@ bool NeedsRepair(const PlacementGroup& group, int replication_factor,
                  const WorkerAvailability& workers) {
   const auto& holders = group.GetAnchor().node_ids();
   return holders.size() < replication_factor ||
-         (holders.size() > replication_factor &&
-          !group.GetAnchor().has_extra_copies()) ||
+         (holders.size() > replication_factor && !group.HasExtraCopies()) ||
          std::ranges::any_of(
              holders,
              [&](const NodeId& node_id) {

@@ -27,7 +27,14 @@ struct PlacementGroup {
   // Returns no node for an empty group.
   NodeIds GetHolders() const;
 
+  // Returns whether the holders beyond the replication factor belong to
+  // ExtraCopyPolicy, which manages only shards. Requires a segment.
+  bool HasExtraCopies() const {
+    return !is_unsharded && GetAnchor().has_extra_copies();
+  }
+
   std::vector<const proto::SegmentInfo*> segments;
+  bool is_unsharded = false;
 };
 
 // The segments of a manifest by shard. Must not outlive the manifest.

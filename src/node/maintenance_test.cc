@@ -452,6 +452,27 @@ TEST(RepairTest, FollowsReplicationFactorInBothDirections) {
   }
 }
 
+TEST(RepairTest, FollowsAReplicationFactorThatIsLoweredDuringAFlush) {
+  for (Duration delay = 0ms; delay < 400ms; delay += 20ms) {
+    MaintainedCollection collection({});
+    ASSERT_OK(collection.Call(&Service::UpdateCollection, kName,
+                              SettingsUpdate{.replication_factor = 3}));
+    collection.UpsertRows(0, 500);
+    const auto job_id =
+        collection.Call(&Service::StartCompaction, kName, /*is_full=*/false);
+    collection.GetNodes().RunFor(delay);
+    ASSERT_OK(collection.Call(&Service::UpdateCollection, kName,
+                              SettingsUpdate{.replication_factor = 2}));
+    ASSERT_OK(collection.WaitForJob(job_id));
+    ASSERT_TRUE(collection.WaitForManifest(
+        [](const auto& manifest) {
+          return manifest.segments(0).node_ids_size() == 2;
+        },
+        5min))
+        << "delay_ms=" << delay / 1ms;
+  }
+}
+
 // Long delays give proposals an unknown outcome, and let them apply later.
 TEST(UnreliableNetworkTest, JobsFinishAndLeakNoTransaction) {
   for (uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
