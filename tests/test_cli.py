@@ -106,6 +106,14 @@ def test_unknown_subcommand_lists_the_valid_ones(arguments, message):
     assert message in result.stderr
 
 
+@pytest.mark.parametrize("argument", ["--help", "--instruction-set=mmx"])
+def test_serve_lists_the_instruction_sets_as_text(argument):
+    result = run_sivf("serve", argument, check=False)
+    output = result.stdout + result.stderr
+    assert "scalar" in output
+    assert all(line.isprintable() for line in output.split("\n"))
+
+
 def test_search_prints_the_hits_of_the_api(collection, tmp_path):
     collection.create(2)
     collection.upsert([71, 82, 93], [[-1, 0], [2, 0], [9, 9]])

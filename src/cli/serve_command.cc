@@ -90,9 +90,13 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
     instruction_sets.emplace(GetInstructionSetName(set), set);
   }
   command
-      .add_option("--instruction-set", options.instruction_set,
-                  "Kernels to use; results are equal on all")
-      ->transform(CLI::CheckedTransformer(instruction_sets))
+      .add_option_function<std::string>(
+          "--instruction-set",
+          [&options, instruction_sets](const std::string& name) {
+            options.instruction_set = instruction_sets.at(name);
+          },
+          "Kernels to use; results are equal on all")
+      ->check(CLI::IsMember(instruction_sets))
       ->default_str(std::string(GetInstructionSetName(GetInstructionSet())));
   NodeOptions& node = options.server.node;
   AddDurationOption<std::chrono::milliseconds>(

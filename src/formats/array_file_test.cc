@@ -149,6 +149,7 @@ TEST_F(ArrayFileTest, NamesTheCauseOfAnInvalidFile) {
       {"a.fvecs", prefix + "123", "truncated"},
       {"a.bvecs", prefix + "1" + MakeBytes<uint32_t>({2}) + "1",
        "a.bvecs: row 1 has dimension 2, expected 1"},
+      {"a.parquet", "PAR1", "sivf-import"},
       {"a.csv", "1,2", "the extension is '.csv'"}};
   for (const auto& [name, contents, message] : cases) {
     EXPECT_THAT(ReadVectors(name, contents), IsError(kInvalid, message))

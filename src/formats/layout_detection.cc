@@ -173,7 +173,8 @@ absl::StatusOr<ArrayLayout> ReadVectorLayout(const Path& path) {
     known_extensions.append(", ").append(format.extension);
   }
   return absl::InvalidArgumentError(
-      absl::StrFormat("%s: the extension is %s, expected one of %s",
+      absl::StrFormat("%s: the extension is %s, expected one of %s; "
+                      "sivf-import of the Python client reads Parquet and HDF5",
                       path.native(), QuoteText(extension), known_extensions));
 }
 
