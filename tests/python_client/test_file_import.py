@@ -161,6 +161,40 @@ def test_parquet_vectors(client, name, vector_type):
     assert_imported(client.get_collection(name))
 
 
+def write_range_indexed_table(ids: range, name: str | None = "id", **columns) -> None:
+    """Writes the index as `DataFrame.set_index(name).to_parquet()` does for equally spaced IDs."""
+    index = {"kind": "range", "name": name, "start": ids.start, "stop": ids.stop, "step": ids.step}
+    metadata = {"pandas": json.dumps({"index_columns": [index]})}
+    table = pa.table({"emb": VECTORS.tolist(), **columns}, metadata=metadata)
+    pq.write_table(table, "data.parquet", row_group_size=37)
+
+
+@pytest.mark.parametrize(
+    ("index_name", "columns", "expected_ids"),
+    [("id", {}, range(1000, 1600, 2)), (None, {}, range(300)), ("id", {"id": IDS}, IDS)],
+)
+def test_named_pandas_range_index_is_a_column(client, name, index_name, columns, expected_ids):
+    write_range_indexed_table(range(1000, 1600, 2), index_name, **columns)
+    import_dataset(client, name, open_dataset("data.parquet"), ImportOptions(max_part_rows=16))
+    assert_imported(client.get_collection(name), expected_ids, has_attributes=False)
+
+
+def test_pandas_range_index_of_another_length_is_refused():
+    write_range_indexed_table(range(1000, 1100))
+    with pytest.raises(sivf.InvalidArgumentError, match="index 'id' has 100 values, expected 300"):
+        open_dataset("data.parquet")
+
+
+def test_default_id_column_has_any_letter_case_but_is_unique(client, name):
+    pq.write_table(pa.table({"emb": VECTORS.tolist(), "ID": IDS}), "data.parquet")
+    import_dataset(client, name, open_dataset("data.parquet"))
+    assert_imported(client.get_collection(name), has_attributes=False)
+
+    write_metadata(LAST_METADATA, 200, Id=IDS[:100])
+    with pytest.raises(sivf.InvalidArgumentError, match=r"ID columns \['id', 'Id'\]"):
+        open_dataset("vectors", "metadata")
+
+
 def write_hdf5(distance: str = "angular") -> None:
     with h5py.File("data.hdf5", "w") as file:
         file.attrs["distance"] = distance

@@ -144,7 +144,7 @@ def open_dataset(
         vector_paths: Files, or directories of them, which are ordered by their names' numbers.
         metadata_paths: One Parquet file per vector file, with the same rows in the same order.
         vector_column: Default: a Parquet file's only list of numbers, or HDF5's dataset `train`.
-        id_column: Default: `id`, if that column exists and `first_id` is None.
+        id_column: Default: `id` in any letter case, if that column exists and `first_id` is None.
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
     """
@@ -158,12 +158,21 @@ def open_dataset(
             raise InvalidArgumentError("--id-column and --first-id are set, expected at most one")
         if not 0 <= first_id <= max_first_id:
             raise InvalidArgumentError(f"--first-id is {first_id}, expected 0 to {max_first_id}")
-    elif id_column is None and DEFAULT_ID_COLUMN in columns:
-        id_column = DEFAULT_ID_COLUMN
+    elif id_column is None:
+        id_column = _find_id_column(columns)
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
     attribute_types = _check_columns(shards, id_column, attribute_columns)
     return Dataset(shards, id_column, first_id, attribute_types)
+
+
+def _find_id_column(columns: Sequence[str]) -> str | None:
+    names = [name for name in columns if name.lower() == DEFAULT_ID_COLUMN]
+    if len(names) > 1:
+        raise InvalidArgumentError(
+            f"the files have the ID columns {names}, expected one; select it with --id-column"
+        )
+    return names[0] if names else None
 
 
 def _get_numbers(path: Path) -> list[int]:

@@ -29,11 +29,19 @@ class ParquetFile:
             self.column_types: dict[str, pa.DataType] = {
                 field.name: field.type for field in file.schema_arrow
             }
+            self._range_columns = _read_range_columns(file.schema_arrow)
+        self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
 
     def get_column_type(self, name: str) -> pa.DataType:
         if name not in self.column_types:
             raise InvalidArgumentError(
                 f"there is no column {name!r}, only {list(self.column_types)}"
+            )
+        values = self._range_columns.get(name)
+        if values is not None and len(values) != self.row_count:
+            raise InvalidArgumentError(
+                f"the pandas index {name!r} has {len(values)} values, expected {self.row_count};"
+                " save it as a column, or omit it with --attributes and --first-id"
             )
         column_type = self.column_types[name]
         return column_type.value_type if isinstance(column_type, pa.DictionaryType) else column_type
@@ -86,6 +94,20 @@ class ParquetFile:
 
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
         """Yields tables of exactly `row_count` rows, except the last, across row groups."""
+        names = dict.fromkeys(columns)
+        stored_names = [name for name in names if name not in self._range_columns]
+        for index, table in enumerate(self._read_stored_tables(stored_names, row_count)):
+            rows = slice(index * row_count, (index + 1) * row_count)
+            yield pa.table(
+                {
+                    name: pa.array(self._range_columns[name][rows], pa.int64())
+                    if name in self._range_columns
+                    else table[name]
+                    for name in names
+                }
+            )
+
+    def _read_stored_tables(self, columns: list[str], row_count: int) -> Iterator[pa.Table]:
         with pq.ParquetFile(
             self.path,
             buffer_size=READ_BUFFER_BYTES,
@@ -93,7 +115,7 @@ class ParquetFile:
             page_checksum_verification=True,
         ) as file:
             pending: list[pa.RecordBatch] = []
-            for batch in file.iter_batches(row_count, columns=list(dict.fromkeys(columns))):
+            for batch in file.iter_batches(row_count, columns=columns):
                 table = pa.Table.from_batches([*pending, batch])
                 if table.num_rows >= row_count:
                     yield table.slice(0, row_count)
@@ -139,6 +161,17 @@ def convert_attribute_columns(
         }
         for row in table.select(list(names)).to_pylist()
     ]
+
+
+def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
+    """Returns the named pandas RangeIndex, if any, which exists only in the schema's metadata."""
+    return {
+        index["name"]: range(index["start"], index["stop"], index["step"])
+        for index in (schema.pandas_metadata or {}).get("index_columns", ())
+        if isinstance(index, dict)
+        and isinstance(index["name"], str)
+        and index["name"] not in schema.names
+    }
 
 
 def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:
