@@ -16,6 +16,7 @@
 #include "api/connection_limits.h"
 #include "api/grpc_connection.h"
 #include "api/routes.h"
+#include "formats/quoted_text.h"
 #include "rpc/byte_stream.h"
 
 namespace sivf {
@@ -51,6 +52,20 @@ ApiResponse MakeParserError(ErrorCode error) {
                              kMaxHeaderBytes));
   }
   return MakeProtocolError(400, "malformed HTTP request: " + error.message());
+}
+
+// Beast ignores any other coding. It would yield an empty body, and then parse
+// the actual body as the next request (RFC 9112, 6.3).
+absl::Status CheckTransferEncoding(const http::fields& headers) {
+  const auto header = headers.find(http::field::transfer_encoding);
+  if (header == headers.end() ||
+      (headers.count(http::field::transfer_encoding) == 1 &&
+       boost::beast::iequals(header->value(), "chunked"))) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("Transfer-Encoding has %s, expected only 'chunked'",
+                      QuoteText(header->value())));
 }
 
 // Reads a request, calls the service, writes the response, and repeats.
@@ -144,10 +159,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
         }));
   }
 
+  std::string_view GetUnparsedBytes() const {
+    return {static_cast<const char*>(buffer_.data().data()), buffer_.size()};
+  }
+
   // Hands the connection over if it starts with the preface of HTTP/2.
   void SelectProtocol() {
-    const std::string_view bytes(
-        static_cast<const char*>(buffer_.data().data()), buffer_.size());
+    const std::string_view bytes = GetUnparsedBytes();
     if (bytes.starts_with(kHttp2Preface)) {
       ServeGrpcConnection(std::move(stream_), bytes, std::move(account_),
                           context_);
@@ -162,6 +180,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void ParseRequest() {
     if (!is_protocol_known_) return SelectProtocol();
+    if (!parser_->got_some()) {
+      // Empty lines may precede a request (RFC 9112, 2.2).
+      buffer_.consume(GetUnparsedBytes().find_first_not_of("\r\n"));
+      if (buffer_.size() == 0) return BeginRequest();
+    }
     ErrorCode error;
     while (buffer_.size() > 0 && !parser_->is_done() && !error) {
       buffer_.consume(parser_->put(buffer_.data(), error));
@@ -176,8 +199,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (!parser_->is_header_done()) return ReadRequest();
 
     const auto& request = parser_->get();
-    const absl::Status memory_status = ReserveBodyMemory();
-    if (!memory_status.ok()) return Refuse(MakeErrorResponse(memory_status));
+    absl::Status status = CheckTransferEncoding(request);
+    if (status.ok()) status = ReserveBodyMemory();
+    if (!status.ok()) return Refuse(MakeErrorResponse(status));
     if (parser_->is_done()) return DispatchRequest();
     if (!has_sent_continue_ && request.version() >= 11 &&
         boost::beast::iequals(request[http::field::expect], "100-continue")) {

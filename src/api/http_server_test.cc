@@ -186,6 +186,41 @@ TEST(HttpServerTest, RefusesMalformedHttp) {
   }
 }
 
+TEST(HttpServerTest, RefusesTransferCodingsOtherThanChunked) {
+  const MockNode node;
+  for (const char* coding :
+       {"gzip", "chunked, gzip", "gzip, chunked", "gzip\r\nContent-Length: 5",
+        "gzip\r\nTransfer-Encoding: chunked"}) {
+    RawConnection connection(node);
+    const Response response = connection.Exchange(absl::StrFormat(
+        "GET /livez HTTP/1.1\r\nTransfer-Encoding: %s\r\n\r\n0\r\n\r\n",
+        coding));
+    ASSERT_EQ(response.result_int(), 400) << coding;
+    EXPECT_THAT(response.body(), HasSubstr("Transfer-Encoding"));
+    EXPECT_TRUE(connection.WaitForClose());
+  }
+}
+
+TEST(HttpServerTest, IgnoresEmptyLinesBetweenRequests) {
+  const MockNode node;
+  RawConnection connection(node);
+  const std::string request = absl::StrFormat("\r\n%s\r\n", kLivenessRequest);
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_EQ(connection.Exchange(request).result_int(), 200);
+  }
+}
+
+TEST(HttpServerTest, RoutesAnAbsoluteUriByItsPath) {
+  const MockNode node;
+  RawConnection connection(node);
+  for (const auto& [path, expected_status_code] :
+       {std::pair{"/livez", 200}, {"", 200}, {"/x/livez", 404}}) {
+    const Response response = connection.Exchange(
+        absl::StrFormat("GET %s%s HTTP/1.1\r\n\r\n", node.GetEndpoint(), path));
+    EXPECT_EQ(response.result_int(), expected_status_code) << path;
+  }
+}
+
 TEST(HttpServerTest, LimitsBytesInFlightButServesSmallRequests) {
   MockNode node({.max_in_flight_bytes = kLargeBodyBytes});
   ExpectDeletes(node, 3);

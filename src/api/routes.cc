@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
 #include "api/json_decoder.h"
 #include "api/response_encoding.h"
 #include "api/service_calls.h"
@@ -75,6 +76,17 @@ std::string_view ConsumeUntil(std::string_view& text, char delimiter) {
   const std::string_view prefix = text.substr(0, text.find(delimiter));
   text.remove_prefix(std::min(text.size(), prefix.size() + 1));
   return prefix;
+}
+
+// Removes the scheme and the authority of an absolute URI (RFC 9112, 3.2.2).
+std::string_view RemoveOrigin(std::string_view target) {
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) {
+      const size_t path_offset = target.find_first_of("/?", scheme.size());
+      return path_offset < target.size() ? target.substr(path_offset) : "/";
+    }
+  }
+  return target;
 }
 
 struct PathParameters {
@@ -166,7 +178,7 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
 }  // namespace
 
 ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
-  std::string_view query = request.target;
+  std::string_view query = RemoveOrigin(request.target);
   const std::string_view path = ConsumeUntil(query, '?');
   std::string allowed_methods;
   for (const Route& route : kRoutes) {
