@@ -50,6 +50,20 @@ absl::Status ConvertError(const v1::Error& error) {
                                  {missing_ids.begin(), missing_ids.end()});
 }
 
+// Returns the code that gRPC assigns to a response without grpc-status, such as
+// that of a proxy.
+absl::StatusCode ConvertHttpStatus(std::string_view http_status) {
+  using enum absl::StatusCode;
+  if (http_status == "400") return kInternal;
+  if (http_status == "401") return kUnauthenticated;
+  if (http_status == "403") return kPermissionDenied;
+  if (http_status == "404") return kUnimplemented;
+  for (const std::string_view retryable : {"429", "502", "503", "504"}) {
+    if (http_status == retryable) return kUnavailable;
+  }
+  return kUnknown;
+}
+
 // One connection with one call of Stream. Completion handlers keep it alive.
 class StreamConnection final
     : public std::enable_shared_from_this<StreamConnection>,
@@ -192,7 +206,13 @@ class StreamConnection final
   void HandleHeader(Http2StreamId /*stream_id*/, std::string_view name,
                     std::string_view value) override {
     uint32_t code = 0;
-    if (name == "grpc-message") {
+    if (name == ":status" && value != "200") {
+      // Pseudo-headers come first, so a grpc-status replaces this one.
+      call_status_.set_code(static_cast<uint32_t>(ConvertHttpStatus(value)));
+      call_status_.set_message(
+          absl::StrFormat("%s responded with HTTP status %s, expected 200",
+                          endpoint_.address.ToString(), value));
+    } else if (name == "grpc-message") {
       call_status_.set_message(DecodeGrpcStatusMessage(value));
     } else if (name == "grpc-status" &&
                absl::SimpleAtoi({value.data(), value.size()}, &code)) {

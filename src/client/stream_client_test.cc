@@ -1,10 +1,15 @@
 #include "client/stream_client.h"
 
+#include <array>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/write.hpp>
 #include <optional>
+#include <thread>
 
 #include "api/mock_node.h"
 #include "base/async.h"
 #include "base/test_support.h"
+#include "grpc/http2_session.h"
 
 namespace sivf {
 namespace {
@@ -89,6 +94,66 @@ TEST_F(StreamClientTest, FailsOutstandingAndLaterRequestsWhenTheNodeExits) {
               IsError(kUnavailable, "connection failed"));
   EXPECT_THAT(loop_.RunTask(Search(0)),
               IsError(kUnavailable, "cannot connect"));
+}
+
+// Answers each HTTP/2 request with fixed headers and no body.
+class MockProxy final : private Http2Listener {
+ public:
+  explicit MockProxy(Http2Headers headers) : headers_(std::move(headers)) {}
+
+  // Returns once it has sent one response.
+  void ServeRequest(boost::asio::ip::tcp::socket& socket) {
+    while (!has_responded_) {
+      std::array<char, 4096> input{};
+      session_.Receive(
+          {input.data(), socket.read_some(boost::asio::buffer(input))});
+      std::string output;
+      session_.TakeOutput(output);
+      boost::asio::write(socket, boost::asio::buffer(output));
+    }
+  }
+
+ private:
+  void HandleHeader(Http2StreamId /*stream_id*/, std::string_view /*name*/,
+                    std::string_view /*value*/) override {}
+  void HandleHeadersEnd(Http2StreamId stream_id) override {
+    session_.SendEmptyResponse(stream_id, headers_);
+    has_responded_ = true;
+  }
+  void HandleData(Http2StreamId /*stream_id*/,
+                  std::string_view /*bytes*/) override {}
+  void HandleInputEnd(Http2StreamId /*stream_id*/) override {}
+  void HandleStreamClose(Http2StreamId /*stream_id*/) override {}
+
+  const Http2Headers headers_;
+  bool has_responded_ = false;
+  Http2Session session_{Http2Session::Role::kServer, *this};
+};
+
+TEST_F(StreamClientTest, UsesTheHttpStatusOfAResponseWithoutGrpcStatus) {
+  using boost::asio::ip::tcp;
+  const auto search_through_proxy = [&](const Http2Headers& headers) {
+    boost::asio::io_context io_context;
+    tcp::acceptor acceptor(io_context,
+                           {boost::asio::ip::address_v4::loopback(), 0});
+    tcp::socket socket(io_context);
+    client_ = *StreamClient::Create(
+        loop_, absl::StrFormat("http://127.0.0.1:%d",
+                               acceptor.local_endpoint().port()));
+    const std::jthread proxy([&] {
+      acceptor.accept(socket);
+      MockProxy(headers).ServeRequest(socket);
+    });
+    return loop_.RunTask(Search(0));
+  };
+  EXPECT_THAT(search_through_proxy({{":status", "401"}}),
+              IsError(kUnauthenticated, "HTTP status 401"));
+  EXPECT_THAT(search_through_proxy({{":status", "502"}}),
+              IsError(kUnavailable, "HTTP status 502"));
+  EXPECT_THAT(search_through_proxy({{":status", "502"},
+                                    {"grpc-status", "5"},
+                                    {"grpc-message", "absent"}}),
+              IsError(kNotFound, "absent"));
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ absl::StatusOr<std::optional<std::string>> GrpcMessageReader::TakeMessage(
   if (GetBufferedBytes() < kPrefixBytes) return std::nullopt;
   const auto* const prefix = reinterpret_cast<uint8_t*>(&buffer_[offset_]);
   if (prefix[0] != 0) {
-    return absl::InvalidArgumentError(absl::StrFormat(
+    return absl::InternalError(absl::StrFormat(
         "a message has the compression flag %d, expected 0", prefix[0]));
   }
   const size_t size = boost::endian::load_big_u32(prefix + 1);

@@ -25,8 +25,8 @@ class GrpcMessageReader {
   void Append(std::string_view bytes);
 
   // Removes and returns the next message, or nothing if it is incomplete.
-  // Returns InvalidArgument as soon as its prefix announces compression or more
-  // than `max_message_bytes`.
+  // Returns InvalidArgument as soon as its prefix announces more than
+  // `max_message_bytes`, and Internal, as gRPC specifies, if it is compressed.
   absl::StatusOr<std::optional<std::string>> TakeMessage(
       size_t max_message_bytes);
 

@@ -45,7 +45,7 @@ TEST(GrpcMessageReaderTest, RefusesOversizedOrCompressedMessageAtItsPrefix) {
   GrpcMessageReader compressed;
   compressed.Append("\1\0\0\0\1"s);
   EXPECT_THAT(compressed.TakeMessage(300),
-              IsError(kInvalidArgument, "compression flag 1"));
+              IsError(absl::StatusCode::kInternal, "compression flag 1"));
 }
 
 TEST(GrpcWireTest, ParsesEveryTimeoutUnitAndClampsToAYear) {
