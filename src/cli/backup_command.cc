@@ -68,9 +68,7 @@ void AddBackupCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "backup", "Write a consistent snapshot of a collection to a directory");
   AddClientOptions(command, arguments->client);
-  command
-      .add_option("--collection", settings.collection_name, "Collection name")
-      ->required();
+  AddCollectionOption(command, settings.collection_name);
   AddDirectoryOption(command, settings.directory,
                      "An empty or new directory on this machine");
   AddIntegerOption(

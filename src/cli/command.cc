@@ -82,6 +82,10 @@ void AddClientOptions(CLI::App& command, ClientOptions& options) {
   command.add_flag("--json", options.prints_json, "Print the result as JSON");
 }
 
+void AddCollectionOption(CLI::App& command, std::string& name) {
+  command.add_option("--collection", name, "Collection name")->required();
+}
+
 void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
   command
       .add_option(

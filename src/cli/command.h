@@ -29,6 +29,9 @@ struct ClientOptions {
 // credentials. `options` must outlive the parsing of the command line.
 void AddClientOptions(CLI::App& command, ClientOptions& options);
 
+// Adds the required option --collection.
+void AddCollectionOption(CLI::App& command, std::string& name);
+
 // Adds --credentials-dir and --insecure to a subcommand that listens.
 void AddSecurityOptions(CLI::App& command, SecurityOptions& options);
 

@@ -79,9 +79,7 @@ void AddImportCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "import", "Import vector files, creating the collection if it is absent");
   AddClientOptions(command, arguments->client);
-  command
-      .add_option("--collection", arguments->collection_name, "Collection name")
-      ->required();
+  AddCollectionOption(command, arguments->collection_name);
   command
       .add_option("FILE", arguments->vector_paths,
                   ".npy, .fvecs, .bvecs, .fbin, .u8bin or .i8bin files")

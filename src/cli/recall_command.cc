@@ -82,9 +82,7 @@ void AddRecallCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "recall", "Compare searches with brute force on one snapshot");
   AddClientOptions(command, arguments->client);
-  command
-      .add_option("--collection", arguments->collection_name, "Collection name")
-      ->required();
+  AddCollectionOption(command, arguments->collection_name);
   command
       .add_option("--file", arguments->query_path,
                   "Query with this file's first rows (default: stored rows)")

@@ -25,8 +25,8 @@ struct RetrainArguments {
 };
 
 // Yields the description of the retrained collection.
-Task<absl::StatusOr<json::value>> Retrain(AsioEventLoop& loop,
-                                          const RetrainArguments& arguments) {
+Task<absl::StatusOr<json::value>> RetrainCollection(
+    AsioEventLoop& loop, const RetrainArguments& arguments) {
   SIVF_CO_ASSIGN_OR_RETURN(const std::string path,
                            MakeCollectionPath(arguments.collection_name));
   SIVF_CO_ASSIGN_OR_RETURN(
@@ -51,7 +51,7 @@ Task<absl::StatusOr<json::value>> Retrain(AsioEventLoop& loop,
 absl::Status RunRetrain(const RetrainArguments& arguments) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const json::value collection,
-                        loop.RunTask(Retrain(loop, arguments)));
+                        loop.RunTask(RetrainCollection(loop, arguments)));
   if (arguments.client.prints_json) {
     absl::PrintF("%s\n", json::serialize(collection));
   } else {
@@ -71,9 +71,7 @@ void AddRetrainCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "retrain", "Train a new model and rebuild all segments with it");
   AddClientOptions(command, arguments->client);
-  command
-      .add_option("--collection", arguments->collection_name, "Collection name")
-      ->required();
+  AddCollectionOption(command, arguments->collection_name);
   AddIntegerOption(command, "--list-count", arguments->list_count, 1,
                    kMaxListCount,
                    "Number of lists (default: the collection's setting)");

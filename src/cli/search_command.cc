@@ -199,9 +199,7 @@ void AddSearchCommand(CLI::App& app) {
   CLI::App& command =
       *app.add_subcommand("search", "Find the rows nearest to a vector");
   AddClientOptions(command, arguments->client);
-  command
-      .add_option("--collection", arguments->collection_name, "Collection name")
-      ->required();
+  AddCollectionOption(command, arguments->collection_name);
   AddQueryOptions(command, *arguments);
   AddIntegerOption(command, "-k,--k", arguments->k, 1, kMaxK,
                    "Number of hits (default: 10)");
