@@ -126,8 +126,7 @@ Service::Result<BackupDescription> Coordinator::DescribeBackup(
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(job_id, deadline));
   SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot, GetBackupSnapshot(job));
-  const ReadScope scope{job.collection->GetId(), snapshot,
-                        fanout_.GetLayout(snapshot), deadline};
+  const ReadScope scope = fanout_.CreateScope(snapshot, deadline);
   SIVF_CO_ASSIGN_OR_RETURN(const CollectionDescription collection,
                            co_await DescribeSnapshot(search_context_, scope));
   co_return BackupDescription{
@@ -159,15 +158,14 @@ Service::Result<RowBatch> Coordinator::ReadBackupPart(std::string job_id,
                     GetBackupOptions(snapshot).idle_timeout_ms() * 1ms));
   const uint64_t begin = division.GetPartBegin(part_index);
   const uint64_t end = division.GetPartBegin(uint64_t{part_index} + 1);
-  const CollectionId collection_id = job.collection->GetId();
   if (!has_centroids) {
-    co_return co_await snapshot_rows_.ReadSnapshotRows(collection_id, snapshot,
-                                                       begin, end, deadline);
+    co_return co_await snapshot_rows_.ReadSnapshotRows(snapshot, begin, end,
+                                                       deadline);
   }
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto model,
       co_await search_context_.models.GetModel(
-          collection_id, GetCurrentModel(snapshot).fingerprint(),
+          snapshot.collection_id, GetCurrentModel(snapshot).fingerprint(),
           GetRequestDeadline()));
   co_return co_await RunOn(context_.loop, context_.background_executor,
                            [&] { return CopyCentroids(*model, begin, end); });

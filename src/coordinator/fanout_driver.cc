@@ -91,7 +91,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
     for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
       proto::ReadSegmentsRequest request;
-      request.set_collection_id(scope.collection_id);
+      request.set_collection_id(scope.snapshot.collection_id);
       request.set_snapshot_index(scope.snapshot.index);
       for (const ReadTarget& target : attempts[i].targets) {
         for (const proto::SegmentInfo* segment : target.group->segments) {

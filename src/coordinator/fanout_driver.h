@@ -18,7 +18,6 @@ namespace sivf {
 
 // A snapshot of one collection, pinned for one request.
 struct ReadScope {
-  CollectionId collection_id = 0;
   Snapshot snapshot;
   std::shared_ptr<const SegmentLayout> layout;  // Of `snapshot`.
   MonotonicTime deadline;
@@ -78,6 +77,10 @@ class FanoutDriver {
 
   std::shared_ptr<const SegmentLayout> GetLayout(const Snapshot& snapshot) {
     return layouts_.GetLayout(snapshot.manifest);
+  }
+
+  ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline) {
+    return {snapshot, GetLayout(snapshot), deadline};
   }
 
   // Yields once all `targets` have answered, or at `deadline`. Yields

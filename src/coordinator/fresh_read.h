@@ -39,8 +39,7 @@ std::invoke_result_t<Read, const ReadScope&> ReadFreshSnapshot(
     SIVF_CO_ASSIGN_OR_RETURN(
         const Snapshot snapshot,
         co_await PinFreshSnapshot(fanout, collection, deadline));
-    const ReadScope scope{collection.GetId(), snapshot,
-                          fanout.GetLayout(snapshot), deadline};
+    const ReadScope scope = fanout.CreateScope(snapshot, deadline);
     auto result = co_await read(scope);
     if (!absl::IsOutOfRange(result.status())) co_return result;
   }

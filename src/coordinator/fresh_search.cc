@@ -67,9 +67,8 @@ class BatchAttempt {
     const Snapshot& snapshot =
         is_early ? collection_.GetRecentSnapshot(kEarlySnapshotAge)
                  : GetFreshSnapshot();
-    const ReadScope scope{collection_.GetId(), snapshot,
-                          context_.fanout.GetLayout(snapshot),
-                          batch_.segment_deadline};
+    const ReadScope scope =
+        context_.fanout.CreateScope(snapshot, batch_.segment_deadline);
     const absl::Status status = co_await SearchSegments(
         context_, scope, StartQueries(), batch_.options,
         [&](ActiveQueries queries) {

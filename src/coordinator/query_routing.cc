@@ -53,9 +53,9 @@ Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
     co_return absl::OkStatus();
   }
   SIVF_CO_ASSIGN_OR_RETURN(
-      auto model,
-      co_await context.models.GetModel(
-          scope.collection_id, segments[0].fingerprint(), scope.deadline));
+      auto model, co_await context.models.GetModel(scope.snapshot.collection_id,
+                                                   segments[0].fingerprint(),
+                                                   scope.deadline));
   co_return co_await RankLists(context, std::move(model),
                                GetInitialProbeCount(*scope.layout, options),
                                scope.deadline, std::move(queries));

@@ -55,7 +55,7 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
   }
   std::vector<Task<absl::StatusOr<proto::SampleRowsResponse>>> calls;
   for (auto& [node_id, request] : requests) {
-    request.mutable_scope()->set_collection_id(scope.collection_id);
+    request.mutable_scope()->set_collection_id(scope.snapshot.collection_id);
     request.mutable_scope()->set_min_index(scope.snapshot.index);
     request.mutable_scope()->set_is_read_only(true);
     request.set_row_count(1 +

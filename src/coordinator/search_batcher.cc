@@ -123,11 +123,9 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
 void SearchBatcher::StartEarlyRanking(PendingBatch& batch,
                                       const SearchOptions& options) {
   const Snapshot& snapshot = batch.collection->GetLatestSnapshot();
-  batch.early_rankings.Start(
-      RankListsEarly(context_,
-                     {batch.collection->GetId(), snapshot,
-                      context_.fanout.GetLayout(snapshot), batch.deadline},
-                     options, std::exchange(batch.unranked_queries, {})));
+  batch.early_rankings.Start(RankListsEarly(
+      context_, context_.fanout.CreateScope(snapshot, batch.deadline), options,
+      std::exchange(batch.unranked_queries, {})));
 }
 
 void SearchBatcher::StartPendingBatch(const Key& key, Queue& queue) {

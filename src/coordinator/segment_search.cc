@@ -257,7 +257,7 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
     search.fingerprint = manifest.segments(0).fingerprint();
     SIVF_CO_ASSIGN_OR_RETURN(
         search.model,
-        co_await context.models.GetModel(scope.collection_id,
+        co_await context.models.GetModel(scope.snapshot.collection_id,
                                          search.fingerprint, scope.deadline));
   }
   uint32_t probe_count = GetInitialProbeCount(*scope.layout, options);

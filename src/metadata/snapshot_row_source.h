@@ -28,8 +28,8 @@ class SnapshotRowSource {
   // priority. Yields Unavailable if no holder has a segment's files loaded, and
   // ResourceExhausted if too many calls are in progress.
   virtual Task<absl::StatusOr<RowBatch>> ReadSnapshotRows(
-      CollectionId collection_id, Snapshot snapshot, uint64_t begin,
-      uint64_t end, MonotonicTime deadline) = 0;
+      Snapshot snapshot, uint64_t begin, uint64_t end,
+      MonotonicTime deadline) = 0;
 };
 
 }  // namespace sivf

@@ -106,19 +106,20 @@ class WorkerImpl final : public Worker {
   }
 
   Task<absl::StatusOr<RowBatch>> ReadSnapshotRows(
-      CollectionId collection_id, Snapshot snapshot, uint64_t begin,
-      uint64_t end, MonotonicTime deadline) override {
+      Snapshot snapshot, uint64_t begin, uint64_t end,
+      MonotonicTime deadline) override {
     const auto slot = snapshot_read_slots_.TryAcquire();
     if (!slot.has_value()) {
       co_return absl::ResourceExhaustedError(
           absl::StrFormat("node %s is reading %d parts of backups, the maximum",
                           node_.node_id, kMaxConcurrentSnapshotReads));
     }
-    SIVF_CO_ASSIGN_OR_RETURN(const OpenedCollection opened,
-                             co_await Resolve(collection_id, deadline));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const OpenedCollection opened,
+        co_await Resolve(snapshot.collection_id, deadline));
     TaskContext task{
         *opened.context, {}, deadline, snapshot.manifest->settings()};
-    task.scope.set_collection_id(collection_id);
+    task.scope.set_collection_id(snapshot.collection_id);
     task.scope.set_is_read_only(true);
     co_return co_await ReadRowsAtPositions(task, snapshot, {begin, end});
   }
