@@ -27,7 +27,6 @@ class Catalog {
   Catalog(size_t dimension, uint64_t seed);
 
   size_t GetDimension() const { return biases_.size(); }
-  uint64_t GetSeed() const { return seed_; }
 
   // Writes the vector of `id` to `output`, whose size is GetDimension().
   void GenerateRow(RowId id, std::span<float> output) const;

@@ -64,7 +64,7 @@ class ClusterDirectory {
   // Calls `callback` after each change of the view.
   virtual void Subscribe(std::function<void()> callback) = 0;
 
-  // While `is_candidate` is false, this node gives up the controller's role if
+  // While `is_candidate` is false, this node releases the controller's role if
   // it has it, and takes part in no election.
   virtual void SetControllerCandidacy(bool is_candidate) = 0;
 

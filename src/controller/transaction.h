@@ -41,7 +41,7 @@ class Transaction {
 using TransactionResult = absl::StatusOr<std::unique_ptr<Transaction>>;
 
 // Begin a transaction for background work, which a job may abort at any time.
-// Yield Aborted if a lock is held or a segment is gone.
+// Yield Aborted if a lock is held or a segment does not exist.
 Task<TransactionResult> LockSegments(Term& term,
                                      std::vector<SegmentId> segment_ids);
 Task<TransactionResult> LockTail(Term& term,

@@ -62,7 +62,7 @@ absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,
 
 }  // namespace internal
 
-// Runs a task in `scope` on `node_id`. Gives up as soon as the scope ends or
+// Runs a task in `scope` on `node_id`. Fails as soon as the scope ends or
 // the node becomes absent, because a paused worker never replies.
 template <typename Request, typename Response>
 Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
@@ -95,7 +95,7 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
 
 // Yields the first success of `start_attempt`, which returns a task that yields
 // a StatusOr and chooses its workers anew. Backs off between attempts, and
-// gives up after some seconds, on a permanent error, or when the scope ends.
+// fails after some seconds, on a permanent error, or when the scope ends.
 template <typename Function>
 std::invoke_result_t<Function> RetryStep(const Scope& scope,
                                          Function start_attempt) {

@@ -14,9 +14,6 @@ class TailPartScanner {
  public:
   TailPartScanner(const NodeContext& node, CollectionRegistry& registry);
 
-  // Returns the number of scans in progress, including those for other nodes.
-  size_t GetActiveScanCount() const { return active_scan_count_; }
-
   // Requires that `snapshot` is the one that `request` names.
   Task<absl::StatusOr<proto::ScanTailResponse>> ScanPart(
       const Snapshot& snapshot, const proto::ScanTailRequest& request,
@@ -28,7 +25,7 @@ class TailPartScanner {
 
   const NodeContext& node_;
   CollectionRegistry& registry_;
-  size_t active_scan_count_ = 0;
+  size_t active_scan_count_ = 0;  // For this node and for others.
 };
 
 }  // namespace sivf

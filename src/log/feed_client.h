@@ -22,7 +22,7 @@ class FeedClient {
   Task<> Run();
 
   // Unless `index` arrives within the hedge delay, fetches it from the
-  // replicas. Gives up after some seconds, once no call waits for it.
+  // replicas. Stops after some seconds, once no call waits for it.
   void RequestIndex(LogIndex index);
 
  private:

@@ -45,7 +45,7 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
 
 Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
     proto::LogCheckpointRequest request) {
-  // A transfer in progress continues even if the following entries are gone.
+  // A transfer in progress continues even if later entries were deleted.
   const auto is_ready = [&] {
     return request.offset() > 0 ? checkpoint_.has_value()
                                 : HasCheckpointAfter(request.after_index());

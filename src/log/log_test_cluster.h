@@ -109,7 +109,6 @@ inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
 class LogTestCluster : private AppliedHistory, public SimulatedCluster {
  public:
   static constexpr CollectionId kCollectionId = 7;
-  static constexpr std::string_view kLogDirectory = "/data/logs/7";
   static constexpr Duration kTimeout = 10s;
 
   LogTestCluster(uint64_t seed, size_t node_count, LogOptions options = {})

@@ -14,7 +14,7 @@ namespace sivf {
 class ChangeTable;
 
 // The changes up to one snapshot. Copying takes constant time. Thread-safe,
-// also while the ChangeHistory changes or after it is gone.
+// also while the ChangeHistory changes or after its destruction.
 class ChangeSnapshot {
  public:
   // Returns whether `id` changed after `base_index`, in expected constant time.

@@ -372,7 +372,7 @@ class SimulatedClients {
   }
 
   // Reads slowly, so that maintenance and faults happen between the parts.
-  // Gives up eventually, since restarts may have removed every pin.
+  // Limits its retries, since restarts may have removed every pin.
   Task<bool> ReadBackupParts(const BackupDescription& backup, Read& read) {
     constexpr int kMaxFailureCount = 20;
     int failure_count = 0;

@@ -69,7 +69,6 @@ void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
                               std::string request, MonotonicTime deadline,
                               ResponseCallback callback) {
   SIVF_CHECK(request.size() <= kMaxMessageBytes);
-  ++network_.call_count_;
   PendingCalls& calls =
       pending_calls_.try_emplace(node_id, loop_, node_id).first->second;
   const std::shared_ptr<const Request> message(

@@ -37,9 +37,6 @@ class SimulatedNetwork {
   }
   void UnblockAllLinks() { blocked_links_.clear(); }
 
-  // Returns the number of calls so far, including local and lost ones.
-  uint64_t GetCallCount() const { return call_count_; }
-
  private:
   friend class SimulatedTransport;
 
@@ -50,7 +47,6 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
   std::map<NodeId, class SimulatedTransport*> transports_;
-  uint64_t call_count_ = 0;
 };
 
 // The transport of one process. Reaches every node without SetAddress. A call

@@ -171,7 +171,7 @@ Task<> Reconciler::RunLoad(FileKey key,
   absl::Status status = co_await load(throttle);
   load_finished_.NotifyAll();
   if (status.ok()) status = co_await context_->store.SyncDirectory();
-  // The files of a manifest that is being replayed may rightly be gone.
+  // The files of a manifest that is being replayed may already be deleted.
   if (!status.ok() && context_->collection->GetLog().GetStatus().is_caught_up &&
       load_errors_.insert_or_assign(key, status).second) {
     LogWarning("collection %s: retrying after an error: %s",

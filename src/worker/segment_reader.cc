@@ -8,7 +8,7 @@
 #include "base/bytes.h"
 #include "metadata/manifest.h"
 #include "worker/attribute_reads.h"
-#include "worker/row_look_up.h"
+#include "worker/row_lookup.h"
 #include "worker/scan_operation.h"
 #include "worker/wire_rows.h"
 
@@ -55,14 +55,14 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
 // Runs on the query executor.
 Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     ReadOperation& read, const proto::LookUpRows& request) {
-  const RowLookUp look_up(
+  const RowLookup lookup(
       {request.ids().data(), static_cast<size_t>(request.ids_size())});
   proto::Rows rows;
   TimeSlice slice(read);
   for (const LiveSegment& live : read.segments) {
     SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(look_up.EstimateByteCount(live)));
-    const auto found = look_up.FindRows(live);
+        co_await slice.BeginStep(lookup.EstimateByteCount(live)));
+    const auto found = lookup.FindRows(live);
     if (!found.ok()) co_return read.ReportCorruption(live, found.status());
     for (const auto& [position, id] : *found) {
       if (!live.IsLive(read.snapshot.changes, position, id)) continue;
@@ -126,7 +126,7 @@ Task<absl::Status> SegmentReader::RunOperation(
       co_return co_await StoreResult(Scan(read, request.scan()),
                                      *response.mutable_scan());
     case proto::ReadSegmentsRequest::kLookUp:
-      co_return co_await StoreResult(LookUp(read, request.look_up()),
+      co_return co_await StoreResult(LookUpRows(read, request.look_up()),
                                      *response.mutable_rows());
     case proto::ReadSegmentsRequest::kCount:
       co_return co_await StoreResult(row_counter.CountRows(read),
@@ -163,7 +163,7 @@ Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
   co_return results;
 }
 
-Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUp(
+Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
     ReadOperation& read, const proto::LookUpRows& request) {
   const proto::CollectionSettings& settings =
       read.snapshot.manifest->settings();

@@ -24,8 +24,8 @@ class SegmentReader {
                                   proto::ReadSegmentsResponse& response);
   Task<absl::StatusOr<proto::ScanResults>> Scan(
       ReadOperation& read, const proto::ScanQueries& request);
-  Task<absl::StatusOr<proto::Rows>> LookUp(ReadOperation& read,
-                                           const proto::LookUpRows& request);
+  Task<absl::StatusOr<proto::Rows>> LookUpRows(
+      ReadOperation& read, const proto::LookUpRows& request);
 
   absl::StatusOr<Semaphore::Permit> Reserve(Semaphore& budget,
                                             uint64_t byte_count,

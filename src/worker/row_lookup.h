@@ -12,9 +12,9 @@ namespace sivf {
 
 // Finds a set of IDs in segments, by a search per ID or by one pass over a
 // segment's IDs, whichever is cheaper. Thread-safe.
-class RowLookUp {
+class RowLookup {
  public:
-  explicit RowLookUp(std::span<const RowId> ids);
+  explicit RowLookup(std::span<const RowId> ids);
 
   // Returns the cost of FindRows, in bytes read.
   uint64_t EstimateByteCount(const LiveSegment& live) const;

@@ -1,4 +1,4 @@
-#include "worker/row_look_up.h"
+#include "worker/row_lookup.h"
 
 #include <algorithm>
 
@@ -6,23 +6,23 @@
 
 namespace sivf {
 
-RowLookUp::RowLookUp(std::span<const RowId> ids)
+RowLookup::RowLookup(std::span<const RowId> ids)
     : ids_(ids.begin(), ids.end()), sorted_ids_(ids_.begin(), ids_.end()) {
   std::ranges::sort(sorted_ids_);
 }
 
-std::span<const RowId> RowLookUp::GetCandidateIds(
+std::span<const RowId> RowLookup::GetCandidateIds(
     const LiveSegment& live) const {
   return {std::ranges::lower_bound(sorted_ids_, live.info->min_row_id()),
           std::ranges::upper_bound(sorted_ids_, live.info->max_row_id())};
 }
 
-uint64_t RowLookUp::EstimateByteCount(const LiveSegment& live) const {
+uint64_t RowLookup::EstimateByteCount(const LiveSegment& live) const {
   return std::min(GetCandidateIds(live).size() * kRowSearchBytes,
                   live.segment->GetRowCount() * sizeof(RowId));
 }
 
-absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> RowLookUp::FindRows(
+absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> RowLookup::FindRows(
     const LiveSegment& live) const {
   const Segment& segment = *live.segment;
   const std::span<const RowId> ids = GetCandidateIds(live);
