@@ -30,7 +30,7 @@ comparisons between nodes in 13 minutes at 50 writes per second.
 ## Partitions on one machine
 
 `sivf up` puts all processes on one address, so packet filters cannot tell the senders apart, and network namespaces would
-need root and a second launcher. A TCP proxy on 127.0.0.2 finds the sender through `/proc` instead. It can block one direction
+need root and a second launcher. A TCP proxy on 127.0.0.2 asks the kernel for the sender instead. It can block one direction
 while the other still delivers, which dropping packets cannot do, since TCP then stalls both ways. It does not cut a node off from
 etcd; the runs on separate machines and the simulations do.
 
@@ -68,6 +68,9 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
 - The load never reached a search of list-range shards with shared routing. Its 5,120 rows made at most two shards, and its
   only full compaction came while two fingerprints existed. It now has 9,984 rows, a second full compaction and filters. The
   checker counts the searches with a seed round, and a schedule on six nodes requires some.
+- The proxy parsed `/proc/net/tcp` for every connection, which took 58 ms beside other tests, with 9,000 sockets. A restart of
+  three nodes opens dozens of connections, and each is retried after 3 s of silence. Once in ten, the restarted nodes then
+  reached no other node for 12 s. The proxy now looks up the one socket.
 - A variable chose the tests' ports, and nothing kept it below the ephemeral ones. That is our explanation of one
   "Address already in use", which we could not reproduce. The range is now fixed and checked.
 
@@ -84,6 +87,7 @@ job-stalls.md covers the timeouts under sanitizers.
 | Five machines, mixed | All three fixes for the last 33 | 123 | None |
 | Five machines, `sivf etcd` | With all three fixes | 7 | None |
 | One machine, seed 1, one round of each schedule | With filters and shards in the load | 40 | None |
+| One machine, seed 2, load average 60 to 80 | With the controller's pings | 403 | None |
 
 The run on separate machines has not been repeated with that load or the later code.
 

@@ -8,6 +8,8 @@ etcd stay reachable, so a partitioned node keeps its lease and still gets reques
 import asyncio
 import contextlib
 import os
+import socket
+import struct
 import threading
 from collections.abc import Iterable, Iterator
 from functools import partial
@@ -18,6 +20,27 @@ from support.cluster import Cluster
 PROXY_HOST = "127.0.0.2"
 BUFFER_SIZE = 1 << 16
 BLOCKED_POLL_INTERVAL_S = 0.01
+
+# See sock_diag(7).
+NETLINK_SOCK_DIAG = 4
+SOCK_DIAG_BY_FAMILY = 20
+NLM_F_REQUEST = 1
+
+
+def find_client_inode(source: tuple[str, int], target: tuple[str, int]) -> int | None:
+    """Returns the inode of the socket that is connected from `source` to `target`, if any.
+
+    Reading /proc/net/tcp instead would take time proportional to the machine's connections.
+    """
+    socket_id = struct.pack(
+        "!HH16s16s4xq", source[1], target[1], *map(socket.inet_aton, (source[0], target[0])), -1
+    )
+    request = struct.pack("BB2xi", socket.AF_INET, socket.IPPROTO_TCP, -1) + socket_id
+    header = struct.pack("IHH8x", 16 + len(request), SOCK_DIAG_BY_FAMILY, NLM_F_REQUEST)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as netlink:
+        netlink.send(header + request)
+        message_type, inode = struct.unpack_from("4xH78xI", netlink.recv(BUFFER_SIZE))
+    return inode if message_type == SOCK_DIAG_BY_FAMILY else None
 
 
 def list_descriptor_targets(pid: int) -> set[str]:
@@ -64,15 +87,11 @@ class PartitionProxy:
         finally:
             self._blocked_links = set()
 
-    def _find_source_node(self, source_port: int, target_port: int) -> str | None:
+    def _find_source_node(self, source: tuple[str, int], target_port: int) -> str | None:
         """Returns the node that owns the connection, or None if it has been closed."""
-        sockets = set()
-        for line in Path("/proc/net/tcp").read_text().splitlines():
-            _, source, target, *_, inode = line.split()[:10]
-            if source.endswith(f":{source_port:04X}") and target.endswith(f":{target_port:04X}"):
-                sockets.add(f"socket:[{inode}]")
+        inode = find_client_inode(source, (PROXY_HOST, target_port))
         for node_id in self._cluster.node_ids:
-            if sockets & list_descriptor_targets(self._cluster.get_pid(node_id)):
+            if f"socket:[{inode}]" in list_descriptor_targets(self._cluster.get_pid(node_id)):
                 return node_id
         return None
 
@@ -80,8 +99,8 @@ class PartitionProxy:
         self, target: str, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
-            source_port = writer.get_extra_info("peername")[1]
-            if source := await asyncio.to_thread(self._find_source_node, source_port, port):
+            address = writer.get_extra_info("peername")
+            if source := await asyncio.to_thread(self._find_source_node, address, port):
                 target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
                 await asyncio.gather(
                     self._copy_bytes((source, target), reader, target_writer),
