@@ -14,7 +14,22 @@ rows as a partial result.
 | Random mutation of the sources | Not built: at about 20 s per build and minutes per surviving mutant, too slow (estimate). |
 | **One patch per defect, applied to a copy** | 12 patches of a few lines. A patch needs an update when its code changes. |
 
-docs/testing.md has the results. Every defect is caught by at least one check.
+docs/testing.md has the current results. In the first run, where numbers are the first failing seeds:
+
+| Defect | Unit tests | Log simulation | Cluster simulation | `tests/faults` (schedule) |
+|---|---|---|---|---|
+| `acknowledge-one-copy` | caught | 2 | 0 | caught as an outage (`combinations`) |
+| `skip-log-fsync` | caught | 0 | 1 | not run: a kill loses no write |
+| `skip-segment-fsync` | caught | – | 2 | not run: a kill loses no write |
+| `drop-segment-reply` | missed | – | 4 | caught (`pauses`) |
+| `understate-missing-segments` | caught | – | 10 | missed (`pauses`) |
+| `forget-delete-in-merge` | caught | – | 0 | caught (`kills`) |
+| `skip-epoch-fencing` | caught | missed | missed | missed (`pauses`) |
+| `skip-token-fencing` | caught | – | missed | missed (`pauses`) |
+| `skip-restart-fence` | caught | – | missed | missed (`node_disks`) |
+| `skip-read-index` | caught | – | 0 | caught (`pauses`) |
+| `apply-retry-twice` | caught | – | 14 | caught (`pauses`) |
+| `trust-restarted-disk` | caught | 1 | 20 | caught (`combinations`) |
 
 ## What the defects showed
 
@@ -28,6 +43,19 @@ docs/testing.md has the results. Every defect is caught by at least one check.
 - `drop-segment-reply` passes all unit tests of its module, because `FanoutDriver` has none.
 - The cluster simulation catches `understate-missing-segments` because it now reads the files of the named segments. Only
   3,183 of 7.7 million reads were such audited partial reads, yet seed 10 has one.
+
+## Catching the fencing defects
+
+The explanation above was only half right: the second defences leave a window, which random faults miss.
+
+| Defect | Window | Simulation that aims at it | First failing seed |
+|---|---|---|---|
+| `skip-epoch-fencing` | From a replica's vote to the successor's first commit | Pause the leader, and resume it within 15 ms of the next claim of an epoch | 0 |
+| `skip-token-fencing` | The controller is paused just before a proposal | Pause it at a random step, let its successor finish, resume it, and require an unchanged manifest | 0 |
+
+`skip-log-fsync` now also fails a black-box test, because writes must be refused while syncs fail.
+
+Two of the twelve patches had stopped applying after a rewrite of the fan-out.
 
 ## Failing seeds of the stronger simulation
 
