@@ -113,6 +113,18 @@ def check_progress(record: Record) -> Iterator[Violation]:
         yield Violation(Promise.PROGRESS, message)
 
 
+def check_operator_progress(calls: list[Call]) -> Iterator[Violation]:
+    """Requires a success of each operation of the extended load that the record has attempted."""
+    for operation in ("restored_backup", "drain"):
+        statuses = [call.status for call in calls if call.operation == operation]
+        if statuses and 200 not in statuses:
+            yield Violation(Promise.PROGRESS, f"no {operation} in {len(statuses)} attempts")
+    grpc_calls = [call for call in calls if call.response.get("protocol") == "grpc"]
+    served_indexes = {call.node_index for call in grpc_calls if call.status == 200}
+    if node_indexes := {call.node_index for call in grpc_calls} - served_indexes:
+        yield Violation(Promise.PROGRESS, f"nodes {node_indexes} served no gRPC request")
+
+
 def measure_outages(record: Record) -> dict[str, Outage]:
     """Attributes each gap to the last fault that began before its end, so recovery counts too."""
     write_gaps, read_gaps = list_gaps(record.calls, True), list_gaps(record.calls, False)

@@ -11,6 +11,7 @@ from availability import (
     JOB_OPERATIONS,
     Outage,
     check_deadlines,
+    check_operator_progress,
     check_progress,
     check_reads_on_full_disks,
     check_statuses,
@@ -107,6 +108,9 @@ def check_record(record: Record) -> Report:
     calls = record.calls
     report = Report()
     report.counts.update(f"{c.operation} {c.status}" for c in calls if c.operation != "livez")
+    report.counts.update(
+        f"gRPC {c.operation} {c.status}" for c in calls if "protocol" in c.response
+    )
     job_durations_s = (c.end - c.start for c in calls if c.operation in JOB_OPERATIONS)
     report.longest_job_s = max(job_durations_s, default=0.0)
     read_checker = ReadChecker(calls)
@@ -117,6 +121,7 @@ def check_record(record: Record) -> Report:
     report.violations += check_statuses(calls)
     report.violations += check_deadlines(calls)
     report.violations += check_progress(record)
+    report.violations += check_operator_progress(calls)
     report.violations += check_reads_on_full_disks(record)
     if record.faults:
         report.outages = measure_outages(record)

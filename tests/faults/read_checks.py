@@ -6,7 +6,16 @@ from collections.abc import Callable, Iterator
 
 import numpy as np
 from history import History
-from record import ALL_LISTS, DIMENSION, GROUP_COUNT, GROUP_SIZE, ROW_COUNT, Call, compute_ranks
+from record import (
+    ALL_LISTS,
+    DIMENSION,
+    GROUP_COUNT,
+    GROUP_SIZE,
+    RANK_ATTRIBUTE,
+    ROW_COUNT,
+    Call,
+    compute_ranks,
+)
 from violation import Promise, Violation
 
 # Allows for another summation order in float64. A float32 error is 10^5 times larger.
@@ -50,6 +59,8 @@ class ReadChecker:
                 return
         if call.operation == "get":
             yield from self._check_get(call)
+        elif call.operation == "restored_backup":
+            yield from self._check_restored_backup(call)
         elif call.operation == "describe":
             yield from self._check_row_count(call)
         for query, result in list_search_results(call):
@@ -74,7 +85,19 @@ class ReadChecker:
             message = f"row_count is {row_count}, expected whole groups in [{minimum}, {maximum}]"
             yield Violation(Promise.ROW_COUNT, message, call)
 
-    def _check_get(self, call: Call) -> Iterator[Violation]:
+    def _check_restored_backup(self, call: Call) -> Iterator[Violation]:
+        """Checks the restored rows as a `get` of all IDs at the backup's time and version."""
+        rows, expected_count = call.response["rows"], call.response["row_count"]
+        if len(rows) != expected_count:
+            message = f"{len(rows)} rows were restored, expected {expected_count}"
+            yield Violation(Promise.BACKUP, message, call)
+        ranks = np.full((GROUP_COUNT, GROUP_SIZE), -1)
+        for row in rows:
+            ranks.flat[int(row["id"])] = row.get("attributes", {}).get(RANK_ATTRIBUTE, -1)
+        for violation in self._check_get(call, ranks):
+            yield Violation(Promise.BACKUP, f"{violation.promise.name}: {violation.message}", call)
+
+    def _check_get(self, call: Call, ranks: np.ndarray | None = None) -> Iterator[Violation]:
         row_ids = [int(row["id"]) for row in call.response["rows"]]
         returned_ids = set(row_ids)
         if row_ids != [row_id for row_id in call.request["ids"] if row_id in returned_ids]:
@@ -89,6 +112,8 @@ class ReadChecker:
         def compare_rows(states: np.ndarray) -> tuple[np.ndarray, np.ndarray]:
             groups = self._history.groups[states]
             is_equal = (self._history.vectors[states] == vectors[groups]).all(axis=2)
+            if ranks is not None:
+                is_equal &= compute_ranks(self._history.write_ids[states]) == ranks[groups]
             return is_equal, is_requested[groups] & ~self._history.is_delete[states, None]
 
         yield from self._check_rows(call, row_ids, compare_rows)

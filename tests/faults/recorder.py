@@ -53,6 +53,7 @@ RETRY_INTERVAL_S = 0.05
 QUERY_LIFETIME_S = 0.2
 FILTER_PROBABILITY = 0.25
 SETUP_TIMEOUT_S = 60
+MAX_CLIENTS_PER_NODE = 10
 # An unacknowledged delete explains every later absence of its group. Deletes without a session,
 # which cannot be retried, are confined to these groups, so that all others are checked strictly.
 SESSIONLESS_DELETE_GROUPS = range(GROUP_COUNT // 8)
@@ -84,14 +85,16 @@ def encode_part(vectors: np.ndarray, row_ids: list[int]) -> bytes:
 class Recorder:
     """Runs the load between `start_load` and `stop_load`."""
 
+    client_type = RecordingClient
+
     def __init__(self, endpoints: list[str], writer: RecordWriter, seed: int, collection="faults"):
-        self._create_client = lambda: closing(RecordingClient(endpoints, collection, writer))
+        self._create_client = lambda: closing(self.client_type(endpoints, collection, writer))
         self._writer = writer
         self._node_count = len(endpoints)
         self._random = random.Random(seed)
         self._write_ids = itertools.count(1)
         self._is_stopped = threading.Event()
-        self._pool = ThreadPoolExecutor(3 * self._node_count + 2)
+        self._pool = ThreadPoolExecutor(MAX_CLIENTS_PER_NODE * self._node_count)
         self._futures = []
         self._replayable_writes: deque[tuple[Call, dict]] = deque(maxlen=1000)
         self._last_write = (0, [0])
@@ -360,20 +363,26 @@ class Recorder:
         return call
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("endpoints", nargs="+", help="http://HOST:PORT of every node")
+def create_interrupt_event() -> threading.Event:
+    """Returns an event that SIGINT and SIGTERM set."""
+    event = threading.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: event.set())
+    return event
+
+
+def run_command_line(recorder_type: type[Recorder], description: str) -> None:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("endpoints", nargs="+", help="http(s)://HOST:PORT of every node")
     parser.add_argument("--output", type=Path, required=True, help="the record to create")
     parser.add_argument("--collection", default="faults", help="must not exist")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--duration-s", type=float, help="default: until SIGINT or SIGTERM")
     options = parser.parse_args()
     options.output.touch(exist_ok=False)
-    is_interrupted = threading.Event()
-    for number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(number, lambda *_: is_interrupted.set())
+    is_interrupted = create_interrupt_event()
     with closing(RecordWriter(options.output)) as writer:
-        recorder = Recorder(options.endpoints, writer, options.seed, options.collection)
+        recorder = recorder_type(options.endpoints, writer, options.seed, options.collection)
         recorder.create_collection()
         recorder.start_load()
         is_interrupted.wait(options.duration_s)
@@ -383,4 +392,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    run_command_line(Recorder, __doc__)

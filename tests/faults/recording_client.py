@@ -2,6 +2,8 @@
 
 import http.client
 import json
+import os
+import ssl
 import time
 from urllib.parse import urlsplit
 
@@ -11,16 +13,26 @@ from record import NO_RESPONSE, NOT_SENT, Call, RecordWriter
 CLIENT_TIMEOUT_S = 2.0
 
 
+def create_connection(endpoint: str) -> http.client.HTTPConnection:
+    url = urlsplit(endpoint)
+    if url.scheme == "http":
+        return http.client.HTTPConnection(url.netloc, timeout=CLIENT_TIMEOUT_S)
+    context = ssl.create_default_context(cafile=os.environ["SIVF_CA_FILE"])
+    return http.client.HTTPSConnection(url.netloc, timeout=CLIENT_TIMEOUT_S, context=context)
+
+
+def get_authorization_headers() -> dict[str, str]:
+    api_key = os.environ.get("SIVF_API_KEY")
+    return {"authorization": f"Bearer {api_key}"} if api_key else {}
+
+
 class RecordingClient:
     """Keeps one connection per node. Not thread-safe."""
 
     def __init__(self, endpoints: list[str], collection: str, writer: RecordWriter):
         self.collection_path = f"/v1/collections/{collection}"
         self._writer = writer
-        self._connections = [
-            http.client.HTTPConnection(urlsplit(endpoint).netloc, timeout=CLIENT_TIMEOUT_S)
-            for endpoint in endpoints
-        ]
+        self._connections = [create_connection(endpoint) for endpoint in endpoints]
 
     def send_request(
         self,
@@ -59,7 +71,7 @@ class RecordingClient:
             if connection.sock is None:
                 connection.connect()
             status = NO_RESPONSE
-            connection.request(method, path, payload)
+            connection.request(method, path, payload, get_authorization_headers())
             response = connection.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:

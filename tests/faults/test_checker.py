@@ -16,10 +16,12 @@ from record import (
     Fault,
     Record,
     RecordWriter,
+    compute_ranks,
     generate_vectors,
     get_row_ids,
     read_record,
 )
+from static_load import classify_result
 from violation import Promise
 
 STEP_S = 0.1
@@ -64,6 +66,16 @@ class RecordBuilder:
             {"id": str(row_id), "vector": vector.tolist()} for row_id, vector in list_rows(contents)
         ]
         return self.add_call("get", 200, {"ids": get_row_ids([0, 1])}, {"rows": rows})
+
+    def add_restored_backup(self, contents: Contents) -> Call:
+        call = self.add_get(contents)
+        call.operation = "restored_backup"
+        rows = call.response["rows"]
+        call.response |= {"snapshot_version": str(self.version), "row_count": len(rows)}
+        for row in rows:
+            group, offset = divmod(int(row["id"]), GROUP_SIZE)
+            row["attributes"] = {"rank": compute_ranks(contents[group])[offset]}
+        return call
 
     def add_search(self, contents: Contents, **options) -> Call:
         request = {"vector": QUERY.tolist(), "k": ROW_COUNT, "timeout_ms": 500}
@@ -333,3 +345,58 @@ def test_detects_read_refused_on_full_disk(builder):
     assert builder.get_violated_promises() == set()
     builder.record.faults.append(Fault("fill_disk leader", call.start, call.end))
     assert builder.get_violated_promises() == {Promise.PROGRESS}
+
+
+@pytest.mark.parametrize(
+    ("contents", "expected"),
+    [
+        pytest.param({0: 2, 1: 2}, set(), id="snapshot"),
+        pytest.param({0: 1, 1: 1}, {Promise.BACKUP}, id="stale"),
+        pytest.param({0: 2}, {Promise.BACKUP}, id="incomplete"),
+        pytest.param({0: 2, 1: 4}, {Promise.BACKUP}, id="write_during_download"),
+    ],
+)
+def test_compares_restored_backup_with_its_snapshot(builder, contents, expected):
+    builder.add_write("upsert", 2, [0, 1])
+    backup = builder.add_restored_backup(contents)
+    builder.add_write("upsert", 3, [1])
+    backup.end = builder.add_write("upsert", 4, [1]).end
+    assert builder.get_violated_promises() == expected
+
+
+def test_detects_restored_backup_without_attributes(builder):
+    del builder.add_restored_backup({0: 1, 1: 1}).response["rows"][5]["attributes"]
+    assert builder.get_violated_promises() == {Promise.BACKUP}
+
+
+def test_detects_backup_with_wrong_row_count(builder):
+    builder.add_restored_backup({0: 1, 1: 1}).response["row_count"] += 1
+    assert builder.get_violated_promises() == {Promise.BACKUP}
+
+
+@pytest.mark.parametrize("operation", ["restored_backup", "drain"])
+def test_detects_operation_that_never_succeeds(builder, operation):
+    builder.add_call(operation, NO_RESPONSE, {}, {})
+    assert builder.get_violated_promises() == {Promise.PROGRESS}
+
+
+def test_detects_node_that_serves_no_grpc_request(builder):
+    builder.add_call("get", NO_RESPONSE, {}, {"protocol": "grpc"})
+    assert builder.get_violated_promises() == {Promise.PROGRESS}
+    builder.add_get({0: 1, 1: 1}).response["protocol"] = "grpc"
+    assert builder.get_violated_promises() == set()
+
+
+@pytest.mark.parametrize(
+    ("status", "row_id", "distance", "expected"),
+    [
+        (200, "7", 0.1, "correct"),
+        (200, "8", 0.1, "wrong"),
+        (200, "7", float(np.float32(0.1)), "wrong"),
+        (404, "7", 0.1, "wrong"),
+        (503, "7", 0.1, "unanswered"),
+    ],
+)
+def test_classifies_result_of_static_load(status, row_id, distance, expected):
+    call = Call("search", 0, 0, 0, status, {}, {"hits": [{"id": row_id, "distance": distance}]})
+    assert classify_result(call, [7], np.array([0.1])) == expected

@@ -19,6 +19,7 @@ class Promise(Enum):
     PARTIAL_RESULTS = "A partial result was requested and names its missing segments"
     ROUTING = "Routing is shared only if all fingerprints match"
     ROW_COUNT = "row_count is exact"
+    BACKUP = "A restored backup holds exactly the rows and attributes of its snapshot"
     STATUS = "A valid request succeeds or gets a retryable error, never 404"
     DEADLINE = "A running node answers or refuses a search by its deadline"
     PROGRESS = "The cluster serves while a majority runs, and recovers from any fault"
