@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+from decimal import Decimal
 from pathlib import Path
 
 import h5py
@@ -122,6 +123,24 @@ def test_shards_as_other_tools_save_them_give_the_same_rows(client, name):
     import_dataset(client, name, open_dataset("vectors", "metadata"))
 
     assert_imported(client.get_collection(name))
+
+
+def test_decimal_columns_become_float_or_integer_attributes(client, name):
+    columns = {
+        "id": [1, 2, 3],
+        "vector": VECTORS[:3].tolist(),
+        "price": pa.array([Decimal("19.99"), Decimal("20.00"), None], pa.decimal128(9, 2)),
+        "serial": pa.array([2**53, 2**53 + 1, 0], pa.decimal128(38, 0)),
+    }
+    pq.write_table(pa.table(columns), "products.parquet")
+
+    import_dataset(client, name, open_dataset("products.parquet"))
+
+    products = client.get_collection(name)
+    assert products.describe()["attributes"] == {"price": "float", "serial": "integer"}
+    for field, value, row_id in [("price", 19.99, 1), ("price", 20, 2), ("serial", 2**53 + 1, 2)]:
+        result = products.search(VECTORS[0], filter={"field": field, "eq": value})
+        assert result.ids.tolist() == [row_id]
 
 
 def test_consecutive_ids_follow_the_shard_numbers_and_never_overwrite(run_import, client, name):

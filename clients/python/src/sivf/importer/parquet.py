@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterator, Sequence
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -77,6 +78,8 @@ class ParquetFile:
             return "keyword"
         if pa.types.is_boolean(column_type):
             return "bool"
+        if pa.types.is_decimal(column_type):
+            return "integer" if column_type.scale == 0 else "float"
         if _is_number(column_type):
             return "integer" if pa.types.is_integer(column_type) else "float"
         raise InvalidArgumentError(
@@ -155,7 +158,7 @@ def convert_attribute_columns(
     """Omits null and NaN, which both stand for a missing value in pandas."""
     return [
         {
-            name: value
+            name: _convert_decimal(value) if isinstance(value, Decimal) else value
             for name, value in row.items()
             if not (value is None or (isinstance(value, float) and math.isnan(value)))
         }
@@ -172,6 +175,11 @@ def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
         and isinstance(index["name"], str)
         and index["name"] not in schema.names
     }
+
+
+def _convert_decimal(value: Decimal) -> int | float:
+    """The exponent is 0 for all values of a column with scale 0, and for no others."""
+    return int(value) if value.as_tuple().exponent == 0 else float(value)
 
 
 def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:
