@@ -6,13 +6,15 @@ interleaved rounds on another set. docs/benchmarks.md describes the method.
 
 import argparse
 import itertools
+import json
 import math
 import os
+import pickle
 import re
-import time
+import subprocess
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, field, replace
+from dataclasses import asdict, dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -25,10 +27,13 @@ from workload import QUERY_COUNT, REPORTED_QUERIES, Workload
 
 PLOTTED_RECALLS = (0.9, FIGURE_RECALL, 0.98)
 BATCH_SIZES = (QUERY_COUNT, 1)
+WARM_UP_QUERIES = slice(QUERY_COUNT, QUERY_COUNT + 100)
 # This many codecs of a family are tried at further list counts, and this many of its indexes
 # enter the timed rounds. The default is 1.
 FINALIST_COUNTS = {"Faiss PQ": 3}
 HNSW_DEGREE = 24
+
+Tuning = dict[tuple[int, float], tuple[float, Setting | None]]
 
 
 @dataclass(frozen=True)
@@ -52,6 +57,7 @@ def list_codecs(dimension: int) -> dict[str, list[str]]:
             *(f"PQ{half}x4fs", f"PQ{half}x4fs_64", f"PQ{half}x4fsr"),
             *(f"PQ{quarter}x4fs", f"PQ{quarter}x4fsr"),
             *(f"PCAR{reduced},PQ{reduced}x4fs", f"PCAR{reduced},PQ{reduced // 2}x4fsr"),
+            *(f"PCAR{reduced},PQ{reduced // 2}x4fs", f"PCAR{reduced // 2},PQ{reduced // 2}x4fs"),
         ],
         "Faiss RaBitQ": [f"RR{dimension},RaBitQfs{bit_count}" for bit_count in (1, 2)],
         "Faiss SQ": ["SQ8"],
@@ -66,8 +72,7 @@ class Entry:
 
     candidate: Candidate
     index: Index
-    build_seconds: float
-    tuned: dict[tuple[int, float], tuple[float, Setting | None]] = field(default_factory=dict)
+    tuned: Tuning = field(default_factory=dict)
 
     def get_rates(self) -> list[float]:
         return [self.tuned[batch_size, FIGURE_RECALL][0] for batch_size in BATCH_SIZES]
@@ -99,6 +104,11 @@ class Comparison:
             groups = pool.map(lambda f: self._sweep(f, codecs[f], list_counts[f]), codecs)
         return list(itertools.chain(*groups))
 
+    def rebuild_finalists(self, tunings: dict[Candidate, Tuning]) -> list[Entry]:
+        build_flat_index(self._workload)
+        indexes = self._pool.map(self._build_index, tunings)
+        return [Entry(c, index, tunings[c]) for c, index in zip(tunings, indexes, strict=True)]
+
     def measure_curves(self, finalists: list[Entry], core: int, round_count: int) -> list[Curve]:
         curves, runs = [], []
         modes = [Mode(*pair) for pair in itertools.product(self._instruction_sets, BATCH_SIZES)]
@@ -108,9 +118,11 @@ class Comparison:
             runs += [(entry.index, mode, point) for point in points]
             names = (entry.candidate.family, str(entry.candidate))
             row_bytes = entry.index.resident_byte_count / len(self._workload.rows)
-            curves.append(Curve(*names, mode, row_bytes, entry.build_seconds, points))
+            curves.append(Curve(*names, mode, row_bytes, entry.index.build_cpu_seconds, points))
         os.sched_setaffinity(0, {core})
         for index, mode, point in runs * round_count:
+            # Other queries first replace the previous index in the caches.
+            index.run_search(point.setting, replace(mode, batch_size=1), WARM_UP_QUERIES)
             seconds, ids = index.run_search(point.setting, mode, REPORTED_QUERIES)
             point.recall = self._workload.compute_recall(ids, REPORTED_QUERIES)
             point.rates.append(QUERY_COUNT / seconds)
@@ -120,11 +132,10 @@ class Comparison:
         if family == "Faiss HNSW":
             finalists = [self._build_entry(Candidate(family, codecs[0], 0))]
         elif family == "sivf":
-            # A collection has one list count at all batch sizes. One index at a time is on disk.
+            # A collection has one list count at all batch sizes.
             candidates = [Candidate(family, codecs[0], count) for count in list_counts]
-            if len(candidates) > 1:
-                candidates.sort(key=lambda c: math.prod(self._build_entry(c).get_rates()))
-            finalists = [self._build_entry(candidates[-1])]
+            built = self._pool.map(self._build_entry, candidates)
+            finalists = [max(built, key=lambda entry: math.prod(entry.get_rates()))]
         else:
             first = [Candidate(family, codec, list_counts[0]) for codec in codecs]
             entries = list(self._pool.map(self._build_entry, first))
@@ -136,8 +147,7 @@ class Comparison:
         return finalists
 
     def _build_entry(self, candidate: Candidate) -> Entry:
-        start = time.monotonic()
-        entry = Entry(candidate, self._build_index(candidate), time.monotonic() - start)
+        entry = Entry(candidate, self._build_index(candidate))
         self._tune([FIGURE_RECALL], entry)
         return entry
 
@@ -172,25 +182,36 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument("--dimension", type=int, default=128)
+    parser.add_argument("--dataset", type=Path, help="reads DATASET-{base,queries}.npy instead")
     parser.add_argument("--lists", type=int, nargs="+", default=[8192, 2048, 32768])
     parser.add_argument("--sivf-lists", type=int, nargs="+", help="by default, --lists")
-    parser.add_argument("--instruction-sets", nargs="+", default=["avx512", "avx2"])
+    parser.add_argument("--instruction-sets", nargs="+", help="by default, those of this CPU")
     parser.add_argument("--jobs", type=int, default=len(cores), help="for building and tuning")
     parser.add_argument("--core", type=int, default=max(cores), help="for the timed rounds")
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument("--codecs", default=".*", help="a regular expression that selects codecs")
     parser.add_argument("--plot", type=Path, help="the SVG or PNG file to write")
+    parser.add_argument("--json", type=Path, help="the file for all measured points")
+    parser.add_argument("--repeat", action="store_true", help="times the last run's finalists")
     return parser.parse_args()
+
+
+def list_instruction_sets(program: Path) -> list[str]:
+    """Returns the vector instruction sets of this CPU, best first."""
+    return subprocess.check_output([program, "instruction-sets"], text=True).split()
 
 
 def main() -> None:
     arguments = parse_arguments()
     configure_faiss()
-    cache_directory = arguments.cache_directory / f"{arguments.rows}x{arguments.dimension}"
+    dataset = arguments.dataset or (arguments.dimension, arguments.rows)
+    title = dataset.name if arguments.dataset else f"{arguments.rows}x{arguments.dimension}"
+    cache_directory = arguments.cache_directory / title
     cache_directory.mkdir(parents=True, exist_ok=True)
     program = arguments.program.resolve()
-    workload = Workload(program, cache_directory, arguments.dimension, arguments.rows)
-    comparison = Comparison(workload, arguments.instruction_sets, arguments.jobs)
+    workload = Workload(program, cache_directory, dataset)
+    instruction_sets = arguments.instruction_sets or list_instruction_sets(program)
+    comparison = Comparison(workload, instruction_sets, arguments.jobs)
     codecs = {
         family: selected
         for family, names in list_codecs(arguments.dimension).items()
@@ -198,11 +219,18 @@ def main() -> None:
     }
     list_counts = dict.fromkeys(codecs, arguments.lists)
     list_counts["sivf"] = arguments.sivf_lists or arguments.lists
-    finalists = comparison.select_finalists(codecs, list_counts)
+    tuning_path = cache_directory / "finalists.pickle"
+    if arguments.repeat:
+        finalists = comparison.rebuild_finalists(pickle.loads(tuning_path.read_bytes()))
+    else:
+        finalists = comparison.select_finalists(codecs, list_counts)
+        tuning_path.write_bytes(pickle.dumps({entry.candidate: entry.tuned for entry in finalists}))
     curves = comparison.measure_curves(finalists, arguments.core, arguments.rounds)
     print(format_table(curves))
     if arguments.plot:
-        draw_plot(curves, f"{arguments.rows:,} x {arguments.dimension}", arguments.plot)
+        draw_plot(curves, title, arguments.plot)
+    if arguments.json:
+        arguments.json.write_text(json.dumps([asdict(curve) for curve in curves]))
 
 
 if __name__ == "__main__":

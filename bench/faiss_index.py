@@ -11,7 +11,7 @@ from workload import RESULT_COUNT, Partition, RowIds, Vectors, Workload
 
 TRAINING_ROW_COUNT = 65536
 # Of candidates to results. Faiss refines the candidates with the float32 rows.
-REFINEMENT_FACTORS = [6, 1.5, 2, 3, 4, 9, 13, 20]
+REFINEMENT_FACTORS = [4, 1.25, 1.5, 1.75, 2, 2.5, 3, 5, 6, 9, 13, 20]
 # Fast scan kernels: 13 groups a batch's queries by list, and 11 does not.
 GROUPING_KERNEL, PLAIN_KERNEL = 13, 11
 GROUPING_BLOCK_SIZE = 32
@@ -76,6 +76,7 @@ class FaissIvfIndex(Index):
         self._workload = workload
         faiss.omp_set_num_threads(1)
         self._partition = workload.load_partition(list_count)
+        start = time.thread_time()
         self._index = faiss.index_factory(
             workload.dimension, f"{transform},IVF{list_count},{codec}".lstrip(",")
         )
@@ -91,6 +92,7 @@ class FaissIvfIndex(Index):
         self._ivf.train(self._apply_transform(sample))
         self._index.is_trained = True
         self._add_rows(self._partition, centroids)
+        self.build_cpu_seconds = time.thread_time() - start
         self._is_fast_scan = hasattr(self._ivf, "implem")
         if self._is_fast_scan:
             self._refined = faiss.IndexRefine(self._index, build_flat_index(workload))
@@ -136,14 +138,24 @@ class FaissIvfIndex(Index):
 
 
 class FaissHnswIndex(Index):
-    """A graph over the float32 rows, which must all be resident."""
+    """A graph over the float32 rows, which must all be resident. It is cached on disk."""
 
     def __init__(self, workload: Workload, degree: int, thread_count: int):
         faiss.omp_set_num_threads(thread_count)
         self._workload = workload
-        self._index = faiss.IndexHNSWFlat(workload.dimension, degree)
-        self._index.hnsw.efConstruction = HNSW_CONSTRUCTION_EFFORT
-        self._index.add(workload.rows)
+        path = workload.cache_directory / f"hnsw-{degree}"
+        seconds_path = path.with_suffix(".seconds")
+        if seconds_path.exists():
+            self._index = faiss.read_index(str(path))
+        else:
+            start = time.thread_time()
+            self._index = faiss.IndexHNSWFlat(workload.dimension, degree)
+            self._index.hnsw.efConstruction = HNSW_CONSTRUCTION_EFFORT
+            self._index.add(workload.rows)
+            seconds = (time.thread_time() - start) * thread_count  # Threads have equal shares.
+            faiss.write_index(self._index, str(path))
+            seconds_path.write_text(str(seconds))
+        self.build_cpu_seconds = float(seconds_path.read_text())
         link_byte_count = self._index.hnsw.neighbors.size() * np.int32().nbytes
         self.resident_byte_count = workload.rows.nbytes + link_byte_count
 

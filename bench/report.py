@@ -49,7 +49,8 @@ def select_best_curves(curves: list[Curve]) -> dict[Mode, dict[str, Curve]]:
 
 def format_table(curves: list[Curve]) -> str:
     lines = [
-        "| Mode | Family | Index | Setting | Recall | QPS | sivf's ratio | Bytes/row | Build s |",
+        "| Mode | Family | Index | Setting | Recall | QPS | sivf's ratio | Bytes/row "
+        "| Build CPU s |",
         "|---" * 9 + "|",
     ]
     for mode, families in select_best_curves(curves).items():

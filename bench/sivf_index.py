@@ -26,7 +26,9 @@ class SivfIndex(Index):
                 stdout=subprocess.PIPE,
                 text=True,
             )
-            self.resident_byte_count = int(self._read_fields()[0])
+            byte_count, seconds = self._read_fields()
+        self.resident_byte_count = int(byte_count)
+        self.build_cpu_seconds = float(seconds)
 
     def __del__(self) -> None:
         self._process.communicate()

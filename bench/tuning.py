@@ -11,6 +11,9 @@ from workload import QUERY_COUNT, TUNING_QUERIES, RowIds, Workload
 # Efforts that differ by less than this factor are not told apart.
 EFFORT_STEP = 1.02
 TIMING_COUNT = 2
+FIRST_EFFORT_INDEX = 3
+# A numeric option moves no further once the rate is below this share of the best.
+MIN_RATE_SHARE = 0.85
 
 Options = dict[str, float | str]
 Choices = dict[str, list[float | str]]
@@ -38,6 +41,7 @@ class Index(ABC):
     """A built index of either engine."""
 
     resident_byte_count: int
+    build_cpu_seconds: float  # Without training the lists and assigning rows to them.
 
     @cached_property
     def lowest_settings(self) -> dict[tuple[float, str], Setting | None]:
@@ -60,6 +64,15 @@ class Index(ABC):
         """Returns the CPU seconds and the results, using one thread on the caller's cores."""
 
 
+def order_alternatives(values: list[float | str], current: float | str) -> list[list[float | str]]:
+    """Returns the other values, as sequences that lead away from `current`."""
+    if isinstance(current, str):
+        return [[value] for value in values if value != current]
+    ordered = sorted(values)
+    index = ordered.index(current)
+    return [ordered[:index][::-1], ordered[index + 1 :]]
+
+
 class Tuner:
     """Tunes one index for one recall, by coordinate descent over its options."""
 
@@ -79,10 +92,13 @@ class Tuner:
         """Starts from `options`. Returns the queries per second and the setting, or (0, None)."""
         best = self._measure_options(options, mode)
         for name, values in choices.items():
-            for value in [value for value in values if value != options[name]]:
-                trial = self._measure_options(options | {name: value}, mode)
-                if trial[0] > best[0]:
-                    best, options = trial, options | {name: value}
+            for sequence in order_alternatives(values, options[name]):
+                for value in sequence:
+                    trial = self._measure_options(options | {name: value}, mode)
+                    if trial[0] > best[0]:
+                        best, options = trial, options | {name: value}
+                    elif trial[0] < MIN_RATE_SHARE * best[0]:
+                        break
         return best
 
     def _measure_options(self, options: Options, mode: Mode) -> tuple[float, Setting | None]:
@@ -101,7 +117,11 @@ class Tuner:
             _, ids = self._index.run_search(Setting(effort, options), batched, TUNING_QUERIES)
             return self._workload.compute_recall(ids, TUNING_QUERIES) >= self._recall
 
-        if not reaches_recall(self._efforts[-1]):
-            return None
-        position = bisect.bisect_left(self._efforts[:-1], True, key=reaches_recall)
+        # The result is usually among the first efforts, which are also the fastest to try.
+        begin, end = 0, min(FIRST_EFFORT_INDEX, len(self._efforts) - 1)
+        while not reaches_recall(self._efforts[end]):
+            if end == len(self._efforts) - 1:
+                return None
+            begin, end = end + 1, min(4 * end, len(self._efforts) - 1)
+        position = bisect.bisect_left(self._efforts, True, begin, end, key=reaches_recall)
         return Setting(self._efforts[position], options)

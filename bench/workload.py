@@ -26,6 +26,12 @@ def create_memory_file() -> Path:
     return Path(f"/proc/{os.getpid()}/fd/{os.memfd_create('vectors')}")
 
 
+def store_vectors(vectors: Vectors) -> Path:
+    path = create_memory_file()
+    vectors.astype(np.float32).tofile(path)
+    return path
+
+
 @dataclass(frozen=True)
 class Partition:
     """Centroids and the list of each row. Sharing them gives both engines equal list quality."""
@@ -37,17 +43,28 @@ class Partition:
 
 
 class Workload:
-    """One dataset under the L2 metric. Slow results are cached in `cache_directory`."""
+    """One dataset under the L2 metric. Slow results are cached in `cache_directory`.
 
-    def __init__(self, program: Path, cache_directory: Path, dimension: int, row_count: int):
+    `dataset` is the (dimension, row count) of a catalog, or the PREFIX of the files
+    PREFIX-base.npy and PREFIX-queries.npy, of which the second has at least 2,000 rows.
+    """
+
+    def __init__(self, program: Path, cache_directory: Path, dataset: tuple[int, int] | Path):
         self.program = program
         self.cache_directory = cache_directory
-        self.dimension = dimension
-        self.row_path = self._generate_rows(0, row_count)
-        self.query_path = self._generate_rows(FIRST_CATALOG_QUERY_ID, 2 * QUERY_COUNT)
+        if isinstance(dataset, Path):
+            rows = np.load(f"{dataset}-base.npy")
+            self.dimension = rows.shape[1]
+            self.row_path = store_vectors(rows)
+            self.query_path = store_vectors(np.load(f"{dataset}-queries.npy")[: 2 * QUERY_COUNT])
+        else:
+            self.dimension, row_count = dataset
+            self.row_path = self._generate_rows(0, row_count)
+            self.query_path = self._generate_rows(FIRST_CATALOG_QUERY_ID, 2 * QUERY_COUNT)
         self.rows = self._map_vectors(self.row_path)
         self.queries = np.array(self._map_vectors(self.query_path))
         self.true_ids = self._load_true_ids()
+        self._true_list_ranks: dict[int, list[NDArray[np.intp]]] = {}  # By list count.
 
     def _generate_rows(self, first_id: int, row_count: int) -> Path:
         path = create_memory_file()
@@ -87,8 +104,12 @@ class Workload:
     def get_probe_range(self, partition: Partition, recall: float) -> range:
         """Returns the probe counts from the lowest that can reach `recall` to twice that."""
         list_count = len(partition.centroids)
-        distances = faiss.pairwise_distances(self.queries[TUNING_QUERIES], partition.centroids)
-        list_ranks = distances.argsort(axis=1).argsort(axis=1)
-        true_lists = partition.list_ids[self.true_ids[TUNING_QUERIES]]
-        lowest = int(np.quantile(np.take_along_axis(list_ranks, true_lists, axis=1), recall)) + 1
+        if list_count not in self._true_list_ranks:
+            distances = faiss.pairwise_distances(self.queries[TUNING_QUERIES], partition.centroids)
+            true_lists = partition.list_ids[self.true_ids[TUNING_QUERIES]]
+            self._true_list_ranks[list_count] = [
+                np.searchsorted(np.sort(row), row[lists])
+                for row, lists in zip(distances, true_lists, strict=True)
+            ]
+        lowest = int(np.quantile(self._true_list_ranks[list_count], recall)) + 1
         return range(lowest, min(2 * lowest, list_count) + 1)

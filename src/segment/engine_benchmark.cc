@@ -1,13 +1,14 @@
 // The engine's side of bench/compare_faiss.py: routing and scanning in one
 // process. Arrays are files of raw float32 or uint32 values.
 //
-// Usage: engine_benchmark generate DIMENSION SEED FIRST_ID ROW_COUNT OUTPUT
+// Usage: engine_benchmark instruction-sets
+//        engine_benchmark generate DIMENSION SEED FIRST_ID ROW_COUNT OUTPUT
 //        engine_benchmark train METRIC DIMENSION ROWS CENTROIDS LIST_IDS LISTS
 //        engine_benchmark search METRIC DIMENSION ROWS CENTROIDS LIST_IDS
 //                                QUERIES DIRECTORY
 //
 // `train` writes CENTROIDS and LIST_IDS. `search` builds segments in DIRECTORY,
-// prints their resident bytes, and then answers each line of
+// prints their resident bytes and CPU seconds, and then answers each line of
 //   INSTRUCTION_SET FIRST_QUERY QUERY_COUNT BATCH_SIZE PROBE_COUNT K
 // with a line of the CPU seconds and the K row IDs of each query.
 
@@ -94,6 +95,18 @@ void TrainModel(Arguments arguments) {
   WriteFile(arguments[4], ViewAsBytes(list_ids));
 }
 
+double GetCpuSeconds() {
+  return static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
+}
+
+// Prints the vector instruction sets of this CPU, best first.
+void PrintInstructionSets() {
+  const std::vector<InstructionSet> sets = GetSupportedInstructionSets();
+  for (size_t i = sets.size() - 1; i > 0; --i) {
+    std::cout << GetInstructionSetName(sets[i]) << '\n';
+  }
+}
+
 void SelectInstructionSet(std::string_view name) {
   const std::vector<InstructionSet> sets = GetSupportedInstructionSets();
   const auto set = std::ranges::find(sets, name, GetInstructionSetName);
@@ -144,11 +157,11 @@ void AnswerSearches(Arguments arguments) {
   ThreadPool pool("build", kThreadCount);
   const size_t segment_count =
       (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
-  if (std::filesystem::is_empty(arguments[6]))
-    WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
-                    segment_count, pool, arguments[6]);
+  WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
+                  segment_count, pool, arguments[6]);
   const SegmentSet segments(model, segment_count, arguments[6]);
-  std::cout << segments.GetResidentByteCount() << '\n' << std::flush;
+  std::cout << segments.GetResidentByteCount() << ' ' << GetCpuSeconds() << '\n'
+            << std::flush;
 
   std::string instruction_set;
   size_t first = 0;
@@ -157,12 +170,12 @@ void AnswerSearches(Arguments arguments) {
   while (std::cin >> instruction_set >> first >> count >> search.batch_size >>
          search.probe_count >> search.k) {
     SelectInstructionSet(instruction_set);
-    const std::clock_t start = std::clock();
+    const double start = GetCpuSeconds();
     const std::vector<int64_t> ids = RunSearch(
         segments.GetSegments(),
         MatrixView{queries.GetValues(), dimension}.GetRows(first, count),
         search);
-    std::cout << static_cast<double>(std::clock() - start) / CLOCKS_PER_SEC;
+    std::cout << GetCpuSeconds() - start;
     for (const int64_t id : ids) std::cout << ' ' << id;
     std::cout << '\n' << std::flush;
   }
@@ -176,7 +189,9 @@ int main(int argc, char** argv) {
   const std::string command = argc > 1 ? argv[1] : "";
   const std::vector<std::string> arguments(argv + std::min(argc, 2),
                                            argv + argc);
-  if (command == "generate" && arguments.size() == 5) {
+  if (command == "instruction-sets") {
+    sivf::PrintInstructionSets();
+  } else if (command == "generate" && arguments.size() == 5) {
     sivf::GenerateRows(arguments);
   } else if (command == "train" && arguments.size() == 6) {
     sivf::TrainModel(arguments);

@@ -9,6 +9,9 @@
 // same arguments. Google Benchmark's flags apply.
 
 #include <benchmark/benchmark.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <iostream>
@@ -24,6 +27,7 @@ namespace {
 constexpr size_t kResultCount = 50;
 constexpr size_t kQueryCount = 4000;
 constexpr size_t kRecallQueryCount = 1000;
+constexpr size_t kUncachedQueryCount = 100;
 
 struct Options {
   Path directory;
@@ -95,6 +99,23 @@ class Workload {
         benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
   }
 
+  // Drops the float32 rows from the page cache before each iteration, so that
+  // it never holds more than those of kUncachedQueryCount queries.
+  void MeasureUncachedRows(benchmark::State& state) {
+    const size_t batch_size = state.range(0);
+    size_t first = 0;
+    for (auto _ : state) {
+      state.PauseTiming();
+      EvictRows();
+      state.ResumeTiming();
+      for (size_t i = 0; i < kUncachedQueryCount;
+           i += batch_size, first += batch_size) {
+        Search(first % kQueryCount, batch_size, kResultCount);
+      }
+    }
+    state.SetItemsProcessed(first);
+  }
+
   // Reports the share of the exact hits of the probed lists that are found.
   void MeasureRecall(benchmark::State& state) {
     const size_t k = state.range(0);
@@ -115,6 +136,23 @@ class Workload {
   }
 
  private:
+  void EvictRows() const {
+    for (size_t index = 0; const Segment* segment : segments_.GetSegments()) {
+      // The records begin in the first page of the mapping.
+      char* begin = const_cast<char*>(segment->GetRecord(0));
+      begin -= reinterpret_cast<uintptr_t>(begin) % getpagesize();
+      SIVF_CHECK(madvise(begin,
+                         segment->GetRecord(segment->GetRowCount()) - begin,
+                         MADV_DONTNEED) == 0);
+      const int descriptor =
+          open((options_.directory / std::to_string(index++)).c_str(),
+               O_RDONLY | O_CLOEXEC);
+      SIVF_CHECK(fdatasync(descriptor) == 0 &&
+                 posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED) == 0);
+      close(descriptor);
+    }
+  }
+
   std::vector<TopK> Search(size_t first, size_t count, size_t k,
                            Precision precision = Precision::kQuantized,
                            bool has_max_keys = false) {
@@ -166,6 +204,10 @@ void RunBenchmarks(const Options& options) {
       ->Arg(1)
       ->Arg(10)
       ->Arg(kResultCount);
+  add("Uncached/batch", &Workload::MeasureUncachedRows)
+      ->Arg(1)
+      ->Iterations(10)
+      ->UseRealTime();
   add("Write/assign", &Workload::MeasureWriting)->Arg(0)->Arg(1);
   add("Open", &Workload::MeasureOpening);
   benchmark::RunSpecifiedBenchmarks();
