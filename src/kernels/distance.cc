@@ -57,12 +57,14 @@ struct LaneSums {
 template <Metric kMetric>
 [[gnu::always_inline]] inline double ComputeInLanes(const float* query,
                                                     const float* row,
-                                                    size_t dimension) {
+                                                    size_t dimension,
+                                                    const float* upcoming) {
   LaneSums<kMetric> sums;
   FloatLanes query_lanes;
   FloatLanes row_lanes;
   size_t offset = 0;
   for (; offset + kLaneCount <= dimension; offset += kLaneCount) {
+    __builtin_prefetch(upcoming + offset);
     std::memcpy(&query_lanes, query + offset, sizeof(FloatLanes));
     std::memcpy(&row_lanes, row + offset, sizeof(FloatLanes));
     sums.AddTerms(query_lanes, row_lanes);
@@ -87,10 +89,10 @@ template <Metric kMetric>
 }
 
 template <Metric kMetric>
-double ComputeForMetric(const float* query, const float* row,
-                        size_t dimension) {
+double ComputeForMetric(const float* query, const float* row, size_t dimension,
+                        const float* upcoming) {
   return RunVectorized(
-      [=] { return ComputeInLanes<kMetric>(query, row, dimension); });
+      [=] { return ComputeInLanes<kMetric>(query, row, dimension, upcoming); });
 }
 
 }  // namespace
@@ -134,14 +136,23 @@ absl::Status ValidateVector(Metric metric, std::span<const float> vector) {
 
 double ComputeDistance(Metric metric, std::span<const float> query,
                        std::span<const float> row) {
+  return ComputeDistanceAndPrefetch(metric, query, row, row.data());
+}
+
+double ComputeDistanceAndPrefetch(Metric metric, std::span<const float> query,
+                                  std::span<const float> row,
+                                  const void* upcoming) {
+  const auto* const values = static_cast<const float*>(upcoming);
   if (metric == Metric::kL2) {
-    return ComputeForMetric<Metric::kL2>(query.data(), row.data(), row.size());
+    return ComputeForMetric<Metric::kL2>(query.data(), row.data(), row.size(),
+                                         values);
   }
   if (metric == Metric::kDot) {
-    return ComputeForMetric<Metric::kDot>(query.data(), row.data(), row.size());
+    return ComputeForMetric<Metric::kDot>(query.data(), row.data(), row.size(),
+                                          values);
   }
-  return ComputeForMetric<Metric::kCosine>(query.data(), row.data(),
-                                           row.size());
+  return ComputeForMetric<Metric::kCosine>(query.data(), row.data(), row.size(),
+                                           values);
 }
 
 double ComputeNorm(std::span<const float> vector) {

@@ -35,6 +35,12 @@ absl::Status ValidateVector(Metric metric, std::span<const float> vector);
 double ComputeDistance(Metric metric, std::span<const float> query,
                        std::span<const float> row);
 
+// Also starts loading row.size_bytes() bytes from `upcoming`, a cache line at a
+// time. Unlike a burst of prefetches, that overlaps with the arithmetic.
+double ComputeDistanceAndPrefetch(Metric metric, std::span<const float> query,
+                                  std::span<const float> row,
+                                  const void* upcoming);
+
 // Returns the Euclidean norm, with the same guarantees.
 double ComputeNorm(std::span<const float> vector);
 

@@ -144,13 +144,14 @@ size_t ExactSelection::PartitionRows(std::span<DeferredRow> rows,
 }
 
 void ExactSelection::OfferRows(std::span<const DeferredRow> rows) {
-  size_t prefetched_count = 0;
+  for (const DeferredRow& row :
+       rows.first(std::min(kPrefetchRows, rows.size()))) {
+    PrefetchVector({row.vector, query_.size()});
+  }
   for (size_t i = 0; i < rows.size(); ++i) {
-    while (prefetched_count < std::min(i + kPrefetchRows, rows.size())) {
-      PrefetchVector({rows[prefetched_count++].vector, query_.size()});
-    }
-    const double distance =
-        ComputeDistance(metric_, query_, {rows[i].vector, query_.size()});
+    const double distance = ComputeDistanceAndPrefetch(
+        metric_, query_, {rows[i].vector, query_.size()},
+        rows[std::min(i + kPrefetchRows, rows.size() - 1)].vector);
     result_->Offer({distance, distance, rows[i].id});
   }
   rescored_row_count_ += rows.size();

@@ -259,7 +259,7 @@ TEST_F(SeededSearchTest, SilentHoldersDelayOnlyTheQueriesThatNeedThem) {
   EXPECT_LT(partial_count, actual.size() / 2);
 }
 
-// The bounds of sub-lists depend on the number of candidates that a worker is
+// The bounds of blocks depend on the number of candidates that a worker is
 // asked for. Timing decides whether a search uses an earlier snapshot.
 TEST(SubListSearchTest, EarlySearchEqualsSearchOfFreshSnapshot) {
   MaintainedCollection collection({.segment_rows = kRowCount});

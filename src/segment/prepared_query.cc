@@ -62,7 +62,6 @@ void PreparedQuery::Reset(const RoutingModel& model, const CodeLayout& layout,
       kMaxBlockGain * query.size() / (query.size() + kHalvingDimension);
   slope_ = kRowDeviationCount * layout.row_error /
            std::sqrt(static_cast<float>(layout.primary_dimension));
-  list_id_.reset();
 }
 
 void PreparedQuery::PrefetchList(ListId list_id) const {
@@ -134,10 +133,12 @@ RunTerms PreparedQuery::ComputeDotTerms(ListId list_id, double distance) const {
                       .floor = kNoFloor}};
 }
 
-void PreparedQuery::MeasureList(ListId list_id) {
-  list_id_ = list_id;
+void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
+  if (axes_ != nullptr)
+    PrefetchVector(axes_->GetCentroidComponents(upcoming_list_id));
   const double distance =
-      ComputeDistance(metric_, query_, centroids_.GetRow(list_id));
+      ComputeDistanceAndPrefetch(metric_, query_, centroids_.GetRow(list_id),
+                                 centroids_.GetRow(upcoming_list_id).data());
   if (metric_ == Metric::kDot) {
     list_terms_ = ComputeDotTerms(list_id, distance);
     return;
@@ -176,10 +177,8 @@ void PreparedQuery::MeasureList(ListId list_id) {
 // a multiple of the row's scale. For any slope s, that is at most
 // s * d^2 + w^2 / s, which gives a bound that is linear in the estimate. It is
 // tight if s = w / d, and a neighbor is about sqrt(dimension) scales away.
-void PreparedQuery::ComputeRunTerms(ListId list_id,
-                                    const ListEncoding& encoding,
-                                    RunTerms& terms) {
-  if (list_id_ != list_id) MeasureList(list_id);
+void PreparedQuery::ComputeRunTerms(const ListEncoding& encoding,
+                                    RunTerms& terms) const {
   terms = list_terms_;
   if (metric_ == Metric::kDot || std::isnan(terms.constant)) return;
   const float floor =

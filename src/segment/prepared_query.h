@@ -50,7 +50,7 @@ class PreparedQuery {
              std::span<const float> query, size_t k,
              std::optional<ListId> origin_list_id);
 
-  // Starts loading what ComputeRunTerms reads.
+  // Starts loading what MeasureList reads.
   void PrefetchList(ListId list_id) const;
 
   // Requires Reset, and precedes the following calls.
@@ -60,9 +60,10 @@ class PreparedQuery {
   CodeQuery GetRowQuery() const { return GetQuery(row_tables_); }
   CodeQuery GetRefinementQuery() const { return GetQuery(refinement_tables_); }
 
-  // Consecutive calls for one list share its distance from the query.
-  void ComputeRunTerms(ListId list_id, const ListEncoding& encoding,
-                       RunTerms& terms);
+  // Selects the list for ComputeRunTerms, and starts loading an upcoming one.
+  void MeasureList(ListId list_id, ListId upcoming_list_id);
+
+  void ComputeRunTerms(const ListEncoding& encoding, RunTerms& terms) const;
 
  private:
   struct Tables {
@@ -79,7 +80,6 @@ class PreparedQuery {
     return {tables.words, (metric_ == Metric::kDot ? -1 : -2) * tables.step};
   }
 
-  void MeasureList(ListId list_id);
   RunTerms ComputeDotTerms(ListId list_id, double distance) const;
 
   const CodeBasis* basis_ = nullptr;
@@ -103,7 +103,6 @@ class PreparedQuery {
   Tables refinement_tables_;
 
   // Set by MeasureList.
-  std::optional<ListId> list_id_;
   RunTerms list_terms_;          // Complete under kDot.
   float centroid_distance_ = 0;  // Euclidean.
   float max_gain_ = 0;

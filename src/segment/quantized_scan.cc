@@ -79,26 +79,25 @@ void QuantizedScan::ScanGroup(std::span<const ListRun> runs) {
   prepared_.Reset(segments_.GetModel(), *layout_, query_->vector,
                   query_->result->GetK(),
                   GetGroupKey(segments_, runs.front()).first);
-  auto upcoming = runs.begin();
-  const auto prefetch_next_list = [&] {
-    if (upcoming == runs.end()) return;
-    const ListId list_id = upcoming->list_id;
-    prepared_.PrefetchList(list_id);
-    while (upcoming != runs.end() && upcoming->list_id == list_id) ++upcoming;
-  };
-  for (size_t i = kPrefetchByteCount / query_->vector.size_bytes(); i > 0;
-       --i) {
-    prefetch_next_list();
+  list_ids_.clear();
+  for (const ListRun& run : runs) {
+    if (list_ids_.empty() || list_ids_.back() != run.list_id)
+      list_ids_.push_back(run.list_id);
   }
+  const size_t lookahead = std::min(
+      list_ids_.size(), kPrefetchByteCount / query_->vector.size_bytes() + 1);
+  for (size_t i = 0; i < lookahead; ++i) prepared_.PrefetchList(list_ids_[i]);
   for (const ListRun& run :
        runs.first(std::min(runs.size(), kPrefetchRunCount))) {
     __builtin_prefetch(segments_.GetSegment(run.segment_index).GetCodes() +
                        run.entry->code_offset);
   }
   prepared_.BuildTables();
-  for (size_t i = 0; i < runs.size(); ++i) {
-    if (i == 0 || runs[i].list_id != runs[i - 1].list_id) prefetch_next_list();
-    AddRun(runs[i]);
+  auto run = runs.begin();
+  for (size_t i = 0; i < list_ids_.size(); ++i) {
+    prepared_.MeasureList(
+        list_ids_[i], list_ids_[std::min(i + lookahead, list_ids_.size() - 1)]);
+    while (run != runs.end() && run->list_id == list_ids_[i]) AddRun(*run++);
   }
   ScanPieces();
 }
@@ -122,7 +121,7 @@ void QuantizedScan::AddRun(const ListRun& run) {
     piece.segment_index = run.segment_index;
     piece.begin = begin + first;
     piece.row_count = std::min(kMaxPieceRowCount, row_count - first);
-    prepared_.ComputeRunTerms(run.list_id, encoding, piece.terms);
+    prepared_.ComputeRunTerms(encoding, piece.terms);
     piece_row_count_ += piece.row_count;
     if (encoding.IsDivided()) {
       AddCentroidCodes(centroid_codes + first / kCodeBlockRowCount *

@@ -76,7 +76,8 @@ class QuantizedScan {
   Refiner refiner_;
 
   std::vector<ListRun> group_runs_;
-  std::vector<Piece> pieces_;  // Never reallocated, as blocks refer to it.
+  std::vector<ListId> list_ids_;  // Of `group_runs_`.
+  std::vector<Piece> pieces_;     // Never reallocated, as blocks refer to it.
   size_t piece_row_count_ = 0;
   SurvivorBuffer unscanned_blocks_;
   SurvivorBuffer unrefined_rows_;

@@ -66,7 +66,7 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
     records_[i] = segments_.GetSegment(locations[i].segment_index)
                       .GetRecord(locations[i].position);
   }
-  for (size_t i = 0, prefetched_count = 0; i < count; ++i) {
+  for (size_t i = 0; i < count; ++i) {
     if (i % kPrefetchBurstRowCount == 0) {
       for (size_t j = i;
            j < std::min(count, i + kPrefetchBurstRowCount + lookahead); ++j) {
@@ -74,12 +74,14 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
         __builtin_prefetch(records_[j] + record_byte_count - 1);
       }
     }
-    while (prefetched_count < std::min(count, i + 1 + lookahead)) {
-      PrefetchBytes(records_[prefetched_count++], record_byte_count);
+    for (size_t j = 0; i == 0 && j < std::min(count, lookahead); ++j) {
+      PrefetchBytes(records_[j], record_byte_count);
     }
     const std::optional<Segment::Row> row = ReadRow(locations[i]);
     if (!row.has_value()) continue;
-    const double distance = ComputeDistance(metric_, query.vector, row->vector);
+    const double distance = ComputeDistanceAndPrefetch(
+        metric_, query.vector, row->vector,
+        records_[std::min(i + lookahead, count - 1)] + kCacheLineByteCount);
     const double key = std::max<double>(distance, lower_bounds[i]);
     if (key > threshold) continue;
     passing_rows_.push_back({locations[i], {key, distance, row->id}});
