@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstddef>
 #include <limits>
+#include <span>
 #include <vector>
 
 #include "base/types.h"
@@ -31,6 +32,9 @@ inline bool HasLowerKey(const Candidate& left, const Candidate& right) {
   return left.key < right.key;
 }
 
+// Sorts by HasLowerKey.
+void SortByKey(std::span<Candidate> candidates);
+
 // Keeps the k lowest of the offered candidates by (key, ID), in any order of
 // arrival. Not thread-safe.
 class TopK {
@@ -53,7 +57,8 @@ class TopK {
       if (heap_.empty()) heap_.reserve(std::min(k_, kMaxReservedCount));
       heap_.push_back(candidate);
       if (heap_.size() < k_) return;
-      std::ranges::make_heap(heap_, kByKey);
+      SortByKey(heap_);
+      std::ranges::reverse(heap_);  // A descending array is a heap.
     } else if (HasLowerKey(candidate, heap_.front())) {
       ReplaceTop(candidate);
     }
@@ -62,17 +67,12 @@ class TopK {
 
   // Returns the kept candidates ordered by (key, ID).
   std::vector<Candidate> TakeSorted() && {
-    std::ranges::sort(heap_, kByKey);
+    SortByKey(heap_);
     return std::move(heap_);
   }
 
  private:
   static constexpr size_t kMaxReservedCount = 128;
-  // Unlike a function pointer, a lambda is inlined into the algorithms.
-  static constexpr auto kByKey = [](const Candidate& left,
-                                    const Candidate& right) {
-    return HasLowerKey(left, right);
-  };
 
   // Takes one pass, where pop_heap and push_heap take two.
   void ReplaceTop(const Candidate& candidate) {

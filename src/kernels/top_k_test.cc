@@ -5,6 +5,8 @@
 
 #include <utility>
 
+#include "kernels/test_support.h"
+
 namespace sivf {
 namespace {
 
@@ -33,6 +35,19 @@ RC_GTEST_PROP(TopKTest, MergeOfAnyPartitionEqualsTheGlobalSelection,
   });
   expected.resize(std::min(k, expected.size()));
   RC_ASSERT(std::move(merged).TakeSorted() == expected);
+}
+
+TEST(TopKTest, SortsDistinctKeysOfEveryCount) {
+  std::vector<Candidate> expected;
+  for (RowId id = 0; id < 140; ++id) {
+    expected.push_back({.key = id - 70.0, .id = id});
+    RunOnEachInstructionSet([&] {
+      std::vector<Candidate> candidates = expected;
+      std::ranges::shuffle(candidates, std::mt19937(id));
+      SortByKey(candidates);
+      EXPECT_EQ(candidates, expected);
+    });
+  }
 }
 
 }  // namespace

@@ -16,19 +16,21 @@ constexpr int kPieceShift = 16;
 constexpr uint32_t kMaxPieceRowCount = 1U << kPieceShift;
 // These two bound the scratch memory of a thread.
 constexpr size_t kMaxPieceCount = 4096;
-constexpr size_t kMaxPendingRowCount = size_t{1} << 19;
+constexpr size_t kMaxPendingRowCount = size_t{1} << 18;
 
 // journal/scan-loop.md has the measurements behind the sizes of the rounds,
 // which are in units of k, or of this if it is greater.
 constexpr size_t kMinRoundUnit = 8;
 // The first round of blocks. Each further round is kRoundGrowth times as large.
-constexpr size_t kFirstRoundBlockCount = 5;
+constexpr size_t kSeedBlockCount = 5;
 constexpr size_t kRoundGrowth = 16;
 constexpr size_t kRefinedRoundRowCount = 4;
 // With more unrefined rows, a round of them first lowers the threshold.
 constexpr size_t kMaxWaitingRowCount = 24;
+// The first round takes its blocks from the nearest lists: this share of all.
+constexpr size_t kSeedShareDivisor = 3;
 // A round passes over all survivors, so it takes at least this share of them.
-constexpr size_t kMaxRoundCount = 32;
+constexpr size_t kMaxRoundCount = 16;
 
 // Of centroids, ahead of their use.
 constexpr size_t kPrefetchByteCount = 4096;
@@ -145,7 +147,9 @@ void QuantizedScan::AddCentroidCodes(const uint32_t* words) {
                                     << kPieceShift,
                      .row_count = kCodeBlockRowCount,
                      .row_mask = GetFullRowMask(kCodeBlockRowCount)};
-  CodeBlock* const output = ReserveBlocks(count);
+  CodeBlock* const output =
+      GrowToSize(centroid_blocks_, centroid_block_count_ + count) +
+      centroid_block_count_;
   for (size_t i = 0; i < count; ++i) {
     output[i] = block;
     block.words += word_count;
@@ -154,7 +158,7 @@ void QuantizedScan::AddCentroidCodes(const uint32_t* words) {
   CodeBlock& last = output[count - 1];
   last.row_count = centroid_count - (count - 1) * kCodeBlockRowCount;
   last.row_mask = GetFullRowMask(last.row_count);
-  block_count_ += count;
+  centroid_block_count_ += count;
 }
 
 void QuantizedScan::AddUndividedBlocks() {
@@ -171,29 +175,42 @@ void QuantizedScan::AddUndividedBlocks() {
 }
 
 void QuantizedScan::ScanPieces() {
-  ScanBlocks(prepared_.GetCentroidQuery(), unscanned_blocks_);
   const size_t unit = std::max(kMinRoundUnit, query_->result->GetK());
-  // Somewhat more than k, so that one round yields a tight threshold.
-  const size_t rerank_count = unit + unit / 5;
-  for (size_t block_count = kFirstRoundBlockCount * unit *
-                            (std::isinf(GetThreshold()) ? 1 : kRoundGrowth);
-       unscanned_blocks_.GetSize() > 0; block_count *= kRoundGrowth) {
+  const CodeQuery centroid_query = prepared_.GetCentroidQuery();
+  std::span centroid_blocks(centroid_blocks_.data(),
+                            std::exchange(centroid_block_count_, 0));
+  size_t block_count = kSeedBlockCount * unit;
+  if (std::isinf(GetThreshold())) {
+    const size_t count = std::min(
+        centroid_blocks.size(),
+        std::max(block_count / 2, centroid_blocks.size() / kSeedShareDivisor));
+    ScanBlocks(centroid_query, centroid_blocks.first(count), unscanned_blocks_);
+    centroid_blocks = centroid_blocks.subspan(count);
     ScanLowestBlocks(block_count);
-    const bool has_more_blocks = unscanned_blocks_.GetSize() > 0;
-    for (bool is_needed = has_more_blocks || std::isinf(GetThreshold());
-         is_needed || unrefined_rows_.GetSize() > kMaxWaitingRowCount * unit;
-         is_needed = std::isinf(GetThreshold()) &&
-                     unrefined_rows_.GetSize() + refined_rows_.GetSize() > 0) {
-      RefineLowestRows(kRefinedRoundRowCount * unit);
-      RerankLowestRows(rerank_count);
-      unrefined_rows_.KeepPassing(GetThreshold());
-    }
-    unscanned_blocks_.KeepPassing(GetThreshold());
+    LowerThreshold(unit);
+  }
+  ScanBlocks(centroid_query, centroid_blocks, unscanned_blocks_);
+  while (unscanned_blocks_.GetSize() > 0) {
+    block_count *= kRoundGrowth;
+    ScanLowestBlocks(block_count);
+    if (unscanned_blocks_.GetSize() > 0) LowerThreshold(unit);
+  }
+  while (unrefined_rows_.GetSize() > kMaxWaitingRowCount * unit) {
+    LowerThreshold(unit);
+    if (!std::isinf(GetThreshold())) break;
   }
   RefineLowestRows(unrefined_rows_.GetSize());
-  while (refined_rows_.GetSize() > 0) RerankLowestRows(rerank_count);
+  while (refined_rows_.GetSize() > 0) RerankLowestRows(unit);
   pieces_.clear();
   piece_row_count_ = 0;
+}
+
+void QuantizedScan::LowerThreshold(size_t unit) {
+  RefineLowestRows(kRefinedRoundRowCount * unit);
+  // Somewhat more than k rows yield a much tighter threshold than k.
+  RerankLowestRows(unit + unit / 5);
+  unrefined_rows_.KeepPassing(GetThreshold());
+  unscanned_blocks_.KeepPassing(GetThreshold());
 }
 
 void QuantizedScan::ScanLowestBlocks(size_t count) {
@@ -201,7 +218,8 @@ void QuantizedScan::ScanLowestBlocks(size_t count) {
   const SurvivorColumns input = round_.GetColumns();
   const size_t word_count = layout_->row_word_count;
   const Piece* const pieces = pieces_.data();
-  const std::span blocks(ReserveBlocks(round_.GetSize()), round_.GetSize());
+  const std::span blocks(GrowToSize(row_blocks_, round_.GetSize()),
+                         round_.GetSize());
   for (size_t i = 0; i < blocks.size(); ++i) {
     const uint32_t piece_index = input.indexes[i] >> kPieceShift;
     const Piece& piece = pieces[piece_index];
@@ -220,22 +238,24 @@ void QuantizedScan::ScanLowestBlocks(size_t count) {
       blocks[i].row_mask = GetFullRowMask(rest);
     }
   }
-  block_count_ = blocks.size();
-  if (reranker_.GetFilter().GetRowMask(0) != nullptr) MaskBlocks();
-  ScanBlocks(prepared_.GetRowQuery(), unrefined_rows_);
+  const bool is_masked = reranker_.GetFilter().GetRowMask(0) != nullptr;
+  ScanBlocks(prepared_.GetRowQuery(), is_masked ? MaskBlocks(blocks) : blocks,
+             unrefined_rows_);
 }
 
-void QuantizedScan::MaskBlocks() {
-  const std::span blocks(blocks_.data(), std::exchange(block_count_, 0));
+std::span<CodeBlock> QuantizedScan::MaskBlocks(
+    std::span<CodeBlock> blocks) const {
   for (CodeBlock& block : blocks) {
     const auto [segment_index, position] = LocateRow(block.first_index);
     block.row_mask = GetRowBits(reranker_.GetFilter().GetRowMask(segment_index),
                                 position, block.row_count);
   }
+  size_t count = 0;
   for (const CodeBlock& block : blocks) {
-    blocks[block_count_] = block;
-    block_count_ += block.row_mask != 0 ? 1 : 0;
+    blocks[count] = block;
+    count += block.row_mask != 0 ? 1 : 0;
   }
+  return blocks.first(count);
 }
 
 RowLocation QuantizedScan::LocateRow(uint32_t index) const {
@@ -272,15 +292,12 @@ void QuantizedScan::RerankLowestRows(size_t count) {
   refined_rows_.KeepPassing(GetThreshold());
 }
 
-void QuantizedScan::ScanBlocks(const CodeQuery& query, SurvivorBuffer& output) {
+void QuantizedScan::ScanBlocks(const CodeQuery& query,
+                               std::span<const CodeBlock> blocks,
+                               SurvivorBuffer& output) const {
   output.FinishAppend(
-      ScanCodes(query, {blocks_.data(), block_count_}, GetThreshold(),
-                output.BeginAppend(block_count_ * kCodeBlockRowCount)));
-  block_count_ = 0;
-}
-
-CodeBlock* QuantizedScan::ReserveBlocks(size_t count) {
-  return GrowToSize(blocks_, block_count_ + count) + block_count_;
+      ScanCodes(query, blocks, GetThreshold(),
+                output.BeginAppend(blocks.size() * kCodeBlockRowCount)));
 }
 
 }  // namespace sivf

@@ -42,7 +42,7 @@ class QuantizedScan {
 
   // Scans runs that share a layout and an origin.
   void ScanGroup(std::span<const ListRun> runs);
-  // Adds the pieces of `run`, and their centroid codes to `blocks_`.
+  // Adds the pieces of `run`, and their centroid codes or else their blocks.
   void AddRun(const ListRun& run);
   void AddCentroidCodes(const uint32_t* words);
   void AddUndividedBlocks();
@@ -54,13 +54,15 @@ class QuantizedScan {
   void RefineLowestRows(size_t count);
   void RerankLowestRows(size_t count);
 
-  // Applies the filter's row masks to `blocks_`, and removes the empty ones.
-  void MaskBlocks();
+  // Reranks the best unrefined rows, and applies the resulting threshold.
+  // `unit` is about k.
+  void LowerThreshold(size_t unit);
+
+  // Applies the filter's row masks, and returns the blocks that keep a row.
+  std::span<CodeBlock> MaskBlocks(std::span<CodeBlock> blocks) const;
+  void ScanBlocks(const CodeQuery& query, std::span<const CodeBlock> blocks,
+                  SurvivorBuffer& output) const;
   RowLocation LocateRow(uint32_t index) const;
-  // Scans and removes `blocks_`.
-  void ScanBlocks(const CodeQuery& query, SurvivorBuffer& output);
-  // Returns the memory for `count` more elements of `blocks_`.
-  CodeBlock* ReserveBlocks(size_t count);
 
   // Returns the query's threshold in the precision of lower bounds. Rounding is
   // monotonic, so a bound above it is also above the float64 threshold.
@@ -86,8 +88,9 @@ class QuantizedScan {
   // The input of the current stage. The vectors only grow, because resizing
   // them would initialize every element twice.
   SurvivorBuffer round_;
-  std::vector<CodeBlock> blocks_;
-  size_t block_count_ = 0;
+  std::vector<CodeBlock> centroid_blocks_;
+  size_t centroid_block_count_ = 0;
+  std::vector<CodeBlock> row_blocks_;
   std::vector<UnrefinedRow> refiner_rows_;
   std::vector<RowLocation> locations_;
 };
