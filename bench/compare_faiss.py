@@ -205,7 +205,7 @@ def main() -> None:
     arguments = parse_arguments()
     configure_faiss()
     dataset = arguments.dataset or (arguments.dimension, arguments.rows)
-    title = dataset.name if arguments.dataset else f"{arguments.rows}x{arguments.dimension}"
+    title = dataset.name if isinstance(dataset, Path) else f"{arguments.rows}x{arguments.dimension}"
     cache_directory = arguments.cache_directory / title
     cache_directory.mkdir(parents=True, exist_ok=True)
     program = arguments.program.resolve()

@@ -171,7 +171,7 @@ def main() -> None:
     parser.add_argument("--without-faiss", action="store_true")
     arguments = parser.parse_args()
     faiss.omp_set_num_threads(BUILD_THREAD_COUNT)
-    workload = Workload(arguments.program, arguments.data_directory, DIMENSION, arguments.rows)
+    workload = Workload(arguments.program, arguments.data_directory, (DIMENSION, arguments.rows))
     rows, queries = np.asarray(workload.rows), workload.queries[:QUERY_COUNT]
     cluster = LocalCluster(
         json.loads((arguments.data_directory / "cluster.json").read_text())["nodes"]
