@@ -16,9 +16,12 @@ constexpr float kRowDeviationCount = 2.7F;
 constexpr float kRefinementDeviationCount = 2.5F;
 // The share of the floor by which rounding widens a refined bound.
 constexpr float kRoundingMarginShare = 0.25F;
-// A gain above 1 assumes distance outside the primary space. It is limited to
-// this multiple of the query's own share there, relative to a list's centroid.
-constexpr double kMaxOuterShareRatio = 3;
+// A gain above 1 assumes distance outside the primary space, of which a query
+// unlike the rows may have a smaller share. That distance is limited to this
+// share of the query's own from the list's centroid, for a row that is closer
+// than the centroid by kCloserRadiusShare of the radius in the primary space.
+constexpr float kOuterDistanceShare = 0.8F;
+constexpr float kCloserRadiusShare = 0.5F;
 // Isotropic rows calibrate to a gain that is too high for other queries.
 constexpr float kMaxBlockGain = 0.9F;
 // In few dimensions, a row often lies straight toward the query from the mean
@@ -157,9 +160,7 @@ void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
   }
   const double outer_distance = distance - primary_distance;
   centroid_distance_ = std::sqrt(distance);
-  max_gain_ =
-      1 + kMaxOuterShareRatio * std::max(0.0, outer_distance) /
-              (primary_distance + kFloat32Error * distance + kUnderflowError);
+  primary_centroid_distance_ = std::sqrt(primary_distance);
   // A cosine distance has an absolute rounding error.
   const double error = kFloat32Error * distance +
                        (metric_ == Metric::kCosine ? kFloat64Error : 0) +
@@ -188,11 +189,17 @@ void PreparedQuery::ComputeRunTerms(const ListEncoding& encoding,
   if (centroid_distance_ > 2 * encoding.radius) {
     slope *= std::max(kMinSlopeShare, 2 * encoding.radius / centroid_distance_);
   }
+  const float gap = std::max(
+      primary_centroid_distance_ - kCloserRadiusShare * encoding.radius,
+      primary_centroid_distance_ / 2);
+  const float max_gain =
+      1 + kOuterDistanceShare * std::max(0.0F, terms.refinements.constant) /
+              std::max(gap * gap, std::numeric_limits<float>::min());
   const float outer_gain = encoding.row_gain * ListEncoding::kGainUnit - 1;
   const float row_gain =
-      std::min(max_gain_, 1 + gain_factor_ * outer_gain) / (1 + slope);
+      std::min(max_gain, 1 + gain_factor_ * outer_gain) / (1 + slope);
   const float block_gain =
-      gain_factor_ * std::min(max_block_gain_ * max_gain_,
+      gain_factor_ * std::min(max_block_gain_ * max_gain,
                               encoding.block_gain * ListEncoding::kGainUnit);
   terms.centroids = {.offset_weight = 1,
                      .gain = block_gain,

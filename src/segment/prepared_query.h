@@ -105,7 +105,7 @@ class PreparedQuery {
   // Set by MeasureList.
   RunTerms list_terms_;          // Complete under kDot.
   float centroid_distance_ = 0;  // Euclidean.
-  float max_gain_ = 0;
+  float primary_centroid_distance_ = 0;
 };
 
 }  // namespace sivf

@@ -2,6 +2,7 @@
 
 #include "base/test_support.h"
 #include "bench/catalog.h"
+#include "kernels/code_basis.h"
 #include "segment/test_support.h"
 
 namespace sivf {
@@ -210,6 +211,30 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
               0.99);
     search.segments_per_call = 1;
     EXPECT_EQ(search.Run(segments, queries.GetVectors()).value(), results);
+  }
+}
+
+// Such a query differs from its neighbors mostly along the principal axes.
+TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
+  const Catalog catalog(/*dimension=*/128, /*seed=*/3);
+  const RowBatch rows = catalog.GenerateRows(0, 12000);
+  const auto segments =
+      BuildSegments(MakeModel(Metric::kL2, rows, 64), rows, 1);
+  ASSERT_TRUE(segments.front()->GetCodeLayout().is_projected);
+  const auto origin =
+      segments.front()->GetModel().GetCodeBasis().GetOrigin().vector;
+  for (const float factor : {2, 4, 10}) {
+    RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 40);
+    for (size_t i = 0; i < queries.values.size(); ++i) {
+      queries.values[i] =
+          std::lerp(origin[i % origin.size()], queries.values[i], factor);
+    }
+    TestSearch search;
+    EXPECT_GE(ComputeRecall(
+                  search.Run(segments, queries.GetVectors()).value(),
+                  SearchAllByBruteForce(Metric::kL2, queries, rows, search.k)),
+              0.99)
+        << "factor=" << factor;
   }
 }
 
