@@ -32,10 +32,11 @@ def test_shuffle_follows_the_layout_setting_and_changes_no_result(collection):
     oracle = populate_collection(collection, 9)
     queries = generate_vectors(20, DIMENSION, seed=1)
 
-    def search() -> list:
-        return [result["hits"] for result in collection.search_batch(queries, k=20, nprobe=4)]
+    def search(**options) -> list:
+        results = collection.search_batch(queries, k=20, nprobe=4, **options)
+        return [(index, hit) for index, result in enumerate(results) for hit in result["hits"]]
 
-    expected_hits = search()
+    expected_hits = search(precision="exact")
     assert collection.describe()["layout"] == "list_range"
     collection.client.call("PATCH", collection.path, {"layout": "row_range"})
     collection.post("compact", full=True)
@@ -44,7 +45,9 @@ def test_shuffle_follows_the_layout_setting_and_changes_no_result(collection):
     collection.client.call("PATCH", collection.path, {"layout": "list_range"})
     collection.post("compact", full=True)
     assert have_disjoint_lists(collection)
-    assert search() == expected_hits
+    assert search(precision="exact") == expected_hits
+    # The estimated bound of a row depends on the other rows of its segment.
+    assert sum(hit in expected_hits for hit in search()) >= 0.98 * len(expected_hits)
     assert collection.search(queries[0], k=1, nprobe=1)["stats"]["worker_count"] == 1
     assert_rows_equal(collection, oracle)
 
