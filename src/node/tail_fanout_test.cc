@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "attributes/test_support.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -22,14 +23,15 @@ class TailFanoutTest : public testing::Test {
     }
   }
 
+  uint64_t GetRemotePartCount() {
+    return nodes_.GetService(client_)
+        .GetMetrics()
+        .fanout.remote_tail_part_count;
+  }
+
   // Returns the number of parts that other nodes scanned.
   uint64_t VerifySearches() {
-    const auto get_remote_count = [&] {
-      return nodes_.GetService(client_)
-          .GetMetrics()
-          .fanout.remote_tail_part_count;
-    };
-    const uint64_t initial_count = get_remote_count();
+    const uint64_t initial_count = GetRemotePartCount();
     const RowBatch queries = collection_.GenerateRows(0, 20);
     const auto results = nodes_.Search(client_, MaintainedCollection::kName,
                                        queries.GetVectors(),
@@ -43,7 +45,7 @@ class TailFanoutTest : public testing::Test {
           (*results)[i].hits ==
           collection_.FindNearestRows(queries.GetVectors().GetRow(i), 10));
     }
-    return get_remote_count() - initial_count;
+    return GetRemotePartCount() - initial_count;
   }
 
   MaintainedCollection collection_;
@@ -75,6 +77,35 @@ TEST_F(TailFanoutTest, ScansThePartOfAMalformedResponseLocally) {
       .GetRpc()
       .Serve(kScanTail, respond_without_queries);
   EXPECT_EQ(VerifySearches(), kNodeCount - 2);
+}
+
+TEST_F(TailFanoutTest, AppliesTheFilterInEveryPart) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(1);
+  settings.set_auto_compaction(false);
+  *settings.mutable_attributes() = MakeSchema({{"remainder", "integer"}});
+  ASSERT_OK(collection_.Call(&Service::CreateCollection, "filtered", settings));
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  for (int64_t id = 0; id < 2000;) {
+    RowBatch rows{.dimension = 1};
+    for (; rows.ids.size() < 100; ++id) {
+      rows.AppendRow(id, std::vector{static_cast<float>(id)},
+                     MakeRecord({{"remainder", id % 500}}));
+    }
+    ASSERT_OK(nodes_.UpsertRows(client_, "filtered", rows));
+  }
+  const uint64_t initial_count = GetRemotePartCount();
+  const SearchRequest request{
+      MakeRequestVectors({std::vector{0.0F}, 1}),
+      {.k = 10, .timeout = 5s},
+      nodes_.GetContext(client_).loop.GetTime(),
+      MakeComparison("remainder", FilterOperator::kEq, int64_t{0})};
+  ASSERT_OK_AND_ASSIGN(const auto results,
+                       collection_.Call(&Service::Search, "filtered", request));
+  const std::vector<Hit> expected = {
+      {0, 0}, {500, 25e4}, {1000, 100e4}, {1500, 225e4}};
+  EXPECT_TRUE(results[0].hits == expected);
+  EXPECT_EQ(GetRemotePartCount() - initial_count, kNodeCount - 1);
 }
 
 TEST_F(TailFanoutTest, ScansASmallTailLocally) {
