@@ -79,5 +79,4 @@ In order of expected gain:
 
 Even with no latency limit, the CPU figures above extrapolate to about 85,000 queries/s. The target also needs a cheaper scan.
 
-Spreading a tail backlog over the workers was not built. Every node already holds the tail and is a coordinator, so the total
-work would be the same, and it would add a full fan-out. It would only shorten a single query on an idle cluster.
+Later entries cover the [maintenance spikes](maintenance-spikes.md) and the [tail backlog](tail-backlog.md).

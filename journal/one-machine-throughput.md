@@ -41,5 +41,5 @@ Three runs gave 770, 0 and 852 per core (docs/benchmarks.md), which misses the g
 |---|---|
 | Recall margin | The calibration aims at 0.952. The check with 200 queries gave 0.949 to 0.962, and once made the figure 0. |
 | Query threads | 71% of the cores at saturation, about 650 µs per query; the AVX2 code scan alone is 25%. The goal allows 483 µs in all. |
-| Latency spikes | 3 s trials passed at 14,400 to 20,300/s, but 20 s trials only at 11,800 to 14,500/s, with 10.5 to 13 of 16 cores busy. The cause was not found. |
+| Latency spikes | 3 s trials passed at 14,400 to 20,300/s, but 20 s trials only at 11,800 to 14,500/s, with 10.5 to 13 of 16 cores busy. See [maintenance spikes](maintenance-spikes.md#small-segments). |
 | Rate search | After several failed confirmations it steps down by 15 or 20% and does not search upward again. Unchanged. |
