@@ -76,6 +76,33 @@ For the third, the first guess was that few unchanged neighbors remain and bias 
 
 job-stalls.md covers the timeouts under sanitizers.
 
+## gRPC, backups and large collections
+
+| Need | Options | Choice |
+|---|---|---|
+| gRPC | A second checker, or translation into the HTTP form | Translation. Every check applies unchanged, and `DETERMINISM` compares the protocols. A unary 503 or 504 looks like a transport error, so only refusals on the stream are checked for `retryable`. |
+| Backups | Parse the files, or restore and read | Restore and read, as a `get` of all IDs with the backup's times and version. A write that overlaps the creation of the snapshot may be on either side. |
+| Divided tail scan, extra copies | A larger recorded load, or constant collections beside it | Constant collections, since the checker holds every written vector. These two paths are therefore checked without concurrent writes. |
+
+The hot shard got no extra copy at 285 searches per second with `k` 10. The first guess, too few shards, led to a lower
+`segment_rows`, which did not help. The load is estimated at 10 µs per query and 2 µs per candidate, which gave 0.01 cores
+against a threshold of 0.05. `k` 1,000 passes it. The program fails if no extra copy appears.
+
+Two findings cost only time, and are now documented. A backup of 0.3 s took 30 s in both runs while one endpoint's machine
+was destroyed, because it waits for the attempt timeout of every endpoint. A node whose clock was 30 days behind refused to
+start, since its certificate was not yet valid; the manual had said that only log lines use the wall clock.
+
+## Late responses
+
+`DEADLINE` assumes that a search's connection works while the probe's connection does. Both runs on seven machines failed it.
+
+| Run | Evidence | Outcome |
+|---|---|---|
+| First: 17 gRPC searches, within 5 s of the start of a replaced machine | Their connections predated the replacement, and then ended with a reset. New connections were served meanwhile. | The recorder's gRPC client now reconnects after a timeout, as its HTTP client does. The second run had no such report. |
+| Second: 4 gRPC searches on two connections | Both were to a node that lost 25% of its packets. Of the 150 searches under such loss, six more succeeded only after 1.92 s. Of the 72,172 without loss or a failed probe, 1,729 of them refused or failed, the slowest took 1.21 s. | Probably TCP's exponential backoff, but not proven: there is no packet capture, and the node restarted before its histogram was read. The check is unchanged. |
+
+Packet loss between the servers alone would separate the network's delay from the node's.
+
 ## Runs
 
 | Run | Code | Faults | Violations |
@@ -88,8 +115,8 @@ job-stalls.md covers the timeouts under sanitizers.
 | Five machines, `sivf etcd` | With all three fixes | 7 | None |
 | One machine, seed 1, one round of each schedule | With filters and shards in the load | 40 | None |
 | One machine, seed 2, load average 60 to 80 | With the controller's pings | 403 | None |
-
-The run on separate machines has not been repeated with that load or the later code.
+| Seven machines, TLS, extended load | `f12cdb4` | 50 | 17 `DEADLINE` |
+| Seven machines, TLS, extended and static load | `9b722ff`, with projected codes | 104 | 4 `DEADLINE` |
 
 ## Not covered
 
