@@ -116,8 +116,9 @@ Packet loss between the servers alone would separate the network's delay from th
 | One machine, seed 1, one round of each schedule | With filters and shards in the load | 40 | None |
 | One machine, seed 2, load average 60 to 80 | With the controller's pings | 403 | None |
 | Seven machines, TLS, extended load | `f12cdb4` | 50 | 17 `DEADLINE` |
-| Seven machines, TLS, extended and static load | `9b722ff`, with projected codes | 104 | 4 `DEADLINE` |
+| Seven machines, TLS, extended and static load | `9b722ff` | 104 | 4 `DEADLINE` |
 
 ## Not covered
 
-Large collections, the cosine and dot metrics, recall, errors of a real block device, and torn blocks.
+Large collections under writes, the cosine and dot metrics, recall, errors of a real block device, and torn blocks. No load has
+the 64 lists and 64 dimensions from which codes are projected.
