@@ -32,12 +32,27 @@ constexpr int kReservedTimeDivisor = 10;
 // its way here times out alone.
 constexpr int kDeadlineSkewDivisor = 2;
 
+// For admission, this many probed lists count as one hit if they outnumber a
+// query's hits. Each occupies about 20 bytes until the query ends.
+constexpr uint32_t kListsPerAdmittedHit = 16;
+
+// The lists of one request never use the whole limit, so that other searches
+// continue beside an exhaustive one.
+size_t CountAdmittedHits(size_t query_count, uint32_t k, uint32_t probe_count) {
+  return std::max(query_count * k,
+                  std::min(query_count * probe_count / kListsPerAdmittedHit,
+                           AdmissionController::kMaxHitCount / 2));
+}
+
 }  // namespace
 
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline, bool has_successor) {
-  const size_t hit_count = queries.GetRowCount() * options.k;
+  const uint32_t probe_count = GetInitialProbeCount(
+      *context_.fanout.GetLayout(collection->GetLatestSnapshot()), options);
+  const size_t hit_count =
+      CountAdmittedHits(queries.GetRowCount(), options.k, probe_count);
   const Key key{collection->GetId(), options};
   Queue& queue =
       queues_.try_emplace(key, PendingBatch(context_.loop)).first->second;
