@@ -46,7 +46,7 @@ struct TargetCollection {
 
 absl::StatusOr<RowBatch> ReadValidRows(const RowReader& reader,
                                        const PlannedPart& part, Metric metric) {
-  SIVF_ASSIGN_OR_RETURN(const RowBatch rows,
+  SIVF_ASSIGN_OR_RETURN(RowBatch rows,
                         reader.ReadRows(part.row_begin, part.row_count));
   for (size_t i = 0; i < part.row_count; ++i) {
     const absl::Status status =
