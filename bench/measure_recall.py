@@ -16,7 +16,7 @@ from support.client import Collection
 from support.cluster import Cluster
 from support.workload import import_vectors
 
-QUERY_COUNT = 500
+QUERY_COUNT = 1000
 DIMENSION = 128
 SCHEDULING_DELAY_S = 1  # The controller starts background work within this time.
 
@@ -59,7 +59,7 @@ def measure_drift(collection: Collection, metric: str, rows: np.ndarray) -> None
     queries = datasets.generate_drifted(QUERY_COUNT, DIMENSION, 2)
     old_queries = datasets.generate_clustered(QUERY_COUNT, DIMENSION, 2)
     initial_count = len(rows)
-    for seed, share in enumerate((0.03, 0.1, 0.5), start=3):
+    for seed, share in enumerate((0.003, 0.01, 0.03, 0.1, 0.5), start=3):
         row_count = int(initial_count * (1 + share)) - len(rows)
         drifted_rows = datasets.generate_drifted(row_count, DIMENSION, seed)
         datasets.insert_and_compact(collection, len(rows), drifted_rows)
@@ -68,8 +68,8 @@ def measure_drift(collection: Collection, metric: str, rows: np.ndarray) -> None
         collection.post("compact")  # Waits for a retraining, because jobs run in order.
         old_count = round(QUERY_COUNT / (1 + share))
         mixture = np.concatenate([old_queries[:old_count], queries[old_count:]])
-        print_recall(f"{share:.0%} drifted, mixture", collection, metric, rows, mixture)
-        print_recall(f"{share:.0%} drifted, new rows", collection, metric, rows, queries)
+        print_recall(f"{share:.1%} drifted, mixture", collection, metric, rows, mixture)
+        print_recall(f"{share:.1%} drifted, new rows", collection, metric, rows, queries)
 
 
 def main() -> None:
