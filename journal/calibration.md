@@ -136,5 +136,41 @@ Under `dot`, such rows are assigned by L2 to short centroids, which a query rank
 with many lists, but its rise is a free detector of drift. The trigger counts added rows, not growth, so that replacing
 vectors counts too.
 
-Below the trigger, the mean recall over all queries falls by up to the share of drifted rows: to 0.934 in the last row
-under `dot`. A trigger of 1% would close that gap, but would calibrate a collection of 3M rows after every flush.
+Below the trigger, the mean recall over all queries fell by up to the share of drifted rows: to 0.934 in the last row
+under `dot`. A trigger of 1% would close most of that gap, but by estimate would cost a tenth of the CPU time at 10M rows.
+
+### Checking only the new rows
+
+A sample of all rows needs thousands of queries to notice 1% of drift. A sample of the segments published since the
+calibration needs 128, and no commit, so it can run after every 0.25%. Recall of queries like the new rows, and in
+parentheses of the mixture, as the drift accumulates:
+
+| New rows | `l2` | `cosine` | `dot` |
+|---|---|---|---|
+| 0.3% | 0.812 (0.965) | 0.337 (0.970) | 0.039 (0.971) |
+| 1% | 0.900 (0.969) | 0.968 (0.963), retrained | 0.956 (0.965), retrained |
+| 3% | 0.947 (0.969) | 0.979 (0.963) | 0.971 (0.965) |
+| 50% | 0.977 (0.963) | 0.988 (0.968) | 0.985 (0.968) |
+
+Raising `nprobe` until the new rows alone reach 0.95 was rejected: a few rows of noise could then multiply the cost of every
+query. Retraining at the first failed check would rewrite the collection 400 times per doubling if new rows are simply harder
+than the old. Hence the recall deficit, by which mild drift must reach more rows.
+
+Early retraining has a price. The new region gets few lists, they keep their recall as they grow, and nothing retrains again:
+at 50%, a query scans 10% of the rows, against 5% when the first retraining came at 10%. `l2` always behaved so. A trigger on
+list sizes is missing.
+
+## Routing under `dot`
+
+`dot` had scanned 15.2% of the MiniLM rows against 10.3% under `cosine`, although the vectors have unit length. So we suspected
+the ranking of lists by short centroids. Share of the rows that recall 0.955 needs, offline, with 1,000 queries:
+
+| Lists | MiniLM | Fashion-MNIST | `catalog` | Clustered | Offset | Varying norms |
+|---|---|---|---|---|---|---|
+| **Euclidean k-means** | 10.2% | 7.6% | 12.0% | 3.6% | 6.1% | 1.4% |
+| Centroids rescaled to their rows' mean norm | 9.7% | 6.5% | 11.2% | 3.7% | 6.1% | 1.1% |
+| Score plus 0.3 × the query's norm × the list's radius | 9.7% | 7.0% | 11.8% | 3.6% | 5.8% | 1.3% |
+| Spherical k-means | 10.0% | 37.7% | 23.3% | 6.4% | 97.7% | 15.5% |
+
+The suspicion was wrong: on MiniLM, spherical lists are no better, and a later run gave 13.0% against 12.5%. Rescaling gains
+between nothing and a fifth, in one run, and was not adopted.

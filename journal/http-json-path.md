@@ -64,4 +64,4 @@ Each such request takes 0.7 s, so the pool isolates decoding. The last row is a 
 
 `sivf import` reads every file twice, so that an invalid last row fails before anything is created. The checking pass over 1,000,000 rows of 128 dimensions in the page cache takes 0.20–0.24 s for float32, float16 and Fortran order alike. In one import of those rows into three nodes, checking and uploading took about 2 s of 23 s.
 
-Most of the client's CPU time is in the kernel, because jemalloc returns buffers of 8 MiB or more at once and each 16 MiB part faults its pages in again. `MALLOC_CONF=oversize_threshold:0` cut a checking pass over 1 GB from 0.47–0.50 s to 0.24–0.34 s. It is not set, because it would apply to servers too, where its effect on resident memory is unmeasured. Parts below 8 MiB would avoid the threshold but more than double the log entries of an import.
+Most of the client's CPU time is in the kernel, because jemalloc returns buffers of 8 MiB or more at once and each 16 MiB part faults its pages in again. `MALLOC_CONF=oversize_threshold:0` cut a checking pass over 1 GB from 0.47–0.50 s to 0.24–0.34 s. It was [adopted later](import-speed.md), once its effect on the memory of servers was measured. Parts below 8 MiB would avoid the threshold but more than double the log entries of an import.

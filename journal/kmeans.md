@@ -76,3 +76,30 @@ is 16 iterations and 96 neighbors. Side by side with three seeds, it took 8.1–
 single runs under different load. The effect on scanned rows was not measured; by the first table it is about 2%.
 
 Fetching rows is now 23% of the profile, the kernel 26%, encoding 12% and the centroid update 10%.
+
+## Encoding the sample once
+
+Each iteration fetched 512 bytes per row and encoded them relative to the center of its candidates. The sample is now encoded
+once, relative to its own center, and only rows whose bounds are then too wide take the old path. For 2,048 lists on 262,144
+rows, two consecutive runs took 3.7 and 3.0 core-seconds, and 8.5 and 4.6 on AVX2, where other runs of the old version took
+6.3. For 65,536 lists on 4.2M rows, concurrent runs took 125 and 102, with equal squared error. The kernel is now 45% of the
+profile and the centroid update 16%.
+
+## More rows than fit in memory
+
+The sample has only 64 rows for each of 65,536 lists. `nprobe` and rows are those for recall 0.95 of the 1,000 truth queries
+among 300M rows, in one run each:
+
+| Training rows per list | Memory for rows | Squared error | `nprobe` | Rows |
+|---|---|---|---|---|
+| 64 | 2.1 GB | 14.92 | 51.4–51.8 | 241–242k |
+| 128 | 4.3 GB | 14.75 | 48.9 | 226k |
+| 256 | 8.6 GB | 14.64 | 46.4 | 215k |
+| 64, then 12 mini-batches of 16, as a running mean | 2.1 GB | 14.72 | 50.7 | 232k |
+| 64, then 4 mini-batches, with earlier rows weighted by 0.4 to 0.5 | 2.1 GB | 14.77 | 49.7 | 229k |
+| **The same with 12** | 2.1 GB | 14.67 | 48.0 | 219k |
+
+Mini-batches get most of the gain of a sample that a 16 GiB worker could not hold. These figures are from a NumPy prototype;
+the trainer weights all earlier rows by 0.4, and was not measured at this size. The batches total at most a sixteenth of the
+rows, so they add at most that share to the cost of assignment. But one worker reads and assigns them all: by estimate, 40 to
+80 s more for 300M rows.

@@ -19,3 +19,12 @@ and stores two copies, and calibrates. In one profile, page faults and page clea
 Faiss 1.16.1 bundles OpenBLAS 0.3.15, which does not recognize Zen 5 and selects its Barcelona kernels. Routing then takes
 976–1,166 µs instead of 253–354 µs with the SkylakeX kernels, which would have inflated our ratio fourfold.
 `OPENBLAS_VERBOSE=2` prints the selection.
+
+## Get and upsert of 10,000 rows
+
+A get of 10,000 rows took 0.2 s at dimension 128 and 0.9 s at 768, mostly to format the components as decimal numbers. With
+`vector_encoding: "base64"` it takes 72 and 184 ms. A list-range segment may hold any ID, so each ID cost one binary search per
+segment; a worker now scans a segment's IDs once it has over one requested ID per 128 rows. That was not timed by itself.
+
+An upsert of 10,000 rows takes 88 ms at dimension 128. Page faults are 29% of its profile, writing the log 13% and base64
+decoding 4%, so it was left alone.

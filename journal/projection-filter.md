@@ -70,3 +70,28 @@ between the two measured cases and was not tuned further. Such data keeps the sp
 - `dot` has no filter, because a projection does not bound an inner product from one side without the lost norm.
 - AVX2 needs three instructions for each `vpdpbusd` of half the width, and the filter's pass is 46% of its time. Adding two
   int16 products before widening needs query codes within ±32, which by estimate admits twice as many rows.
+
+## Small batches with cold caches
+
+On a cluster node, scans evict the centroids and the tail between two batches. Here 40 MB are written before each batch. The
+old and the new version shared one core of a loaded Zen 5 machine, so that both saw the same interference, and returned
+equal results. Times are µs per query, in one run each.
+
+| Case | AVX-512, before → after | AVX2 |
+|---|---|---|
+| Top 60 of 65,536, batch 4 | 92 → 85 | 136 → 121 |
+| Batch 16 | 58 → 56 | 80 → 76 |
+| Tail of 60,000 rows with a threshold, batch 4 | 69 → 70 | 78 → 74 |
+| Batch 16 | 25 → 25 | 44 → 40 |
+| Assignment, warm | 10.6 → 10.5 | 31 → 26 |
+
+The changes: the filter's codes are in huge pages, a small batch prefetches all of them, and AVX2 sums its products in 16 bits.
+That needs no smaller query codes, contrary to the estimate above: a sum that wraps around only understates a distance, so it
+remains a lower bound. We expected a third less time from it, and got a sixth. The pass is bound by one core's memory
+bandwidth, about 10 GB/s there, so **batch size is the lever**: both scans together cost 155 µs at 4 queries and 81 µs at 16.
+
+| Tried without gain | Result |
+|---|---|
+| A basis from 4,096 rows and 8 iterations, not 512 and 3 | 1,180 screened rows instead of 1,362, in equal time |
+| 3 to 6 seed rows per result | More screened rows in total |
+| Unrolling the AVX2 loop | The compiler reassociates the sums and spills them; equal time |
