@@ -11,14 +11,17 @@ Forty nodes ran on one 32-core machine, with 1.7M × 128 rows in 160 shards and 
 queries/s. The load average was 60 to 100, so latency said little. We sampled each thread's CPU time and each event loop's
 page faults every 100 ms instead, for one run of 212 s per version.
 
-| Highest value per 100 ms | Median | Before | After |
-|---|---|---|---|
-| Event loop, ms, mean of all nodes | 8 | 28 | 12 |
-| Event loop, ms, busiest node | 22 | 74 | 43 |
-| Page faults of the event loop, mean of all nodes | 27 | 2,061 | 578 |
-| Background threads, ms, mean of all nodes | 0 | 9.7 | 1.6 |
-| Disk threads, ms, busiest node | 6 | 82 | 56 |
-| Disk threads, ms, mean of all nodes | 0.4 | 9.8 | 19.5 |
+| Highest value per 100 ms | Median before | Before | First four changes | All changes |
+|---|---|---|---|---|
+| Event loop, ms, mean of all nodes | 8 | 28 | 12 | 12 |
+| Event loop, ms, busiest node | 22 | 74 | 43 | 71 |
+| Page faults of the event loop, mean of all nodes | 27 | 2,061 | 578 | 529 |
+| Background threads, ms, mean of all nodes | 0 | 9.7 | 1.6 | 3.5 |
+| Disk threads, ms, busiest node | 6 | 82 | 56 | 47 |
+| Disk threads, ms, mean of all nodes | 0.4 | 9.8 | 19.5 | 20.9 |
+
+The worst 5-second window and the whole run had a p99 of 309 and 59 ms, then 186 and 71 ms, then 72 and 36 ms. The last run also
+had a newer search path and load generator.
 
 The changes were measured together. The causes occur at different times, which lets the timeline attribute most of them.
 
@@ -28,11 +31,15 @@ The changes were measured together. The causes occur at different times, which l
 | A fold left out the segments with under half of the threshold, so the history was not trimmed | It reached 262,144 changes although a fold had run at 200,000 | Segments join from an eighth |
 | All three log replicas wrote a checkpoint of a nearly full tail | 70 to 82 ms of disk threads per 100 ms, which have priority over scans | A checkpoint waits until it halves the files, which is right after a flush |
 | A flush started 520 calls, 160 builds and 160 copies at once | The background row above | Tasks start 20 ms apart, one per builder, and copy 20 MB/s in chunks of 256 KiB |
-| The tail's ID table shrank at each flush and grew again | The remaining 578 faults, at 57,000 rows | It keeps its size. Not measured again. |
-| A fold wrote all bitmaps at once | The remaining peak of the disk threads, with a window of 186 ms | One bitmap at a time per worker. Not measured again. |
-| A background calibration searched without a pause, at the priority of users | Four times the query threads' CPU in single samples of the [steady-state run](../docs/benchmarks.md#steady-state) | It searches a fifth of the time. Not measured again. |
+| The tail's ID table shrank at each flush and grew again | The remaining 578 faults, at 57,000 rows | It keeps its size, so it grows only before the first flush |
+| A fold wrote all bitmaps at once | The remaining peak of the disk threads, with a window of 186 ms | One bitmap at a time per worker. The peak stayed, with all nodes on one file system. |
+| A background calibration searched without a pause, at the priority of users | Four times the query threads' CPU in single samples of the [steady-state run](../docs/benchmarks.md#steady-state) | It searches a fifth of the time |
 
 Work that has fallen behind is not paced: a tail that fills within 2 s or has twice the threshold, and a merge of over 8 inputs.
+
+One node still had peaks in the last run. The highest, 71 ms, was far from any flush or fold, and we did not find its cause. Another, of
+52 ms with 2,600 page faults, was near the commit of a fold, which describes every segment and must reach every node. That entry now omits each
+segment's file reference and fingerprint; the effect on latency is not measured.
 
 ### Wrong guesses
 

@@ -105,6 +105,17 @@ void AppendWithBaseIndex(
   }
 }
 
+// Drops the largest fields that an update cannot change. A fold updates every
+// segment, and searches wait until its commit has reached their node.
+proto::Command OmitUnchangedFields(proto::Command command) {
+  for (proto::SegmentInfo& segment :
+       *command.mutable_commit_transactions()->mutable_updated_segments()) {
+    segment.clear_file();
+    segment.clear_fingerprint();
+  }
+  return command;
+}
+
 }  // namespace
 
 Transaction::Transaction(const Scope& scope, Segments segments)
@@ -148,7 +159,7 @@ Task<absl::Status> Transaction::Commit(proto::CommitTransactions edit) const {
       SIVF_CO_RETURN_IF_ERROR(co_await ConfirmFiles(scope_, commit));
     }
     const absl::Status status =
-        (co_await scope_.term.Propose(command)).status();
+        (co_await scope_.term.Propose(OmitUnchangedFields(command))).status();
     const bool is_transient =
         (absl::IsAborted(status) && needs_confirmation()) ||
         absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
