@@ -25,8 +25,8 @@ constexpr Duration kWarmUpDuration = 1s;
 constexpr double kMaxWriteP99Ms = 1000;
 
 // Each thread has its own connections, so fewer threads put more requests into
-// a packet. This rate occupies about a quarter of a core up to this dimension.
-constexpr double kStreamRatePerThread = 15'000;
+// a packet. This rate occupies about half of a core up to this dimension.
+constexpr double kStreamRatePerThread = 25'000;
 constexpr double kReferenceDimension = 128;
 
 // A group of searches becomes a batch, which costs messages to every worker. A
