@@ -22,7 +22,7 @@ Faiss 1.16.1 bundles OpenBLAS 0.3.15, which does not recognize Zen 5 and selects
 
 ## Get and upsert of 10,000 rows
 
-A get of 10,000 rows took 0.2 s at dimension 128 and 0.9 s at 768, mostly to format the components as decimal numbers. With
+A get of 10,000 rows took 0.23 s at dimension 128 and 0.9 s at 768, mostly to format the components as decimal numbers. With
 `vector_encoding: "base64"` it takes 72 and 184 ms. A list-range segment may hold any ID, so each ID cost one binary search per
 segment; a worker now scans a segment's IDs once it has over one requested ID per 128 rows. That was not timed by itself.
 
