@@ -127,6 +127,12 @@ class Dataset:
                     if attribute_names:
                         attributes = convert_attribute_columns(table, attribute_names)
             yield Rows(ids, vectors, attributes)
+        # A suspended reader would close its file in a finalizer, which ignores KeyboardInterrupt.
+        with report_file_errors(shard.vectors.path):
+            next(matrices, None)
+        if columns:
+            with report_file_errors(shard.paths[-1]):
+                next(tables, None)
 
 
 def open_dataset(
