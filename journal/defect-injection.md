@@ -93,6 +93,8 @@ TCP transport (3 s, or 10 s for bulk calls). Before, it waited for its deadline,
 | Log, before the model of lost calls and the request validation | 0 to 999,999 | 0 | 45.7 million acknowledged appends, 706,130 damaged disks, 241,006 replacements |
 | Cluster, before the request validation | 0 to 19,999 | 0 | 3.5 million writes, 7.7 million reads, 8,189 replaced nodes, 107,709 corrupt files |
 | Cluster, with the request validation and log scrubbing | 20,000 to 47,999 | 0 | |
+| Log, with random faults and with resumed leaders | 1,000,000 to 1,049,999 each | 0 | |
+| Cluster, with backups and the controller's pings, before the block codes | 100,000 to 119,999 | 0 | |
 
 The first two took about 12 minutes each on 8 cores of a loaded machine.
 

@@ -118,6 +118,19 @@ Packet loss between the servers alone would separate the network's delay from th
 | Seven machines, TLS, extended load | `f12cdb4` | 50 | 17 `DEADLINE` |
 | Seven machines, TLS, extended and static load | `9b722ff` | 104 | 4 `DEADLINE` |
 
+## Latency during a repair
+
+Three runs of `bench/measure_repair.py`, as p50 / p99 in ms. Sanitizer tests and clang-tidy saturated the cores during the last two.
+
+| Run | All nodes | One node down | Repair | Repaired |
+|---|---|---|---|---|
+| 1 | 2.0 / 7.8 | 2.0 / 5.5 | 1.9 / 6.4 | 2.0 / 2.7 |
+| 2 | 70 / 740 | 10 / 740 | 952 / 1,543 | 2.9 / 317 |
+| 3 | 2.8 / 38 | 3.0 / 138 | 4.4 / 63 | 3.0 / 259 |
+
+The second was overloaded before the fault, so it cannot separate the repair from the other work. The limit of 50 MB/s per
+destination stayed. Whether it suffices without idle cores is open.
+
 ## Not covered
 
 Large collections under writes, the cosine and dot metrics, recall, errors of a real block device, and torn blocks. No load has
