@@ -33,7 +33,8 @@ def start_cluster(request: pytest.FixtureRequest, tmp_path) -> Iterator[Callable
     with contextlib.ExitStack() as stack:
 
         def start(**options) -> Cluster:
-            cluster = stack.enter_context(Cluster(tmp_path / f"cluster{next(indexes)}", **options))
+            options.setdefault("directory", tmp_path / f"cluster{next(indexes)}")
+            cluster = stack.enter_context(Cluster(**options))
             request.node.stash.setdefault(CLUSTERS, []).append(cluster)
             return cluster
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from support.attributes import MirroredCollection
+from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
 from support.client import BRUTE_FORCE, Collection, encode_rows
 from support.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_sivf
 from support.http_proxy import HttpProxy
@@ -60,10 +60,6 @@ def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
     return mirror
 
 
-def get_row_bits(rows: dict) -> dict:
-    return {row_id: (vector.tobytes(), values) for row_id, (vector, values) in rows.items()}
-
-
 def read_backup_rows(directory: Path) -> dict:
     """Reads a backup as docs/backup.md specifies it, in the form of `get_row_bits`."""
     subprocess.run(["sha256sum", "--check", "--quiet", "SHA256SUMS"], cwd=directory, check=True)
@@ -78,15 +74,6 @@ def read_backup_rows(directory: Path) -> dict:
         rows += zip(ids, zip(vectors, attributes, strict=True), strict=True)
     assert len(rows) == len(dict(rows)) == manifest["row_count"]
     return dict(rows)
-
-
-def assert_stored_rows_equal(collection: Collection, expected_rows: dict) -> None:
-    rows = collection.post("get", ids=list(expected_rows))["rows"]
-    assert expected_rows == {
-        int(row["id"]): (np.array(row["vector"], "<f4").tobytes(), row["attributes"])
-        for row in rows
-    }
-    assert collection.describe()["row_count"] == len(expected_rows)
 
 
 def get_settings(collection: Collection) -> dict:

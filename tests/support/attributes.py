@@ -38,11 +38,25 @@ def encode_part(ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Js
     return b"".join(array.tobytes() for array in arrays) + json.dumps(attributes).encode()
 
 
+def get_row_bits(rows: dict) -> dict:
+    return {row_id: (vector.tobytes(), values) for row_id, (vector, values) in rows.items()}
+
+
+def assert_stored_rows_equal(collection: Collection, expected_rows: dict) -> None:
+    rows = collection.post("get", ids=list(expected_rows))["rows"]
+    assert expected_rows == {
+        int(row["id"]): (np.array(row["vector"], "<f4").tobytes(), row["attributes"])
+        for row in rows
+    }
+    assert collection.describe()["row_count"] == len(expected_rows)
+
+
 class MirroredCollection:
     """Applies each write to a collection and to the expected rows."""
 
-    def __init__(self, collection: Collection) -> None:
+    def __init__(self, collection: Collection, metric: str = "l2") -> None:
         self.collection = collection
+        self.metric = metric
         self.rows: dict[int, tuple[np.ndarray, Json]] = {}
 
     def upsert(self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]) -> None:
@@ -70,7 +84,7 @@ class MirroredCollection:
             self.rows.pop(row_id, None)
 
     def select_matches(self, clause: Json) -> Oracle:
-        oracle = Oracle()
+        oracle = Oracle(self.metric)
         oracle.rows = {
             row_id: vector
             for row_id, (vector, attributes) in self.rows.items()

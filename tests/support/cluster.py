@@ -69,6 +69,7 @@ class Cluster:
         serve_arguments: Sequence[object] = (),
         threads_per_node: int = 2,
         is_secure: bool = False,
+        required_port: int | None = None,
     ) -> None:
         self.directory = directory
         self.credentials_directory = directory / "credentials"  # Exists if `is_secure`.
@@ -76,12 +77,13 @@ class Cluster:
         self._up_arguments = ["--nodes", node_count, "--threads-per-node", threads_per_node]
         self._up_arguments += ["--secure"] if is_secure else []
         self._up_arguments += ["--", *serve_arguments] if serve_arguments else []
+        self._required_port = required_port
         self._stopped_pids: set[int] = set()
         self._crashes: set[str] = set()
 
     def __enter__(self) -> "Cluster":
         with contextlib.ExitStack() as stack:
-            self.port = reserve_ports(10 * len(self.node_ids) + 20, stack)
+            self.port = reserve_ports(10 * len(self.node_ids) + 20, stack, self._required_port)
             stack.callback(self._remove)
             try:
                 self.start("--port", self.port, *self._up_arguments)

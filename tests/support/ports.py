@@ -12,8 +12,13 @@ EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 PORTS_PER_LOCK = 10
 
 
-def reserve_ports(port_count: int, stack: contextlib.ExitStack) -> int:
-    """Returns the first of `port_count` consecutive free ports, reserved until `stack` closes."""
+def reserve_ports(
+    port_count: int, stack: contextlib.ExitStack, required_port: int | None = None
+) -> int:
+    """Returns the first of `port_count` consecutive free ports, reserved until `stack` closes.
+
+    With `required_port`, waits for the ports that begin there.
+    """
     first_ephemeral_port = int(EPHEMERAL_RANGE_PATH.read_text().split()[0])
     assert first_ephemeral_port > LAST_PORT, (
         f"{EPHEMERAL_RANGE_PATH} starts at {first_ephemeral_port}, expected more than {LAST_PORT}: "
@@ -35,7 +40,9 @@ def reserve_ports(port_count: int, stack: contextlib.ExitStack) -> int:
             return True
 
     candidates = range(FIRST_PORT, LAST_PORT + 2 - port_count, PORTS_PER_LOCK)
+    if required_port is not None:
+        candidates = range(required_port, required_port + 1)
     return wait_until(
         lambda: next(filter(try_reserve, candidates), None),
-        f"{port_count} free ports between {FIRST_PORT} and {LAST_PORT}",
+        f"{port_count} free ports that begin between {candidates[0]} and {candidates[-1]}",
     )

@@ -1,0 +1,106 @@
+"""Opens the data directory and the backup that each released version wrote.
+
+A failure means that users of that version could not upgrade. Fix the code, never the archive.
+"""
+
+import json
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
+from support.client import BRUTE_FORCE, Collection, Json
+from support.workload import assert_rows_equal, get_fingerprints, run_client_command
+
+VERSIONS = ["0.1.0"]
+IS_PROJECTED_OFFSET = 26  # In the segment header.
+ALL_ROWS = {"and": []}
+FILTERS = [
+    {"field": "name", "eq": "é3"},
+    {"field": "price", "gt": 1.5},
+    {"field": "stock", "lte": -2},
+    {"field": "active", "eq": True},
+]
+
+
+@pytest.fixture(params=VERSIONS)
+def fixture_directory(request, tmp_path) -> Path:
+    archive_path = Path(__file__).with_name(f"{request.param}.tar.xz")
+    subprocess.run(["tar", "--extract", "-f", archive_path, "-C", tmp_path], check=True)
+    return tmp_path
+
+
+def read_json(path: Path) -> Json:
+    return json.loads(path.read_text())
+
+
+def load_mirror(fixture_directory: Path, collection: Collection) -> MirroredCollection:
+    expected = read_json(fixture_directory / "expected.json")[collection.name]
+    vectors = np.load(fixture_directory / f"{collection.name}.npy")
+    rows = zip(vectors, expected["attributes"], strict=True)
+    mirror = MirroredCollection(collection, expected["description"]["metric"])
+    mirror.rows = dict(zip(expected["ids"], rows, strict=True))
+    return mirror
+
+
+def assert_rows_and_searches_equal(mirror: MirroredCollection, queries: list) -> None:
+    collection, oracle = mirror.collection, mirror.select_matches(ALL_ROWS)
+    assert_stored_rows_equal(collection, get_row_bits(mirror.rows))
+    assert_rows_equal(collection, oracle)
+    for clause in FILTERS:
+        result = collection.search(queries[0], k=10_000, filter=clause, **BRUTE_FORCE)
+        mirror.select_matches(clause).assert_valid(result, queries[0], 10_000)
+
+    # With every list probed, only the stored codes can discard a neighbor.
+    results = collection.search_batch(queries, k=10, nprobe=BRUTE_FORCE["nprobe"])
+    for result, query in zip(results, queries, strict=True):
+        oracle.assert_valid(result, query, 10)
+    assert oracle.compute_recall(results, queries, 10) >= 0.98
+
+
+def test_fixture_has_every_kind_of_file(fixture_directory):
+    directory = fixture_directory / "cluster"
+    for pattern in ["*.model", "*.bitmap", "checkpoint", "log-*", "*.wal"]:
+        assert list(directory.rglob(pattern)), pattern
+    segments = [path.read_bytes() for path in directory.rglob("*.segment")]
+    assert {segment[IS_PROJECTED_OFFSET] for segment in segments} == {0, 1}
+    description = read_json(fixture_directory / "expected.json")["projected"]["description"]
+    assert any(segment["list_begin"] >= 8 for segment in description["segments"])
+
+
+def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_directory, start_cluster):
+    directory = fixture_directory / "cluster"
+    port = read_json(directory / "cluster.json")["port"]
+    cluster = start_cluster(directory=directory, required_port=port)
+    collections = read_json(fixture_directory / "expected.json")
+    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == sorted(collections)
+
+    for name, expected in collections.items():
+        for node_id in cluster.node_ids:
+            collection = cluster.get_collection(name, node_id)
+            description = collection.describe()
+            for field in expected["description"].keys() - {"snapshot_version", "log_node_ids"}:
+                assert description[field] == expected["description"][field], (name, field)
+            results = collection.search_batch(
+                expected["queries"], k=10, nprobe=2, precision="exact"
+            )
+            assert [result["hits"] for result in results] == expected["hits_of_two_lists"], name
+            mirror = load_mirror(fixture_directory, collection)
+            assert_rows_and_searches_equal(mirror, expected["queries"])
+
+        for request in expected["applied_requests"]:
+            collection.post("upsert", **request)
+        mirror.upsert([1, 1 << 40], np.array(expected["queries"][:2]), [{"stock": -7}, {}])
+        collection.post("compact", full=True)
+        assert_rows_and_searches_equal(mirror, expected["queries"])
+
+
+def test_backup_restores_every_row(fixture_directory, start_cluster):
+    name = read_json(fixture_directory / "backup/backup.json")["collection"]
+    expected = read_json(fixture_directory / "expected.json")[name]
+    collection = start_cluster().get_collection(name)
+    run_client_command("restore", collection, fixture_directory / "backup")
+    assert_rows_and_searches_equal(load_mirror(fixture_directory, collection), expected["queries"])
+    assert get_fingerprints(collection) == {expected["description"]["segments"][0]["fingerprint"]}

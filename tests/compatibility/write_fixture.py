@@ -1,0 +1,154 @@
+"""Writes the fixture that test_compatibility.py opens with every later version.
+
+Usage: PYTHONPATH=tests python tests/compatibility/write_fixture.py OUTPUT.tar.xz
+
+The archive holds a stopped local cluster, a backup, and the rows and search results that both
+must yield. Add an archive whenever a format version changes, and never rewrite a released one.
+"""
+
+import json
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from support.attributes import MirroredCollection
+from support.client import Collection, Json, encode_rows
+from support.cluster import Cluster
+from support.waiting import wait_until
+from support.workload import run_client_command
+
+# etcd stores its peer URLs, so the port cannot change. Other tests take the lowest free ports.
+PORT = 32700
+SCHEMA = {"name": "keyword", "price": "float", "stock": "integer", "active": "bool"}
+# Per collection: the imported row count, the dimension and the other settings.
+COLLECTIONS = {
+    "projected": (4200, 64, {"metric": "l2", "list_count": 64}),
+    "plain": (300, 12, {"metric": "cosine", "list_count": 4, "layout": "row_range"}),
+    "dot": (200, 5, {"metric": "dot", "list_count": 4, "replication_factor": 3}),
+    "untrained": (0, 3, {"metric": "l2"}),
+}
+BACKUP_COLLECTION = "plain"
+LATENT_DIMENSION = 12
+
+
+def generate_rows(ids: Sequence[int], dimension: int, seed: int) -> tuple:
+    """Returns IDs, vectors and attributes. Repeated small integers keep the archive small."""
+    random = np.random.default_rng(seed)
+    latent = random.choice([-3, -1, 1, 3], (len(ids), LATENT_DIMENSION))
+    vectors = latent[:, np.arange(dimension) % LATENT_DIMENSION].astype(np.float32)
+    attributes = [
+        {"name": f"é{row_id % 7}", "price": row_id % 9 / 3, "stock": -seed, "active": row_id < 99}
+        if row_id % 5 == 0
+        else {}
+        for row_id in ids
+    ]
+    return ids, vectors, attributes
+
+
+def write_and_delete_row(mirror: MirroredCollection, row_id: int, dimension: int) -> Json:
+    """Returns an applied upsert request, whose retry must not restore the deleted `row_id`."""
+    request = {"rows": encode_rows([row_id], np.ones((1, dimension)))}
+    request |= mirror.collection.create_write_identity()
+    mirror.collection.post("upsert", **request)
+    mirror.delete([row_id])
+    return request
+
+
+def force_checkpoint(cluster: Cluster, collection: Collection, applied_request: Json) -> None:
+    """Grows the log with retries of `applied_request`, which change no row."""
+
+    def count_checkpoints() -> int:
+        return len(list(cluster.directory.glob("n*/logs/*/checkpoint")))
+
+    def retry_request() -> bool:
+        collection.post("upsert", **applied_request | {"rows": applied_request["rows"] * 10_000})
+        return count_checkpoints() == expected_count
+
+    expected_count = count_checkpoints() + len(cluster.node_ids)
+    wait_until(retry_request, f"every replica of {collection.name} has a checkpoint")
+
+
+def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Json:
+    """Fills the collection `name`, saves its vectors, and returns its other expected values."""
+    row_count, dimension, settings = COLLECTIONS[name]
+    collection = cluster.get_collection(name)
+    collection.create(
+        dimension, attributes=SCHEMA, segment_rows=1000, auto_compaction=False, **settings
+    )
+    mirror = MirroredCollection(collection)
+    if row_count > 0:
+        mirror.import_rows(*generate_rows(range(row_count), dimension, seed=1))
+        collection.post("compact", full=True)
+        # An import that replaces rows writes delete bitmaps.
+        mirror.import_rows(*generate_rows(range(40), dimension, seed=2))
+
+    # The checkpoint and the log entries after it each hold tail rows, deletes and a session.
+    mirror.upsert(*generate_rows(range(30, 60), dimension, seed=3))
+    mirror.delete(range(55, 70))
+    applied_requests = [write_and_delete_row(mirror, 70, dimension)]
+    if row_count > 0:
+        force_checkpoint(cluster, collection, applied_requests[0])
+    mirror.upsert(*generate_rows([*range(50, 58), 2**64 - 1], dimension, seed=4))
+    mirror.delete([0, 35, 80])
+    applied_requests.append(write_and_delete_row(mirror, 81, dimension))
+
+    queries = np.random.default_rng(5).integers(-20, 20, (20, dimension)) / 8
+    results = collection.search_batch(queries, k=10, nprobe=2, precision="exact")
+    np.save(output_directory / f"{name}.npy", [vector for vector, _ in mirror.rows.values()])
+    return {
+        "description": collection.describe(),
+        "ids": list(mirror.rows),
+        "attributes": [attributes for _, attributes in mirror.rows.values()],
+        "applied_requests": applied_requests,
+        "queries": queries.tolist(),
+        "hits_of_two_lists": [result["hits"] for result in results],
+    }
+
+
+def wait_for_garbage_collection(cluster: Cluster) -> None:
+    segments = [
+        s for name in COLLECTIONS for s in cluster.get_collection(name).describe()["segments"]
+    ]
+    copy_count = sum(len(segment["node_ids"]) for segment in segments)
+    wait_until(
+        lambda: (
+            len(list(cluster.directory.rglob("*.segment"))) == copy_count
+            and not list(cluster.directory.rglob("*.part"))
+        ),
+        "the nodes hold only the files of the manifests",
+    )
+
+
+def copy_stopped_cluster(cluster: Cluster, output_directory: Path) -> None:
+    """Copies all but the process records and their output. Preallocated zeros become holes."""
+    output_directory.mkdir()
+    sources = map(cluster.get_data_directory, cluster.get_processes())
+    subprocess.run(["cp", "-r", "--sparse=always", *sources, output_directory], check=True)
+    settings = json.loads((cluster.directory / "cluster.json").read_text())
+    (output_directory / "cluster.json").write_text(json.dumps(settings | {"nodes": [], "etcd": []}))
+
+
+def write_fixture(archive_path: Path, work_directory: Path) -> None:
+    output_directory = work_directory / "fixture"
+    output_directory.mkdir()
+    with Cluster(work_directory / "cluster", required_port=PORT) as cluster:
+        expected = {name: write_collection(cluster, name, output_directory) for name in COLLECTIONS}
+        (output_directory / "expected.json").write_text(json.dumps(expected))
+        backup_source = cluster.get_collection(BACKUP_COLLECTION)
+        run_client_command("backup", backup_source, output_directory / "backup")
+        wait_for_garbage_collection(cluster)
+        cluster.stop()
+        copy_stopped_cluster(cluster, output_directory / "cluster")
+    options = ["--create", "--xz", "--sparse", "--sort=name"]
+    subprocess.run(["tar", *options, "-f", archive_path, "-C", output_directory, "."], check=True)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    with tempfile.TemporaryDirectory() as directory:
+        write_fixture(Path(sys.argv[1]), Path(directory))
