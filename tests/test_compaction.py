@@ -3,8 +3,10 @@
 import itertools
 
 import numpy as np
+import pytest
 
 from support.client import BRUTE_FORCE, get_hit_ids, get_hits
+from support.datasets import generate_clustered
 from support.oracle import Oracle, generate_vectors
 from support.waiting import wait_until
 from support.workload import (
@@ -111,12 +113,19 @@ def test_repeated_compaction_changes_nothing(collection):
         assert get_hits(collection.search(QUERY, k=100)) == hits
 
 
-def test_merge_of_merged_segments_equals_a_direct_build(collection):
-    vectors, queries = generate_vectors(4000, 32, seed=1), generate_vectors(50, 32, seed=2)
-    collection.create(32, auto_compaction=False)
+@pytest.mark.parametrize(
+    ("generate_rows", "dimension", "list_count"),
+    [(generate_vectors, 32, 32), (generate_clustered, 96, 64)],
+    ids=["plain", "projected"],
+)
+def test_merge_of_merged_segments_equals_a_direct_build(
+    collection, generate_rows, dimension, list_count
+):
+    vectors, queries = generate_rows(4000, dimension, seed=1), generate_rows(50, dimension, seed=2)
+    collection.create(dimension, auto_compaction=False)
     for first_id in range(0, 4000, 500):
         rows = vectors[first_id : first_id + 500]
-        import_vectors(collection, rows, "--first-id", first_id, centroids=vectors[:32])
+        import_vectors(collection, rows, "--first-id", first_id, centroids=vectors[:list_count])
         collection.post("compact", full=True)
     merged_results = collection.search_batch(queries, k=50, nprobe=4)
 

@@ -28,7 +28,7 @@ def count_rows_on_node(collection, node_id: str) -> int:
     return sum(segment["row_count"] for segment in segments if node_id in segment["node_ids"])
 
 
-def test_shuffle_follows_the_layout_setting_and_changes_no_result(collection):
+def test_shuffle_follows_the_layout_setting_and_changes_no_exact_result(collection):
     oracle = populate_collection(collection, 9)
     queries = generate_vectors(20, DIMENSION, seed=1)
 

@@ -12,7 +12,7 @@
 namespace sivf {
 namespace {
 
-// These two affect only how much variance the basis captures.
+// These two determine how much variance the basis captures.
 constexpr size_t kSampleRowsPerComponent = 16;
 constexpr int kPowerIterations = 3;
 

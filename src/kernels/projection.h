@@ -34,7 +34,8 @@ class Projection {
 
   size_t GetOutputDimension() const { return output_dimension_; }
 
-  // Returns one row per input component.
+  // Returns one row per input component. CodeBasis makes its bits part of the
+  // segment format.
   MatrixView GetBasis() const { return {basis_, output_dimension_}; }
 
   // Returns the share of a typical residual's squared norm that is kept.

@@ -22,6 +22,7 @@ inline constexpr size_t kMaxScreenDimension = 32768;
 
 // Returns the componentwise median of some `rows`, which under kCosine are
 // normalized first. One huge row would move a mean far from all the others.
+// CodeBasis makes the result part of the segment format.
 std::vector<float> ChooseCenter(Metric metric, MatrixView rows);
 
 // Writes `vector` - `center`, after normalizing `vector` under kCosine.

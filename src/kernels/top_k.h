@@ -16,7 +16,7 @@ struct Candidate {
 
   // The selection key: max(distance, the lower bound that a quantized scan
   // estimated for the row), or `distance` if the row was scanned exactly. The
-  // key depends only on the query and the stored row, so pruning by any
+  // key depends only on the query, k and the row's segment, so pruning by any
   // threshold, learned in any order, selects the same rows.
   double key = 0;
   // The canonical distance.

@@ -87,8 +87,8 @@ class FilteredScan final : public RowFilter {
 
   absl::Status ScanQueries(std::span<ScanQuery> queries,
                            size_t& corrupt_index) {
-    std::deque<std::vector<ListId>>
-        scanned_list_ids;  // `scans` refers to them.
+    // `scans` refers to the elements.
+    std::deque<std::vector<ListId>> scanned_list_ids;
     std::vector<ScanQuery> scans;
     while (!queries.empty()) {
       const std::span<ScanQuery> group = TakeGroup(queries);

@@ -107,6 +107,23 @@ TEST(SegmentWriterTest, WritesEqualBytesOnAnyThreadCountAndInstructionSet) {
   }
 }
 
+// Each node computes the principal axes itself, so each set gets a new model.
+TEST(SegmentWriterTest, WritesEqualProjectedCodesOnEveryInstructionSet) {
+  RowBatch rows = GenerateBatch(Distribution::kNormal, 5000, 100, 2);
+  rows.values = GenerateLowRankRows(Distribution::kNormal, 5000, 100, 2);
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    const std::string expected =
+        WriteSegmentFile(*MakeModel(metric, rows, 64), rows).bytes;
+    RunOnEachInstructionSet([&] {
+      const ModelPointer model = MakeModel(metric, rows, 64);
+      ASSERT_OK_AND_ASSIGN(const SegmentPointer segment,
+                           OpenSegment(expected, model));
+      EXPECT_TRUE(segment->GetCodeLayout().is_projected);
+      EXPECT_TRUE(WriteSegmentFile(*model, rows).bytes == expected);
+    });
+  }
+}
+
 TEST(SegmentWriterTest, ReportsAFullDisk) {
   const RowBatch rows = GenerateBatch(Distribution::kNormal, 10, 4, 1);
   MemoryFileSystem file_system;
