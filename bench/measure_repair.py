@@ -21,7 +21,7 @@ from support.waiting import wait_until
 from support.workload import import_vectors
 
 DIMENSION = 128
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 LOST_NODE_ID = "n2"
 PHASE_DURATION_S = 15
 
@@ -101,7 +101,7 @@ def main() -> None:
     serve_arguments = ["--repair-delay-s", PHASE_DURATION_S]
     with (
         tempfile.TemporaryDirectory() as directory,
-        Cluster(Path(directory, "cluster"), NODE_COUNT, serve_arguments) as cluster,
+        Cluster(Path(directory, "cluster"), CLUSTER_SIZE, serve_arguments) as cluster,
     ):
         measure_phases(cluster, arguments.rows, arguments.query_rate)
 

@@ -25,7 +25,7 @@ from support.metrics import scrape_metrics
 from support.workload import import_vectors
 
 DIMENSION = 128
-NODE_COUNT = 4
+CLUSTER_SIZE = 4
 WRITES_PER_BATCH = 100
 DELETES_PER_BATCH = 40  # And as many inserts.
 SAMPLE_INTERVAL_S = 7  # No divisor of the flush period.
@@ -61,7 +61,7 @@ def write_rows(collection: Collection, arguments: argparse.Namespace) -> None:
 
 def send_queries(collection: Collection, first_seed: int, arguments: argparse.Namespace) -> None:
     queries = generate_vector_stream(first_seed)
-    for _ in schedule_periodically(NODE_COUNT / arguments.query_rate, arguments.duration):
+    for _ in schedule_periodically(CLUSTER_SIZE / arguments.query_rate, arguments.duration):
         collection.search(next(queries), k=50)
 
 
@@ -119,7 +119,7 @@ def run_workload(cluster: Cluster, arguments: argparse.Namespace) -> list[Sample
     collections[0].post("compact", full=True)
     sampler, samples = ClusterSampler(cluster), []
     sampler.take_sample()
-    with ThreadPoolExecutor(1 + NODE_COUNT) as executor:
+    with ThreadPoolExecutor(1 + CLUSTER_SIZE) as executor:
         futures = [executor.submit(write_rows, collections[0], arguments)]
         for index, collection in enumerate(collections):
             futures.append(executor.submit(send_queries, collection, (2 + index) << 32, arguments))
@@ -164,7 +164,7 @@ def main() -> None:
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        Cluster(Path(directory, "cluster"), NODE_COUNT) as cluster,
+        Cluster(Path(directory, "cluster"), CLUSTER_SIZE) as cluster,
     ):
         samples = run_workload(cluster, arguments)
     print_table(samples)
