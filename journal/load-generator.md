@@ -52,6 +52,12 @@ are what make it independent. The comparison afterwards asks the cluster for `pr
 instead, because only the cluster knows the outcome of every write. That is much slower: 16 to 23 s
 for 400 queries on 1M rows and 4 cores.
 
+200 queries per mix [miss recall 0.95 by chance](calibration.md) in one run of six, so we tried 1,000.
+On 2M rows and 16 loaded cores, both mixes then took 69 s and 290 s of the nodes' CPU time, which
+extrapolates to at least 90 s at 10M rows. Sending 100 at a time instead of 8, so that workers can
+screen them together, still took 203 s of CPU time. The default stays at 200, and `--exact-queries`
+raises it.
+
 ## Cost per request: the wrong guess
 
 The first version sent every overdue arrival in one burst. It missed the target, and JSON parsing was

@@ -13,7 +13,7 @@ namespace sivf {
 
 // The candidates that may disappear before an early search must be repeated.
 // Every search asks for them, because a row's key depends on the number of
-// candidates (see SubListTable), and timing decides which search is early.
+// candidates (see PreparedQuery), and timing decides which search is early.
 inline constexpr uint32_t kSpareCandidateCount = 2;
 
 // Searches the segments of the scope's snapshot, and passes each query with its

@@ -261,7 +261,7 @@ TEST_F(SeededSearchTest, SilentHoldersDelayOnlyTheQueriesThatNeedThem) {
 
 // The bounds of blocks depend on the number of candidates that a worker is
 // asked for. Timing decides whether a search uses an earlier snapshot.
-TEST(SubListSearchTest, EarlySearchEqualsSearchOfFreshSnapshot) {
+TEST(EarlySearchTest, EqualsSearchOfFreshSnapshot) {
   MaintainedCollection collection({.segment_rows = kRowCount});
   ASSERT_OK(collection.WaitForJob(collection.StartImport(
       {collection.GenerateRows(0, kRowCount)}, collection.GenerateRows(0, 4))));
