@@ -1,5 +1,7 @@
 # Codec and bound width
 
+The codes and the preparation per list that this page chose were replaced by [projected codes](projected-codes.md).
+
 **Problem.** A query scans 145,000 rows (10M × 128 `catalog`, 2,048 lists, 27 probes, k = 50). A compact code must
 discard nearly all of them, lose under 1% of the true hits on any data, and give bounds with equal bits on every
 instruction set. Recall below is relative to an exact scan of the same lists.

@@ -93,7 +93,38 @@ With all records evicted from the page cache, 100 single queries took 18.2, 21.1
 synchronous page fault. After a round that is that slow, the next rounds now request all their pages first: 3.2, 4.8 and
 5.5 ms, of which 2.2 is CPU. Doing so always would add a system call to every cached row. A memory limit was not set.
 
-## Not tried
+## Not tried then
 
 Rotating a query once instead of once per list needs rotated centroids, and cancels at a large offset. A kernel for
 several queries could return for the sub-lists that they share.
+
+## One query at a time
+
+With [projected codes](projected-codes.md) a query is prepared once, so the pipeline of probes was replaced: each stage now
+takes the survivors of all lists together, the best ones first. A query on 10M × 128 with 2,048 lists and 31 probes reads
+689 blocks of centroid codes and 2,800 of row codes, refines 870 rows and reranks 152. The true threshold would need 2,400
+blocks and 710 refinements, so the order is nearly ideal.
+
+On the loaded machine, a prefetched cache line took 3.0 ns in a stream, 3.4 in runs of 9, 4.5 to 5 in runs of 3 and 6 to 8
+alone. A dependent load took 220 ns within 512 MB and 320 ns within 4 GB. Changes, each timed in interleaved runs:
+
+| Change | Effect |
+|---|---|
+| Prefetching the next row within the distance loop, not in a burst | 768-d: 139 to 124 µs |
+| Sorting 50 candidates by counting lower keys, in routing too | 768-d: 112 to 107 µs |
+| Seeding from the nearest third of the centroid codes | 128-d: 82 to 80 µs; 103 to 100 with AVX2 |
+| Ordering a batch by nearest list | 4 to 8% |
+| Touching the first line of all runs in one tight loop | 5 of 245 µs in `worker_benchmark` |
+| Refining 64 rows at a time, with one tight prefetch loop (not interleaved) | About 38 to 29 µs there |
+| Touching every third to sixth block first | Nothing: the wait only moved. Removed. |
+| Widening the query to float64 once | Under 2%. Removed. |
+| 192 lines of prefetch instead of 64 to 96 | Slower |
+| First rounds of 4 to 10 k blocks and 3 to 4 k refinements | Within 4% |
+
+- **Compressing survivors within the kernel** was tried again, and the profile again put the time on it. A store whose
+  address depends on a comparison appears to hold back later loads on this machine. The second pass returned.
+- **A cluster worker gains least.** `worker_benchmark` gives it 4 queries with 4 lists each, the key of rank 100, four small
+  segments and an evicted L2 cache. Over its 15 workers a query reads 1,260 blocks of centroid codes and 3,760 of row codes,
+  refines 1,830 rows and reranks 318. Of 207 µs, blocks took 76, reranking 34, refining 25, centroid codes 24, preparation
+  16, the lists' terms 13, selection 12 and finding runs 8. Memory alone needs 90 µs. The fixed costs that were expected to
+  dominate are a fifth; the loose threshold and the far lists matter more.

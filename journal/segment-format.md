@@ -28,6 +28,10 @@ row, with no change of format. A binary search would verify about 40 blocks, so 
 the one or two entries between which it ended. Those prove the result, whatever it read before. With the sub-list
 centroids, a 128-d row takes **46.2 bytes**: 20 of code, 24 of refinement, 2.0 of centroids and 0.2 of checksums.
 
+With [projected codes](projected-codes.md) it takes **45.2**: 12 of row code, 32 of refinement, 1.0 of centroid codes and
+0.2 of checksums. Two full bits of refinement would need 49.2, and would straddle cache lines. The directory has 24 bytes
+per list, so that one cache miss finds a run's codes and calibration; a hash map held those before.
+
 ## Measured
 
 Before [sub-lists](sub-lists.md): `segment_benchmark` on 10M × 128 in 2,048 lists and 20 segments, one core of a shared Zen 5 virtual machine, ext4, no sync.

@@ -1,5 +1,7 @@
 # Sub-lists
 
+Sub-lists were replaced by [blocks](blocks.md), which keep the bound in the key and the calibration per list.
+
 **Problem.** A query that shares no list with another is limited by the stream of codes: 20 bytes for each of 90,000 to
 280,000 probed rows. Ranking sub-lists by their centroids and scanning the best few cut that 3 to 5 times in a trial,
 but such a budget depends on which segments share a call. The result must not.

@@ -1,0 +1,71 @@
+# Projected codes and one preparation per query
+
+**Problem.** With [1-bit codes of every dimension](codec.md) and a query preparation per list, a batched query on
+1M × 768 took 276 µs, against about 170 for Faiss's PCA and 4-bit PQ. The sign kernel took 22% of it, preparing the query
+20% and reranking 18%. Tuning could not give the missing factor of three.
+
+Times are CPU µs per query on one core of a Zen 5 virtual machine whose other cores were saturated (load 25 to 120), so
+only interleaved runs are comparable. *Loss* is the share of the true hits of the probed lists that a stage discards.
+
+## How much 32 principal components know
+
+| Share of the squared norm in the first | 16 | 32 | 64 | 128 components |
+|---|---|---|---|---|
+| 128-d `catalog`: residuals | 0.52 | 0.72 | 0.87 | 1 |
+| Differences of queries from their neighbors | 0.44 | 0.64 | 0.82 | 1 |
+| 768-d `catalog`: residuals | 0.49 | 0.66 | 0.76 | 0.84 |
+| Differences of queries from their neighbors | 0.43 | 0.61 | 0.70 | 0.80 |
+
+These are the axes of the *centroids*. Those of the residuals hold only 0.02 more, so the model file did not change.
+A third of a distance lies outside 32 axes, but it is nearly proportional to the rest. In NumPy, with the true threshold,
+these shares of the probed rows pass at a loss of 0.3%. `a` and `b` are the norms of the query's and the row's residuals
+outside the axes.
+
+| Score | 128-d, 32 axes | 768-d, 32 axes | 768-d, 64 axes |
+|---|---|---|---|
+| Exact projected distance | 0.15% | 0.25% | 0.15% |
+| **Its estimate from 2 bits per axis** | 0.37% | 0.74% | 0.42% |
+| Plus a² / 2 | 0.42% | 0.71% | 0.38% |
+| Plus (a² + b²) / 2 | 1.46% | 1.18% | 0.54% |
+| Plus a² + b² / 2 | 3.45% | 1.62% | 0.66% |
+
+**Wrong guess: the discarded norms belong in the estimate.** They are noise, because a neighbor shares most of its
+discarded part with the query. The bound is therefore the estimate times a gain, which each list
+[calibrates](blocks.md#calibration): about 1.45 at 128 dimensions and 1.6 at 768. A row code has 12 bytes at any dimension.
+
+## One set of tables
+
+Each offset makes the estimate exact when the query equals the row. The error is then proportional to the distance between
+the two, wherever the origin is, so the query is rotated and rounded once. Only its rounding grows with its distance from
+the origin. A list that is more than 4 radii from the origin therefore keeps its own, at a preparation per query as before.
+A preparation takes 0.9 µs at 128 dimensions with cold caches, and 4 µs at 768.
+
+The refinement code is RaBitQ of the remainder in all dimensions. Reranked rows fell from about 190 to 152 at 128 dimensions.
+
+## Data of high rank
+
+A segment is projected only if the axes hold half of most of its residuals. Otherwise it has 1-bit codes of all dimensions
+in the same pipeline. Forcing a projection, with the true threshold and an early, less cautious gain:
+
+| Refined rows; loss | All dimensions | 32 axes | 64 axes | 128 axes |
+|---|---|---|---|---|
+| Fashion-MNIST, 256 lists, 10 probes | 100; 0.02% | 594; 0.5% | 243; 2.0% | 157; 1.9% |
+| MiniLM, 256 lists, 32 probes | 226; 0.02% | | | 479; 1.1% |
+
+More axes would not fit 48 bytes at 128 dimensions, so 32 is the only choice. `dot` has no projection.
+
+## What failed
+
+- **A gain limited by three times the query's own outer distance.** It passed all unit tests. Queries ten times as far from
+  the mean then had recall 0.57 on `catalog`, because their keys were inflated. The limit is now 0.8 a² over the squared
+  projected distance of a row that is half a radius closer than the centroid. It costs no time.
+- **Two codes in the same basis have correlated errors.** In a block of near duplicates, a row code describes the error of
+  the centroid code, and its own error then correlates with the block's mean. One test kept 0.962, and neither wider
+  bounds nor wider blocks helped. A 16-point Hadamard transform before the centroid code fixed it.
+- **The same holds for a second bit** that is the sign of the first one's remainder: by calculation it overestimates by 6%.
+  Its threshold is now the magnitude-weighted median, which makes it orthogonal to the residual.
+- **The least table step** broke the rounding model at magnitudes of 1e-18, where stored vectors got positive keys.
+
+## Real and awkward data
+
+AWKWARD
