@@ -214,7 +214,7 @@ def main() -> None:
     comparison = Comparison(workload, instruction_sets, arguments.jobs)
     codecs = {
         family: selected
-        for family, names in list_codecs(arguments.dimension).items()
+        for family, names in list_codecs(workload.dimension).items()
         if (selected := [name for name in names if re.fullmatch(arguments.codecs, name)])
     }
     list_counts = dict.fromkeys(codecs, arguments.lists)
