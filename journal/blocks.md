@@ -38,7 +38,9 @@ engine on a fourth to a sixth of the lists of 10M × 128, with the true threshol
 | 2 bits per centroid component instead of 3 | 22.6% | 0.45% |
 | Axes from 2,048 centroids and 8 iterations instead of 512 and 3 | 21.4% | 0.50% |
 
-All are flat, so the bid step became 0.3, which needs fewer bids. **Writing a segment costs more than before:** BUILDCOST
+All are flat, so the bid step became 0.3, which needs fewer bids. **Writing a segment costs more than before:** 42 CPU seconds
+instead of 34 for 10M × 128, and 10.9 instead of 9.4 for 1M × 768. MiniLM takes 1.8 times as long and Fashion-MNIST 2.4
+times, because their clustering runs in float32 on all dimensions.
 
 ## Calibration
 

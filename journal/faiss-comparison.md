@@ -2,7 +2,8 @@
 
 **Problem.** The target is twice the best Faiss configuration at equal recall. "Best" is easy to understate, so the
 sweep covers codecs, list counts, refinement factors, kernels and coarse quantizers. The final figures are in
-[docs/benchmarks.md](../docs/benchmarks.md), and they miss the target.
+[docs/benchmarks.md](../docs/benchmarks.md), and they meet the target only in part. The first two sections
+describe the 1-bit codec that [projected codes](projected-codes.md) replaced.
 
 ## The sweep
 
@@ -44,4 +45,31 @@ HNSW's build time at 768 was lost with it, and at 10M × 128 the build had not f
   projection in the routing model, so that the first stage reads 128 dimensions instead of 768.
 - **More lists help Faiss, but not us.** Sub-lists already give the finer partition, without a query preparation each.
 - **A run on a quiet machine failed** when the engine's process aborted. The likely cause is a CPU without AVX-512,
-  which the program now reports by name. The quiet figures remain to be measured.
+  which the program now reports by name. It now takes the instruction sets from the CPU.
+
+## The second sweep
+
+The tuner timed all eight refinement factors and bisected every probe count from the top. It now climbs from the current
+factor until the rate falls by 15%, and searches probe counts from the bottom. Both sweeps then took 17 minutes together on
+an otherwise idle 32-core Zen 3 machine. Tuning rates with AVX2, batch / single, measured in parallel and so up to 50% low:
+
+| 10M × 128 | 2,048 lists | 8,192 | 32,768 |
+|---|---|---|---|
+| sivf | 3,525 / 3,192 | 4,236 / 3,325 | 3,570 / 3,582 |
+| `PCAR64,PQ64x4fs` | 2,716 / 1,680 | 3,789 / 2,053 | 3,614 / 2,616 |
+| `PCAR32,PQ32x4fs` | 2,669 / 1,925 | 3,697 / 1,851 | 3,617 / 2,091 |
+| `PQ64x4fs` | 1,545 / 1,162 | 2,640 / 1,611 | 2,008 / 1,553 |
+
+| 1M × 768 | 512 lists | 2,048 | 8,192 |
+|---|---|---|---|
+| sivf | 4,084 / 3,973 | 3,741 / 3,143 | |
+| `PCAR64,PQ64x4fs` | 4,129 / 2,987 | 4,842 / 2,945 | 4,345 / 2,933 |
+| `PCAR128,PQ128x4fs` | 2,552 / 1,892 | 2,976 / 1,738 | 3,461 / 2,299 |
+| `PQ192x4fs` | | 2,711 / 1,010 | |
+
+- **Wrong guess, again: the first sweep had found Faiss's best.** What helped us helps it: at 768 dimensions 64 components
+  beat 128, and on Zen 5, 32 beat 64. Against 128 components an early version of the new codec was 1.39 times as fast in a
+  batch; against 32, the final and faster one is only 1.28 times. Fewer than 32 were not tried.
+- **The ratio depends on the machine.** With AVX2 at 128 dimensions it was 2.47 and 4.15 on the loaded Zen 5, and 1.59 and
+  2.14 on the idle Zen 3. Load, processor and noisy tuning were not separated. An idle run with AVX-512 is still missing.
+- **More lists now help us too,** since a list no longer costs a query preparation: 8,192 beat 2,048.

@@ -68,4 +68,20 @@ More axes would not fit 48 bytes at 128 dimensions, so 32 is the only choice. `d
 
 ## Real and awkward data
 
-AWKWARD
+Recall at k = 50 relative to an exact scan of the same lists, and in parentheses the speed relative to the former codec,
+from single runs of 300 queries on 256 lists. `catalog` has 200,000 rows here.
+
+| Data | `catalog` `l2` | `cosine` | `dot` | MiniLM `l2` | `cosine` | `dot` | Fashion-MNIST `l2` |
+|---|---|---|---|---|---|---|---|
+| Unchanged | 0.9964 (1.8) | 0.9956 (1.8) | 0.9991 (1.3) | 0.9997 (1.8) | 0.9995 (1.8) | 0.9996 (1.5) | 0.9997 (2.1) |
+| Offset by 1,000 deviations | 0.9961 (1.8) | 0.9953 (1.8) | 1.0000 (0.8) | 0.9997 (1.8) | 0.9995 (1.8) | 1.0000 (0.9) | 0.9997 (2.1) |
+| Mostly duplicates | 0.9998 (1.3) | 0.9999 (1.1) | 0.9999 (1.1) | 0.9999 (1.5) | 1.0000 (1.5) | 0.9999 (1.5) | 1.0000 (1.6) |
+| Log-normal norms | 0.9963 (1.6) | 0.9956 (1.8) | 0.9997 (1.5) | 0.9997 (1.1) | 0.9995 (1.7) | 0.9998 (1.1) | 0.9999 (1.6) |
+| Queries and half the rows shifted | 0.9951 (0.9) | 0.9974 (0.6) | 1.0000 (0.4) | 0.9989 (1.3) | 0.9979 (1.1) | 1.0000 (0.5) | 0.9962 (2.2) |
+| Queries 10 times as far from the mean | 0.9995 (2.0) | 0.9987 (1.4) | 0.9995 (1.6) | 0.9997 (1.6) | 0.9995 (1.7) | 0.9996 (1.6) | 0.9999 (2.0) |
+| Queries with noise of 10 deviations | 0.9991 (0.6) | 0.9996 (0.8) | 0.9980 (1.0) | 0.9989 (1.4) | 0.9998 (1.0) | 0.9980 (1.1) | 0.9989 (1.6) |
+| Queries that nearly equal a row | 0.9960 (1.9) | 0.9966 (1.9) | 0.9998 (1.4) | 0.9997 (1.7) | 0.9998 (2.5) | 0.9995 (1.5) | 0.9999 (1.9) |
+
+At k = 1 and 10 the lowest recall was 0.987, on shifted Fashion-MNIST. Projected codes lose most on queries whose
+differences lie unusually close to the axes: 0.989 at 1.5 times the distance from the mean, and 0.986 with no component
+outside the axes. Shifted data under `dot` and `cosine`, and very noisy queries on `catalog`, are **slower than before**.

@@ -128,3 +128,9 @@ alone. A dependent load took 220 ns within 512 MB and 320 ns within 4 GB. Change
   refines 1,830 rows and reranks 318. Of 207 µs, blocks took 76, reranking 34, refining 25, centroid codes 24, preparation
   16, the lists' terms 13, selection 12 and finding runs 8. Memory alone needs 90 µs. The fixed costs that were expected to
   dominate are a fifth; the loose threshold and the far lists matter more.
+- **The goal of halving a worker's cost was missed.** Five alternating runs of the final code gave medians of 317 and 207 µs
+  with AVX-512, and 447 and 262 with AVX2. Three on an idle Zen 3 gave 450 and 331. Overlapping the stages of a request's
+  queries was not built.
+- **Lists of 7.3 rows regressed again,** from 158 to 184 µs alone and from 129 to 177 in a batch. Each of a query's 1,920
+  runs now has terms of its own.
+- **Rows on disk** take 2.1 ms per query, of which 1.75 is CPU.
