@@ -59,24 +59,45 @@ Every change that added messages lost, including those meant to cut latency. Two
 **Hedge storms.** Half-second samples of all nodes showed one cluster-wide second in which idle time halved and rounds took
 50 ms, with no maintenance commit near it. Hedges ran at five times their usual rate: a stall makes every request late, and each
 hedge fans out to up to four other holders. A request is now hedged only when at most a tenth of its round is outstanding.
-Windows of 300–600 ms did not recur in the long runs.
+The worst windows of the long runs then had 155–192 ms.
 
 **Flushes.** In a 3-minute run at 48,000 queries/s, p99 was 98 ms although two thirds of the windows were below 80. The others, at
 up to 147 ms, came every 19 s, the flush period. A commit makes the batches in flight repeat, and every node copies a manifest
 of 1,200 segments and opens its new ones; we did not separate these. A sharded collection of this size now flushes at 80,000
 rows. That makes the spike rarer and does not remove it.
 
-## What was not tried
+## From 40,000 to 90,000
 
-In order of expected gain:
+The version above sustained 40,000 queries/s for three minutes with the Zipf mix (p99 72 ms; 90 ms at 45,000). Then:
 
-1. **Fewer packets from clients.** Each query is its own HTTP exchange, which is over a third of a node's messages. A
-   multiplexed protocol would let one packet carry a batch's responses.
-2. **Completing queries individually.** A batch waits for the slowest of about 30 workers twice, although a query needs 1 and
-   then 12 of them.
-3. **Routing during the batch delay**, for about 4 ms.
-4. **Removing the flush spike**, by opening and indexing a manifest's changes only.
+| Step | Result |
+|---|---|
+| [Locked rows](locked-rows.md) | On 5 machines, from overload at 12,000 to 16,000 |
+| The [gRPC stream](grpc.md) | On 5 machines, 22,000 at p99 76 ms |
+| Both, with [batch splitting](straggler-splitting.md) and [client bursts](client-bursts.md) | On 40 machines, 80,000 at p99 83–93 ms; 100,000 at p50 92 ms |
+| [Projected codes](projected-codes.md), a better list order and centroids, early routing, avoiding slow workers | 80,000 at p99 60 ms; 100,000 at p50 42 and p99 75 ms |
 
-Even with no latency limit, the CPU figures above extrapolate to about 85,000 queries/s. The target also needs a cheaper scan.
+The last row also ran on quieter hosts, which took 0.07 cores per node instead of 0.14–0.19, so not all of its gain is ours.
+Twenty minutes later they took 0.12, and three minutes at 100,000 had p99 85 ms. Ten-second trials flatter.
 
-Later entries cover the [maintenance spikes](maintenance-spikes.md) and the [tail backlog](tail-backlog.md).
+Single trials of 6 s at 100,000, against p99 77 and 82 ms unchanged. None was kept:
+
+| Change | p99, ms |
+|---|---|
+| Group commit every 8 ms, and log hedges after 20 ms | 76 |
+| That, and avoiding workers that are a sixth slower than the mean | 89 |
+| That, and hedging after 14 ms, with more requests outstanding | 81 |
+| That, and dividing a worker's request among threads sooner | 81 |
+| That, and a smaller penalty for asking another worker | 90 |
+
+## What limits it now
+
+At 100,000 queries/s, the mean stages are: waiting for the rest of the burst 4.3 ms, routing a part 3.5, seed round 14.7, main
+round 16.2, tail 2.3. The cluster answers 125,000 queries/s without a latency limit, still with 1.3 idle cores per node.
+
+1. **The slowest worker of a round**, mostly time in the tunnel. Asking only first holders would cut the workers per query
+   from 10.8 to 8.9 in simulation.
+2. **The log's hosts.** The first three node IDs got the log, and two of them also run etcd. They had up to twice the packets.
+3. **Hot shards under Zipf.** Their copies are made at peak load, and the first windows of a run are the worst.
+4. **Unexplained:** two windows at 220 and 157 ms, 10 to 20 s after a node was killed, and the log falling behind at the start of
+   10,000 writes/s. The killed node's catch-up may be involved in the second.
