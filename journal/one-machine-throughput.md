@@ -2,7 +2,8 @@
 
 ## Problem
 
-The baseline sustained 241 queries/s per server core in `scripts/benchmark`, at 2,500 µs of CPU per query. The goal is 2,072.
+The baseline sustained 241 queries/s per server core in `scripts/benchmark`, at 2,500 µs of CPU per query. The goal is the
+rate of in-process Faiss, which we took to be 2,072; on this machine it later measured 3,177.
 
 ## Experiments
 
@@ -35,7 +36,7 @@ A flush was suspected of causing failovers to unloaded segments; the counter sta
 
 ## Result and remaining gaps
 
-Three runs gave 770, 0 and 852 per core (docs/benchmarks.md), which misses the goal.
+At commit `adde787`, three runs gave 770, 0 and 852 per core, against 241, 201 and 251 for the baseline. These gaps remained:
 
 | Gap | Evidence |
 |---|---|
@@ -43,3 +44,9 @@ Three runs gave 770, 0 and 852 per core (docs/benchmarks.md), which misses the g
 | Query threads | 71% of the cores at saturation, about 650 µs per query; the AVX2 code scan alone is 25%. The goal allows 483 µs in all. |
 | Latency spikes | 3 s trials passed at 14,400 to 20,300/s, but 20 s trials only at 11,800 to 14,500/s, with 10.5 to 13 of 16 cores busy. See [maintenance spikes](maintenance-spikes.md#small-segments). |
 | Rate search | After several failed confirmations it steps down by 15 or 20% and does not search upward again. Unchanged. |
+
+At `02c50b9`, with projected codes, gRPC bursts and paced maintenance, three runs gave 978, 1,164 and 998, alternately with 203,
+251 and 249 for the baseline ([every run](../docs/benchmarks.md#results)). The changes were not timed separately here. The CPU time
+per query fell by 38%, from about 890 to 550 µs, but the rate rose by only 30%: the confirmed trials had 8.6 to 11 busy cores and a
+p99 of 17 to 24 ms. So the last two gaps probably limit the figure now. We kept only the confirmed trials, so that is unproven.
+The check with 200 queries took 41 to 45 s, and passed narrowly in the third run, with 0.9505 where 27,127 truth queries had 0.9548.
