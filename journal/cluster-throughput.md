@@ -66,7 +66,7 @@ up to 147 ms, came every 19 s, the flush period. A commit makes the batches in f
 of 1,200 segments and opens its new ones; we did not separate these. A sharded collection of this size now flushes at 80,000
 rows. That makes the spike rarer and does not remove it.
 
-## From 40,000 to 90,000
+## Toward 100,000
 
 The version above sustained 40,000 queries/s for three minutes with the Zipf mix (p99 72 ms; 90 ms at 45,000). Then:
 
@@ -78,7 +78,8 @@ The version above sustained 40,000 queries/s for three minutes with the Zipf mix
 | [Projected codes](projected-codes.md), a better list order and centroids, early routing, avoiding slow workers | 80,000 at p99 60 ms; 100,000 at p50 42 and p99 75 ms |
 
 The last row also ran on quieter hosts, which took 0.07 cores per node instead of 0.14–0.19, so not all of its gain is ours.
-Twenty minutes later they took 0.12, and three minutes at 100,000 had p99 85 ms. Ten-second trials flatter.
+Twenty minutes later they took 0.12, and three minutes at 100,000 had p99 85 ms. Ten-second trials flatter. We expected
+Zipf at 80,000 to pass easily, and it was as slow as at 90,000, on hosts that by then took 0.22 cores.
 
 Single trials of 6 s at 100,000, against p99 77 and 82 ms unchanged. None was kept:
 
