@@ -135,3 +135,11 @@ destination stayed. Whether it suffices without idle cores is open.
 
 Large collections under writes, the cosine and dot metrics, recall, errors of a real block device, and torn blocks. No load has
 the 64 lists and 64 dimensions from which codes are projected.
+
+## The run on separate machines, repeated
+
+Commit `05c3e04` had one `DEADLINE` violation in 104 faults. The search was sent within 0.1 s of the end of a 2 s partition that
+dropped everything its node sent, to the client too. That fits a connection in retransmission backoff beside a probe that got
+through, but no packet capture confirms it. Ten seconds of 25% loss between the servers alone, with the client's links intact,
+caused no violation. The check is unchanged: it judges reachability by probes on another connection, and a replacement that is
+as strict needs evidence from the search's own.
