@@ -5,7 +5,7 @@ import itertools
 import random
 import shutil
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import AbstractContextManager
 from pathlib import Path
@@ -36,13 +36,21 @@ def flip_byte(path: Path, offset: int) -> None:
 class FaultSchedule:
     """A fault's kind is "ACTION TARGET", which selects `_ACTION` and a case of `_select_names`.
 
-    In "A + B", B begins and ends while A lasts.
+    In "A + B", B begins and ends while A lasts. `check_fault` receives the names of a fault's
+    processes, and the fault lasts until it returns.
     """
 
-    def __init__(self, loaded: LoadedCluster, seed: int, proxy: PartitionProxy | None = None):
+    def __init__(
+        self,
+        loaded: LoadedCluster,
+        seed: int,
+        proxy: PartitionProxy | None = None,
+        check_fault: Callable[[set[str]], None] = lambda _: None,
+    ):
         self._loaded = loaded
         self._cluster = loaded.cluster
         self._proxy = proxy
+        self._check_fault = check_fault
         self._random = random.Random(seed)
         self._restart_pool = ThreadPoolExecutor(max_workers=1)
         self._restarts: list[Future] = []
@@ -74,6 +82,7 @@ class FaultSchedule:
                     self._loaded.wait_for_status("search")
                 if allows_writes:
                     self._loaded.wait_for_status("write")
+            self._check_fault({name for _, names in faults for name in names})
         while self._restarts:
             self._restarts.pop().result()
         self._loaded.wait_for_recovery()

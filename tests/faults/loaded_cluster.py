@@ -20,10 +20,14 @@ def list_endpoints(cluster: Cluster) -> list[str]:
 
 
 class LoadedCluster:
-    """Runs the load inside its context. Leaving the context checks the record."""
+    """Runs the load inside its context. Leaving the context checks the record.
 
-    def __init__(self, cluster: Cluster):
+    Without `starts_jobs`, the caller must call `recorder.start_jobs` before it leaves the context.
+    """
+
+    def __init__(self, cluster: Cluster, starts_jobs: bool = True):
         self.cluster = cluster
+        self._starts_jobs = starts_jobs
         # Nodes that have been killed permanently.
         self.lost_node_ids: set[str] = set()
         self._record_path = cluster.directory / "record.jsonl"
@@ -35,6 +39,8 @@ class LoadedCluster:
             stack.callback(self.recorder.stop_load)
             self.recorder.create_collection()
             self.recorder.start_load()
+            if self._starts_jobs:
+                self.recorder.start_jobs()
             self.wait_for_recovery()
             stack.pop_all()
         return self
@@ -49,7 +55,7 @@ class LoadedCluster:
             if exception_type is None:
                 for node_index in self._list_remaining_indexes():
                     self.recorder.read_all_rows(node_index)
-        self.report = report = check_record(read_record([self._record_path]))
+        report = check_record(read_record([self._record_path]))
         print(f"{self._record_path}:\n{report}")
         if exception_type is None:
             assert not report.violations, str(report)

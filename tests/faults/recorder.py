@@ -116,10 +116,14 @@ class Recorder:
                 raise RuntimeError(f"the first import failed: {call.response}")
 
     def start_load(self) -> None:
+        """Starts the reads and writes."""
         for node_index in range(self._node_count):
             for function in (self._run_writer, self._run_reader, self._run_probe):
                 self._start_client(function, node_index)
         self._start_client(self._run_replayer)
+
+    def start_jobs(self) -> None:
+        """Adds the jobs of JOB_CYCLE to the load. They change the layout and the fingerprints."""
         self._start_client(self._run_jobs)
 
     def stop_load(self) -> None:
@@ -385,6 +389,7 @@ def run_command_line(recorder_type: type[Recorder], description: str) -> None:
         recorder = recorder_type(options.endpoints, writer, options.seed, options.collection)
         recorder.create_collection()
         recorder.start_load()
+        recorder.start_jobs()
         is_interrupted.wait(options.duration_s)
         recorder.stop_load()
         for node_index in range(len(options.endpoints)):

@@ -7,10 +7,13 @@ import contextlib
 import os
 
 import pytest
-from checker import MIN_SEEDED_WORKER_COUNT
+from availability import MAX_OUTAGE_S
 from fault_schedule import FaultSchedule
-from loaded_cluster import LoadedCluster
+from loaded_cluster import COLLECTION, LoadedCluster
 from partition_proxy import PROXY_HOST, PartitionProxy
+
+from support.metrics import scrape_metrics
+from support.waiting import wait_until
 
 SEED = int(os.environ.get("SIVF_FAULT_SEED", "1"))
 ROUND_COUNT = int(os.environ.get("SIVF_FAULT_ROUNDS", "1"))
@@ -70,11 +73,27 @@ def test_keeps_promises_under_faults(start_cluster, name):
 
 
 def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
-    cluster = start_cluster(node_count=MIN_SEEDED_WORKER_COUNT)
-    with LoadedCluster(cluster) as loaded:
-        kinds = ["pause node", "kill node", "wipe node", "pause non_replicas"]
+    cluster = start_cluster(node_count=6)
+    kinds = ["pause node", "kill node", "wipe node", "pause non_replicas"]
+
+    def wait_for_seed_round(faulty_ids: set[str]) -> None:
+        def count_seed_rounds() -> float:
+            return sum(
+                scrape_metrics(cluster.get_client(node_id)).get_sum(
+                    "sivf_search_stage_duration_seconds_count", stage="seed_round"
+                )
+                for node_id in set(cluster.node_ids) - faulty_ids
+            )
+
+        initial_count = count_seed_rounds()
+        wait_until(lambda: count_seed_rounds() > initial_count, "a new seed round", MAX_OUTAGE_S)
+
+    with LoadedCluster(cluster, starts_jobs=False) as loaded:
+        # A seed round needs shards of one fingerprint, which last only while no job runs.
+        cluster.get_collection(COLLECTION).post("compact", full=True)
+        FaultSchedule(loaded, SEED, check_fault=wait_for_seed_round).run_faults(kinds, ROUND_COUNT)
+        loaded.recorder.start_jobs()
         FaultSchedule(loaded, SEED).run_faults(kinds, ROUND_COUNT)
-    assert loaded.report.counts["searches with a seed round"] > 0
 
 
 def test_rolling_restart_causes_no_long_outage(start_cluster):
