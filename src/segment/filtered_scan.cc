@@ -102,7 +102,7 @@ class FilteredScan final : public RowFilter {
       for (ScanQuery& query : group) {
         query.scanned_row_count += match_count_;
         if (list_ids.empty()) continue;
-        scans.push_back({query.vector, list_ids, query.result, query.full_k});
+        scans.push_back({query.vector, list_ids, query.result});
       }
     }
     if (scans.empty()) return absl::OkStatus();

@@ -79,7 +79,7 @@ void QuantizedScan::ScanRuns(std::span<ListRun> runs, const ScanQuery& query) {
 void QuantizedScan::ScanGroup(std::span<const ListRun> runs) {
   layout_ = &segments_.GetSegment(runs.front().segment_index).GetCodeLayout();
   prepared_.Reset(segments_.GetModel(), *layout_, query_->vector,
-                  std::max(query_->full_k, query_->result->GetK()),
+                  query_->result->GetK(),
                   GetGroupKey(segments_, runs.front()).first);
   list_ids_.clear();
   for (const ListRun& run : runs) {

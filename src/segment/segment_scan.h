@@ -39,8 +39,6 @@ struct ScanQuery {
   std::span<const ListId> list_ids;
   // Receives the live rows. Candidates already in it tighten the threshold.
   TopK* result = nullptr;
-  // The k on which the keys depend, if `result` keeps fewer rows than that.
-  size_t full_k = 0;
   // Incremented by the number of rows in the probed lists.
   uint64_t scanned_row_count = 0;
 };
