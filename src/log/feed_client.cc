@@ -20,6 +20,10 @@ constexpr Duration kSourcePenalty = 3s;
 constexpr Duration kMinRetryDelay = 2ms;
 constexpr Duration kMaxRetryDelay = 500ms;
 
+// A parent that sends large batches is congested, not paused. If every node
+// then fetched the same entries from the replicas, their links would saturate.
+constexpr Duration kHedgePausePerByte = 500ns;
+
 // Covers a leader change.
 constexpr Duration kRequestLifetime = 3s;
 
@@ -45,7 +49,7 @@ Task<> FeedClient::Run() {
     }
     const NodeId parent = SelectParent();
     const LogIndex old_index = context_.replica.GetStableIndex();
-    if ((co_await Fetch(parent)).ok()) {
+    if ((co_await Fetch(parent, /*is_parent=*/true)).ok()) {
       // A replica polls only if it lags, so it tries its sources in turn.
       if (context_.replica.IsStoring() &&
           context_.replica.GetStableIndex() == old_index) {
@@ -113,7 +117,10 @@ Task<> FeedClient::FetchMissingEntries() {
     const bool has_arrived = co_await context_.WaitUntil(
         context_.GetTime() + kHedgeDelay,
         [&] { return replica.GetStableIndex() >= index; });
-    if (!has_arrived && context_.is_loaded) StartDirectFetch();
+    if (!has_arrived && context_.is_loaded &&
+        context_.GetTime() >= earliest_direct_fetch_time_) {
+      StartDirectFetch();
+    }
   }
   is_fetching_missing_entries_ = false;
 }
@@ -132,7 +139,7 @@ void FeedClient::StartDirectFetch() {
       continue;
     }
     direct_fetches_[node_id] = witness_index;
-    context_.SpawnTask(Fetch(node_id),
+    context_.SpawnTask(Fetch(node_id, /*is_parent=*/false),
                        [this, node_id](const absl::Status& status) {
                          direct_fetches_.erase(node_id);
                          if (!status.ok())
@@ -142,12 +149,16 @@ void FeedClient::StartDirectFetch() {
   }
 }
 
-Task<absl::Status> FeedClient::Fetch(NodeId node_id) {
+Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   proto::LogFetchRequest request;
   request.set_after_index(context_.replica.GetStableIndex());
   *request.mutable_witness() = read_index_.GetWitness();
   SIVF_CO_ASSIGN_OR_RETURN(proto::LogFetchResponse response,
                            co_await context_.Call(node_id, kFetch, request));
+  if (is_parent) {
+    earliest_direct_fetch_time_ =
+        context_.GetTime() + (kHedgePausePerByte * response.ByteSizeLong());
+  }
   Replica& replica = context_.replica;
   replica.LearnCommittedConfiguration(response.committed_configuration());
   replica.LearnStableEntries(std::move(*response.mutable_batch()));

@@ -32,7 +32,7 @@ class FeedClient {
   void StartDirectFetch();
 
   // Fetches one batch of entries, or a checkpoint.
-  Task<absl::Status> Fetch(NodeId node_id);
+  Task<absl::Status> Fetch(NodeId node_id, bool is_parent);
 
   Task<absl::Status> FetchCheckpoint(const NodeId& node_id);
 
@@ -49,6 +49,7 @@ class FeedClient {
   LogIndex requested_index_ = 0;
   MonotonicTime request_expiry_time_;
   bool is_fetching_missing_entries_ = false;
+  MonotonicTime earliest_direct_fetch_time_;
   // The highest index that a pending direct fetch from each replica knows as
   // committed.
   std::map<NodeId, LogIndex> direct_fetches_;
