@@ -33,16 +33,6 @@ bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
              early.index / kForcedRecoveryIndexGap;
 }
 
-// Returns the results of one request, or its first refusal.
-SearchBatch::Results TakeResults(std::vector<QueryOutcome>& outcomes) {
-  std::vector<SearchResult> results;
-  results.reserve(outcomes.size());
-  for (QueryOutcome& outcome : outcomes) {
-    SIVF_ASSIGN_OR_RETURN(results.emplace_back(), std::move(outcome));
-  }
-  return results;
-}
-
 // One attempt at the requests of a batch. All its results have the same
 // snapshot.
 class BatchAttempt {
@@ -74,6 +64,12 @@ class BatchAttempt {
         [&](ActiveQueries queries) {
           return CompleteQueries(scope.snapshot, std::move(queries));
         });
+    // A refusal stands even if other queries of its request need a repetition.
+    for (size_t i = 0; i < responses_.size(); ++i) {
+      if (responses_[i].missing_count > 0 && !responses_[i].refusal.ok()) {
+        SendResponse(i);
+      }
+    }
     std::erase_if(batch_.requests, [](const SearchBatch::Request& request) {
       return request.respond == nullptr;
     });
@@ -86,8 +82,9 @@ class BatchAttempt {
 
  private:
   struct PartialResponse {
-    std::vector<QueryOutcome> outcomes;
+    std::vector<SearchResult> results;
     size_t missing_count = 0;
+    absl::Status refusal;  // Of the first query that was refused.
   };
 
   ActiveQueries StartQueries() {
@@ -97,7 +94,7 @@ class BatchAttempt {
       const size_t query_count = request.queries.size();
       AppendQueries(responses_.size(), request.queries, queries);
       responses_.push_back(
-          {std::vector<QueryOutcome>(query_count), query_count});
+          {std::vector<SearchResult>(query_count), query_count});
       RespondIfComplete(responses_.size() - 1);
     }
     return queries;
@@ -124,17 +121,26 @@ class BatchAttempt {
         batch_.tail_deadline,
         [this](const ActiveQuery& query, QueryOutcome outcome) {
           PartialResponse& response = responses_[query.request_index];
-          response.outcomes[query.query_index] = std::move(outcome);
+          response.refusal.Update(outcome.status());
+          if (outcome.ok()) {
+            response.results[query.query_index] = *std::move(outcome);
+          }
           --response.missing_count;
           RespondIfComplete(query.request_index);
         });
   }
 
   void RespondIfComplete(size_t request_index) {
+    if (responses_[request_index].missing_count == 0)
+      SendResponse(request_index);
+  }
+
+  void SendResponse(size_t request_index) {
     PartialResponse& response = responses_[request_index];
-    if (response.missing_count > 0) return;
-    std::exchange(batch_.requests[request_index].respond,
-                  nullptr)(TakeResults(response.outcomes));
+    const auto respond =
+        std::exchange(batch_.requests[request_index].respond, nullptr);
+    if (!response.refusal.ok()) return respond(response.refusal);
+    respond(std::move(response.results));
   }
 
   const SearchContext& context_;
