@@ -134,6 +134,11 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
   writer.StartFamily("search_widenings_total", "counter",
                      "Repetitions of a query with a larger nprobe.");
   writer.AddSample({}, metrics.widening_count);
+  writer.StartFamily("search_threshold_predictions_total", "counter",
+                     "Queries that were scanned with a predicted threshold.");
+  writer.AddSamples("outcome",
+                    {{"sufficient", metrics.sufficient_prediction_count},
+                     {"repeated", metrics.repeated_prediction_count}});
   writer.StartFamily("search_partial_queries_total", "counter",
                      "Queries answered without some segments.");
   writer.AddSamples(

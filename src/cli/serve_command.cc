@@ -108,6 +108,9 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
   command.add_option("--seed-thresholds", node.coordinator.seeds_thresholds,
                      "Whether a search asks the workers of its nearest lists "
                      "first, which saves work and costs a round trip");
+  command.add_option(
+      "--predict-thresholds", node.coordinator.predicts_thresholds,
+      "Whether a model of recent searches replaces that round trip");
   AddDurationOption<std::chrono::seconds>(
       command, "--repair-delay-s", node.controller.repair_delay,
       "How long a node must be absent before its data is rebuilt elsewhere");

@@ -1,12 +1,11 @@
 #include "coordinator/active_query.h"
 
 #include <algorithm>
-#include <limits>
 
 namespace sivf {
 
 double SegmentMatches::KeepLowest(size_t k) {
-  if (candidates.size() < k) return std::numeric_limits<double>::infinity();
+  if (candidates.size() < k) return predicted_max_key;
   std::ranges::nth_element(candidates,
                            candidates.begin() + static_cast<ptrdiff_t>(k - 1),
                            [](const Candidate& left, const Candidate& right) {

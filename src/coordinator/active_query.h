@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <limits>
 #include <memory>
 #include <optional>
 #include <span>
@@ -16,6 +17,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "coordinator/service.h"
+#include "coordinator/threshold_predictor.h"
 #include "kernels/matrix.h"
 #include "kernels/top_k.h"
 #include "routing/routing_model.h"
@@ -27,6 +29,7 @@ struct QueryInput {
   std::vector<float> vector;
   std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
   std::vector<ListId> list_ids;               // Nearest first.
+  CentroidDistances centroid_distances{};
 };
 
 std::vector<QueryInput> CreateQueryInputs(MatrixView vectors);
@@ -39,9 +42,11 @@ struct ProbedList {
 // What the scanned lists have yielded for one query.
 struct SegmentMatches {
   // Keeps only the `k` lowest candidates. Returns a bound such that no row with
-  // a greater key can be among them.
+  // a greater key can be among them, or else `predicted_max_key`.
   double KeepLowest(size_t k);
 
+  // Rows with a greater key were not requested.
+  double predicted_max_key = std::numeric_limits<double>::infinity();
   std::vector<Candidate> candidates;  // Of distinct rows, in any order.
   std::vector<std::pair<RowId, std::string>> attribute_records;  // On request.
   // The rows that the workers compared to find the candidates.

@@ -24,6 +24,8 @@ struct CoordinatorOptions {
   Duration target_latency = 60ms;
   // Scans the nearest lists first, and sends their threshold with the others.
   bool seeds_thresholds = true;
+  // Replaces that round by a ThresholdPredictor where it is accurate.
+  bool predicts_thresholds = true;
   // A tail of at least four such parts is scanned by several nodes.
   uint64_t min_tail_part_bytes = uint64_t{64} << 20;
 };
@@ -156,6 +158,7 @@ class Coordinator final : public Service {
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   TailFanout tail_fanout_;
+  ThresholdPredictorCache predictors_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
   bool is_measuring_recall_ = false;

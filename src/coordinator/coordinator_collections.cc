@@ -99,9 +99,15 @@ Coordinator::Coordinator(const NodeContext& context,
       fanout_(context, metrics_),
       tail_fanout_(context, directory, registry, metrics_.fanout,
                    options.min_tail_part_bytes),
-      search_context_{
-          context.loop, context.query_executor,  fanout_, tail_fanout_, models,
-          metrics_,     options.seeds_thresholds},
+      search_context_{context.loop,
+                      context.query_executor,
+                      fanout_,
+                      tail_fanout_,
+                      models,
+                      metrics_,
+                      predictors_,
+                      options.seeds_thresholds,
+                      options.predicts_thresholds},
       batcher_(search_context_, options.max_batch_delay,
                options.target_latency) {
   Spawn(context.loop, MonitorDiskSpace());

@@ -87,6 +87,8 @@ struct CoordinatorMetrics {
   uint64_t fallback_routing_count = 0;  // Because fingerprints differ.
   uint64_t requested_per_segment_routing_count = 0;
   uint64_t widening_count = 0;
+  uint64_t sufficient_prediction_count = 0;
+  uint64_t repeated_prediction_count = 0;
   uint64_t timeout_partial_count = 0;
   uint64_t unavailable_partial_count = 0;
 };

@@ -6,6 +6,21 @@
 #include "coordinator/query_chunks.h"
 
 namespace sivf {
+namespace {
+
+CentroidDistances MeasureCentroidDistances(const QueryInput& query) {
+  constexpr size_t kRankDivisor = 4;
+  CentroidDistances distances{};
+  for (size_t rank = query.list_ids.size() - 1; double& distance : distances) {
+    distance = ComputeDistance(
+        query.model->GetMetric(), query.vector,
+        query.model->GetCentroids().GetRow(query.list_ids[rank]));
+    rank /= kRankDivisor;
+  }
+  return distances;
+}
+
+}  // namespace
 
 uint32_t GetInitialProbeCount(const SegmentLayout& layout,
                               const SearchOptions& options) {
@@ -37,6 +52,7 @@ Task<absl::Status> RankLists(const SearchContext& context,
         for (auto first = list_ids.begin(); QueryInput * query : chunk) {
           query->model = model;
           query->list_ids.assign(first, first + probe_count);
+          query->centroid_distances = MeasureCentroidDistances(*query);
           first += probe_count;
         }
       });

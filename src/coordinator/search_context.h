@@ -5,6 +5,7 @@
 #include "coordinator/fanout_driver.h"
 #include "coordinator/metrics.h"
 #include "coordinator/tail_fanout.h"
+#include "coordinator/threshold_predictor.h"
 #include "metadata/model_source.h"
 
 namespace sivf {
@@ -17,7 +18,9 @@ struct SearchContext {
   TailFanout& tail_fanout;
   ModelSource& models;
   CoordinatorMetrics& metrics;
+  ThresholdPredictorCache& predictors;
   bool seeds_thresholds = true;
+  bool predicts_thresholds = true;
 };
 
 }  // namespace sivf

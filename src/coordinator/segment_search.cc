@@ -1,6 +1,7 @@
 #include "coordinator/segment_search.h"
 
 #include <algorithm>
+#include <cmath>
 #include <iterator>
 #include <map>
 #include <numeric>
@@ -52,6 +53,9 @@ struct Search {
   std::string fingerprint;
   std::shared_ptr<const RoutingModel> model;
   std::optional<FilteredProbing> filtered_probing;
+  // Null, or for the queries that have `initial_probe_count`.
+  std::shared_ptr<ThresholdPredictor> predictor;
+  uint32_t initial_probe_count = 0;
 };
 
 // With `may_seed`, defers the lists outside the groups of the nearest ones.
@@ -84,6 +88,27 @@ bool NeedsRanking(const Search& search, uint32_t probe_count) {
           probe_count < search.model->GetListCount());
 }
 
+bool MayUseThreshold(const Search& search, uint32_t probe_count) {
+  const SegmentLayout& layout = *search.scope.layout;
+  // With a second round, a query for all lists could outlast its snapshot.
+  return layout.GetWorkerCount() >= kMinSeededWorkerCount &&
+         probe_count < layout.GetMaxListCount();
+}
+
+// A partial result has no time left for a repetition, and each filter would
+// need its own model.
+bool MayPredictThresholds(const Search& search) {
+  return search.context.predicts_thresholds && search.model != nullptr &&
+         !search.options.allow_partial &&
+         search.options.compiled_filter.empty() &&
+         MayUseThreshold(search, search.initial_probe_count);
+}
+
+ThresholdPredictor* FindPredictor(const Search& search, uint32_t probe_count) {
+  return probe_count == search.initial_probe_count ? search.predictor.get()
+                                                   : nullptr;
+}
+
 Task<absl::Status> RouteQueries(const Search& search,
                                 std::span<ActiveQuery> queries,
                                 uint32_t probe_count) {
@@ -98,13 +123,19 @@ Task<absl::Status> RouteQueries(const Search& search,
     }
     co_return absl::OkStatus();
   }
-  // With a second round, a query for all lists could outlast its snapshot.
-  const bool may_seed = search.context.seeds_thresholds &&
-                        layout.GetWorkerCount() >= kMinSeededWorkerCount &&
-                        probe_count < layout.GetMaxListCount();
   SIVF_CO_RETURN_IF_ERROR(co_await RankLists(search.context, search.model,
                                              probe_count, search.scope.deadline,
                                              GetInputs(queries)));
+  const ThresholdPredictor* predictor = FindPredictor(search, probe_count);
+  bool may_seed =
+      search.context.seeds_thresholds && MayUseThreshold(search, probe_count);
+  if (predictor != nullptr && predictor->IsAccurate()) {
+    may_seed = false;
+    for (ActiveQuery& query : queries) {
+      query.matches.predicted_max_key =
+          predictor->PredictMaxKey(query.input->centroid_distances);
+    }
+  }
   const auto plan_queries = [&] {
     for (ActiveQuery& query : queries) {
       PlanQuery(layout, query.input->list_ids, may_seed, query);
@@ -138,12 +169,53 @@ Task<absl::Status> ProbeListsInChunks(const Search& search,
                                       ActiveQueries queries,
                                       uint32_t probe_count);
 
+Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries);
+
+// Discards the matches and returns true if a predicted threshold left too few.
+bool DiscardMisprediction(const Search& search, ActiveQuery& query) {
+  SegmentMatches& matches = query.matches;
+  if (std::isinf(matches.predicted_max_key) ||
+      !matches.missing_segment_ids.empty()) {
+    return false;
+  }
+  if (matches.candidates.size() >= search.required_count) {
+    ++search.context.metrics.sufficient_prediction_count;
+    return false;
+  }
+  ++search.context.metrics.repeated_prediction_count;
+  query.result.stats.scanned_row_count -= matches.probed_row_count;
+  matches = {};
+  return true;
+}
+
+void TrainPredictor(const Search& search, ActiveQuery& query) {
+  ThresholdPredictor* predictor =
+      FindPredictor(search, query.result.stats.probe_count);
+  SegmentMatches& matches = query.matches;
+  if (predictor == nullptr || !matches.missing_segment_ids.empty() ||
+      matches.candidates.size() < search.required_count) {
+    return;
+  }
+  matches.KeepLowest(search.options.k);
+  SortByKey(matches.candidates);
+  predictor->RecordResult(
+      query.input->centroid_distances,
+      matches.candidates[(matches.candidates.size() - 1) / 2].key,
+      matches.candidates.back().key);
+}
+
 // Passes on the queries whose lists sufficed, and searches the others again.
 Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
   ActiveQueries finished;
   finished.reserve(queries.size());
   std::map<uint32_t, ActiveQueries> queries_by_probe_count;
+  ActiveQueries mispredicted;
   for (ActiveQuery& query : queries) {
+    if (DiscardMisprediction(search, query)) {
+      mispredicted.push_back(std::move(query));
+      continue;
+    }
+    TrainPredictor(search, query);
     const uint32_t next_count = GetNextProbeCount(search, query);
     const bool is_widened = next_count > query.result.stats.probe_count;
     if (is_widened) ++search.context.metrics.widening_count;
@@ -151,6 +223,9 @@ Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
         .push_back(std::move(query));
   }
   TaskGroup stages(search.context.loop);
+  if (!mispredicted.empty()) {
+    stages.Start(RunMainRound(search, std::move(mispredicted)));
+  }
   if (!finished.empty()) stages.Start(search.next_stage(std::move(finished)));
   for (auto& [probe_count, widened] : queries_by_probe_count) {
     stages.Start(ProbeListsInChunks(search, std::move(widened), probe_count));
@@ -265,6 +340,12 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
     search.filtered_probing.emplace(manifest, scope.layout->GetMaxListCount());
     probe_count =
         std::max(probe_count, search.filtered_probing->GetInitialProbeCount());
+  }
+  search.initial_probe_count = probe_count;
+  if (MayPredictThresholds(search)) {
+    search.predictor = context.predictors.GetPredictor(
+        scope.snapshot.collection_id, search.model->GetMetric(), options.k,
+        probe_count);
   }
   co_return co_await ProbeListsInChunks(search, std::move(queries),
                                         probe_count);

@@ -24,7 +24,8 @@ inline constexpr uint32_t kSpareCandidateCount = 2;
 // the segments yield fewer than k rows for a query, multiplies its probe count
 // by 4 and searches again, up to all lists. With a filter, the default probe
 // count also grows as FilteredProbing decides. The matches include the lowest
-// k + kSpareCandidateCount candidates of the probed lists.
+// k + kSpareCandidateCount candidates of the probed lists, except spare ones
+// above a predicted threshold.
 Task<absl::Status> SearchSegments(const SearchContext& context,
                                   const ReadScope& scope, ActiveQueries queries,
                                   const SearchOptions& options,

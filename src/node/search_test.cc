@@ -94,6 +94,15 @@ class SeededSearchTest : public testing::Test {
     return {};
   }
 
+  void ExpectEqualHolders(const std::vector<SegmentId>& ids,
+                          const proto::SegmentInfo& segment) {
+    for (const SegmentId id : ids) {
+      EXPECT_TRUE(std::ranges::is_permutation(
+          FindSegment(collection_.GetManifest(), id)->node_ids(),
+          segment.node_ids()));
+    }
+  }
+
   NodeId GetClientNodeId() const {
     return SimulatedNodes::GetNodeId(collection_.GetClientIndex());
   }
@@ -103,7 +112,7 @@ class SeededSearchTest : public testing::Test {
   }
 
   MaintainedCollection collection_;
-  const RowBatch queries_ = collection_.GenerateRows(0, 200);
+  RowBatch queries_ = collection_.GenerateRows(0, 200);
 };
 
 // Per-segment routing has one round and no threshold.
@@ -122,6 +131,42 @@ TEST_F(SeededSearchTest, EqualsPerSegmentRouting) {
       }
     }
   }
+}
+
+TEST_F(SeededSearchTest, PredictedThresholdsChangeNoResult) {
+  for (const uint32_t k : {1, 50}) {
+    for (int round = 0; round < 8; ++round) {
+      queries_ = collection_.GenerateRows(0, 200);
+      SearchOptions options{.k = k, .probe_count = 12, .allow_partial = true};
+      collection_.GetNodes().RunFor(1s);
+      collection_.DeleteRows(Search(options).at(0).hits.at(0).id, 1);
+      options.allow_partial = false;
+      const std::vector<SearchResult> actual = Search(options);
+      options.force_per_segment_routing = true;
+      for (size_t i = 0; const SearchResult& expected : Search(options)) {
+        ASSERT_EQ(actual[i].hits, expected.hits) << "k=" << k << " i=" << i;
+        ASSERT_EQ(actual[i].stats.probe_count, expected.stats.probe_count);
+        ASSERT_EQ(actual[i++].stats.scanned_row_count,
+                  expected.stats.scanned_row_count);
+      }
+    }
+  }
+  EXPECT_GT(GetService().GetMetrics().sufficient_prediction_count, 1000);
+  EXPECT_GT(GetService().GetMetrics().repeated_prediction_count, 10);
+}
+
+TEST_F(SeededSearchTest, RefusesPredictedSearchOfSilentHolders) {
+  const SearchOptions options{.k = 50, .probe_count = 12};
+  for (int round = 0; round < 3; ++round) Search(options);
+  ASSERT_GT(GetService().GetMetrics().sufficient_prediction_count, 0);
+  const proto::SegmentInfo cut_off = FindSegmentToCutOff();
+  for (const NodeId& node_id : cut_off.node_ids()) PauseNode(node_id);
+  const auto results = collection_.GetNodes().Search(
+      collection_.GetClientIndex(), MaintainedCollection::kName,
+      queries_.GetVectors(), options);
+  const std::vector<SegmentId> ids = GetMissingSegmentIds(results.status());
+  EXPECT_FALSE(ids.empty()) << results.status();
+  ExpectEqualHolders(ids, cut_off);
 }
 
 // Without `allow_partial`, the segments are searched at an older snapshot.
@@ -213,11 +258,7 @@ TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   for (size_t i = 0; const SearchResult& result : Search(options)) {
     const std::vector<SegmentId>& ids = result.missing_segment_ids;
     EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), ids.size());
-    for (const SegmentId id : ids) {
-      EXPECT_TRUE(std::ranges::is_permutation(
-          FindSegment(collection_.GetManifest(), id)->node_ids(),
-          cut_off.node_ids()));
-    }
+    ExpectEqualHolders(ids, cut_off);
     EXPECT_TRUE(!ids.empty() || result.hits == expected[i].hits) << "i=" << i;
     partial_count += !ids.empty();
     ++i;

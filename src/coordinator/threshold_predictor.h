@@ -1,0 +1,82 @@
+// Guesses the k-th key of a query from its distances to a few centroids, so
+// that a search needs no seed round. A guess that proves too low is repeated
+// without a threshold, so no result depends on it. See
+// journal/threshold-prediction.md.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <tuple>
+#include <vector>
+
+#include "base/types.h"
+#include "kernels/distance.h"
+
+namespace sivf {
+
+// A query's distances to the centroids at fixed ranks of its probed lists.
+using CentroidDistances = std::array<double, 4>;
+
+// A linear model, fitted to the recent queries of one collection, k and probe
+// count. Not thread-safe.
+class ThresholdPredictor {
+ public:
+  static constexpr size_t kSamplesPerFit = 256;
+  // One prediction in this many is too low.
+  static constexpr size_t kQueriesPerRepetition = 64;
+
+  explicit ThresholdPredictor(Metric metric)
+      : is_logarithmic_(metric != Metric::kDot) {}
+
+  // Returns whether a model is fitted, and tight enough to replace a seed
+  // round.
+  bool IsAccurate() const { return weights_.has_value(); }
+
+  // Returns infinity unless IsAccurate.
+  double PredictMaxKey(const CentroidDistances& distances) const;
+
+  // `median_key` and `max_key` are those of the query's k lowest rows.
+  void RecordResult(const CentroidDistances& distances, double median_key,
+                    double max_key);
+
+ private:
+  // The transformed distances, then 1.
+  using Features = std::array<double, std::tuple_size_v<CentroidDistances> + 1>;
+
+  struct Sample {
+    Features features{};
+    double median_key = 0;  // Both are transformed.
+    double max_key = 0;
+  };
+
+  double Transform(double distance) const;
+  Features ComputeFeatures(const CentroidDistances& distances) const;
+  Features SolveLeastSquares() const;
+  void FitModel();
+
+  // Errors are relative, but a dot product's key may be negative.
+  const bool is_logarithmic_;
+  std::vector<Sample> samples_;  // A ring buffer.
+  size_t recorded_count_ = 0;
+  std::optional<Features> weights_;  // The last includes the safety margin.
+};
+
+// Keeps a bounded number of predictors. Not thread-safe.
+class ThresholdPredictorCache {
+ public:
+  std::shared_ptr<ThresholdPredictor> GetPredictor(CollectionId collection_id,
+                                                   Metric metric, uint32_t k,
+                                                   uint32_t probe_count);
+
+ private:
+  std::map<std::tuple<CollectionId, uint32_t, uint32_t>,
+           std::shared_ptr<ThresholdPredictor>>
+      predictors_;
+};
+
+}  // namespace sivf
