@@ -20,6 +20,12 @@ constexpr uint64_t kMaxOutstandingWriteCount = 1000;
 constexpr int kMaxHttpBurstSize = 16;
 constexpr int kMaxGrpcBurstSize = 4096;
 
+// An overdue search with less time left is counted as failed without being
+// sent. Its timeout would close an HTTP connection, and the TLS handshake for
+// the next one would keep the generator behind schedule. See
+// journal/security.md.
+constexpr Duration kMinRemainingTimeout = kSearchTimeout / 2;
+
 // Lets the first part of a large group leave while the group still fills.
 constexpr Duration kMaxWakeUpInterval = 1500us;
 
@@ -100,7 +106,7 @@ Task<Measurements> LoadDriver::DriveArrivals(
 
 Task<absl::StatusOr<Answer>> LoadDriver::CallSearch(auto request,
                                                     MonotonicTime deadline) {
-  if (loop_.GetTime() >= deadline) {
+  if (loop_.GetTime() + kMinRemainingTimeout > deadline) {
     co_return absl::CancelledError(
         "not sent, because the generator is overloaded");
   }

@@ -17,8 +17,10 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// Lets connections open and queues reach their steady length.
+// Lets connections open and queues reach their steady length. HTTP needs one
+// connection per concurrent request, and a TLS handshake takes milliseconds.
 constexpr Duration kWarmUpDuration = 1s;
+constexpr double kHttpRatePerExtraWarmUpSecond = 1500;
 
 // The writes keep up if their p99 is below this; otherwise they queue without
 // bound and leave their share of the CPU to the searches.
@@ -112,6 +114,10 @@ size_t LoadGenerator::ChooseSearchThreadCount(double search_rate) const {
 TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
   TrialSchedule schedule = {.start = Clock::now()};
   schedule.measurement_start = schedule.start + kWarmUpDuration;
+  if (settings_.protocol == ClientProtocol::kHttp) {
+    schedule.measurement_start +=
+        std::lround(settings.search_rate / kHttpRatePerExtraWarmUpSecond) * 1s;
+  }
   schedule.end = schedule.measurement_start + settings.duration;
   if (settings.aborts_on_overload) {
     schedule.max_slow_search_count = ComputeMaxSlowSearchCount(settings);
