@@ -72,6 +72,7 @@ def merge_mixes(mixes: list[Json]) -> Json:
         "write_p99_ms": compute_quantile_ms(writes, 0.99),
         "write_max_ms": compute_quantile_ms(+writes, 1),
         "truth_recall": compute_recall(mixes, "truth"),
+        "mix_recall": compute_recall(mixes, "mix"),
         "exact_recall": compute_recall(mixes, "exact"),
         "wrong_answer_count": sum(mix["wrong_answer_count"] for mix in mixes),
         "nprobe": compute_mean("nprobe"),

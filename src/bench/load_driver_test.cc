@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/test_support.h"
 #include "bench/collection_setup.h"
+#include "bench/exact_comparison.h"
 #include "bench/test_support.h"
 #include "simulation/simulator.h"
 
@@ -25,6 +26,7 @@ enum class Defect : uint8_t {
   kLosesUpserts,
   kAnswersPartially,
   kRefusesSearches,
+  kDelaysExactSearches,
 };
 
 std::vector<float> DecodeVector(const json::value& text) {
@@ -47,6 +49,10 @@ class FakeCluster final : public HttpClient {
                                           MonotonicTime /*deadline*/) override {
     co_await SleepRandomly();
     const absl::StatusOr<json::value> body = HandleRequest(request);
+    if (defect_ == Defect::kDelaysExactSearches &&
+        request.body.find(R"("exact")") != std::string::npos) {
+      co_await SleepFor(simulator_.GetLoop(), kMaxExactComparisonDuration / 3);
+    }
     co_await SleepRandomly();
     SIVF_CO_RETURN_IF_ERROR(body.status());
     co_return HttpResponse{200, json::serialize(*body)};
@@ -146,6 +152,16 @@ class LoadDriverTest : public testing::Test {
                                 WritePlan(loaded_row_count), kDimension));
   }
 
+  absl::StatusOr<ExactComparison> CompareShare(ComparisonShare share) {
+    WriteHistory history(WritePlan(kRowCount), {});
+    WrongAnswers wrong_answers;
+    auto comparison = simulator_.RunTask(CompareWithExactSearch(
+        {simulator_.GetLoop(), client_}, {catalog_, requests_, history},
+        QueryMix::kUniform, share, wrong_answers));
+    EXPECT_THAT(wrong_answers.examples, testing::IsEmpty());
+    return comparison;
+  }
+
   BalancedClient CreateClient() {
     std::vector<NodeClients> endpoints;
     endpoints.emplace_back(
@@ -211,6 +227,29 @@ TEST_F(LoadDriverTest, OverloadAbortsTheTrial) {
   defect_ = Defect::kRefusesSearches;
   EXPECT_LT(RunTrial(/*max_slow_search_count=*/30).search_latencies.GetCount(),
             200);
+}
+
+TEST_F(LoadDriverTest, ProcessesShareTheComparedQueries) {
+  ExactComparison total;
+  for (size_t process_index = 0; process_index < 3; ++process_index) {
+    ASSERT_OK_AND_ASSIGN(const ExactComparison comparison,
+                         CompareShare({4, process_index, 3}));
+    EXPECT_EQ(comparison.EstimateRecall(), 1);
+    total.default_against_exact.Merge(comparison.default_against_exact);
+    total.default_against_wide.Merge(comparison.default_against_wide);
+  }
+  EXPECT_EQ(total.default_against_exact.query_count, 4);
+  EXPECT_EQ(total.default_against_wide.query_count,
+            4 * kWideQueriesPerExactQuery);
+}
+
+TEST_F(LoadDriverTest, ComparisonStartsNoExactSearchAfterItsTimeLimit) {
+  defect_ = Defect::kDelaysExactSearches;
+  ASSERT_OK_AND_ASSIGN(const ExactComparison comparison,
+                       CompareShare({40, 0, 8}));
+  EXPECT_EQ(comparison.default_against_exact.query_count, 3);
+  EXPECT_EQ(comparison.default_against_wide.query_count,
+            5 * kWideQueriesPerExactQuery);
 }
 
 TEST_F(LoadDriverTest, RefusesCollectionWithTooFewRows) {

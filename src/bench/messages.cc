@@ -23,6 +23,9 @@ namespace json = boost::json;
 // The server clamps `nprobe` to the list count.
 constexpr uint32_t kAllLists = 1 << 20;
 
+constexpr uint64_t kWideProbeCountFactor = 16;
+constexpr size_t kWideHitCount = 2 * kHitCount;
+
 // A search response is parsed without a heap allocation.
 constexpr size_t kParseBufferBytes = size_t{16} << 10;
 
@@ -90,6 +93,17 @@ HttpRequest RequestFactory::CreateSearchRequest(
   return CreatePostRequest("search",
                            absl::StrCat(R"({"k":)", kHitCount, R"(,"vector":")",
                                         EncodeVector(query), R"("})"));
+}
+
+HttpRequest RequestFactory::CreateWideSearchRequest(
+    std::span<const float> query, uint64_t default_probe_count) const {
+  const uint64_t probe_count = std::clamp<uint64_t>(
+      kWideProbeCountFactor * default_probe_count, 1, kAllLists);
+  return CreatePostRequest(
+      "search",
+      absl::StrFormat(R"({"k":%d,"nprobe":%d,"timeout_ms":%d,"vector":"%s"})",
+                      kWideHitCount, probe_count, kExactSearchTimeout / 1ms,
+                      EncodeVector(query)));
 }
 
 HttpRequest RequestFactory::CreateExactSearchRequest(

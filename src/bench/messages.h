@@ -51,6 +51,11 @@ class RequestFactory {
   // Leaves all parameters but `k` at their defaults.
   HttpRequest CreateSearchRequest(std::span<const float> query) const;
 
+  // Asks for more than kHitCount hits from many times `default_probe_count`
+  // lists, so that the first kHitCount are almost always the true ones.
+  HttpRequest CreateWideSearchRequest(std::span<const float> query,
+                                      uint64_t default_probe_count) const;
+
   // Asks for brute force over all lists.
   HttpRequest CreateExactSearchRequest(std::span<const float> query) const;
 

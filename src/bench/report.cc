@@ -117,9 +117,14 @@ void AppendMixLines(std::string& text, const MixResult& result) {
                         GetMixName(trial.settings.mix),
                         result.GetSustainedRate());
   AppendTrialLines(text, trial);
-  AppendLine(
-      text, "recall@50", "%s truth queries, %s queries against exact search",
-      FormatRecall(result.truth_recall), FormatRecall(result.exact_recall));
+  const ExactComparison& comparison = result.comparison;
+  AppendLine(text, "recall@50",
+             "%s truth queries, %s queries against wide search",
+             FormatRecall(result.truth_recall),
+             FormatRecall(comparison.default_against_wide));
+  AppendLine(text, "exact", "recall %s default searches, %s wide searches",
+             FormatRecall(comparison.default_against_exact),
+             FormatRecall(comparison.wide_against_exact));
   AppendLine(text, "checks", "%d wrong answers; %d recomputed, %d probes",
              result.wrong_answers.count,
              trial.measurements.verified_answer_count,
@@ -195,11 +200,15 @@ json::object EncodeMix(const MixResult& result) {
     trials.push_back(EncodeTrial(trial));
   }
   const std::vector<std::string>& examples = result.wrong_answers.examples;
+  const ExactComparison& comparison = result.comparison;
+  const RecallCount& exact_recall = comparison.default_against_exact;
   json::object mix = EncodeFigure(result);
   mix.insert({{"truth_recall", EncodeNumber(result.truth_recall.GetRecall())},
               {"truth_query_count", result.truth_recall.query_count},
-              {"exact_recall", EncodeNumber(result.exact_recall.GetRecall())},
-              {"exact_query_count", result.exact_recall.query_count},
+              {"exact_recall", EncodeNumber(exact_recall.GetRecall())},
+              {"exact_query_count", exact_recall.query_count},
+              {"mix_recall", EncodeNumber(comparison.EstimateRecall())},
+              {"mix_query_count", comparison.default_against_wide.query_count},
               {"wrong_answer_count", result.wrong_answers.count},
               {"wrong_answers", json::array(examples.begin(), examples.end())},
               {"trials", trials}});
@@ -209,7 +218,7 @@ json::object EncodeMix(const MixResult& result) {
 }  // namespace
 
 double MixResult::GetRecall() const {
-  return std::fmin(truth_recall.GetRecall(), exact_recall.GetRecall());
+  return std::fmin(truth_recall.GetRecall(), comparison.EstimateRecall());
 }
 
 double MixResult::GetSustainedRate() const {
@@ -228,6 +237,11 @@ std::string FormatTrial(const TrialResult& trial) {
       trial.elapsed / 1.0s, summary.p50_ms, summary.p99_ms,
       summary.write_p99_ms,
       trial.IsSustained() ? "sustained" : "not sustained");
+  if (trial.server_usage.cpu_time > 0s) {
+    absl::StrAppendFormat(&line, "; %.0f us per query on %.1f cores",
+                          summary.server_cpu_us,
+                          1.0 * trial.server_usage.cpu_time / trial.elapsed);
+  }
   for (const auto& [name, failures] : trial.measurements.failures) {
     absl::StrAppendFormat(&line, "; %d x %s", failures.count, name);
   }

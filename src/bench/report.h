@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/exact_comparison.h"
 #include "bench/ground_truth.h"
 #include "bench/load_generator.h"
 #include "bench/measurements.h"
@@ -24,7 +25,7 @@ struct MixResult {
   std::vector<TrialResult> trials;  // The last is the reported one.
   // The following cover all trials and the comparison with exact search.
   RecallCount truth_recall;
-  RecallCount exact_recall;
+  ExactComparison comparison;
   WrongAnswers wrong_answers;
 };
 

@@ -17,7 +17,8 @@ MixResult CreateResult(QueryMix mix, int answer_count) {
   }
   return {.trials = {trial},
           .truth_recall = {1, 49, 50},
-          .exact_recall = {1, 50, 50}};
+          .comparison = {.default_against_wide = {1, 50, 50},
+                         .wide_against_exact = {1, 50, 50}}};
 }
 
 TEST(ReportTest, LastLineDescribesTheSlowerMix) {
@@ -28,14 +29,16 @@ TEST(ReportTest, LastLineDescribesTheSlowerMix) {
 }
 
 TEST(ReportTest, SustainedRateIsZeroAfterAnyMiss) {
-  std::vector<MixResult> results(6, CreateResult(QueryMix::kUniform, 50));
+  std::vector<MixResult> results(7, CreateResult(QueryMix::kUniform, 50));
   EXPECT_EQ(results[0].GetSustainedRate(), 50);
   results[0].truth_recall.found_count = 47;
-  results[1].exact_recall.found_count = 47;
+  results[1].comparison.default_against_wide.found_count = 47;
   results[2].wrong_answers.Record(absl::DataLossError("wrong"));
   results[3].trials[0].measurements.RecordSearchLatency(0s, 80ms);
   results[4].trials[0].measurements.write_latencies.Record(2s);
-  results[5].truth_recall = results[5].exact_recall = {};
+  results[5].truth_recall = {};
+  results[5].comparison = {};
+  results[6].comparison.wide_against_exact.found_count = 47;
   for (const MixResult& result : results) {
     EXPECT_EQ(result.GetSustainedRate(), 0) << &result - results.data();
   }

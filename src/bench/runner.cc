@@ -163,11 +163,12 @@ absl::Status AddExactComparisons(const BenchmarkSettings& settings,
   for (size_t i = 0; i < results.size(); ++i) {
     const absl::StatusOr<ExactComparison> comparison = loop.RunTask(
         CompareWithExactSearch({loop, client}, workload, settings.mixes[i],
-                               settings.exact_query_count));
+                               {settings.exact_query_count,
+                                settings.process_index, settings.process_count},
+                               results[i].wrong_answers));
     SIVF_RETURN_IF_ERROR(
         AddContext(comparison.status(), "comparing with exact search"));
-    results[i].exact_recall = comparison->recall;
-    results[i].wrong_answers.Merge(comparison->wrong_answers);
+    results[i].comparison = *comparison;
   }
   ReportStep(settings, "compared with exact search", start);
   return absl::OkStatus();

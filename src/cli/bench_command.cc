@@ -90,7 +90,8 @@ void AddLoadOptions(CLI::App& command, BenchArguments& arguments) {
              kMaxDurationSeconds, "Seconds of each reported trial");
   AddSetting(command, "--exact-queries", settings.exact_query_count, 0,
              kMaxExactQueryCount,
-             "Queries per mix to compare with exact search");
+             "Queries per mix, of all processes, to compare with exact search; "
+             "50 times as many are compared with a wide search");
 }
 
 void AddGeneratorOptions(CLI::App& command, GeneratorSettings& settings) {
