@@ -107,13 +107,18 @@ install_python_tools() {
 
 # Prints how many jobs the cores and the memory allow, or $SIVF_JOBS if set.
 get_job_count() {
-  local memory_bytes cgroup_limit job_count core_count
+  local memory_bytes cgroup_limit job_count core_count cpu_quota
   memory_bytes=$(($(awk '/^MemAvailable/ { print $2 }' /proc/meminfo) << 10))
   cgroup_limit=$(cat /sys/fs/cgroup/memory.max 2>/dev/null) || true
   if [[ $cgroup_limit =~ ^[0-9]+$ ]] && ((cgroup_limit < memory_bytes)); then
     memory_bytes=$cgroup_limit
   fi
   core_count=$(nproc)
+  cpu_quota=$(awk '$1 != "max" { print int($1 / $2) }' \
+    /sys/fs/cgroup/cpu.max 2>/dev/null) || true
+  if [[ $cpu_quota ]] && ((cpu_quota < core_count)); then
+    core_count=$cpu_quota
+  fi
   job_count=$((memory_bytes / JOB_MEMORY_BYTES))
   job_count=$((job_count < core_count ? job_count : core_count))
   echo "${SIVF_JOBS:-$((job_count > 0 ? job_count : 1))}"
