@@ -13,6 +13,7 @@ from support.workload import (
     assert_rows_equal,
     populate_collection,
     repeat_concurrently,
+    wait_for_log_leader,
 )
 
 QUERY = np.ones(DIMENSION)
@@ -46,6 +47,7 @@ def test_search_is_refused_or_partial_when_all_holders_are_paused(outage):
     request = {"vector": encode_vector(QUERY), "timeout_ms": TIMEOUT_MS, **BRUTE_FORCE}
 
     with cluster.keep_paused(*holder_ids):
+        wait_for_log_leader(collection)
         start_time = time.monotonic()
         refusal = collection.send("search", **request)
         elapsed_s = time.monotonic() - start_time

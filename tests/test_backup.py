@@ -91,7 +91,7 @@ def search_exactly(collection: Collection, **options) -> list:
 
 
 def list_segment_files(cluster: Cluster) -> set[Path]:
-    return set(cluster.directory.glob("n*/files/*/*.segment"))
+    return cluster.list_files("n*/files/*/*.segment")
 
 
 @pytest.fixture

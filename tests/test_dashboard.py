@@ -46,6 +46,13 @@ class Dashboard:
     def wait_for_text(self, element_id: str, text: str) -> None:
         wait_until(lambda: text in self.get_text(element_id), f"#{element_id} shows {text!r}")
 
+    def wait_for_rows(self, table_id: str, columns: list[int], expected: list[list[str]]) -> None:
+        """The tables of a collection are empty while the page requests its description."""
+        wait_until(
+            lambda: [[row[i] for i in columns] for row in self.get_rows(table_id)] == expected,
+            f"columns {columns} of #{table_id} show {expected}",
+        )
+
 
 @pytest.fixture
 def dashboard(tmp_path) -> Iterator[Dashboard]:
@@ -80,11 +87,12 @@ def test_dashboard_follows_the_cluster(start_cluster, dashboard):
     vectors = generate_vectors(100, DIMENSION, seed=1)
     import_vectors(collection, vectors, "--first-id", 5000, centroids=vectors[:4])
     dashboard.wait_for_text("settings", "3,100 rows")
-    assert [row[1:] for row in dashboard.get_rows("fingerprints")] == [["3", "3,000"], ["1", "100"]]
-    assert [(row[0], row[3], row[4]) for row in dashboard.get_rows("segments")] == [
-        (segment["segment_id"], segment["fingerprint"][:12], ", ".join(segment["node_ids"]))
+    dashboard.wait_for_rows("fingerprints", [1, 2], [["3", "3,000"], ["1", "100"]])
+    expected_rows = [
+        [segment["segment_id"], segment["fingerprint"][:12], ", ".join(segment["node_ids"])]
         for segment in collection.describe()["segments"]
     ]
+    dashboard.wait_for_rows("segments", [0, 3, 4], expected_rows)
 
     def is_latency_shown() -> bool:
         collection.search(vectors[0])

@@ -42,8 +42,8 @@ class Deployment:
         paths = [path for index in indexes for path in self.directory.glob(f"*{index}.pid")]
         pids = [int(path.read_text()) for path in paths]
         for pid in filter(is_running, pids):
-            pids += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
-            with contextlib.suppress(ProcessLookupError):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                pids += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
                 os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_running, pids)), f"hosts {indexes} exit")
         for path in paths:

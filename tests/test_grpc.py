@@ -23,7 +23,7 @@ from support.grpc_client import (
 )
 from support.oracle import generate_vectors
 from support.waiting import wait_until
-from support.workload import DIMENSION, populate_collection
+from support.workload import DIMENSION, populate_collection, wait_for_log_leader
 
 ATTRIBUTE_TYPES = {"color": "keyword", "price": "float", "stock": "integer", "active": "bool"}
 VALUE_KINDS = {str: "keyword", float: "number", int: "integer", bool: "boolean"}
@@ -350,6 +350,7 @@ def test_unreachable_segments_are_named_in_refusals_and_partial_results(outage):
     lenient = make_search(collection, nprobe=2**20, timeout_ms=4000, allow_partial=True)
 
     with open_stub(collection.client) as stub, cluster.keep_paused(*holder_ids):
+        wait_for_log_leader(collection)
         unary_call = stub.Search.future(strict)
         refusal, partial = exchange_on_stream(stub, [{"search": strict}, {"search": lenient}])
         trailers = dict(unary_call.trailing_metadata())

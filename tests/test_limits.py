@@ -66,10 +66,9 @@ def test_cancelled_import_publishes_nothing_and_leaves_no_part(shared_cluster, c
     job_id = collection.post("imports")["job_id"]
     job_path = f"/v1/jobs/{job_id}"
     part = struct.pack(f"<II{DIMENSION}fQ", 1, DIMENSION, *DIMENSION * [1.0], 7)
-    directory = shared_cluster.get_data_directory("n0")
-    other_paths = set(directory.glob("files/*/*.part"))
+    other_paths = shared_cluster.list_files("n0/files/*/*.part")
     client.call("PUT", f"{job_path}/parts/0", part)
-    (part_path,) = set(directory.glob("files/*/*.part")) - other_paths
+    (part_path,) = shared_cluster.list_files("n0/files/*/*.part") - other_paths
 
     shared_cluster.get_client("n1").call("DELETE", job_path)
 

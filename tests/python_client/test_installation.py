@@ -53,6 +53,7 @@ def test_installed_package_runs_the_readme_example(
     assert ("--metadata" if has_extra else "sivf[import]") in output
     # Passes only if the package ships its types, and the option's type rejects a string.
     typed_call = 'import sivf; sivf.Client("").get_collection("").search([1], nprobe="1")'
-    mypy = (sys.executable, "-m", "mypy", "--python-executable", programs / "python")
+    mypy = (sys.executable, "-m", "mypy", "--config-file=")
+    mypy += ("--python-executable", programs / "python")
     assert "[arg-type]" in run_command(*mypy, "-c", typed_call, directory=tmp_path, check=False)
     shutil.rmtree(tmp_path / "venv")

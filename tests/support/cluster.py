@@ -1,6 +1,7 @@
 """A local cluster of real processes, driven by `sivf up` and `sivf down`."""
 
 import contextlib
+import glob
 import json
 import os
 import re
@@ -108,6 +109,10 @@ class Cluster:
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name
+
+    def list_files(self, pattern: str) -> set[Path]:
+        """Unlike `Path.glob`, tolerates a node's concurrent removal of a directory."""
+        return {self.directory / name for name in glob.glob(pattern, root_dir=self.directory)}
 
     def get_endpoints(self) -> list[str]:
         return [self.get_processes()[node_id]["endpoint"] for node_id in self.node_ids]

@@ -51,6 +51,11 @@ def populate_collection(collection: Collection, segment_count: int, *arguments: 
     return oracle
 
 
+def wait_for_log_leader(collection: Collection) -> None:
+    """Commits an entry that changes no row. Without a leader, a refusal cannot name segments."""
+    collection.post("sessions")
+
+
 def assert_rows_equal(collection: Collection, oracle: Oracle) -> None:
     """Asserts that `collection` holds exactly the rows of `oracle`, which has at most 10,000."""
     query = np.ones(collection.describe()["dimension"])
