@@ -22,6 +22,22 @@ CentroidDistances MeasureCentroidDistances(const QueryInput& query) {
 
 }  // namespace
 
+bool IsRoutingShared(const SegmentLayout& layout,
+                     const SearchOptions& options) {
+  return layout.HasOneFingerprint() && !options.force_per_segment_routing;
+}
+
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetSharedModel(
+    const SearchContext& context, const ReadScope& scope,
+    const SearchOptions& options) {
+  const auto& segments = scope.snapshot.manifest->segments();
+  if (segments.empty() || !IsRoutingShared(*scope.layout, options)) {
+    co_return nullptr;
+  }
+  co_return co_await context.models.GetModel(
+      scope.snapshot.collection_id, segments[0].fingerprint(), scope.deadline);
+}
+
 uint32_t GetInitialProbeCount(const SegmentLayout& layout,
                               const SearchOptions& options) {
   const uint32_t requested =
@@ -63,15 +79,10 @@ Task<absl::Status> RankLists(const SearchContext& context,
 Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
                                   SearchOptions options,
                                   std::vector<QueryInput*> queries) {
-  const auto& segments = scope.snapshot.manifest->segments();
-  if (segments.empty() || !scope.layout->HasOneFingerprint() ||
-      options.force_per_segment_routing || !options.compiled_filter.empty()) {
-    co_return absl::OkStatus();
-  }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      auto model, co_await context.models.GetModel(scope.snapshot.collection_id,
-                                                   segments[0].fingerprint(),
-                                                   scope.deadline));
+  if (!options.compiled_filter.empty()) co_return absl::OkStatus();
+  SIVF_CO_ASSIGN_OR_RETURN(auto model,
+                           co_await GetSharedModel(context, scope, options));
+  if (model == nullptr) co_return absl::OkStatus();
   co_return co_await RankLists(context, std::move(model),
                                GetInitialProbeCount(*scope.layout, options),
                                scope.deadline, std::move(queries));

@@ -15,6 +15,13 @@
 
 namespace sivf {
 
+bool IsRoutingShared(const SegmentLayout& layout, const SearchOptions& options);
+
+// Yields null if the workers route, or if there is no segment.
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetSharedModel(
+    const SearchContext& context, const ReadScope& scope,
+    const SearchOptions& options);
+
 // Returns the probe count of a search before any widening.
 uint32_t GetInitialProbeCount(const SegmentLayout& layout,
                               const SearchOptions& options);

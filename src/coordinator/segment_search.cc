@@ -315,12 +315,10 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
                                   const SearchOptions& options,
                                   SearchStage next_stage) {
   const proto::Manifest& manifest = *scope.snapshot.manifest;
-  const bool is_routing_shared =
-      scope.layout->HasOneFingerprint() && !options.force_per_segment_routing;
   for (ActiveQuery& query : queries) {
     query.result.snapshot_version = scope.snapshot.index;
     query.result.stats.segment_count = manifest.segments_size();
-    query.result.is_routing_shared = is_routing_shared;
+    query.result.is_routing_shared = IsRoutingShared(*scope.layout, options);
   }
   if (manifest.segments().empty()) {
     co_return co_await next_stage(std::move(queries));
@@ -328,12 +326,10 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
 
   Search search{context, scope, options, options.k, std::move(next_stage)};
   search.options.k += kSpareCandidateCount;
-  if (is_routing_shared) {
+  SIVF_CO_ASSIGN_OR_RETURN(search.model,
+                           co_await GetSharedModel(context, scope, options));
+  if (search.model != nullptr) {
     search.fingerprint = manifest.segments(0).fingerprint();
-    SIVF_CO_ASSIGN_OR_RETURN(
-        search.model,
-        co_await context.models.GetModel(scope.snapshot.collection_id,
-                                         search.fingerprint, scope.deadline));
   }
   uint32_t probe_count = GetInitialProbeCount(*scope.layout, options);
   if (!options.compiled_filter.empty() && options.probe_count == 0) {
