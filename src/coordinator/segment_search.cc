@@ -32,6 +32,11 @@ constexpr size_t kMaxInlineListCount = 50'000;
 constexpr size_t kListsPerSeedList = 128;
 constexpr size_t kMinSeededWorkerCount = 4;
 
+// A seed round on a large share of the lists yields a tighter threshold than a
+// prediction: on four workers, it saves a sixth of the scan time. See
+// journal/one-machine-throughput.md.
+constexpr size_t kMinPredictedWorkerCount = 6;
+
 // The seed round may use this fraction of the remaining time, so that the other
 // workers are asked even if a group does not answer.
 constexpr int kSeedTimeDivisor = 4;
@@ -100,6 +105,7 @@ bool MayUseThreshold(const Search& search, uint32_t probe_count) {
 bool MayPredictThresholds(const Search& search) {
   return search.context.predicts_thresholds && search.model != nullptr &&
          !search.options.allow_partial &&
+         search.scope.layout->GetWorkerCount() >= kMinPredictedWorkerCount &&
          search.options.compiled_filter.empty() &&
          MayUseThreshold(search, search.initial_probe_count);
 }
