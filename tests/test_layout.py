@@ -58,19 +58,28 @@ def test_hot_shard_gains_copies_and_no_result_changes(start_cluster):
     populate_collection(collection, 24)
     collection.post("compact", full=True)
     queries = np.ones((256, DIMENSION))
+
+    def add_segment_to_nearest_shard(row_id: int) -> None:
+        collection.upsert([row_id], queries[:1])
+        collection.post("compact")
+
+    def has_last_segment_extra_copy() -> bool:
+        return len(collection.describe()["segments"][-1]["node_ids"]) > 2
+
+    add_segment_to_nearest_shard(1 << 20)
     expected_hits = collection.search(queries[0], k=100, nprobe=2)["hits"]
 
-    def find_copied_segments() -> list:
+    def check_hits() -> None:
         for result in collection.search_batch(queries, k=100, nprobe=2):
             assert result["hits"] == expected_hits
-        return [s for s in collection.describe()["segments"] if len(s["node_ids"]) > 2]
 
-    copied_segments = wait_until(find_copied_segments, "a segment has an extra copy")
-    assert len(copied_segments) < len(collection.describe()["segments"]) / 3
+    with repeat_concurrently(check_hits):
+        wait_until(has_last_segment_extra_copy, "the nearest list's shard has an extra copy")
+    segments = collection.describe()["segments"]
+    assert sum(len(segment["node_ids"]) > 2 for segment in segments) < len(segments) / 3
 
-    collection.upsert([1 << 20], queries[:1] * 1.001)
-    collection.post("compact")
-    assert len(collection.describe()["segments"][-1]["node_ids"]) > 2
+    add_segment_to_nearest_shard(1 << 21)
+    assert has_last_segment_extra_copy()
 
 
 def test_unknown_layout_is_refused(collection):
