@@ -28,6 +28,9 @@ struct CoordinatorOptions {
   bool predicts_thresholds = true;
   // A tail of at least four such parts is scanned by several nodes.
   uint64_t min_tail_part_bytes = uint64_t{64} << 20;
+  // The probed lists, of about 20 bytes each, that this node's searches may
+  // hold beyond those that admission counts. Workers route the other queries.
+  uint64_t max_extra_list_count = uint64_t{1} << 24;
 };
 
 // Implements the public API on any node. Holds no state that another node

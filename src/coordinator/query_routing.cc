@@ -79,12 +79,15 @@ Task<absl::Status> RankLists(const SearchContext& context,
 Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
                                   SearchOptions options,
                                   std::vector<QueryInput*> queries) {
-  if (!options.compiled_filter.empty()) co_return absl::OkStatus();
+  const uint32_t probe_count = GetInitialProbeCount(*scope.layout, options);
+  if (!options.compiled_filter.empty() ||
+      probe_count > kMaxAdmittedProbeCount) {
+    co_return absl::OkStatus();
+  }
   SIVF_CO_ASSIGN_OR_RETURN(auto model,
                            co_await GetSharedModel(context, scope, options));
   if (model == nullptr) co_return absl::OkStatus();
-  co_return co_await RankLists(context, std::move(model),
-                               GetInitialProbeCount(*scope.layout, options),
+  co_return co_await RankLists(context, std::move(model), probe_count,
                                scope.deadline, std::move(queries));
 }
 

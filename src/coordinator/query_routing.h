@@ -22,6 +22,10 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetSharedModel(
     const SearchContext& context, const ReadScope& scope,
     const SearchOptions& options);
 
+// Admission counts a query's initial lists up to this number. Larger rankings
+// and widened ones need units of SearchContext::extra_lists.
+inline constexpr uint32_t kMaxAdmittedProbeCount = 4096;
+
 // Returns the probe count of a search before any widening.
 uint32_t GetInitialProbeCount(const SegmentLayout& layout,
                               const SearchOptions& options);

@@ -36,12 +36,10 @@ constexpr int kDeadlineSkewDivisor = 2;
 // query's hits. Each occupies about 20 bytes until the query ends.
 constexpr uint32_t kListsPerAdmittedHit = 16;
 
-// The lists of one request never use the whole limit, so that other searches
-// continue beside an exhaustive one.
 size_t CountAdmittedHits(size_t query_count, uint32_t k, uint32_t probe_count) {
-  return std::max(query_count * k,
-                  std::min(query_count * probe_count / kListsPerAdmittedHit,
-                           AdmissionController::kMaxHitCount / 2));
+  const size_t list_count =
+      query_count * std::min(probe_count, kMaxAdmittedProbeCount);
+  return std::max(query_count * k, list_count / kListsPerAdmittedHit);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include "base/event_loop.h"
 #include "base/executor.h"
+#include "base/semaphore.h"
 #include "coordinator/fanout_driver.h"
 #include "coordinator/metrics.h"
 #include "coordinator/tail_fanout.h"
@@ -19,6 +20,8 @@ struct SearchContext {
   ModelSource& models;
   CoordinatorMetrics& metrics;
   ThresholdPredictorCache& predictors;
+  // One unit per probed list that admission has not counted.
+  mutable Semaphore extra_lists;
   bool seeds_thresholds = true;
   bool predicts_thresholds = true;
 };

@@ -61,6 +61,8 @@ struct Search {
   // Null, or for the queries that have `initial_probe_count`.
   std::shared_ptr<ThresholdPredictor> predictor;
   uint32_t initial_probe_count = 0;
+  // Held to the end, because a query's ranking outlasts its rounds.
+  mutable std::vector<Semaphore::Permit> list_permits;
 };
 
 // With `may_seed`, defers the lists outside the groups of the nearest ones.
@@ -289,9 +291,34 @@ Task<absl::Status> ProbeLists(const Search& search, ActiveQueries queries,
       search, std::move(queries));
 }
 
+// Calls ProbeLists. If the lists exceed this node's memory limit, the workers
+// route instead, which gives the same hits. See journal/admission-control.md.
+Task<absl::Status> ProbeListsWithinLimit(const Search& search,
+                                         ActiveQueries queries,
+                                         uint32_t probe_count) {
+  if (auto permit =
+          search.context.extra_lists.TryAcquire(queries.size() * probe_count)) {
+    search.list_permits.push_back(*std::move(permit));
+    co_return co_await ProbeLists(search, std::move(queries), probe_count);
+  }
+  for (ActiveQuery& query : queries) query.result.is_routing_shared = false;
+  const Search unrouted{.context = search.context,
+                        .scope = search.scope,
+                        .options = search.options,
+                        .required_count = search.required_count,
+                        .next_stage = search.next_stage,
+                        .filtered_probing = search.filtered_probing};
+  co_return co_await ProbeLists(unrouted, std::move(queries), probe_count);
+}
+
 Task<absl::Status> ProbeListsInChunks(const Search& search,
                                       ActiveQueries queries,
                                       uint32_t probe_count) {
+  const uint32_t admitted_probe_count =
+      std::min(GetInitialProbeCount(*search.scope.layout, search.options),
+               kMaxAdmittedProbeCount);
+  const bool has_extra_lists =
+      search.model != nullptr && probe_count > admitted_probe_count;
   const proto::CollectionSettings& settings =
       search.scope.snapshot.manifest->settings();
   const size_t record_bytes =
@@ -306,7 +333,7 @@ Task<absl::Status> ProbeListsInChunks(const Search& search,
     const std::span chunk = remaining.first(
         std::clamp<size_t>(kMaxFanoutBytes / query_bytes, 1, remaining.size()));
     remaining = remaining.subspan(chunk.size());
-    chunks.Start(ProbeLists(
+    chunks.Start((has_extra_lists ? ProbeListsWithinLimit : ProbeLists)(
         search,
         {std::move_iterator(chunk.begin()), std::move_iterator(chunk.end())},
         probe_count));

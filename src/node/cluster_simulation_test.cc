@@ -36,6 +36,7 @@ NodeOptions MakeNodeOptions(uint64_t seed) {
   options.controller.repair_delay = kRepairDelay;
   options.worker.scrub_period = 5s;
   if (seed % 5 == 4) options.coordinator.min_tail_part_bytes = 64;
+  if (seed % 5 == 3) options.coordinator.max_extra_list_count = 0;
   return options;
 }
 

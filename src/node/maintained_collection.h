@@ -28,12 +28,15 @@ class MaintainedCollection {
     uint32_t segment_rows = 1000;
     bool auto_compaction = false;
     uint64_t min_tail_part_bytes = CoordinatorOptions().min_tail_part_bytes;
+    uint64_t max_extra_list_count = CoordinatorOptions().max_extra_list_count;
   };
 
   explicit MaintainedCollection(Options options)
-      : nodes_(options.seed, options.node_count,
-               {.coordinator = {.min_tail_part_bytes =
-                                    options.min_tail_part_bytes}}),
+      : nodes_(
+            options.seed, options.node_count,
+            {.coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
+                             .max_extra_list_count =
+                                 options.max_extra_list_count}}),
         next_seed_(options.seed) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SIVF_CHECK(

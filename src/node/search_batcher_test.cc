@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "coordinator/query_routing.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -70,6 +71,66 @@ TEST(SearchBatcherTest, LimitsTheProbedListsOfAdmittedRequests) {
     EXPECT_EQ(absl::IsResourceExhausted(results[i].status()),
               i == kAdmittedCount)
         << "i=" << i;
+  }
+}
+
+size_t CountSharedRoutings(const std::vector<SearchResult>& results) {
+  return std::ranges::count(results, true, &SearchResult::is_routing_shared);
+}
+
+TEST(SearchBatcherTest, WorkersRouteLargeRankingsBeyondTheListLimit) {
+  constexpr uint32_t kListCount = kMaxAdmittedProbeCount + 1;
+  constexpr size_t kMaxQueryCount = 3;
+  MaintainedCollection collection(
+      {.max_extra_list_count = kMaxQueryCount * kListCount});
+  ASSERT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(0, 2000)},
+                             collection.GenerateRows(0, kListCount))));
+
+  // The last search fits only if the first has released its lists.
+  for (const size_t count :
+       {kMaxQueryCount, kMaxQueryCount + 1, kMaxQueryCount}) {
+    const RowBatch queries = collection.GenerateRows(0, count);
+    ASSERT_OK_AND_ASSIGN(
+        const auto results,
+        collection.GetNodes().Search(
+            collection.GetClientIndex(), MaintainedCollection::kName,
+            queries.GetVectors(),
+            {.k = 10, .probe_count = kListCount, .is_exact = true}));
+    EXPECT_EQ(CountSharedRoutings(results),
+              count <= kMaxQueryCount ? count : 0);
+    for (size_t i = 0; i < count; ++i) {
+      EXPECT_EQ(results[i].hits,
+                collection.FindNearestRows(queries.GetVectors().GetRow(i), 10));
+    }
+  }
+}
+
+TEST(SearchBatcherTest, WorkersRouteWidenedQueriesBeyondTheListLimit) {
+  constexpr uint32_t kListCount = 256;
+  constexpr size_t kQueryCount = 20;
+  MaintainedCollection collection(
+      {.max_extra_list_count = uint64_t{2} * kListCount});
+  ASSERT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(0, 2000)},
+                             collection.GenerateRows(0, kListCount))));
+  collection.DeleteRows(0, 1900);
+  const RowBatch queries = collection.GenerateRows(0, kQueryCount);
+  const auto search_queries = [&](size_t begin, size_t count) {
+    return collection.GetNodes().Search(
+        collection.GetClientIndex(), MaintainedCollection::kName,
+        queries.GetVectors().GetRows(begin, count),
+        {.k = 20, .probe_count = 1});
+  };
+
+  ASSERT_OK_AND_ASSIGN(const auto results, search_queries(0, kQueryCount));
+
+  EXPECT_EQ(CountSharedRoutings(results), 0);
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    ASSERT_OK_AND_ASSIGN(const auto expected, search_queries(i, 1));
+    EXPECT_TRUE(expected[0].is_routing_shared);
+    EXPECT_EQ(results[i].hits, expected[0].hits);
+    EXPECT_EQ(results[i].stats.probe_count, expected[0].stats.probe_count);
   }
 }
 
