@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
 #include "metadata/manifest.h"
 #include "worker/test_support.h"
 
@@ -259,6 +260,37 @@ TEST_F(FileLifecycleTest, KeepsMovedSegmentWhileReplayingOlderManifests) {
   cluster_.RunFor(2 * kCleanupTime);
   ASSERT_LT(get_applied_index(), transaction_id);
   EXPECT_EQ(ListFiles(node), names);
+}
+
+TEST_F(FileLifecycleTest, WarnsOnlyAboutLoadsThatItWillRetry) {
+  constexpr const char* kWarning = "retrying after an error";
+  SetMinimumSeverity(Severity::kWarning);
+  UpsertRows(0, 100);
+  FlushTail(/*max_segment_rows=*/5000);
+  // The replay takes several messages to get from the new model to its removal.
+  for (int i = 0; i < 2; ++i) UpsertRows(0, 10'000);
+  MergeSegments(/*max_segment_rows=*/5000);
+  cluster_.RunFor(kCleanupTime);
+
+  // The replayed manifests name files that all nodes have deleted. The pause
+  // makes their loads fail only after the replay.
+  testing::internal::CaptureStderr();
+  cluster_.PauseNode(kReplica);
+  cluster_.AddNode();
+  cluster_.RunFor(2s);
+  cluster_.ResumeNode(kReplica);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::Not(testing::HasSubstr(kWarning)));
+
+  cluster_.CrashNode(kReplica);
+  cluster_.GetFileSystem(kReplica).Wipe();
+  CorruptMiddleByte(kBuilder, GetManifest().segments(0).file());
+  testing::internal::CaptureStderr();
+  cluster_.StartNode(kReplica);
+  cluster_.RunFor(kCleanupTime);
+  EXPECT_THAT(testing::internal::GetCapturedStderr(),
+              testing::HasSubstr(kWarning));
 }
 
 TEST_F(FileLifecycleTest, RemovesOutputsOnlyAfterTheirOwnerEnds) {

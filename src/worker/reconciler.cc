@@ -171,18 +171,33 @@ Task<> Reconciler::RunLoad(FileKey key,
   absl::Status status = co_await load(throttle);
   load_finished_.NotifyAll();
   if (status.ok()) status = co_await context_->store.SyncDirectory();
-  // The files of a manifest that is being replayed may already be deleted.
-  if (!status.ok() && context_->collection->GetLog().GetStatus().is_caught_up &&
-      load_errors_.insert_or_assign(key, status).second) {
-    LogWarning("collection %s: retrying after an error: %s",
-               context_->collection->GetName(), GetMessage(status));
-  }
   if (!status.ok()) {
+    // The files of a manifest that is being replayed may already be deleted.
+    const bool is_first_error =
+        context_->collection->GetLog().GetStatus().is_caught_up &&
+        load_errors_.insert_or_assign(key, status).second;
     co_await SleepFor(
         context_->node.loop,
         kMinRetryDelay + throttle.GetAdmittedByteCount() * kRetryDelayPerByte);
+    // A load can outlast the manifest that started it, and is then not retried.
+    if (is_first_error && !context_->collection->IsClosed() &&
+        RequiresFile(key)) {
+      LogWarning("collection %s: retrying after an error: %s",
+                 context_->collection->GetName(), GetMessage(status));
+    }
   }
   pending_files_.erase(key);
+}
+
+bool Reconciler::RequiresFile(const FileKey& key) const {
+  const auto manifest = context_->GetLatestManifest();
+  const auto has_key = [&](const auto& info) {
+    return GetFileKey(info.file()) == key;
+  };
+  return std::ranges::any_of(manifest->models(), has_key) ||
+         std::ranges::any_of(manifest->segments(), [&](const auto& segment) {
+           return has_key(segment) && IsHolder(segment, context_->node.node_id);
+         });
 }
 
 absl::Status Reconciler::MakeNotLoadedError(

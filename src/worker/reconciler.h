@@ -41,6 +41,9 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   Task<> RunLoad(FileKey key,
                  std::function<Task<absl::Status>(Throttle&)> load);
 
+  // Returns whether the latest manifest assigns this node the model or segment.
+  bool RequiresFile(const FileKey& key) const;
+
   // Returns Unavailable, with the last error of loading `file` if there is one.
   absl::Status MakeNotLoadedError(const proto::FileReference& file) const;
 
