@@ -42,6 +42,20 @@ def test_each_row_appears_once_during_flush_merge_and_training(shared_cluster, c
     assert versions[0] != versions[-1]
 
 
+def test_each_row_appears_once_while_the_first_segment_is_built(collection):
+    collection.create(DIMENSION, auto_compaction=False)
+    oracle = Oracle()
+    for target in (collection, oracle):
+        target.upsert(range(100), generate_vectors(100, DIMENSION, seed=1))
+
+    with repeat_concurrently(lambda: collection.search(QUERY, k=100, **BRUTE_FORCE)) as results:
+        collection.post("compact")
+
+    assert [results[index]["stats"]["tail_row_count"] for index in (0, -1)] == [100, 0]
+    for result in results:
+        oracle.assert_exact(result, QUERY, 100)
+
+
 def test_replacing_import_is_seen_whole_or_not_at_all(shared_cluster, collection):
     # The second component of every row is the number of its import.
     def generate_version(version: int) -> np.ndarray:

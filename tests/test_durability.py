@@ -104,6 +104,28 @@ def test_restarted_replica_learns_of_deletes_that_it_missed(start_cluster):
     assert_rows_equal(cluster.get_collection("items", "n2"), oracle)
 
 
+def test_replicas_agree_on_a_write_whose_leader_was_killed_before_the_response(start_cluster):
+    cluster = start_cluster()
+    leader_id, *follower_ids = cluster.get_collection("items").create(DIMENSION)["log_node_ids"]
+    leader = cluster.get_collection("items", leader_id)
+    request = {"rows": ROWS, **leader.create_write_identity()}
+
+    with cluster.keep_paused(*follower_ids):
+        with contextlib.suppress(TimeoutError):
+            replace(leader.client, timeout_s=1).send("POST", f"{leader.path}/upsert", request)
+        cluster.kill(leader_id)
+    cluster.start()
+    # A later commit decides whether the interrupted write applies.
+    leader.delete([2])
+
+    oracle, rows = Oracle(), leader.get_rows([1])
+    oracle.upsert(rows.keys(), list(rows.values()))
+    assert_all_nodes_agree(cluster, oracle)
+    leader.post("upsert", **request)
+    oracle.upsert([1], np.ones((1, DIMENSION)))
+    assert_all_nodes_agree(cluster, oracle)
+
+
 def test_rolling_restart_under_retried_writes_loses_no_row(start_cluster):
     cluster = start_cluster()
     cluster.get_collection("items").create(DIMENSION)
