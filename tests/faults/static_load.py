@@ -1,17 +1,19 @@
-"""Searches two constant collections until SIGINT or SIGTERM, and compares each with brute force.
+"""Searches three constant collections until SIGINT or SIGTERM, and compares each with brute force.
 
-The recorded load is too small for two paths: the divided scan of a tail backlog, and extra
-copies of hot shards. Exits with 1 after a wrong result, or if no extra copy appeared.
+The recorded load is too small for three paths: the divided scan of a tail backlog, extra copies
+of hot shards, and projected codes. Exits with 1 after a wrong result, or if a path was not reached.
 """
 
 import argparse
+import itertools
 import os
 import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import numpy as np
@@ -25,7 +27,20 @@ SEARCH_INTERVAL_S = 0.05
 # Over the 256 MiB from which a tail is divided.
 BACKLOG_SHAPE = (17_000, 4096)
 UPSERT_ROW_COUNT = 100
+IMPORT_PART_COUNT = 32
 HOT_LIST_COUNT, HOT_LIST_ROW_COUNT, HOT_DIMENSION = 32, 8000, 128
+# Codes are projected from 64 lists and 64 dimensions, if few axes hold most of the residuals.
+PROJECTED_SETTINGS = {"dimension": 96, "list_count": 64, "segment_rows": 5000}
+PROJECTED_ROW_COUNT, LATENT_DIMENSION = 20_000, 12
+PROJECTED_QUERY_COUNT, NEIGHBOR_COUNT = 8, 10
+REWRITE_INTERVAL_S = 3.0
+REWRITE_JOBS = (("compact", {}), ("compact", {"full": True}), ("train", {}))
+REQUIRED_COUNTS = (
+    ("backlog", "correct"),
+    ("hot", "correct with an extra copy"),
+    ("projected", "correct"),
+    ("projected", "rewrites"),
+)
 
 # A request, with the IDs and distances of its correct hits.
 Search = tuple[dict, list[int], np.ndarray]
@@ -63,14 +78,37 @@ def wait_for_job(client: RecordingClient, job: dict) -> None:
             raise RuntimeError(f"a job failed: {job}")
 
 
+def import_rows(
+    client: RecordingClient, vectors: np.ndarray, centroids: np.ndarray | None = None
+) -> None:
+    job = require_success(client, "POST", f"{client.collection_path}/imports")
+    job_path = f"/v1/jobs/{job['job_id']}"
+    for index, row_ids in enumerate(np.array_split(np.arange(len(vectors)), IMPORT_PART_COUNT)):
+        part = encode_part(vectors[row_ids], row_ids)
+        require_success(client, "PUT", f"{job_path}/parts/{index}", part)
+    commit = {"part_count": IMPORT_PART_COUNT}
+    if centroids is not None:
+        require_success(client, "PUT", f"{job_path}/centroid_parts/0", encode_part(centroids, []))
+        commit["centroid_part_count"] = 1
+    wait_for_job(client, require_success(client, "POST", f"{job_path}/commit", commit))
+
+
+def upsert_rows(client: RecordingClient, vectors: np.ndarray, row_ids: Iterable[int]) -> None:
+    rows = [{"id": row_id, "vector": encode_vector(vectors[row_id])} for row_id in row_ids]
+    require_success(client, "POST", f"{client.collection_path}/upsert", {"rows": rows})
+
+
+def run_job(client: RecordingClient, operation: str, options: dict) -> None:
+    path = f"{client.collection_path}/{operation}"
+    wait_for_job(client, require_success(client, "POST", path, options | {"wait": False}))
+
+
 def create_backlog(client: RecordingClient, generator: np.random.Generator) -> list[Search]:
     vectors = generator.standard_normal(BACKLOG_SHAPE, np.float32)
     path = client.collection_path
     require_success(client, "PUT", path, {"dimension": BACKLOG_SHAPE[1], "auto_compaction": False})
     for start in range(0, len(vectors), UPSERT_ROW_COUNT):
-        row_ids = range(start, start + UPSERT_ROW_COUNT)
-        rows = [{"id": row_id, "vector": encode_vector(vectors[row_id])} for row_id in row_ids]
-        require_success(client, "POST", f"{path}/upsert", {"rows": rows})
+        upsert_rows(client, vectors, range(start, start + UPSERT_ROW_COUNT))
     return [create_search(vectors, query + 1, k=10) for query in vectors[::4000]]
 
 
@@ -81,18 +119,52 @@ def create_hot_shard(client: RecordingClient, generator: np.random.Generator) ->
     vectors += generator.standard_normal(vectors.shape, np.float32)
     path = client.collection_path
     require_success(client, "PUT", path, {"dimension": HOT_DIMENSION})
-    job_path = "/v1/jobs/" + require_success(client, "POST", f"{path}/imports")["job_id"]
-    for index, row_ids in enumerate(np.arange(len(vectors)).reshape(HOT_LIST_COUNT, -1)):
-        part = encode_part(vectors[row_ids], row_ids)
-        require_success(client, "PUT", f"{job_path}/parts/{index}", part)
-    require_success(client, "PUT", f"{job_path}/centroid_parts/0", encode_part(centroids, []))
-    commit = {"part_count": HOT_LIST_COUNT, "centroid_part_count": 1}
-    wait_for_job(client, require_success(client, "POST", f"{job_path}/commit", commit))
-    compaction = {"full": True, "wait": False}
-    wait_for_job(client, require_success(client, "POST", f"{path}/compact", compaction))
+    import_rows(client, vectors, centroids)
+    run_job(client, "compact", {"full": True})
     # Each hit counts toward the load of a shard.
     options = {"k": 1000, "nprobe": 1, "precision": "exact"}
     return [create_search(vectors, query + 1, **options) for query in vectors[:4]]
+
+
+def generate_projected_vectors() -> np.ndarray:
+    """Returns rows of low intrinsic dimension, of which the first form one cluster per query.
+
+    The clusters are so tight that a quantized search of some lists must equal brute force.
+    """
+    generator = np.random.default_rng(1)
+    latent = generator.standard_normal((PROJECTED_ROW_COUNT, LATENT_DIMENSION))
+    centers = np.repeat(latent[:PROJECTED_QUERY_COUNT], NEIGHBOR_COUNT, axis=0)
+    latent[: len(centers)] = centers + 0.02 * generator.standard_normal(centers.shape)
+    axes = generator.standard_normal((LATENT_DIMENSION, PROJECTED_SETTINGS["dimension"]))
+    return (latent @ axes).astype(np.float32)
+
+
+def create_projected_collection(client: RecordingClient, _: np.random.Generator) -> list[Search]:
+    vectors = generate_projected_vectors()
+    require_success(client, "PUT", client.collection_path, PROJECTED_SETTINGS)
+    import_rows(client, vectors)
+    return create_projected_searches(vectors)
+
+
+def create_projected_searches(vectors: np.ndarray) -> list[Search]:
+    queries = vectors[: PROJECTED_QUERY_COUNT * NEIGHBOR_COUNT : NEIGHBOR_COUNT]
+    return [create_search(vectors, query, k=NEIGHBOR_COUNT, nprobe=16) for query in queries]
+
+
+def rewrite_projected_rows(
+    client: RecordingClient, generator: np.random.Generator, is_stopped: threading.Event
+) -> Counter[str]:
+    """Upserts unchanged rows and runs jobs, so that projected codes are also built under faults."""
+    vectors, counts, jobs = generate_projected_vectors(), Counter(), itertools.cycle(REWRITE_JOBS)
+    with closing(client):
+        while not is_stopped.wait(REWRITE_INTERVAL_S):
+            row_ids = generator.choice(len(vectors), UPSERT_ROW_COUNT, replace=False)
+            # A fault may fail any request.
+            with suppress(RuntimeError):
+                upsert_rows(client, vectors, row_ids.tolist())
+                run_job(client, *next(jobs))
+                counts["rewrites"] += 1
+    return counts
 
 
 def run_searches(
@@ -119,13 +191,19 @@ def main() -> None:
     options = parser.parse_args()
     writer, generator = RecordWriter(Path(os.devnull)), np.random.default_rng(1)
     searches = {}
-    for name, create_collection in (("backlog", create_backlog), ("hot", create_hot_shard)):
+    for name, create_collection in (
+        ("backlog", create_backlog),
+        ("hot", create_hot_shard),
+        ("projected", create_projected_collection),
+    ):
         with closing(RecordingClient(options.endpoints, name, writer)) as client:
             searches[name] = create_collection(client, generator)
     is_stopped = create_interrupt_event()
     print("searching", flush=True)
     counts, futures = {name: Counter() for name in searches}, []
-    with ThreadPoolExecutor(len(searches) * len(options.endpoints)) as pool:
+    with ThreadPoolExecutor(len(searches) * len(options.endpoints) + 1) as pool:
+        arguments = (RecordingClient(options.endpoints, "projected", writer), generator, is_stopped)
+        futures.append(("projected", pool.submit(rewrite_projected_rows, *arguments)))
         for name in searches:
             for index in range(len(options.endpoints)):
                 client = RecordingClient(options.endpoints, name, writer)
@@ -134,7 +212,7 @@ def main() -> None:
     for name, future in futures:
         counts[name] += future.result()
     print(counts)
-    has_progress = counts["backlog"]["correct"] and counts["hot"]["correct with an extra copy"]
+    has_progress = all(counts[name][event] for name, event in REQUIRED_COUNTS)
     sys.exit(not has_progress or any(count["wrong"] for count in counts.values()))
 
 
