@@ -3,7 +3,7 @@
 import bisect
 import itertools
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -45,22 +45,47 @@ def check_statuses(calls: list[Call]) -> Iterator[Violation]:
             yield Violation(Promise.STATUS, f"status {call.status}: {error}", call)
 
 
-def check_deadlines(calls: list[Call]) -> Iterator[Violation]:
-    probe_times = defaultdict(list)
-    for call in calls:
+def extend_deadline(start: float, deadline: float, intervals: list[tuple[float, float]]) -> float:
+    """Returns when `deadline - start` seconds outside of `intervals` have passed since `start`."""
+    for interval_start, interval_end in sorted(intervals):
+        if interval_start < deadline and interval_end > start:
+            deadline += interval_end - max(start, interval_start)
+            start = interval_end
+    return deadline
+
+
+def check_deadlines(record: Record, counts: Counter[str]) -> Iterator[Violation]:
+    """Requires a running node to respond by `timeout_ms`.
+
+    The time in which a kernel retransmitted on the call's own connection does not count.
+    """
+    probe_times, retransmissions = defaultdict(list), defaultdict(list)
+    for call in record.calls:
         if call.operation == "livez" and call.status == 200:
             probe_times[call.node_index].append(call.end)
-    for call in calls:
-        if "timeout_ms" not in call.request:
+    for event in record.retransmissions:
+        interval = (event.unix_start - record.unix_offset_s, event.unix_end - record.unix_offset_s)
+        retransmissions[event.client_port].append(interval)
+
+    def is_late(call: Call, deadline: float) -> bool:
+        if call.end <= deadline:
+            return False
+        times = probe_times[call.node_index]
+        times = times[bisect.bisect(times, call.start) : bisect.bisect(times, deadline)]
+        gaps = itertools.pairwise([call.start, *times, deadline])
+        return all(end - start <= MAX_PROBE_GAP_S for start, end in gaps)
+
+    for call in record.calls:
+        if "timeout_ms" not in call.request or call.status == NOT_SENT:
             continue
-        latest_end = call.start + call.request["timeout_ms"] / 1000 + DEADLINE_SLACK_S
-        if call.end > latest_end and call.status != NOT_SENT:
-            times = probe_times[call.node_index]
-            times = times[bisect.bisect(times, call.start) : bisect.bisect(times, latest_end)]
-            gaps = itertools.pairwise([call.start, *times, latest_end])
-            if all(end - start <= MAX_PROBE_GAP_S for start, end in gaps):
-                message = f"status {call.status} after {call.end - call.start:.3f} s"
-                yield Violation(Promise.DEADLINE, message, call)
+        deadline = call.start + call.request["timeout_ms"] / 1000 + DEADLINE_SLACK_S
+        if not is_late(call, deadline):
+            continue
+        if is_late(call, extend_deadline(call.start, deadline, retransmissions[call.client_port])):
+            message = f"status {call.status} after {call.end - call.start:.3f} s"
+            yield Violation(Promise.DEADLINE, message, call)
+        else:
+            counts["searches delayed by retransmission"] += 1
 
 
 def list_gaps(calls: list[Call], is_write: bool) -> list[tuple[float, float]]:

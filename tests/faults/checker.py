@@ -119,7 +119,7 @@ def check_record(record: Record) -> Report:
     report.violations += check_determinism(calls, report.counts)
     report.violations += check_segment_claims(calls, report.counts)
     report.violations += check_statuses(calls)
-    report.violations += check_deadlines(calls)
+    report.violations += check_deadlines(record, report.counts)
     report.violations += check_progress(record)
     report.violations += check_operator_progress(calls)
     report.violations += check_reads_on_full_disks(record)
@@ -130,7 +130,7 @@ def check_record(record: Record) -> Report:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("paths", nargs="+", type=Path, help="the record, and any files of faults")
+    parser.add_argument("paths", nargs="+", type=Path, help="files of calls and other events")
     report = check_record(read_record(parser.parse_args().paths))
     print(report)
     sys.exit(bool(report.violations))

@@ -1,9 +1,12 @@
 """Sends requests over gRPC, and records them in their HTTP form with `"protocol": "grpc"`."""
 
 import base64
+import contextlib
+import itertools
 import json
 import os
 import random
+import socket
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,18 +24,55 @@ GRPC_OPERATIONS = ("upsert", "delete", "get", "search", "search_batch")
 GRPC_PROBABILITY = 0.5
 MAX_BURST_GAP_S = 0.002
 PROTOCOL_FIELD = {"protocol": "grpc"}
+RECORDED_STATISTICS = ("nprobe", "worker_count", "server_time_ms")
 # By the number of the gRPC status code. Any other code is recorded as 500.
 HTTP_STATUSES = {3: 400, 4: 504, 5: 404, 8: 429, 14: 503}
-# Gives each channel its own connection.
-CHANNEL_OPTIONS = [("grpc.use_local_subchannel_pool", 1)]
+# Finding a channel's port visits every file descriptor, so faster calls are recorded without it.
+MIN_PORT_LOOKUP_DURATION_S = 1.0
+# Longer than any run.
+UNREACHED_TIMEOUT_MS = 1_000_000_000
 
 
-def open_channel(endpoint: str) -> grpc.Channel:
-    url = urlsplit(endpoint)
-    if url.scheme == "http":
-        return grpc.insecure_channel(url.netloc, CHANNEL_OPTIONS)
-    credentials = grpc.ssl_channel_credentials(Path(os.environ["SIVF_CA_FILE"]).read_bytes())
-    return grpc.secure_channel(url.netloc, credentials, CHANNEL_OPTIONS)
+class TaggedChannel:
+    """A channel with its own connection, whose socket can be found among those of the process.
+
+    gRPC does not expose the socket, but it copies the keepalive timeout to TCP_USER_TIMEOUT. Each
+    channel therefore has a different timeout.
+    """
+
+    _timeouts_ms = itertools.count(UNREACHED_TIMEOUT_MS)
+
+    def __init__(self, endpoint: str):
+        self._timeout_ms = next(self._timeouts_ms)
+        options = [
+            ("grpc.use_local_subchannel_pool", 1),
+            ("grpc.keepalive_time_ms", UNREACHED_TIMEOUT_MS),
+            ("grpc.keepalive_timeout_ms", self._timeout_ms),
+        ]
+        url = urlsplit(endpoint)
+        if url.scheme == "http":
+            self._channel = grpc.insecure_channel(url.netloc, options)
+        else:
+            ca_certificate = Path(os.environ["SIVF_CA_FILE"]).read_bytes()
+            credentials = grpc.ssl_channel_credentials(ca_certificate)
+            self._channel = grpc.secure_channel(url.netloc, credentials, options)
+        self.stub = services.VectorSearchStub(self._channel)
+
+    def find_client_port(self) -> int | None:
+        """Returns the local port of the connection, or None if there is none."""
+        for path in filter(Path.is_socket, Path("/proc/self/fd").iterdir()):
+            # Fails for other protocols, and for descriptors that another thread has closed.
+            with (
+                contextlib.suppress(OSError),
+                socket.fromfd(int(path.name), socket.AF_INET6, socket.SOCK_STREAM) as duplicate,
+            ):
+                timeout_ms = duplicate.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT)
+                if timeout_ms == self._timeout_ms:
+                    return duplicate.getsockname()[1]
+        return None
+
+    def close(self) -> None:
+        self._channel.close()
 
 
 def encode_options(body: dict) -> dict:
@@ -67,7 +107,7 @@ def decode_result(result: Any) -> dict:
         "missing_segment_ids": [*map(str, result.missing_segment_ids)],
         "snapshot_version": str(result.snapshot_version),
         "routing": "per_segment" if result.per_segment_routing else "shared",
-        "stats": {"nprobe": result.stats.nprobe, "worker_count": result.stats.worker_count},
+        "stats": {name: getattr(result.stats, name) for name in RECORDED_STATISTICS},
     }
 
 
@@ -96,8 +136,7 @@ class GrpcRecordingClient(RecordingClient):
         super().__init__(endpoints, collection, writer)
         self._collection = collection
         self._endpoints = endpoints
-        self._channels = [open_channel(endpoint) for endpoint in endpoints]
-        self._stubs = [services.VectorSearchStub(channel) for channel in self._channels]
+        self._channels = [TaggedChannel(endpoint) for endpoint in endpoints]
         self._call_options = {
             "timeout": CLIENT_TIMEOUT_S,
             "metadata": tuple(get_authorization_headers().items()),
@@ -122,15 +161,18 @@ class GrpcRecordingClient(RecordingClient):
 
         def record_response(body: dict, status: int, response: dict) -> None:
             end, response = time.monotonic(), response | PROTOCOL_FIELD
-            self._writer.append_event(
-                Call("search", node_index, start, end, status, body, response)
-            )
+            call = Call("search", node_index, start, end, status, body, response)
+            call.client_port = self._client_port
+            self._writer.append_event(call)
 
         failure = 500, {"error": {"message": "the stream ended without a response"}}
+        stub = self._channels[node_index].stub
         try:
-            for reply in self._stubs[node_index].Stream(generate_requests(), **self._call_options):
+            for reply in stub.Stream(generate_requests(), **self._call_options):
+                self._update_client_port(node_index, start)
                 record_response(pending.pop(reply.request_id), *decode_stream_response(reply))
         except grpc.RpcError as error:
+            self._update_client_port(node_index, start)
             failure = self._handle_call_error(node_index, error)
         for body in pending.values():
             record_response(body, *failure)
@@ -140,6 +182,10 @@ class GrpcRecordingClient(RecordingClient):
         for channel in self._channels:
             channel.close()
 
+    def _update_client_port(self, node_index: int, call_start: float) -> None:
+        is_slow = time.monotonic() - call_start >= MIN_PORT_LOOKUP_DURATION_S
+        self._client_port = self._channels[node_index].find_client_port() if is_slow else None
+
     def _handle_call_error(self, node_index: int, error: grpc.RpcError) -> tuple[int, dict]:
         """Reconnects after a call without a response, as the HTTP client does.
 
@@ -148,8 +194,7 @@ class GrpcRecordingClient(RecordingClient):
         status, response = decode_call_error(error)
         if status == NO_RESPONSE:
             self._channels[node_index].close()
-            self._channels[node_index] = open_channel(self._endpoints[node_index])
-            self._stubs[node_index] = services.VectorSearchStub(self._channels[node_index])
+            self._channels[node_index] = TaggedChannel(self._endpoints[node_index])
         return status, response
 
     def _encode_search(self, body: dict) -> Any:
@@ -163,10 +208,12 @@ class GrpcRecordingClient(RecordingClient):
         operation = path.removeprefix(f"{self.collection_path}/")
         if operation not in GRPC_OPERATIONS or random.random() >= GRPC_PROBABILITY:
             return super()._exchange_messages(node_index, method, path, payload)
-        stub = self._stubs[node_index]
+        stub, start = self._channels[node_index].stub, time.monotonic()
         try:
             status, response = self._call_method(stub, operation, json.loads(payload))
+            self._update_client_port(node_index, start)
         except grpc.RpcError as error:
+            self._update_client_port(node_index, start)
             status, response = self._handle_call_error(node_index, error)
         return status, response | PROTOCOL_FIELD
 

@@ -5,6 +5,7 @@ A record is a JSON Lines file. Times are `time.monotonic()` of the clients' mach
 
 import json
 import threading
+import time
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -46,6 +47,8 @@ class Call:
     request: dict = field(default_factory=dict)
     response: dict = field(default_factory=dict)
     write_id: int | None = None
+    # The local port of the call's connection. gRPC calls have it only if they were slow.
+    client_port: int | None = None
 
     def get_version(self) -> int | None:
         version = self.response.get("snapshot_version")
@@ -65,9 +68,28 @@ class Fault:
 
 
 @dataclass
+class Retransmission:
+    """An interval in which one end of a connection awaited the acknowledgment of lost data."""
+
+    client_port: int
+    unix_start: float
+    unix_end: float
+
+
+@dataclass
+class ClockOffset:
+    """The difference between `time.time()` and `time.monotonic()`."""
+
+    unix_offset_s: float
+
+
+@dataclass
 class Record:
     calls: list[Call] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
+    retransmissions: list[Retransmission] = field(default_factory=list)
+    # Of the clients' machine.
+    unix_offset_s: float = 0.0
 
 
 class RecordWriter:
@@ -77,7 +99,7 @@ class RecordWriter:
         self._file = path.open("a", buffering=1)
         self._lock = threading.Lock()
 
-    def append_event(self, event: Call | Fault) -> None:
+    def append_event(self, event: Call | Fault | Retransmission | ClockOffset) -> None:
         line = json.dumps(vars(event), separators=(",", ":"))
         with self._lock:
             self._file.write(line + "\n")
@@ -93,9 +115,17 @@ def read_record(paths: Iterable[Path]) -> Record:
             for fields in map(json.loads, lines):
                 if "operation" in fields:
                     record.calls.append(Call(**fields))
+                elif "unix_start" in fields:
+                    record.retransmissions.append(Retransmission(**fields))
+                elif "unix_offset_s" in fields:
+                    record.unix_offset_s = fields["unix_offset_s"]
                 else:
                     record.faults.append(Fault(**fields))
     return record
+
+
+def get_clock_offset() -> ClockOffset:
+    return ClockOffset(time.time() - time.monotonic())
 
 
 def get_row_ids(groups: Iterable[int]) -> list[int]:

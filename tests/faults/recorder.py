@@ -32,6 +32,7 @@ from record import (
     RecordWriter,
     compute_ranks,
     generate_vectors,
+    get_clock_offset,
     get_row_ids,
 )
 from recording_client import RecordingClient
@@ -386,6 +387,7 @@ def run_command_line(recorder_type: type[Recorder], description: str) -> None:
     options.output.touch(exist_ok=False)
     is_interrupted = create_interrupt_event()
     with closing(RecordWriter(options.output)) as writer:
+        writer.append_event(get_clock_offset())
         recorder = recorder_type(options.endpoints, writer, options.seed, options.collection)
         recorder.create_collection()
         recorder.start_load()

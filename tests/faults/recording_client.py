@@ -33,6 +33,8 @@ class RecordingClient:
         self.collection_path = f"/v1/collections/{collection}"
         self._writer = writer
         self._connections = [create_connection(endpoint) for endpoint in endpoints]
+        # Of the connection that the latest `_exchange_messages` used.
+        self._client_port: int | None = None
 
     def send_request(
         self,
@@ -52,9 +54,9 @@ class RecordingClient:
         status, response = self._exchange_messages(
             node_index, method, path or f"{self.collection_path}/{operation}", payload
         )
-        call = Call(
-            operation, node_index, start, time.monotonic(), status, request, response, write_id
-        )
+        end = time.monotonic()
+        call = Call(operation, node_index, start, end, status, request, response, write_id)
+        call.client_port = self._client_port
         self._writer.append_event(call)
         return call
 
@@ -66,11 +68,11 @@ class RecordingClient:
         self, node_index: int, method: str, path: str, payload: bytes | None
     ) -> tuple[int, dict]:
         connection = self._connections[node_index]
-        status = NOT_SENT
+        status, self._client_port = NOT_SENT, None
         try:
             if connection.sock is None:
                 connection.connect()
-            status = NO_RESPONSE
+            status, self._client_port = NO_RESPONSE, connection.sock.getsockname()[1]
             connection.request(method, path, payload, get_authorization_headers())
             response = connection.getresponse()
             return response.status, json.loads(response.read())

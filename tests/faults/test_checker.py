@@ -16,6 +16,7 @@ from record import (
     Fault,
     Record,
     RecordWriter,
+    Retransmission,
     compute_ranks,
     generate_vectors,
     get_row_ids,
@@ -319,6 +320,32 @@ def test_detects_non_retryable_error(builder, status):
 def test_detects_late_refusal_unless_node_was_paused(builder, probe_status, expected):
     builder.add_call("search", 504, {"timeout_ms": 500}, UNAVAILABLE).end += 2
     builder.advance_time(2, probe_status)
+    assert builder.get_violated_promises() == expected
+
+
+@pytest.mark.parametrize(
+    ("client_port", "intervals", "expected"),
+    [
+        pytest.param(5000, [(0, 0.6)], set(), id="explains_the_delay"),
+        pytest.param(5000, [(0, 0.3), (1.7, 2)], set(), id="request_and_response"),
+        pytest.param(5001, [(0, 2)], {Promise.DEADLINE}, id="other_connection"),
+        pytest.param(5000, [(0, 0.5)], {Promise.DEADLINE}, id="too_short"),
+        pytest.param(5000, [(0, 0.4), (0.1, 0.5)], {Promise.DEADLINE}, id="both_ends_at_once"),
+        pytest.param(5000, [(-2, 0.1)], {Promise.DEADLINE}, id="before_the_call"),
+        pytest.param(5000, [(1.6, 3)], {Promise.DEADLINE}, id="late_response_was_lost"),
+    ],
+)
+def test_deadline_excludes_only_retransmission_on_the_connection_of_the_call(
+    builder, client_port, intervals, expected
+):
+    call = builder.add_call("search", 504, {"timeout_ms": 500}, UNAVAILABLE)
+    call.end, call.client_port = call.end + 2, 5000
+    builder.advance_time(4)
+    builder.record.unix_offset_s = 1e9
+    builder.record.retransmissions = [
+        Retransmission(client_port, 1e9 + call.start + start, 1e9 + call.start + end)
+        for start, end in intervals
+    ]
     assert builder.get_violated_promises() == expected
 
 
