@@ -28,7 +28,7 @@ namespace sivf {
 struct QueryInput {
   std::vector<float> vector;
   std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
-  std::vector<ListId> list_ids;               // Nearest first.
+  std::vector<ListId> list_ids;               // Roughly nearest first.
   CentroidDistances centroid_distances{};
 };
 

@@ -4,7 +4,9 @@
 #include <array>
 #include <bit>
 #include <cmath>
-#include <limits>
+
+#include "kernels/lanes.h"
+#include "kernels/rank_limit.h"
 
 namespace sivf {
 namespace {
@@ -26,6 +28,13 @@ constexpr size_t kSeedRowsPerResult = 2;
 // With many equal levels, seeding would cost more than it saves.
 constexpr size_t kMaxSeedRowsPerResult = 256;
 
+// ScoreBlocks applies up to this many tiles, for this many queries at a time.
+// See journal/routing-sets.md.
+constexpr size_t kMaxScoredTileCount = 128;
+constexpr size_t kScoredQueryCount = 8;
+// It ranks this many minima of scores per unit of k, so few rows share one.
+constexpr size_t kMinimaPerResult = 4;
+
 }  // namespace
 
 // Passes the survivors of one tile to the selection of one query.
@@ -36,9 +45,11 @@ struct ExactSearch::SurvivorConsumer {
       // The upper bound of the best row discards most of the others.
       const uint64_t best_mask = FindLowestScores(tile, survivors);
       DeferRows(survivors, best_mask);
+      UpdateThresholdIfDue();
       row_mask &= ~best_mask & FilterScores(tile, query, survivors);
     }
     DeferRows(survivors, row_mask);
+    UpdateThresholdIfDue();
   }
 
   void DeferRows(const ScreenSurvivors& survivors, uint64_t row_mask) const {
@@ -51,6 +62,9 @@ struct ExactSearch::SurvivorConsumer {
           *id, row_set.rows.GetRow(first_row + row).data(),
           bounds.BoundSeparation(survivors.scores[row], tile.GetRadius(row)));
     }
+  }
+
+  void UpdateThresholdIfDue() const {
     if (!selection.IsUpdateDue()) return;
     selection.UpdateThreshold();
     bounds.ApplyThreshold(selection.GetThreshold(), query);
@@ -95,13 +109,11 @@ void ExactSearch::ScanRows(MatrixView rows, const ScreenRowCodes& codes,
             std::min(kPassQueries, selections_.size() - first));
   }
   // The rows of an incomplete block have no codes.
-  constexpr double kInfinity = std::numeric_limits<double>::infinity();
   for (size_t row = encoded_count; row < row_count; ++row) {
     const std::optional<RowId> id = resolve_row(row);
     if (!id) continue;
     for (ExactSelection& selection : selections_) {
-      selection.ReserveRows(1);
-      selection.DeferRow(*id, rows.GetRow(row).data(), {-kInfinity, kInfinity});
+      selection.DeferUnencodedRow(*id, rows.GetRow(row));
       if (selection.IsUpdateDue()) selection.UpdateThreshold();
     }
   }
@@ -118,6 +130,16 @@ void ExactSearch::RunPass(const RowSet& row_set, size_t first_query,
         &query_codes_[i * encoder_.GetCodeCount()], screen_queries_[i]);
     query.bounds.ApplyThreshold(query.selection->GetThreshold(),
                                 screen_queries_[i]);
+  }
+  if (row_set.GetTileCount() <= kMaxScoredTileCount &&
+      row_set.filter == nullptr &&
+      std::ranges::all_of(
+          std::span(selections_).subspan(first_query, query_count),
+          [](const ExactSelection& selection) {
+            return selection.GetK() > 1 && selection.GetThreshold() == INFINITY;
+          })) {
+    ScoreBlocks(row_set, query_count);
+    return;
   }
   if (row_set.filter != nullptr) query_count = FilterRows(row_set, queries);
   if (query_count > 0) ScreenBlocks(row_set, query_count);
@@ -195,12 +217,13 @@ void ExactSearch::DeferRows(const RowSet& row_set, size_t index,
     selection->ReserveRows(1);
     selection->DeferRow(*id, row_set.rows.GetRow(row.index).data(),
                         bounds.BoundSeparation(row.score, row.radius));
-    if (selection->IsUpdateDue()) selection->UpdateThreshold();
+    if (selection->IsFull()) selection->UpdateThreshold();
   }
+  if (selection->IsUpdateDue()) selection->UpdateThreshold();
 }
 
 void ExactSearch::ScreenBlocks(const RowSet& row_set, size_t query_count) {
-  const size_t block_count = row_set.rows.GetRowCount() / kScreenBlockRows;
+  const size_t block_count = row_set.GetBlockCount();
   for (size_t block = 0; block < block_count; block += kScreenTileBlocks) {
     const ScreenTile tile = row_set.codes.GetTile(block, block_count);
     const size_t survivor_count = kernel_.screen_tile(
@@ -218,6 +241,69 @@ void ExactSearch::ScreenBlocks(const RowSet& row_set, size_t query_count) {
   }
 }
 
+void ExactSearch::ScoreBlocks(const RowSet& row_set, size_t query_count) {
+  const size_t block_count = row_set.GetBlockCount();
+  const size_t tile_count = row_set.GetTileCount();
+  for (size_t first = 0; first < query_count; first += kScoredQueryCount) {
+    const size_t count = std::min(kScoredQueryCount, query_count - first);
+    survivors_.resize(std::max(survivors_.size(), tile_count * count));
+    // Without a threshold, every query has survivors in every tile.
+    for (size_t i = 0; i < tile_count; ++i) {
+      kernel_.screen_tile(
+          row_set.codes.GetTile(i * kScreenTileBlocks, block_count),
+          {&screen_queries_[first], count}, &survivors_[i * count]);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      DeferBestRowsFirst(row_set, first + i, &survivors_[i], count);
+    }
+  }
+}
+
+void ExactSearch::DeferBestRowsFirst(const RowSet& row_set, size_t index,
+                                     ScreenSurvivors* scores, size_t stride) {
+  const auto& [selection, bounds] = pass_queries_[index];
+  ScreenQuery& query = screen_queries_[index];
+  const size_t block_count = row_set.GetBlockCount();
+  const size_t tile_count = row_set.GetTileCount();
+  const size_t k = selection->GetK();
+  score_minima_.assign(
+      std::min(tile_count, k * kMinimaPerResult / kScreenTileRows + 1) *
+          kScreenTileRows,
+      INFINITY);
+  RunVectorized([=, minima = std::span(score_minima_)] {
+    for (size_t block = 0, slot = 0; block < block_count; ++block) {
+      GetLanes(&minima[slot]) = __builtin_elementwise_min(
+          GetLanes(&minima[slot]),
+          GetLanes(&scores[block / kScreenTileBlocks * stride]
+                        .scores[block % kScreenTileBlocks * kScreenBlockRows]));
+      slot += kScreenBlockRows;
+      slot = slot == minima.size() ? 0 : slot;
+    }
+  });
+  // Removes the rows that `query` keeps from `scores`, and defers them.
+  const auto defer_passing_rows = [&] {
+    for (size_t i = 0; i < tile_count; ++i) {
+      const ScreenTile tile =
+          row_set.codes.GetTile(i * kScreenTileBlocks, block_count);
+      ScreenSurvivors& survivors = scores[i * stride];
+      const uint64_t row_mask =
+          survivors.row_mask & FilterScores(tile, query, survivors);
+      if (row_mask == 0) continue;
+      survivors.row_mask &= ~row_mask;
+      SurvivorConsumer{tile,  i * kScreenTileRows, row_set, bounds,
+                       query, *selection}
+          .DeferRows(survivors, row_mask);
+      if (selection->IsFull()) selection->UpdateThreshold();
+    }
+  };
+  query.slope = 0;
+  query.limit = FindRankLimit(score_minima_, std::min(k, score_minima_.size()));
+  defer_passing_rows();
+  selection->UpdateThreshold();
+  bounds.ApplyThreshold(selection->GetThreshold(), query);
+  defer_passing_rows();
+}
+
 size_t ExactSearch::FinishSearch() {
   size_t rescored_row_count = 0;
   for (ExactSelection& selection : selections_) {
@@ -225,6 +311,12 @@ size_t ExactSearch::FinishSearch() {
     rescored_row_count += selection.GetRescoredRowCount();
   }
   return rescored_row_count;
+}
+
+void ExactSearch::TakeNearestRows(RowOrder order, std::vector<uint32_t>& ids) {
+  for (ExactSelection& selection : selections_) {
+    selection.TakeNearestRows(order, ids);
+  }
 }
 
 ExactIndex::ExactIndex(Metric metric, MatrixView rows)
@@ -238,7 +330,8 @@ ExactIndex::ExactIndex(Metric metric, MatrixView rows)
 std::vector<uint32_t> FindNearestRows(Metric metric, MatrixView rows,
                                       const ScreenRowCodes& codes,
                                       const ProjectionFilter* filter,
-                                      MatrixView queries, size_t k) {
+                                      MatrixView queries, size_t k,
+                                      RowOrder order) {
   SIVF_CHECK(k >= 1 && k <= rows.GetRowCount());
   const size_t query_count = queries.GetRowCount();
   std::vector<uint32_t> row_indexes;
@@ -251,12 +344,8 @@ std::vector<uint32_t> FindNearestRows(Metric metric, MatrixView rows,
     search.ScanRows(
         rows, codes, [](size_t row) { return std::optional<RowId>(row); },
         filter);
-    search.FinishSearch();
-    for (TopK& result : results) {
-      for (const Candidate& candidate : std::move(result).TakeSorted()) {
-        row_indexes.push_back(static_cast<uint32_t>(candidate.id));
-      }
-    }
+    search.TakeNearestRows(k == 1 ? RowOrder::kApproximate : order,
+                           row_indexes);
   }
   return row_indexes;
 }

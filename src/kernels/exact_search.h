@@ -23,7 +23,7 @@ namespace sivf {
 
 // Searches any number of row sets for one batch of queries at a time. Scratch
 // memory depends on the queries and their k, plus about 20 bytes per row of the
-// largest set with a filter. Not thread-safe.
+// largest set with a filter, and 320 KiB of scores. Not thread-safe.
 class ExactSearch {
  public:
   // Returns the ID of the row with this index, or nothing to skip the row.
@@ -46,9 +46,20 @@ class ExactSearch {
   // key = canonical distance. Returns how many distances the search computed.
   size_t FinishSearch();
 
+  // Replaces FinishSearch: calls ExactSelection::TakeNearestRows for each
+  // query.
+  void TakeNearestRows(RowOrder order, std::vector<uint32_t>& ids);
+
  private:
   // The arguments of ScanRows.
   struct RowSet {
+    size_t GetBlockCount() const {
+      return rows.GetRowCount() / kScreenBlockRows;
+    }
+    size_t GetTileCount() const {
+      return (GetBlockCount() + kScreenTileBlocks - 1) / kScreenTileBlocks;
+    }
+
     MatrixView rows;
     const ScreenRowCodes& codes;
     RowResolver resolve_row;
@@ -75,6 +86,12 @@ class ExactSearch {
                  std::span<const uint32_t> rows);
   // Screens all blocks for the first `query_count` queries of the pass.
   void ScreenBlocks(const RowSet& row_set, size_t query_count);
+  // The same for few rows and queries without a threshold. Keeps all scores,
+  // so that the best rows set the threshold before any other is deferred.
+  void ScoreBlocks(const RowSet& row_set, size_t query_count);
+  // The query at `index` in the pass has `scores[i * stride]` for tile i.
+  void DeferBestRowsFirst(const RowSet& row_set, size_t index,
+                          ScreenSurvivors* scores, size_t stride);
 
   const Metric metric_;
   MatrixView queries_;
@@ -86,6 +103,7 @@ class ExactSearch {
   std::vector<ScreenQuery> screen_queries_;
   std::vector<PassQuery> pass_queries_;
   std::vector<ScreenSurvivors> survivors_;
+  std::vector<float> score_minima_;  // Scratch of DeferBestRowsFirst.
   // Scratch of FilterRows. Not a vector, which would initialize the levels.
   std::unique_ptr<uint8_t[]> levels_;
   size_t level_capacity_ = 0;
@@ -95,12 +113,13 @@ class ExactSearch {
 };
 
 // Returns `k` indexes of `rows` per query, query after query: the first by
-// (canonical distance, index), in that order. Requires `k` in [1, row count],
-// and what StartSearch and ScanRows require.
+// (canonical distance, index). Requires `k` in [1, row count], and what
+// StartSearch and ScanRows require.
 std::vector<uint32_t> FindNearestRows(Metric metric, MatrixView rows,
                                       const ScreenRowCodes& codes,
                                       const ProjectionFilter* filter,
-                                      MatrixView queries, size_t k);
+                                      MatrixView queries, size_t k,
+                                      RowOrder order = RowOrder::kExact);
 
 // Exact search over fixed rows, which are identified by index. Thread-safe.
 class ExactIndex {
@@ -108,9 +127,10 @@ class ExactIndex {
   // Requires valid `rows` that outlive the index.
   ExactIndex(Metric metric, MatrixView rows);
 
-  std::vector<uint32_t> FindNearestRows(MatrixView queries, size_t k) const {
+  std::vector<uint32_t> FindNearestRows(
+      MatrixView queries, size_t k, RowOrder order = RowOrder::kExact) const {
     return sivf::FindNearestRows(metric_, rows_, codes_, filter_.get(), queries,
-                                 k);
+                                 k, order);
   }
 
  private:

@@ -67,6 +67,31 @@ TEST(ExactSearchTest, PrunesByCandidatesAlreadyInTheResult) {
   EXPECT_EQ(std::move(result).TakeSorted(), expected);
 }
 
+TEST(ExactIndexTest, ApproximateOrderSwapsOnlyRowsOfSimilarDistance) {
+  constexpr size_t kCount = 60;
+  // The last 15 rows are in an incomplete block.
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 303);
+  const MatrixView vectors = rows.GetVectors();
+  const ExactIndex index(Metric::kL2, vectors);
+  RunOnEachInstructionSet([&] {
+    for (size_t query = 280; query < vectors.GetRowCount(); ++query) {
+      const std::vector<uint32_t> nearest = index.FindNearestRows(
+          vectors.GetRows(query, 1), kCount, RowOrder::kApproximate);
+      EXPECT_EQ(SortEachResult(nearest, kCount),
+                SortEachResult(
+                    index.FindNearestRows(vectors.GetRows(query, 1), kCount),
+                    kCount));
+      double max_distance = 0;
+      for (const uint32_t row : nearest) {
+        const double distance = ComputeDistance(
+            Metric::kL2, vectors.GetRow(query), vectors.GetRow(row));
+        max_distance = std::max(max_distance, distance);
+        EXPECT_GE(distance, 0.9 * max_distance);
+      }
+    }
+  });
+}
+
 TEST(ExactIndexTest, MatchesBruteForceAcrossPasses) {
   constexpr size_t kQueryCount = 130;
   for (const size_t row_count : {256, 257, 303}) {

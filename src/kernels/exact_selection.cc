@@ -1,12 +1,11 @@
 #include "kernels/exact_selection.h"
 
 #include <algorithm>
-#include <bit>
 #include <cstdint>
-#include <numeric>
+#include <functional>
 
-#include "kernels/instruction_set.h"
 #include "kernels/matrix.h"
+#include "kernels/rank_limit.h"
 
 namespace sivf {
 namespace {
@@ -18,8 +17,6 @@ constexpr size_t kMinDeferredRows = 64;
 // Beyond this, the buffer grows on demand, because k may exceed the row count.
 constexpr size_t kMaxReservedRows = 1024;
 
-// A threshold may admit k + k / this rows.
-constexpr size_t kRankToleranceDivisor = 16;
 // Upper bounds above the threshold are erased at this many per unit of k.
 constexpr size_t kUpperBoundsPerResult = 4;
 
@@ -39,36 +36,6 @@ size_t PartitionWithoutBranches(std::span<T> elements, Predicate is_first) {
   return count;
 }
 
-// Converts between the bits of a double and an integer with the same order.
-// Bisection on such integers takes at most 64 steps, whatever the values are.
-[[gnu::always_inline]] inline int64_t FlipNegative(int64_t bits) {
-  return bits < 0 ? bits ^ INT64_MAX : bits;
-}
-
-// Returns a limit that at least `k` of the `values` do not exceed, and usually
-// few more. Bisection on the value vectorizes, unlike quickselect.
-double FindRankLimit(std::span<const double> values, size_t k) {
-  if (k == 1) return std::ranges::min(values);
-  return RunVectorized([=] {
-    int64_t low = INT64_MAX;
-    int64_t high = INT64_MIN;
-    for (const double value : values) {
-      low = std::min(low, FlipNegative(std::bit_cast<int64_t>(value)));
-      high = std::max(high, FlipNegative(std::bit_cast<int64_t>(value)));
-    }
-    while (low < high) {
-      const int64_t middle = std::midpoint(low, high);
-      const auto limit = std::bit_cast<double>(FlipNegative(middle));
-      size_t count = 0;
-      for (const double value : values) count += value <= limit ? 1 : 0;
-      if (count >= k && count <= k + k / kRankToleranceDivisor) return limit;
-      low = count < k ? middle + 1 : low;
-      high = count < k ? high : middle;
-    }
-    return std::bit_cast<double>(FlipNegative(high));
-  });
-}
-
 }  // namespace
 
 void ExactSelection::StartQuery(Metric metric, std::span<const float> query,
@@ -82,6 +49,14 @@ void ExactSelection::StartQuery(Metric metric, std::span<const float> query,
   rescored_row_count_ = upper_bound_count_ = 0;
   rows_.clear();
   rows_.reserve(std::min(max_row_count_, kMaxReservedRows) + kScreenTileRows);
+}
+
+void ExactSelection::DeferUnencodedRow(RowId id,
+                                       std::span<const float> vector) {
+  const double separation =
+      ConvertToSeparation(metric_, ComputeDistance(metric_, query_, vector));
+  ReserveRows(1);
+  DeferRow(id, vector.data(), {separation, separation});
 }
 
 void ExactSelection::SeedThreshold(std::span<const double> upper_bounds) {
@@ -104,8 +79,9 @@ void ExactSelection::RescoreRows() {
     // The distances of the k most promising rows give a threshold without the
     // slack of upper bounds, which discards about half of the others.
     lower_bounds_.resize(rows.size());
-    std::ranges::transform(rows, lower_bounds_.begin(),
-                           &DeferredRow::lower_bound);
+    std::ranges::transform(
+        rows, lower_bounds_.begin(),
+        [](const DeferredRow& row) { return row.bounds.lower; });
     const size_t count =
         PartitionRows(rows, FindRankLimit(lower_bounds_, GetK()));
     OfferRows(rows.first(count));
@@ -114,6 +90,44 @@ void ExactSelection::RescoreRows() {
   }
   OfferRows(rows);
   rows_.clear();
+}
+
+void ExactSelection::TakeNearestRows(RowOrder order,
+                                     std::vector<uint32_t>& ids) {
+  // Rows that were rescored already no longer have bounds to compare with.
+  if (order == RowOrder::kApproximate && rescored_row_count_ == 0) {
+    const size_t missing_count = GetK() - TakeCertainRows(ids);
+    if (missing_count == 0) return;
+    *result_ = TopK(missing_count);
+    upper_bound_count_ = 0;
+  }
+  RescoreRows();
+  for (const Candidate& candidate : std::move(*result_).TakeSorted()) {
+    ids.push_back(static_cast<uint32_t>(candidate.id));
+  }
+}
+
+// A row is among the nearest k if at most k lower bounds, including its own, do
+// not exceed its upper bound.
+size_t ExactSelection::TakeCertainRows(std::vector<uint32_t>& ids) {
+  ApplyUpperBounds();
+  PruneRows();
+  std::vector<Candidate> ranking(rows_.size());
+  for (size_t i = 0; i < rows_.size(); ++i) {
+    ranking[i] = {.key = rows_[i].bounds.lower, .id = i};
+  }
+  SortByKey(ranking);
+  const auto is_certain = [&, k = GetK()](const DeferredRow& row) {
+    return ranking.size() == k || row.bounds.upper < ranking[k].key;
+  };
+  for (const Candidate& entry : ranking) {
+    const DeferredRow& row = rows_[entry.id];
+    if (is_certain(row)) ids.push_back(static_cast<uint32_t>(row.id));
+  }
+  const size_t uncertain_count =
+      PartitionWithoutBranches(std::span(rows_), std::not_fn(is_certain));
+  rows_.resize(uncertain_count);
+  return ranking.size() - uncertain_count;
 }
 
 void ExactSelection::ApplyUpperBounds() {
@@ -132,14 +146,14 @@ void ExactSelection::ApplyUpperBounds() {
 void ExactSelection::PruneRows() {
   // Most rows fail the test, so this is faster than PartitionRows.
   std::erase_if(rows_, [threshold = threshold_](const DeferredRow& row) {
-    return row.lower_bound > threshold;
+    return row.bounds.lower > threshold;
   });
 }
 
 size_t ExactSelection::PartitionRows(std::span<DeferredRow> rows,
                                      double limit) {
   return PartitionWithoutBranches(rows, [limit](const DeferredRow& row) {
-    return row.lower_bound <= limit;
+    return row.bounds.lower <= limit;
   });
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -9,6 +10,14 @@
 #include "kernels/top_k.h"
 
 namespace sivf {
+
+// The order of a query's nearest rows. Both yield the same set.
+enum class RowOrder : uint8_t {
+  kExact,  // By (canonical distance, ID).
+  // Within the screen's error, which depends on the instruction set. Only rows
+  // near the k-th distance then need their canonical distance.
+  kApproximate,
+};
 
 // Selects the nearest rows of one query from rows with known bounds. The k-th
 // lowest upper bound is a threshold that costs no distance computation, so
@@ -34,16 +43,21 @@ class ExactSelection {
 
   // `vector` must stay valid until RescoreRows.
   void DeferRow(RowId id, const float* vector, SeparationBounds bounds) {
-    rows_.push_back({bounds.lower, vector, id});
+    rows_.push_back({bounds, vector, id});
     upper_bounds_[upper_bound_count_] = bounds.upper;
     upper_bound_count_ += bounds.upper < threshold_ ? 1 : 0;
   }
 
+  // Defers a row with its exact separation as both bounds.
+  void DeferUnencodedRow(RowId id, std::span<const float> vector);
+
   // Returns whether enough rows have accumulated to pay for UpdateThreshold.
   bool IsUpdateDue() const {
-    return upper_bound_count_ >= update_count_ ||
-           rows_.size() >= max_row_count_;
+    return upper_bound_count_ >= update_count_ || IsFull();
   }
+
+  // Returns whether UpdateThreshold is needed to bound the memory.
+  bool IsFull() const { return rows_.size() >= max_row_count_; }
 
   // Lowers the threshold to the k-th lowest of `upper_bounds`, which belong to
   // distinct rows that are not deferred yet.
@@ -55,13 +69,20 @@ class ExactSelection {
   // Offers to the result every deferred row that can be in it.
   void RescoreRows();
 
+  // Consumes the result, and appends the IDs of the nearest k rows. Requires
+  // that it started empty and without a threshold, and at least k rows.
+  void TakeNearestRows(RowOrder order, std::vector<uint32_t>& ids);
+
  private:
   struct DeferredRow {
-    double lower_bound;
+    SeparationBounds bounds;
     const float* vector;
     RowId id;
   };
 
+  // Removes the rows whose bounds prove that they are in the result, appends
+  // their IDs by ascending lower bound, and returns their count.
+  size_t TakeCertainRows(std::vector<uint32_t>& ids);
   void ApplyUpperBounds();
   void PruneRows();
   // Moves the rows with a lower bound of at most `limit` to the front and

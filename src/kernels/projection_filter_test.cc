@@ -112,6 +112,10 @@ void ExpectBruteForceResults(Metric metric, const RowBatch& rows,
   RunOnEachInstructionSet([&] {
     EXPECT_EQ(index.FindNearestRows(queries, k), expected)
         << GetMetricName(metric) << " k=" << k;
+    EXPECT_EQ(SortEachResult(
+                  index.FindNearestRows(queries, k, RowOrder::kApproximate), k),
+              SortEachResult(expected, k))
+        << GetMetricName(metric) << " k=" << k;
   });
 }
 

@@ -111,4 +111,13 @@ inline std::vector<Candidate> SearchByBruteForce(Metric metric,
   return candidates;
 }
 
+// Makes results of `k` indexes each comparable as sets.
+inline std::vector<uint32_t> SortEachResult(std::vector<uint32_t> indexes,
+                                            size_t k) {
+  for (size_t first = 0; first < indexes.size(); first += k) {
+    std::ranges::sort(std::span(indexes).subspan(first, k));
+  }
+  return indexes;
+}
+
 }  // namespace sivf

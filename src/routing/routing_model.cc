@@ -189,7 +189,8 @@ std::string RoutingModel::Serialize() const {
 
 std::vector<ListId> RoutingModel::SelectLists(MatrixView queries,
                                               size_t probe_count) const {
-  return contents_->selection_index.FindNearestRows(queries, probe_count);
+  return contents_->selection_index.FindNearestRows(queries, probe_count,
+                                                    RowOrder::kApproximate);
 }
 
 std::vector<ListId> RoutingModel::AssignLists(MatrixView rows) const {

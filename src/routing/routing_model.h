@@ -51,9 +51,11 @@ class RoutingModel {
   std::string Serialize() const;
 
   // Returns `probe_count` list IDs per query, query after query: the first
-  // lists by (canonical distance, list ID), in that order. Scratch memory does
-  // not depend on the list count times the query count. Requires valid queries
-  // of this dimension and `probe_count` in [1, GetListCount()].
+  // lists by (canonical distance, list ID). The set is exact, but its order is
+  // only approximately that, so a prefix is not the result for a lower count.
+  // Scratch memory does not depend on the list count times the query count.
+  // Requires valid queries of this dimension and `probe_count` in
+  // [1, GetListCount()].
   std::vector<ListId> SelectLists(MatrixView queries, size_t probe_count) const;
 
   // Returns the list that stores each row. Under kL2 and kCosine it equals

@@ -52,8 +52,11 @@ RC_GTEST_PROP(RoutingModelTest, RoutesAndAssignsLikeBruteForce, ()) {
   const Metric assignment_metric =
       problem.metric == Metric::kDot ? Metric::kL2 : problem.metric;
   RunOnEachInstructionSet([&] {
-    RC_ASSERT(model->SelectLists(problem.GetQueries(), probe_count) ==
-              RankByBruteForce(problem, problem.metric, probe_count));
+    RC_ASSERT(
+        SortEachResult(model->SelectLists(problem.GetQueries(), probe_count),
+                       probe_count) ==
+        SortEachResult(RankByBruteForce(problem, problem.metric, probe_count),
+                       probe_count));
     RC_ASSERT(model->AssignLists(problem.GetQueries()) ==
               RankByBruteForce(problem, assignment_metric, 1));
   });

@@ -35,7 +35,7 @@ class RowFilter {
 
 struct ScanQuery {
   std::span<const float> vector;
-  // Distinct lists of the segments' model, nearest first.
+  // Distinct lists of the segments' model. Nearest first is fastest.
   std::span<const ListId> list_ids;
   // Receives the live rows. Candidates already in it tighten the threshold.
   TopK* result = nullptr;
