@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <cstring>
-
+#include "kernels/distance_loop.h"
 #include "kernels/instruction_set.h"
+#include "kernels/lanes.h"
 
 namespace sivf {
 namespace {
@@ -16,83 +16,14 @@ constexpr std::array<std::string_view, 3> kMetricNames = {"l2", "cosine",
 // All set in infinity and NaN.
 constexpr uint32_t kExponentMask = 0x7f800000;
 
-// The summation order: term i is added to lane i % 16 in ascending order of i,
-// then the upper half of the lanes is added to the lower until one remains.
-// Sixteen lanes are two AVX-512 registers, which hides the latency of addition.
-constexpr size_t kLaneCount = 16;
-using FloatLanes = float __attribute__((ext_vector_type(kLaneCount)));
-using DoubleLanes = double __attribute__((ext_vector_type(kLaneCount)));
-
-// Float64 holds all these sums without overflow or underflow: a nonzero term
-// lies between 2^-298 and 2^258.
-template <Metric kMetric>
-struct LaneSums {
-  [[gnu::always_inline]] void AddTerms(const FloatLanes& query_floats,
-                                       const FloatLanes& row_floats) {
-    const auto query = __builtin_convertvector(query_floats, DoubleLanes);
-    const auto row = __builtin_convertvector(row_floats, DoubleLanes);
-    if constexpr (kMetric == Metric::kL2) {
-      products += (query - row) * (query - row);
-    } else {
-      products += query * row;
-    }
-    if constexpr (kMetric == Metric::kCosine) {
-      query_squares += query * query;
-      row_squares += row * row;
-    }
-  }
-
-  DoubleLanes products = 0;
-  DoubleLanes query_squares = 0;
-  DoubleLanes row_squares = 0;
-};
-
-[[gnu::always_inline]] inline double SumLanes(const DoubleLanes& lanes) {
-  const auto eight = lanes.lo + lanes.hi;
-  const auto four = eight.lo + eight.hi;
-  const auto two = four.lo + four.hi;
-  return two.lo + two.hi;
-}
-
-template <Metric kMetric>
-[[gnu::always_inline]] inline double ComputeInLanes(const float* query,
-                                                    const float* row,
-                                                    size_t dimension,
-                                                    const float* upcoming) {
-  LaneSums<kMetric> sums;
-  FloatLanes query_lanes;
-  FloatLanes row_lanes;
-  size_t offset = 0;
-  for (; offset + kLaneCount <= dimension; offset += kLaneCount) {
-    __builtin_prefetch(upcoming + offset);
-    std::memcpy(&query_lanes, query + offset, sizeof(FloatLanes));
-    std::memcpy(&row_lanes, row + offset, sizeof(FloatLanes));
-    sums.AddTerms(query_lanes, row_lanes);
-  }
-  if (offset < dimension) {
-#pragma clang loop unroll(full)
-    for (size_t lane = 0; lane < kLaneCount; ++lane) {
-      const bool is_present = offset + lane < dimension;
-      query_lanes[lane] = is_present ? query[offset + lane] : 0;
-      row_lanes[lane] = is_present ? row[offset + lane] : 0;
-    }
-    sums.AddTerms(query_lanes, row_lanes);
-  }
-
-  const double sum = SumLanes(sums.products);
-  if constexpr (kMetric == Metric::kL2) return sum;
-  if constexpr (kMetric == Metric::kDot) return 0.0 - sum;  // Never -0.0.
-  // sqrt(x * x) is exactly x, so a vector has distance 0 from itself.
-  const double norm_product =
-      std::sqrt(SumLanes(sums.query_squares) * SumLanes(sums.row_squares));
-  return std::clamp(1 - sum / norm_product, 0.0, 2.0);
-}
-
 template <Metric kMetric>
 double ComputeForMetric(const float* query, const float* row, size_t dimension,
                         const float* upcoming) {
-  return RunVectorized(
-      [=] { return ComputeInLanes<kMetric>(query, row, dimension, upcoming); });
+  return RunVectorized([=] {
+    return RunDistanceLoop<kMetric>(
+        query, row, dimension,
+        [upcoming](size_t offset) { __builtin_prefetch(upcoming + offset); });
+  });
 }
 
 }  // namespace
@@ -153,6 +84,30 @@ double ComputeDistanceAndPrefetch(Metric metric, std::span<const float> query,
   }
   return ComputeForMetric<Metric::kCosine>(query.data(), row.data(), row.size(),
                                            values);
+}
+
+float EstimateSquaredL2(std::span<const float> query,
+                        std::span<const float> row, const float* upcoming) {
+  return RunVectorized([=] {
+    // Two sums hide the latency of addition.
+    Float32x16 sums[2] = {};
+    size_t offset = 0;
+    while (offset + 2 * kFloatLaneCount <= row.size()) {
+#pragma unroll
+      for (Float32x16& sum : sums) {
+        __builtin_prefetch(upcoming + offset);
+        const Float32x16 differences =
+            GetLanes(&query[offset]) - GetLanes(&row[offset]);
+        sum += differences * differences;
+        offset += kFloatLaneCount;
+      }
+    }
+    float sum = AddLanes(sums[0] + sums[1]);
+    for (; offset < row.size(); ++offset) {
+      sum += (query[offset] - row[offset]) * (query[offset] - row[offset]);
+    }
+    return sum;
+  });
 }
 
 double ComputeNorm(std::span<const float> vector) {

@@ -41,7 +41,18 @@ double ComputeDistanceAndPrefetch(Metric metric, std::span<const float> query,
                                   std::span<const float> row,
                                   const void* upcoming);
 
-// Returns the Euclidean norm, with the same guarantees.
+// Returns the kL2 distance in float32 arithmetic, which may overflow to
+// infinity. Its bits are equal on every instruction set. Prefetches as above.
+float EstimateSquaredL2(std::span<const float> query,
+                        std::span<const float> row, const float* upcoming);
+
+// Bounds the relative error of EstimateSquaredL2, apart from underflow. A term
+// passes through one rounding per 32 components, and at most 40 others.
+constexpr double GetSquaredL2Error(size_t dimension) {
+  return (static_cast<double>(dimension) / 32 + 40) * 0x1p-24;
+}
+
+// Returns the Euclidean norm, with the guarantees of ComputeDistance.
 double ComputeNorm(std::span<const float> vector);
 
 }  // namespace sivf

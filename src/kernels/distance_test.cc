@@ -64,6 +64,24 @@ TEST(DistanceTest, IsFiniteAndMatchesReferenceBitsOnEveryInstructionSet) {
   });
 }
 
+TEST(DistanceTest,
+     Float32EstimateIsWithinItsErrorAndEqualOnEveryInstructionSet) {
+  VisitVectorPairs([](const Vector& query, const Vector& row) {
+    const double expected = ComputeDistance(Metric::kL2, query, row);
+    const float estimate = EstimateSquaredL2(query, row, row.data());
+    RunOnEachInstructionSet([&] {
+      EXPECT_EQ(EstimateSquaredL2(query, row, row.data()), estimate);
+    });
+    if (std::isinf(estimate)) {
+      EXPECT_GT(expected, 3e38);
+    } else {
+      constexpr double kUnderflowError = 1e-40;
+      EXPECT_NEAR(estimate, expected,
+                  GetSquaredL2Error(row.size()) * expected + kUnderflowError);
+    }
+  });
+}
+
 TEST(DistanceTest, IsZeroFromVectorToItself) {
   VisitVectorPairs([](const Vector& vector, const Vector&) {
     EXPECT_EQ(ComputeDistance(Metric::kL2, vector, vector), 0);

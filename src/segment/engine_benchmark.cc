@@ -7,14 +7,16 @@
 //        engine_benchmark search METRIC DIMENSION ROWS CENTROIDS LIST_IDS
 //                                QUERIES DIRECTORY
 //
-// `train` writes CENTROIDS and LIST_IDS. `search` builds segments in DIRECTORY,
-// prints their resident bytes and CPU seconds, and then answers each line of
+// `train` writes CENTROIDS and LIST_IDS. `search` builds segments in DIRECTORY
+// if that is empty, prints their resident bytes and the CPU seconds, and then
+// answers each line of
 //   INSTRUCTION_SET FIRST_QUERY QUERY_COUNT BATCH_SIZE PROBE_COUNT K
 // with a line of the CPU seconds and the K row IDs of each query.
 
 #include <algorithm>
 #include <cstdlib>
 #include <ctime>
+#include <filesystem>
 #include <iostream>
 #include <string>
 #include <vector>
@@ -157,8 +159,10 @@ void AnswerSearches(Arguments arguments) {
   ThreadPool pool("build", kThreadCount);
   const size_t segment_count =
       (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
-  WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
-                  segment_count, pool, arguments[6]);
+  if (std::filesystem::is_empty(arguments[6])) {
+    WriteListRanges(*model, {rows.GetValues(), dimension}, list_ids.GetValues(),
+                    segment_count, pool, arguments[6]);
+  }
   const SegmentSet segments(model, segment_count, arguments[6]);
   std::cout << segments.GetResidentByteCount() << ' ' << GetCpuSeconds() << '\n'
             << std::flush;

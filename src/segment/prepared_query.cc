@@ -139,9 +139,13 @@ RunTerms PreparedQuery::ComputeDotTerms(ListId list_id, double distance) const {
 void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
   if (axes_ != nullptr)
     PrefetchVector(axes_->GetCentroidComponents(upcoming_list_id));
+  const std::span<const float> centroid = centroids_.GetRow(list_id);
+  const float* const upcoming = centroids_.GetRow(upcoming_list_id).data();
+  // The other metrics cancel terms, so they need float64.
   const double distance =
-      ComputeDistanceAndPrefetch(metric_, query_, centroids_.GetRow(list_id),
-                                 centroids_.GetRow(upcoming_list_id).data());
+      metric_ == Metric::kL2
+          ? EstimateSquaredL2(query_, centroid, upcoming)
+          : ComputeDistanceAndPrefetch(metric_, query_, centroid, upcoming);
   if (metric_ == Metric::kDot) {
     list_terms_ = ComputeDotTerms(list_id, distance);
     return;
@@ -155,15 +159,17 @@ void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
     primary_distance =
         origin_list_id_.has_value()
             ? -ComputeDistance(Metric::kDot, components_, components_)
-            : ComputeDistance(Metric::kL2, components_,
-                              axes_->GetCentroidComponents(list_id));
+            : EstimateSquaredL2(
+                  components_, axes_->GetCentroidComponents(list_id), upcoming);
   }
   const double outer_distance = distance - primary_distance;
   centroid_distance_ = std::sqrt(distance);
   primary_centroid_distance_ = std::sqrt(primary_distance);
   // A cosine distance has an absolute rounding error.
   const double error = kFloat32Error * distance +
-                       (metric_ == Metric::kCosine ? kFloat64Error : 0) +
+                       (metric_ == Metric::kCosine
+                            ? kFloat64Error
+                            : GetSquaredL2Error(query_.size()) * distance) +
                        kUnderflowError * (1 + norm_);
   const float deviation =
       2 * kRefinementDeviationCount * layout_->refinement_error;

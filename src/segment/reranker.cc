@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
-#include "kernels/distance.h"
+#include "kernels/distance_loop.h"
+#include "kernels/instruction_set.h"
 #include "kernels/prefetch.h"
 
 namespace sivf {
@@ -20,6 +21,30 @@ constexpr size_t kPrefetchByteCount = 4096;
 constexpr auto kMinDiskTimePerRow = std::chrono::microseconds(8);
 constexpr size_t kMinRoundRowCount = 8;
 constexpr size_t kReadAheadRoundCount = 16;
+
+// Returns the distance, or nothing if the record fails its checksum. Both share
+// one pass, so the loads of `upcoming_record` never pause.
+template <Metric kMetric>
+std::optional<double> MeasureRecord(const float* query,
+                                    const UnverifiedRecord& record,
+                                    RowPosition position,
+                                    const char* upcoming_record) {
+  static_assert(RecordChecksum::kGroupSize == kDistanceLaneCount);
+  return RunVectorized([&]() -> std::optional<double> {
+    RecordChecksum checksum;
+    const double distance = RunDistanceLoop<kMetric>(
+        query, record.vector.data(), record.vector.size(), [&](size_t offset) {
+          __builtin_prefetch(upcoming_record + kCacheLineByteCount +
+                             offset * sizeof(float));
+          checksum.AddGroup(&record.vector[offset]);
+        });
+    if (checksum.ComputeValue(position, record.id, record.vector) !=
+        record.checksum) {
+      return std::nullopt;
+    }
+    return distance;
+  });
+}
 
 }  // namespace
 
@@ -45,7 +70,13 @@ void Reranker::RerankRows(std::span<const RowLocation> locations,
       segments_.GetSegment(segment_index).PrefetchRows(position, position + 1);
     }
   }
-  ReadRows(locations, lower_bounds, query);
+  if (metric_ == Metric::kL2) {
+    ReadRows<Metric::kL2>(locations, lower_bounds, query);
+  } else if (metric_ == Metric::kCosine) {
+    ReadRows<Metric::kCosine>(locations, lower_bounds, query);
+  } else {
+    ReadRows<Metric::kDot>(locations, lower_bounds, query);
+  }
   if (std::chrono::steady_clock::now() - start >
       kMinDiskTimePerRow * std::max(locations.size(), kMinRoundRowCount)) {
     // A preemption looks the same, so the count grows gradually.
@@ -55,6 +86,7 @@ void Reranker::RerankRows(std::span<const RowLocation> locations,
   OfferLiveRows(*query.result);
 }
 
+template <Metric kMetric>
 void Reranker::ReadRows(std::span<const RowLocation> locations,
                         const float* lower_bounds, const ScanQuery& query) {
   const size_t count = locations.size();
@@ -77,14 +109,18 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
     for (size_t j = 0; i == 0 && j < std::min(count, lookahead); ++j) {
       PrefetchBytes(records_[j], record_byte_count);
     }
-    const std::optional<Segment::Row> row = ReadRow(locations[i]);
-    if (!row.has_value()) continue;
-    const double distance = ComputeDistanceAndPrefetch(
-        metric_, query.vector, row->vector,
-        records_[std::min(i + lookahead, count - 1)] + kCacheLineByteCount);
-    const double key = std::max<double>(distance, lower_bounds[i]);
+    const UnverifiedRecord record(records_[i], query.vector.size());
+
+    const std::optional<double> distance = MeasureRecord<kMetric>(
+        query.vector.data(), record, locations[i].position,
+        records_[std::min(i + lookahead, count - 1)]);
+    if (!distance.has_value()) {
+      corrupt_row_ = locations[i];
+      continue;
+    }
+    const double key = std::max<double>(*distance, lower_bounds[i]);
     if (key > threshold) continue;
-    passing_rows_.push_back({locations[i], {key, distance, row->id}});
+    passing_rows_.push_back({locations[i], {key, *distance, record.id}});
   }
 }
 

@@ -45,6 +45,7 @@ class Reranker {
   };
 
   // Fills `passing_rows_`.
+  template <Metric kMetric>
   void ReadRows(std::span<const RowLocation> locations,
                 const float* lower_bounds, const ScanQuery& query);
   // Empties `passing_rows_`.

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -100,17 +99,12 @@ class Segment {
 
   // Returns nothing if the row fails its checksum.
   std::optional<Row> ReadRow(RowPosition position) const {
-    const char* const record = GetRecord(position);
-    Row row = {
-        .vector = {reinterpret_cast<const float*>(record + sizeof(RowId)),
-                   dimension_}};
-    uint32_t checksum = 0;
-    std::memcpy(&row.id, record, sizeof(row.id));
-    std::memcpy(&checksum, row.vector.data() + dimension_, sizeof(checksum));
-    if (ComputeRecordChecksum(position, row.id, row.vector) != checksum) {
+    const UnverifiedRecord record(GetRecord(position), dimension_);
+    if (ComputeRecordChecksum(position, record.id, record.vector) !=
+        record.checksum) {
       return std::nullopt;
     }
-    return row;
+    return Row{record.id, record.vector};
   }
 
   // Returns the error for a row that fails its checksum.

@@ -94,29 +94,64 @@ uint32_t ComputeCentroidChecksum(const RoutingModel& model,
                                  std::span<const ListEntry> lists,
                                  bool is_projected);
 
-// Returns the checksum of a record. Eight interleaved CRC-32C streams hide the
-// latency of the instruction. Including `position` detects misplaced writes.
-inline uint32_t ComputeRecordChecksum(RowPosition position, RowId id,
-                                      std::span<const float> vector) {
-  constexpr size_t kStreamCount = 8;
-  constexpr size_t kGroupSize = 2 * kStreamCount;
-  std::array<uint64_t, kStreamCount> streams = {};
-  for (; vector.size() >= kGroupSize; vector = vector.subspan(kGroupSize)) {
+// The checksum of a record. Eight interleaved CRC-32C streams hide the latency
+// of the instruction.
+class RecordChecksum {
+ public:
+  static constexpr size_t kGroupSize = 16;
+
+  // Adds the next kGroupSize components.
+  [[gnu::always_inline]] void AddGroup(const float* components) {
 #pragma unroll
     for (size_t i = 0; i < kStreamCount; ++i) {
       uint64_t word = 0;
-      std::memcpy(&word, &vector[2 * i], sizeof(word));
-      streams[i] = _mm_crc32_u64(streams[i], word);
+      std::memcpy(&word, &components[2 * i], sizeof(word));
+      streams_[i] = _mm_crc32_u64(streams_[i], word);
     }
   }
-  auto checksum = static_cast<uint32_t>(_mm_crc32_u64(~position, id));
-  for (const float component : vector) {
-    checksum = _mm_crc32_u32(checksum, std::bit_cast<uint32_t>(component));
+
+  // Requires that all complete groups of `vector` were added. Including
+  // `position` detects misplaced writes.
+  [[gnu::always_inline]] uint32_t ComputeValue(
+      RowPosition position, RowId id, std::span<const float> vector) const {
+    auto checksum = static_cast<uint32_t>(_mm_crc32_u64(~position, id));
+    for (const float component : vector.last(vector.size() % kGroupSize)) {
+      checksum = _mm_crc32_u32(checksum, std::bit_cast<uint32_t>(component));
+    }
+#pragma unroll
+    for (size_t i = 0; i < kStreamCount; i += 2) {
+      checksum = _mm_crc32_u64(checksum, streams_[i] << 32 | streams_[i + 1]);
+    }
+    return checksum;
   }
-  for (size_t i = 0; i < kStreamCount; i += 2) {
-    checksum = _mm_crc32_u64(checksum, streams[i] << 32 | streams[i + 1]);
+
+ private:
+  static constexpr size_t kStreamCount = kGroupSize / 2;
+
+  std::array<uint64_t, kStreamCount> streams_ = {};
+};
+
+inline uint32_t ComputeRecordChecksum(RowPosition position, RowId id,
+                                      std::span<const float> vector) {
+  RecordChecksum checksum;
+  for (size_t i = 0; i + RecordChecksum::kGroupSize <= vector.size();
+       i += RecordChecksum::kGroupSize) {
+    checksum.AddGroup(&vector[i]);
   }
-  return checksum;
+  return checksum.ComputeValue(position, id, vector);
 }
+
+// The fields of a record.
+struct UnverifiedRecord {
+  [[gnu::always_inline]] UnverifiedRecord(const char* bytes, size_t dimension)
+      : vector(reinterpret_cast<const float*>(bytes + sizeof(id)), dimension) {
+    std::memcpy(&id, bytes, sizeof(id));
+    std::memcpy(&checksum, vector.data() + dimension, sizeof(checksum));
+  }
+
+  RowId id = 0;
+  std::span<const float> vector;
+  uint32_t checksum = 0;
+};
 
 }  // namespace sivf
