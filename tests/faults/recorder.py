@@ -144,6 +144,12 @@ class Recorder:
                 lambda: client.send_request("get", node_index, {"ids": row_ids})
             )
 
+    def send_search(self, node_index: int, **options: object) -> None:
+        """Records one search for a recently written vector, with `options`."""
+        search = {"vector": self._get_search()["vector"], "k": 10, "timeout_ms": SEARCH_TIMEOUT_MS}
+        with self._create_client() as client:
+            client.send_request("search", node_index, search | options)
+
     def list_responding_nodes(self, operation: str, since: float, status: int = 200) -> list[int]:
         """Returns the nodes that answered an `operation`, sent after `since`, with `status`.
 

@@ -11,6 +11,7 @@ from availability import MAX_OUTAGE_S
 from fault_schedule import FaultSchedule
 from loaded_cluster import COLLECTION, LoadedCluster
 from partition_proxy import PROXY_HOST, PartitionProxy
+from record import LIST_COUNT
 
 from support.metrics import scrape_metrics
 from support.waiting import wait_until
@@ -76,17 +77,21 @@ def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
     cluster = start_cluster(node_count=6)
     kinds = ["pause node", "kill node", "wipe node", "pause non_replicas"]
 
-    def wait_for_seed_round(faulty_ids: set[str]) -> None:
-        def count_seed_rounds() -> float:
-            return sum(
-                scrape_metrics(cluster.get_client(node_id)).get_sum(
-                    "sivf_search_stage_duration_seconds_count", stage="seed_round"
-                )
-                for node_id in set(cluster.node_ids) - faulty_ids
-            )
+    def count_seed_rounds(node_id: str) -> float:
+        metrics = scrape_metrics(cluster.get_client(node_id))
+        return metrics.get_sum("sivf_search_stage_duration_seconds_count", stage="seed_round")
 
-        initial_count = count_seed_rounds()
-        wait_until(lambda: count_seed_rounds() > initial_count, "a new seed round", MAX_OUTAGE_S)
+    def wait_for_seed_round(faulty_ids: set[str]) -> None:
+        node_id = min(set(cluster.node_ids) - faulty_ids)
+        initial_count = count_seed_rounds(node_id)
+
+        def has_new_seed_round() -> bool:
+            # Few searches of the load qualify: without `allow_partial`, thresholds are predicted.
+            node_index = cluster.node_ids.index(node_id)
+            loaded.recorder.send_search(node_index, nprobe=LIST_COUNT // 2, allow_partial=True)
+            return count_seed_rounds(node_id) > initial_count
+
+        wait_until(has_new_seed_round, f"{node_id} runs a seed round", MAX_OUTAGE_S)
 
     with LoadedCluster(cluster, starts_jobs=False) as loaded:
         # A seed round needs shards of one fingerprint, which last only while no job runs.
