@@ -116,6 +116,16 @@ hundred had failed. In the simulation on 25,000 rows, no calibration of any rule
 check too. But users do check with a few hundred queries, and 1.5 more lists of 158 rows cost next to nothing, while
 failures of a 200-query check fall from 2.5% to under 0.05%. The rule stays, as an addition of 0.006 below 250,000 rows.
 
+**Below 50,000 rows** the addition is 0.011. On 12,000 rows in 100 lists, recall moves in steps of 0.009 per list, and queries
+like five sixths of the rows were one step from missing 0.95. Recall above 0.95 over repeated trainings, as mean, standard
+deviation and minimum:
+
+| Rows and queries | Addition 0.006, 39 to 59 runs | 0.011, 40 runs |
+|---|---|---|
+| Those 12,000 rows, 1,000 queries | 0.0097, 0.0042, 0.0045 | 0.0150, 0.0018, 0.0068 |
+| 10,000 Gaussian rows under `dot`, 200 queries | 0.0122, 0.0030, 0.0061 | 0.0164, 0.0020, 0.0122 |
+| 20,000 rows with duplicates under `cosine`, 1,000 queries | 0.0246, 0.0062, 0.0047 | 0.0260, 0.0051, 0.0152 |
+
 A count is now judged after every 256 queries, as soon as the remaining ones are unlikely to change the outcome. Only the
 last steps of the bisection use the whole sample, which pays for a resolution of 1/32.
 

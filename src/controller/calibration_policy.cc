@@ -24,6 +24,10 @@ constexpr double kStandardErrorCount = 3;
 // sampling error of a user's check with a few hundred queries.
 constexpr uint64_t kSmallRowCount = 250'000;
 constexpr double kSmallCollectionMargin = 0.006;
+// Below this size one list can change the recall by 0.009, and holds at most
+// about 220 rows.
+constexpr uint64_t kTinyRowCount = 50'000;
+constexpr double kTinyCollectionMargin = 0.011;
 
 // The standard error of the mean recall is then between 0.003 and 0.001. A
 // large collection saves more by a smaller margin than the additional queries
@@ -49,6 +53,11 @@ constexpr double kProvisionalProbeFactor = 3;
 // Smaller counts are cheap, so doubling starts here.
 constexpr uint32_t kFirstCandidate = 8;
 constexpr uint32_t kResolution = 32;
+
+double GetSizeMargin(uint64_t row_count) {
+  if (row_count < kTinyRowCount) return kTinyCollectionMargin;
+  return row_count < kSmallRowCount ? kSmallCollectionMargin : 0;
+}
 
 struct RecallStatistics {
   // Requires at least two `recalls`.
@@ -193,8 +202,7 @@ std::optional<bool> JudgeRecalls(std::span<const double> recalls,
   const double final_count = statistics.count + remaining_query_count;
   const double excess =
       statistics.mean - statistics.GetMargin(1 / final_count) -
-      kMeasurementBias -
-      (row_count < kSmallRowCount ? kSmallCollectionMargin : 0) - kTargetRecall;
+      kMeasurementBias - GetSizeMargin(row_count) - kTargetRecall;
   // The margin for the difference between this mean and that of the whole
   // sample.
   if (std::abs(excess) <

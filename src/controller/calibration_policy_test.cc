@@ -112,6 +112,8 @@ TEST(CalibrationPolicyTest, RequiresALargerMarginForSmallCollections) {
   recalls.resize(500, 0.92);  // Mean 0.96, standard error 0.0018.
   EXPECT_EQ(JudgeRecalls(recalls, 0, 250'000), true);
   EXPECT_EQ(JudgeRecalls(recalls, 0, 249'999), false);
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.96), 0, 50'000), true);
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.96), 0, 49'999), false);
 }
 
 TEST(CalibrationPolicyTest, JudgesEarlyOnlyFarFromTheTarget) {
