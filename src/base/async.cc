@@ -32,10 +32,7 @@ Task<> SleepFor(EventLoop& loop, Duration duration) {
 }
 
 void TaskGroup::Start(Task<absl::Status> task) {
-  Spawn(*loop_, std::move(task),
-        [promise = statuses_.emplace_back(*loop_)](absl::Status status) {
-          promise.Resolve(std::move(status));
-        });
+  statuses_.push_back(StartTask(*loop_, std::move(task)));
 }
 
 Task<absl::Status> TaskGroup::Join() {

@@ -113,15 +113,22 @@ Task<std::invoke_result_t<Function>> RunOn(EventLoop& loop, Executor& executor,
   if constexpr (!kIsVoid) co_return *std::move(awaiter.result);
 }
 
+// Runs `task` up to its first suspension, and returns its future result.
+template <typename T>
+Promise<T> StartTask(EventLoop& loop, Task<T> task) {
+  Promise<T> promise(loop);
+  Spawn(loop, std::move(task),
+        [promise](T result) { promise.Resolve(std::move(result)); });
+  return promise;
+}
+
 // Runs `tasks` concurrently and yields their results in the same order.
 template <typename T>
 Task<std::vector<T>> WaitForAll(EventLoop& loop, std::vector<Task<T>> tasks) {
   std::vector<Promise<T>> promises;
+  promises.reserve(tasks.size());
   for (Task<T>& task : tasks) {
-    Spawn(loop, std::move(task),
-          [promise = promises.emplace_back(loop)](T result) {
-            promise.Resolve(std::move(result));
-          });
+    promises.push_back(StartTask(loop, std::move(task)));
   }
   std::vector<T> results;
   results.reserve(promises.size());
@@ -144,7 +151,7 @@ class TaskGroup {
 
  private:
   EventLoop* loop_;
-  std::list<Promise<absl::Status>> statuses_;
+  std::vector<Promise<absl::Status>> statuses_;
 };
 
 // Awaits `make_task(i)` for each i in [0, `count`), at most `max_concurrency`
