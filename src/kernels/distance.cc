@@ -110,6 +110,11 @@ float EstimateSquaredL2(std::span<const float> query,
   });
 }
 
+double ComputeProduct(std::span<const float> left,
+                      std::span<const float> right) {
+  return -ComputeDistance(Metric::kDot, left, right);
+}
+
 double ComputeNorm(std::span<const float> vector) {
   return std::sqrt(0.0 - ComputeDistance(Metric::kDot, vector, vector));
 }

@@ -52,6 +52,10 @@ constexpr double GetSquaredL2Error(size_t dimension) {
   return (static_cast<double>(dimension) / 32 + 40) * 0x1p-24;
 }
 
+// Returns the negated kDot distance.
+double ComputeProduct(std::span<const float> left,
+                      std::span<const float> right);
+
 // Returns the Euclidean norm, with the guarantees of ComputeDistance.
 double ComputeNorm(std::span<const float> vector);
 

@@ -27,11 +27,6 @@ constexpr double kCosineMargin = 0x1p-19;
 // Covers float32 underflow.
 constexpr double kUnderflowMargin = 0x1p-100;
 
-double ComputeProduct(std::span<const float> left,
-                      std::span<const float> right) {
-  return -ComputeDistance(Metric::kDot, left, right);
-}
-
 // Gram-Schmidt. A row that depends on the previous ones becomes zero.
 void OrthonormalizeRows(std::span<float> values, size_t dimension) {
   // Below this share of its norm, the rest of a row is mostly rounding error.

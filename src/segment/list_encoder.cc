@@ -38,11 +38,6 @@ constexpr double kFloat32Error = 0x1p-20;
 constexpr double kNormPerScale = 0.75;
 constexpr size_t kPrefetchRowCount = 8;
 
-double ComputeProduct(std::span<const float> left,
-                      std::span<const float> right) {
-  return -ComputeDistance(Metric::kDot, left, right.first(left.size()));
-}
-
 // Writes `left` + `weight` * `right` to `output`, which may be either.
 void AddScaled(std::span<const float> left, float weight,
                std::span<const float> right, std::span<float> output) {
@@ -279,9 +274,10 @@ void ListEncoder::EncodeRow(size_t row, const CodeOutput& code,
   const auto compute_offset = [this](std::span<const float> residual,
                                      std::span<const float> center,
                                      double scale) {
-    const double product = ComputeProduct(center, levels_);
+    const std::span levels = std::span(levels_).first(center.size());
+    const double product = ComputeProduct(center, levels);
     if (metric_ == Metric::kDot) return -scale * product;
-    return 2 * scale * (product + ComputeProduct(residual, levels_));
+    return 2 * scale * (product + ComputeProduct(residual, levels));
   };
   AddScaled(primary, -1, GetBlockCentroid(block_index), difference_);
   const float scale = EncodeVector(difference_, code, levels_);
