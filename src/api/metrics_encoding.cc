@@ -120,6 +120,7 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
         {"routing", &stages.routing},
         {"seed_round", &stages.seed_round},
         {"main_round", &stages.main_round},
+        {"outlier_round", &stages.outlier_round},
         {"tail_merge", &stages.tail_merge}}) {
     writer.AddHistogram({{"stage", stage}}, *histogram);
   }
@@ -131,6 +132,9 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
                                 {"fallback", metrics.fallback_routing_count},
                                 {"requested_per_segment",
                                  metrics.requested_per_segment_routing_count}});
+  writer.StartFamily("search_outlier_queries_total", "counter",
+                     "Queries that were far from their nearest centroid.");
+  writer.AddSample({}, metrics.outlier_query_count);
   writer.StartFamily("search_widenings_total", "counter",
                      "Repetitions of a query with a larger nprobe.");
   writer.AddSample({}, metrics.widening_count);

@@ -39,4 +39,11 @@ void ParallelFor(Executor& executor, size_t count,
   iterations->finished.wait();
 }
 
+void ForEachRange(Executor& executor, size_t count, size_t range_size,
+                  absl::FunctionRef<void(size_t, size_t)> body) {
+  ParallelFor(executor, (count + range_size - 1) / range_size, [&](size_t i) {
+    body(i * range_size, std::min(count, (i + 1) * range_size));
+  });
+}
+
 }  // namespace sivf

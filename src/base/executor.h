@@ -27,4 +27,9 @@ class Executor {
 void ParallelFor(Executor& executor, size_t count,
                  absl::FunctionRef<void(size_t)> body);
 
+// Like ParallelFor, but calls `body(begin, end)` for the consecutive ranges of
+// at most `range_size` indexes that cover [0, `count`).
+void ForEachRange(Executor& executor, size_t count, size_t range_size,
+                  absl::FunctionRef<void(size_t, size_t)> body);
+
 }  // namespace sivf

@@ -31,11 +31,14 @@ constexpr size_t kShardTasksPerWorker = 3;
 constexpr uint64_t kPacedBytesPerSecond = 20'000'000;
 
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
-    const Scope& scope, const TaskInput& input, uint32_t list_count) {
+    const Scope& scope, const TaskInput& input, uint32_t list_count,
+    const TaskInput& indexed_rows) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
   const auto local = std::ranges::find_first_of(workers, input.local_node_ids);
   proto::BuildModelRequest request;
   request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
+  request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
+                                         indexed_rows.sources.end());
   request.set_list_count(list_count);
   if (const size_t shard_count =
           ChooseShardCount(scope.term.GetManifest()->settings(), list_count,
@@ -205,12 +208,14 @@ size_t ChooseConcurrency(const Term& term, const BuildPlan& plan) {
 }  // namespace
 
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
-    const Scope& scope, TaskInput input, uint32_t list_count) {
+    const Scope& scope, TaskInput input, uint32_t list_count,
+    TaskInput indexed_rows) {
   scope.ReportProgress(list_count == 0
                            ? "loading the centroids"
                            : absl::StrFormat("training %d lists", list_count));
-  co_return co_await RetryStep(
-      scope, [&] { return TryBuildModel(scope, input, list_count); });
+  co_return co_await RetryStep(scope, [&] {
+    return TryBuildModel(scope, input, list_count, indexed_rows);
+  });
 }
 
 void AddModelToEdit(const proto::Manifest& manifest,

@@ -14,11 +14,12 @@
 namespace sivf {
 
 // Trains a model of at most `list_count` lists on `input`, or takes its rows as
-// the centroids if `list_count` is 0, and installs it on the live nodes. Yields
-// the manifest's entry if that equals the current model, and nullopt if `input`
-// has no live row.
+// the centroids for `indexed_rows` if `list_count` is 0, and installs it on the
+// live nodes. Yields the manifest's entry if that equals the current model, and
+// nullopt if `input` has no live row.
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
-    const Scope& scope, TaskInput input, uint32_t list_count);
+    const Scope& scope, TaskInput input, uint32_t list_count,
+    TaskInput indexed_rows = {});
 
 // Adds `model` to `edit`, with a provisional calibration unless the present one
 // covers it.

@@ -53,8 +53,12 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
                     : ChooseListCount(manifest->settings(),
                                       job.import_options().list_count(),
                                       inputs.front().row_count);
+  std::vector<TaskInput> indexed_rows;
+  if (has_centroids) indexed_rows = SplitImportParts(job.parts(), UINT64_MAX);
+  indexed_rows.resize(1);
   SIVF_CO_ASSIGN_OR_RETURN(
-      auto model, co_await BuildModel(scope, inputs.front(), list_count));
+      auto model, co_await BuildModel(scope, inputs.front(), list_count,
+                                      indexed_rows.front()));
   if (has_centroids && model.has_value()) {
     model->set_trained_row_count(job.import_options().trained_row_count());
   }

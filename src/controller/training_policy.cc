@@ -31,6 +31,8 @@ constexpr uint32_t kMinDriftProbeGain = 4;
 // find little. The model is replaced once they lack this much recall per row of
 // the collection, so the milder the drift, the more rows pay for the rewrite.
 constexpr double kMaxRecallDeficitPerRow = 0.005;
+// A query that is an outlier reads all outlier rows, so this bounds its cost.
+constexpr double kMaxOutlierShare = 0.05;
 
 uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
@@ -60,8 +62,9 @@ bool HasDriftedFromModel(const proto::Manifest& manifest,
          manifest.settings().list_count() == 0 && first_count > 0 &&
          CountUnmarkedRows(manifest) >=
              GetTrainingThreshold(manifest.settings()) &&
-         (has_risen || calibration.recall_deficit() >
-                           kMaxRecallDeficitPerRow * calibration.row_count());
+         (has_risen || ComputeOutlierShare(manifest) > kMaxOutlierShare ||
+          calibration.recall_deficit() >
+              kMaxRecallDeficitPerRow * calibration.row_count());
 }
 
 }  // namespace

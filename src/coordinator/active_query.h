@@ -49,6 +49,8 @@ struct SegmentMatches {
   double predicted_max_key = std::numeric_limits<double>::infinity();
   std::vector<Candidate> candidates;  // Of distinct rows, in any order.
   std::vector<std::pair<RowId, std::string>> attribute_records;  // On request.
+  // If outlier rows were added: the candidates that made widening unnecessary.
+  std::vector<Candidate> list_candidates;
   // The rows that the workers compared to find the candidates.
   uint64_t probed_row_count = 0;
   std::vector<SegmentId> missing_segment_ids;

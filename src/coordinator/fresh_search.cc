@@ -6,7 +6,7 @@
 
 #include "base/async.h"
 #include "coordinator/fresh_read.h"
-#include "coordinator/segment_search.h"
+#include "coordinator/outlier_search.h"
 #include "coordinator/snapshot_search.h"
 #include "log/replicated_log.h"
 
@@ -59,7 +59,7 @@ class BatchAttempt {
                  : GetFreshSnapshot();
     const ReadScope scope =
         context_.fanout.CreateScope(snapshot, batch_.segment_deadline);
-    const absl::Status status = co_await SearchSegments(
+    const absl::Status status = co_await SearchListsAndOutliers(
         context_, scope, StartQueries(), batch_.options,
         [&](ActiveQueries queries) {
           return CompleteQueries(scope.snapshot, std::move(queries));

@@ -43,6 +43,7 @@ struct SearchStageMetrics {
   DurationHistogram routing;
   DurationHistogram seed_round;
   DurationHistogram main_round;
+  DurationHistogram outlier_round;
   DurationHistogram tail_merge;
 };
 
@@ -91,6 +92,7 @@ struct CoordinatorMetrics {
   uint64_t repeated_prediction_count = 0;
   uint64_t timeout_partial_count = 0;
   uint64_t unavailable_partial_count = 0;
+  uint64_t outlier_query_count = 0;
 };
 
 }  // namespace sivf

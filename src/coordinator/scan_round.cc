@@ -154,6 +154,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_probe_count(probe_count_);
   scan.set_disable_memoization(options.force_per_segment_routing);
   scan.set_fingerprint(round_.fingerprint);
+  scan.set_scans_outliers(round_.scans_outliers);
   scan.set_includes_attributes(options.includes_attributes);
   if (!options.compiled_filter.empty())
     scan.set_filter(options.compiled_filter);

@@ -23,6 +23,7 @@ struct ScanRound {
   // See FanoutDriver::StragglerHandler.
   double straggler_delay_factor = 0;
   DurationHistogram& durations;
+  bool scans_outliers = false;  // Requires an empty `fingerprint`.
 };
 
 // Scans each query's `lists` for rows that can beat its candidates, adds them

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "coordinator/outlier_search.h"
 #include "coordinator/query_chunks.h"
 #include "coordinator/segment_search.h"
 #include "kernels/top_k.h"
@@ -59,14 +60,17 @@ TopK AdvanceMatches(const Snapshot& snapshot, size_t k, ActiveQuery& query) {
   SegmentMatches& matches = query.matches;
   LogIndex& index = query.result.snapshot_version;
   matches.KeepLowest(k + kSpareCandidateCount);
-  const bool has_lost_rows =
-      index < snapshot.index &&
-      std::erase_if(
-          matches.candidates,
-          [&](const Candidate& candidate) {
-            return snapshot.changes.HasChanged(candidate.id, index);
-          }) > 0;
-  if (!has_lost_rows || matches.candidates.size() >= k ||
+  // Returns whether the remaining candidates suffice.
+  const auto remove_changed_rows = [&](std::vector<Candidate>& candidates) {
+    const size_t removed_count =
+        std::erase_if(candidates, [&](const Candidate& candidate) {
+          return snapshot.changes.HasChanged(candidate.id, index);
+        });
+    return removed_count == 0 || candidates.size() >= k;
+  };
+  if (index >= snapshot.index ||
+      (remove_changed_rows(matches.candidates) &&
+       remove_changed_rows(matches.list_candidates)) ||
       !matches.missing_segment_ids.empty()) {
     index = snapshot.index;
   }
@@ -134,7 +138,7 @@ Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
   const auto deliver = [&](const ActiveQuery& query, QueryOutcome outcome) {
     outcomes[query.query_index] = std::move(outcome);
   };
-  SIVF_CO_RETURN_IF_ERROR(co_await SearchSegments(
+  SIVF_CO_RETURN_IF_ERROR(co_await SearchListsAndOutliers(
       context, scope, std::move(queries), options, [&](ActiveQueries matched) {
         return CompleteSearch(context, scope.snapshot, std::move(matched),
                               options, scope.deadline, deliver);

@@ -62,6 +62,11 @@ class Segment {
   // Returns the attributes, by position.
   const AttributeColumns& GetAttributes() const { return attributes_; }
 
+  // Returns the ascending positions of the outliers; see routing/outliers.h.
+  const std::vector<RowPosition>& GetOutlierPositions() const {
+    return outlier_positions_;
+  }
+
   // Takes logarithmic time.
   absl::StatusOr<std::optional<RowPosition>> FindRow(RowId id) const;
 
@@ -118,6 +123,7 @@ class Segment {
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
   absl::Status LoadAttributes(const SectionTable& table);
+  absl::Status LoadOutliers(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
   // Returns the ID at an index of the order by ID.
@@ -138,6 +144,7 @@ class Segment {
   VerifiedArray<RowId> row_ids_;
   VerifiedArray<RowPosition> id_index_;
   AttributeColumns attributes_;
+  std::vector<RowPosition> outlier_positions_;
 };
 
 }  // namespace sivf

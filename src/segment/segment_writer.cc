@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "kernels/resident_buffer.h"
+#include "routing/list_assignment.h"
 #include "segment/list_directory.h"
 #include "segment/list_encoder.h"
 #include "segment/segment_format.h"
@@ -17,14 +18,13 @@
 namespace sivf {
 namespace {
 
-constexpr size_t kRowsPerAssignmentTask = 2048;
 constexpr size_t kRowsPerEncodingTask = 16384;
 constexpr size_t kRowsPerCopyingTask = 256;
 // Bounds the buffer of records.
 constexpr size_t kWriteByteCount = size_t{8} << 20;
 // Rows are read in list order, which is random in the input.
 constexpr size_t kPrefetchRowCount = 8;
-constexpr uint32_t kRequiredSectionCount = 6;
+constexpr uint32_t kRowSectionCount = 3;  // Records, row IDs and ID index.
 
 // The order of the kept rows in the file: by list ID, then by block.
 struct RowLayout {
@@ -35,6 +35,7 @@ struct RowLayout {
 struct EncodedLists {
   std::vector<uint32_t> codes;
   std::vector<uint32_t> refinements;
+  std::vector<RowPosition> outlier_positions;
 };
 
 // Appends to a file and maintains its checksum and section table.
@@ -83,26 +84,6 @@ class SectionWriter {
   std::vector<SectionEntry> entries_;
 };
 
-// Calls `body(begin, end)` for consecutive ranges that cover [0, `count`).
-void ForEachRange(Executor& executor, size_t count, size_t range_size,
-                  absl::FunctionRef<void(size_t, size_t)> body) {
-  ParallelFor(executor, (count + range_size - 1) / range_size, [&](size_t i) {
-    body(i * range_size, std::min(count, (i + 1) * range_size));
-  });
-}
-
-std::vector<ListId> AssignListsInParallel(const RoutingModel& model,
-                                          MatrixView rows, Executor& executor) {
-  std::vector<ListId> list_ids(rows.GetRowCount());
-  ForEachRange(executor, list_ids.size(), kRowsPerAssignmentTask,
-               [&](size_t begin, size_t end) {
-                 std::ranges::copy(
-                     model.AssignLists(rows.GetRows(begin, end - begin)),
-                     &list_ids[begin]);
-               });
-  return list_ids;
-}
-
 // Returns the index of the last occurrence of each ID, by ascending ID.
 std::vector<uint32_t> SelectKeptRows(std::span<const RowId> ids) {
   std::vector<std::pair<RowId, uint32_t>> rows(ids.size());
@@ -144,12 +125,14 @@ RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
 // Also sorts the rows of each list by block, and sets the lists' encodings.
 EncodedLists EncodeLists(const RoutingModel& model,
                          const CodeLayout& code_layout, MatrixView rows,
-                         Executor& executor, RowLayout& layout) {
+                         double outlier_threshold, Executor& executor,
+                         RowLayout& layout) {
   const size_t row_count = layout.input_indexes.size();
   EncodedLists encoded;
   encoded.refinements.resize(row_count * code_layout.refinement_word_count);
   const std::span<ListEntry> lists = layout.lists;
   std::vector<std::vector<uint32_t>> list_codes(lists.size());
+  std::vector<uint8_t> is_outlier(row_count);
   // A task takes the lists whose last row is in its range.
   ForEachRange(
       executor, row_count, kRowsPerEncodingTask,
@@ -168,8 +151,20 @@ EncodedLists EncodeLists(const RoutingModel& model,
                .refinements =
                    &encoded.refinements[begin *
                                         code_layout.refinement_word_count]});
+          for (size_t position = begin; position < lists[i].end; ++position) {
+            const auto vector = rows.GetRow(layout.input_indexes[position]);
+            if (ComputeOutlierScore(model, vector, lists[i].list_id) >
+                outlier_threshold) {
+              is_outlier[position] = 1;
+            }
+          }
         }
       });
+  for (RowPosition position = 0; position < row_count; ++position) {
+    if (is_outlier[position] != 0) {
+      encoded.outlier_positions.push_back(position);
+    }
+  }
   const ListDirectory directory(lists, code_layout);
   encoded.codes.resize(directory.GetCodeWordCount());
   for (size_t i = 0; i < lists.size(); ++i) {
@@ -260,9 +255,9 @@ std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
 }
 
 SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
-                         bool is_projected, bool has_attributes) {
+                         bool is_projected, uint32_t section_count) {
   SegmentHeader header = {
-      .section_count = kRequiredSectionCount + (has_attributes ? 1 : 0),
+      .section_count = section_count,
       .row_count = layout.input_indexes.size(),
       .dimension = static_cast<uint16_t>(model.GetDimension()),
       .is_projected = static_cast<uint16_t>(is_projected),
@@ -279,7 +274,8 @@ SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
 absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
                                             const RowBatch& rows,
                                             std::span<const ListId> list_ids,
-                                            Executor& executor, File& file) {
+                                            Executor& executor, File& file,
+                                            double outlier_threshold) {
   SIVF_CHECK(!rows.ids.empty() && rows.ids.size() <= kMaxSegmentRowCount);
   SIVF_CHECK(rows.dimension == model.GetDimension());
   SIVF_CHECK(rows.dimension <= kMaxRotatedDimension);
@@ -296,31 +292,33 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const CodeLayout code_layout =
       ChooseCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids);
   const EncodedLists encoded =
-      EncodeLists(model, code_layout, rows.GetVectors(), executor, layout);
+      EncodeLists(model, code_layout, rows.GetVectors(), outlier_threshold,
+                  executor, layout);
 
   const std::string attributes = SerializeAttributes(rows, layout);
-  const std::array header = {
-      MakeHeader(model, layout, code_layout.is_projected, !attributes.empty())};
+  std::vector<std::pair<SectionKind, std::string_view>> sections = {
+      {SectionKind::kLists, ViewAsBytes(layout.lists)},
+      {SectionKind::kCodes, ViewAsBytes(encoded.codes)},
+      {SectionKind::kRefinements, ViewAsBytes(encoded.refinements)},
+      {SectionKind::kOutliers, ViewAsBytes(encoded.outlier_positions)},
+      {SectionKind::kAttributes, attributes}};
+  std::erase_if(sections,
+                [](const auto& section) { return section.second.empty(); });
+  const std::array header = {MakeHeader(model, layout, code_layout.is_projected,
+                                        kRowSectionCount + sections.size())};
   SectionWriter writer(file);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
   SIVF_RETURN_IF_ERROR(WriteRecords(rows, layout, executor, writer));
   SIVF_RETURN_IF_ERROR(WriteRowIds(rows.ids, kept_indexes, layout, writer));
-  for (const auto& [kind, bytes] :
-       {std::pair(SectionKind::kLists, ViewAsBytes(layout.lists)),
-        std::pair(SectionKind::kCodes, ViewAsBytes(encoded.codes)),
-        std::pair(SectionKind::kRefinements,
-                  ViewAsBytes(encoded.refinements))}) {
+  for (const auto& [kind, bytes] : sections) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));
-  }
-  if (!attributes.empty()) {
-    SIVF_RETURN_IF_ERROR(
-        writer.AppendSection(SectionKind::kAttributes, attributes));
   }
   SIVF_RETURN_IF_ERROR(writer.AppendTable(header.front()));
   return SegmentSummary{
       .byte_count = writer.GetByteCount(),
       .checksum = writer.GetChecksum(),
       .row_count = kept_indexes.size(),
+      .outlier_row_count = encoded.outlier_positions.size(),
       .min_row_id = rows.ids[kept_indexes.front()],
       .max_row_id = rows.ids[kept_indexes.back()],
       .list_begin = layout.lists.front().list_id,

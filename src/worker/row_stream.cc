@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "attributes/schema.h"
+#include "routing/list_assignment.h"
 #include "worker/row_access.h"
 
 namespace sivf {
@@ -45,22 +46,6 @@ std::vector<TailRowView> CollectTailRows(
     }
   });
   return rows;
-}
-
-std::vector<ListId> AssignListsInParallel(const RoutingModel& model,
-                                          MatrixView rows, Executor& executor) {
-  // Large enough to amortize reading the centroids.
-  constexpr size_t kRowsPerTile = 1024;
-  std::vector<ListId> list_ids(rows.GetRowCount());
-  const size_t tile_count = DivideRoundingUp(list_ids.size(), kRowsPerTile);
-  ParallelFor(executor, tile_count, [&](size_t tile_index) {
-    const IndexRange tile =
-        IndexRange{0, list_ids.size()}.GetPart(tile_index, tile_count);
-    std::ranges::copy(
-        model.AssignLists(rows.GetRows(tile.begin, tile.GetSize())),
-        &list_ids[tile.begin]);
-  });
-  return list_ids;
 }
 
 }  // namespace
@@ -108,10 +93,10 @@ void RowStream::AddUnpublishedSegment(const proto::SegmentInfo& segment) {
 }
 
 void RowStream::SelectSample(double fraction, uint64_t seed) {
-  if (fraction >= 1) return;
   std::mt19937_64 random(seed);
-  sample_fraction_ = fraction;
-  sample_remainder_ = std::uniform_real_distribution<double>()(random);
+  sample_fraction_ = std::min(fraction, 1.0);
+  sample_remainder_ =
+      fraction < 1 ? std::uniform_real_distribution<double>()(random) : 0;
   next_seed_ = random();
 }
 

@@ -12,6 +12,7 @@
 #include "kernels/code_scan.h"
 #include "metadata/manifest.h"
 #include "segment/filtered_scan.h"
+#include "worker/outlier_scan.h"
 #include "worker/wire_rows.h"
 
 namespace sivf {
@@ -329,6 +330,13 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
                                             IndexRange queries,
                                             std::span<ScanQuery> scans,
                                             TimeSlice& slice) {
+  if (request_.scans_outliers()) {
+    for (size_t i = group.segments.begin; i < group.segments.end; ++i) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await ScanOutlierRows(read_, read_.segments[i], scans, slice));
+    }
+    co_return absl::OkStatus();
+  }
   std::vector<ListId> routed_list_ids;
   if (!IsRoutingShared()) {
     SIVF_CO_RETURN_IF_ERROR(
@@ -398,7 +406,8 @@ absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
 absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
   for (const Shard& shard : shards_) SIVF_RETURN_IF_ERROR(shard.status);
   proto::ScanResults results;
-  results.set_routing_count(IsRoutingShared() ? 0 : groups_.size());
+  results.set_routing_count(
+      IsRoutingShared() || request_.scans_outliers() ? 0 : groups_.size());
   for (size_t first = 0; first < shards_.size(); first += shards_per_query_) {
     const auto shards = std::span(shards_).subspan(first, shards_per_query_);
     for (size_t query = 0; query < shards[0].results.size(); ++query) {

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <span>
+
+#include "base/task.h"
+#include "segment/segment_scan.h"
+#include "worker/read_operation.h"
+
+namespace sivf {
+
+// Offers the live, matching outlier rows of `live` to every query, with key =
+// canonical distance. Ignores the queries' lists. Runs on the query executor.
+Task<absl::Status> ScanOutlierRows(ReadOperation& read, const LiveSegment& live,
+                                   std::span<ScanQuery> queries,
+                                   TimeSlice& slice);
+
+}  // namespace sivf
