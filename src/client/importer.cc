@@ -20,16 +20,16 @@ namespace {
 
 namespace json = boost::json;
 
-// Amortizes the log entry of a part. Every node copies its list of parts for
-// each one, so a large import uses parts close to the limit on a request's
-// body.
-constexpr size_t kMinPartBytes = size_t{16} << 20;
+// The copies of a small part stay in the cache and reuse freed memory; see
+// journal/import-speed.md. Every node copies its list of parts for each one, so
+// a large import uses parts close to the limit on a request's body.
+constexpr size_t kMinPartBytes = size_t{2} << 20;
 constexpr size_t kMaxPartBytes = size_t{63} << 20;
 constexpr size_t kPreferredPartCount = 1024;
 
 // Each upload holds up to three copies of its part: about 800 MiB in all.
 constexpr size_t kMaxConcurrentParts = 16;
-constexpr size_t kMaxConcurrentBytes = kMaxConcurrentParts * kMinPartBytes;
+constexpr size_t kMaxConcurrentBytes = size_t{256} << 20;
 
 // A wrong endpoint fails quickly; a running import outlasts a failover.
 constexpr Duration kFirstCallTimeout = 15s;
@@ -278,7 +278,8 @@ class Importer {
       for (PlannedPart& part : pass.parts) part.endpoint_index = 0;
     }
     std::vector<Task<absl::Status>> tasks;
-    while (tasks.size() < kMaxConcurrentBytes / part_bytes) {
+    while (tasks.size() <
+           std::min(kMaxConcurrentParts, kMaxConcurrentBytes / part_bytes)) {
       tasks.push_back(ProcessRemainingParts(pass));
     }
     for (const absl::Status& status :

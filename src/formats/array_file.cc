@@ -169,18 +169,24 @@ absl::StatusOr<VectorFile> VectorFile::Open(const Path& path) {
 
 absl::Status VectorFile::ReadVectors(uint64_t begin,
                                      std::span<float> values) const {
-  if (values.empty()) return absl::OkStatus();
-  SIVF_CHECK(values.size() % GetDimension() == 0);
-  SIVF_ASSIGN_OR_RETURN(
-      const RawRows rows,
-      ReadRawRows(path_, layout_, begin, values.size() / GetDimension()));
-  if (layout_.type.kind == Kind::kFloat) {
-    ConvertBySize<Float16, float, double, PaddedLongDouble<12>,
-                  PaddedLongDouble<16>>(rows, layout_, values);
-  } else if (layout_.type.kind == Kind::kBool) {
-    ConvertRows<Bool>(rows, layout_, values);
-  } else {
-    ConvertIntegers(rows, layout_, values);
+  // The raw bytes of a step stay in the cache.
+  constexpr size_t kRowsPerStep = 1024;
+  SIVF_CHECK(values.empty() || values.size() % GetDimension() == 0);
+  for (; !values.empty(); begin += kRowsPerStep) {
+    const size_t row_count =
+        std::min(kRowsPerStep, values.size() / GetDimension());
+    const std::span<float> output = values.first(row_count * GetDimension());
+    values = values.subspan(output.size());
+    SIVF_ASSIGN_OR_RETURN(const RawRows rows,
+                          ReadRawRows(path_, layout_, begin, row_count));
+    if (layout_.type.kind == Kind::kFloat) {
+      ConvertBySize<Float16, float, double, PaddedLongDouble<12>,
+                    PaddedLongDouble<16>>(rows, layout_, output);
+    } else if (layout_.type.kind == Kind::kBool) {
+      ConvertRows<Bool>(rows, layout_, output);
+    } else {
+      ConvertIntegers(rows, layout_, output);
+    }
   }
   return absl::OkStatus();
 }
