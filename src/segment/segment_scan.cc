@@ -115,9 +115,13 @@ absl::Status ScanSegments(std::span<const Segment* const> segments,
                           std::span<ScanQuery> queries,
                           size_t& corrupt_segment_index) {
   if (segments.empty()) return absl::OkStatus();
-  thread_local Scanner scanner;
+  // Otherwise one wide search would leave its scratch memory allocated forever.
+  constexpr uint32_t kCallsPerScanner = 1024;
+  thread_local std::optional<Scanner> scanner;
+  thread_local uint32_t call_count = 0;
+  if (call_count++ % kCallsPerScanner == 0) scanner.emplace();
   const std::optional<RowLocation> corrupt_row =
-      scanner.ScanSegments(segments, filter, precision, queries);
+      scanner->ScanSegments(segments, filter, precision, queries);
   if (!corrupt_row.has_value()) return absl::OkStatus();
   corrupt_segment_index = corrupt_row->segment_index;
   return Segment::MakeCorruptRowError(corrupt_row->position);
