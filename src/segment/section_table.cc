@@ -107,37 +107,41 @@ absl::StatusOr<std::string_view> SectionTable::GetUnverifiedSection(
 }
 
 absl::Status SectionTable::CopySection(SectionKind kind, char* output) const {
-  return ReadSection(kind, [&output](std::string_view chunk) {
-    output = std::ranges::copy(chunk, output).out;
-  });
+  return ReadSection(kind, output, [](std::string_view /*chunk*/) {});
 }
 
 absl::StatusOr<std::vector<uint32_t>> SectionTable::ComputeBlockChecksums(
     SectionKind kind, size_t block_byte_count) const {
   SIVF_CHECK(kChunkByteCount % block_byte_count == 0);
   std::vector<uint32_t> checksums;
-  SIVF_RETURN_IF_ERROR(ReadSection(kind, [&](std::string_view chunk) {
-    for (size_t offset = 0; offset < chunk.size(); offset += block_byte_count) {
-      checksums.push_back(
-          ComputeCrc32c(chunk.substr(offset, block_byte_count)));
-    }
-  }));
+  SIVF_RETURN_IF_ERROR(
+      ReadSection(kind, /*output=*/nullptr, [&](std::string_view chunk) {
+        for (size_t offset = 0; offset < chunk.size();
+             offset += block_byte_count) {
+          checksums.push_back(
+              ComputeCrc32c(chunk.substr(offset, block_byte_count)));
+        }
+      }));
   checksums.shrink_to_fit();
   return checksums;
 }
 
 absl::Status SectionTable::ReadSection(
-    SectionKind kind,
+    SectionKind kind, char* output,
     absl::FunctionRef<void(std::string_view)> consume_chunk) const {
   const SectionEntry& entry =
       *std::ranges::find(entries_, kind, &SectionEntry::kind);
-  std::string chunk;
+  std::string buffer;
   uint32_t checksum = 0;
-  for (uint64_t done = 0; done < entry.byte_count; done += chunk.size()) {
-    chunk.resize(std::min(kChunkByteCount, entry.byte_count - done));
-    SIVF_RETURN_IF_ERROR(file_->ReadAt(entry.offset + done, chunk));
-    checksum = ComputeCrc32c(chunk, checksum);
-    consume_chunk(chunk);
+  for (uint64_t done = 0; done < entry.byte_count; done += kChunkByteCount) {
+    const size_t byte_count =
+        std::min(kChunkByteCount, entry.byte_count - done);
+    if (output == nullptr) buffer.resize(byte_count);
+    char* const chunk = output == nullptr ? buffer.data() : output + done;
+    SIVF_RETURN_IF_ERROR(
+        file_->ReadAt(entry.offset + done, {chunk, byte_count}));
+    checksum = ComputeCrc32c({chunk, byte_count}, checksum);
+    consume_chunk({chunk, byte_count});
   }
   if (checksum == entry.checksum) return absl::OkStatus();
   return MakeSectionError(

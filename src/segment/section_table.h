@@ -39,8 +39,9 @@ class SectionTable {
       SectionKind kind, size_t block_byte_count) const;
 
  private:
+  // Reads into `output`, or into a reused buffer if that is null.
   absl::Status ReadSection(
-      SectionKind kind,
+      SectionKind kind, char* output,
       absl::FunctionRef<void(std::string_view)> consume_chunk) const;
 
   const File* file_ = nullptr;
