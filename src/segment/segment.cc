@@ -1,6 +1,7 @@
 #include "segment/segment.h"
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <utility>
 #include <vector>
@@ -245,19 +246,55 @@ absl::StatusOr<RowId> Segment::GetSortedId(size_t index) const {
   return GetRowId(positions.front());
 }
 
-// The search itself is unverified. The two entries between which it ends prove
-// its result, whatever it read before.
 absl::StatusOr<std::optional<RowPosition>> Segment::FindRow(RowId id) const {
-  const std::span<const RowPosition> positions =
-      id_index_.GetUnverifiedValues();
-  const auto get_id = [ids = row_ids_.GetUnverifiedValues()](size_t position) {
-    return ids[std::min(position, ids.size() - 1)];
+  size_t index = 0;
+  SearchIdIndex({&id, 1}, &index);
+  return VerifySearch(id, index);
+}
+
+absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> Segment::FindRows(
+    std::span<const RowId> ids) const {
+  constexpr size_t kGroupIdCount = 32;
+  std::vector<std::pair<RowPosition, RowId>> rows;
+  std::array<size_t, kGroupIdCount> indexes{};
+  for (size_t first = 0; first < ids.size(); first += kGroupIdCount) {
+    const auto group =
+        ids.subspan(first, std::min(kGroupIdCount, ids.size() - first));
+    SearchIdIndex(group, indexes.data());
+    for (size_t i = 0; i < group.size(); ++i) {
+      SIVF_ASSIGN_OR_RETURN(const auto position,
+                            VerifySearch(group[i], indexes[i]));
+      if (position.has_value()) rows.emplace_back(*position, group[i]);
+    }
+  }
+  return rows;
+}
+
+// All binary searches advance together, without a branch on a loaded value.
+void Segment::SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const {
+  const auto get_id = [positions = id_index_.GetUnverifiedValues(),
+                       row_ids = row_ids_.GetUnverifiedValues()](size_t index) {
+    return row_ids[std::min<size_t>(positions[index], row_ids.size() - 1)];
   };
-  const size_t index =
-      std::ranges::lower_bound(positions, id, {}, get_id) - positions.begin();
+  std::fill_n(indexes, ids.size(), 0);
+  for (size_t candidate_count = row_count_ + 1; candidate_count > 1;) {
+    const size_t step = candidate_count / 2;
+    for (size_t i = 0; i < ids.size(); ++i) {
+      indexes[i] +=
+          __builtin_unpredictable(get_id(indexes[i] + step - 1) < ids[i]) ? step
+                                                                          : 0;
+    }
+    candidate_count -= step;
+  }
+}
+
+// The two entries between which a search ends prove its result, whatever it
+// read before.
+absl::StatusOr<std::optional<RowPosition>> Segment::VerifySearch(
+    RowId id, size_t index) const {
   if (index < row_count_) {
     SIVF_ASSIGN_OR_RETURN(const RowId next_id, GetSortedId(index));
-    if (next_id == id) return positions[index];
+    if (next_id == id) return id_index_.GetUnverifiedValues()[index];
     if (next_id < id) return MakeCorruptIndexError();
   }
   if (index > 0) {

@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -50,7 +51,7 @@ class Segment {
     return directory_.GetListBegin(list_id);
   }
 
-  // The next four return DataLoss if the bytes that they read fail their
+  // The following return DataLoss if the bytes that they read fail their
   // checksum.
 
   absl::StatusOr<RowId> GetRowId(RowPosition position) const;
@@ -69,6 +70,11 @@ class Segment {
 
   // Takes logarithmic time.
   absl::StatusOr<std::optional<RowPosition>> FindRow(RowId id) const;
+
+  // Returns the stored rows among `ids`, in that order. Faster than FindRow for
+  // each, because the cache misses of the searches overlap.
+  absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> FindRows(
+      std::span<const RowId> ids) const;
 
   // Returns the stored bits, valid as long as the segment exists.
   absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
@@ -128,6 +134,14 @@ class Segment {
 
   // Returns the ID at an index of the order by ID.
   absl::StatusOr<RowId> GetSortedId(size_t index) const;
+
+  // Writes the lower bound of each ID in the order by ID, from unverified
+  // bytes.
+  void SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const;
+
+  // Proves that `index` is the lower bound of `id`, and returns its row if any.
+  absl::StatusOr<std::optional<RowPosition>> VerifySearch(RowId id,
+                                                          size_t index) const;
 
   size_t row_count_ = 0;
   size_t dimension_;

@@ -26,14 +26,10 @@ absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> RowLookup::FindRows(
     const LiveSegment& live) const {
   const Segment& segment = *live.segment;
   const std::span<const RowId> ids = GetCandidateIds(live);
-  std::vector<std::pair<RowPosition, RowId>> rows;
   if (ids.size() * kRowSearchBytes <= EstimateByteCount(live)) {
-    for (const RowId id : ids) {
-      SIVF_ASSIGN_OR_RETURN(const auto position, segment.FindRow(id));
-      if (position.has_value()) rows.emplace_back(*position, id);
-    }
-    return rows;
+    return segment.FindRows(ids);
   }
+  std::vector<std::pair<RowPosition, RowId>> rows;
   SIVF_RETURN_IF_ERROR(segment.VisitRowIds([&](RowPosition position, RowId id) {
     if (ids_.contains(id)) rows.emplace_back(position, id);
   }));
