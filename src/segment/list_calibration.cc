@@ -7,6 +7,7 @@
 #include "kernels/code_scan.h"
 #include "kernels/exact_search.h"
 #include "routing/clustering.h"
+#include "segment/block_clustering.h"
 
 namespace sivf {
 namespace {
@@ -70,8 +71,10 @@ void CalibrateList(MatrixView residuals, MatrixView primary_rows,
   for (size_t i = 0; i < queries.size(); ++i) {
     queries[i] = (2 * i + 1) * row_count / (2 * queries.size());
   }
-  // So few queries do not repay the filter of an ExactIndex.
-  ScreenRowCodes codes(Metric::kL2, residuals.dimension, row_count);
+  // So few queries repay neither the filter of an ExactIndex nor a median.
+  std::vector<float> center(residuals.dimension);
+  ComputeMeanRow(residuals, queries, center.data());
+  ScreenRowCodes codes(Metric::kL2, residuals.dimension, row_count, center);
   codes.EncodeNewBlocks(residuals);
   const std::vector<uint32_t> nearest_rows =
       FindNearestRows(Metric::kL2, residuals, codes, /*filter=*/nullptr,
