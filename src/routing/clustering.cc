@@ -44,14 +44,11 @@ std::vector<uint32_t> Clustering::AssignRows(RowIndexes rows,
                                              MatrixView centroids) const {
   const ApproximateIndex index(metric_, centroids);
   std::vector<uint32_t> cluster_ids(rows.size());
-  const size_t task_count = (rows.size() + kRowsPerTask - 1) / kRowsPerTask;
-  ParallelFor(executor_, task_count, [&](size_t task) {
-    const size_t first = task * kRowsPerTask;
-    index.FindNearRows(
-        vectors_,
-        rows.subspan(first, std::min(kRowsPerTask, rows.size() - first)),
-        &cluster_ids[first]);
-  });
+  ForEachRange(executor_, rows.size(), kRowsPerTask,
+               [&](size_t begin, size_t end) {
+                 index.FindNearRows(vectors_, rows.subspan(begin, end - begin),
+                                    &cluster_ids[begin]);
+               });
   return cluster_ids;
 }
 
@@ -110,13 +107,12 @@ std::vector<uint32_t> FindNearestRowsInParallel(Metric metric, MatrixView rows,
   const ExactIndex index(metric, rows);
   const size_t query_count = queries.GetRowCount();
   std::vector<uint32_t> nearest(query_count * k);
-  const size_t task_count = (query_count + kRowsPerTask - 1) / kRowsPerTask;
-  ParallelFor(executor, task_count, [&](size_t task) {
-    const size_t first = task * kRowsPerTask;
-    const size_t count = std::min(kRowsPerTask, query_count - first);
-    std::ranges::copy(index.FindNearestRows(queries.GetRows(first, count), k),
-                      &nearest[first * k]);
-  });
+  ForEachRange(
+      executor, query_count, kRowsPerTask, [&](size_t begin, size_t end) {
+        std::ranges::copy(
+            index.FindNearestRows(queries.GetRows(begin, end - begin), k),
+            &nearest[begin * k]);
+      });
   return nearest;
 }
 
