@@ -78,6 +78,45 @@ TEST(SegmentTest, StoresEveryRowInItsList) {
   }
 }
 
+TEST(SegmentTest, FindsTheStoredRowsAmongManyIds) {
+  for (const size_t row_count : {1, 2, 31, 100}) {
+    RowBatch rows = GenerateBatch(Distribution::kNormal, row_count, 4, 1);
+    for (RowId& id : rows.ids) id = (2 * id) + 1;
+    const SegmentPointer segment =
+        BuildSegments(MakeModel(Metric::kL2, rows, 1), rows, 1).front();
+    std::vector<RowId> ids((2 * row_count) + 1);
+    std::iota(ids.begin(), ids.end(), 0);
+    ASSERT_OK_AND_ASSIGN(const auto found_rows, segment->FindRows(ids));
+    std::vector<RowId> found_ids;
+    for (const auto& [position, id] : found_rows) {
+      EXPECT_EQ(segment->GetRowId(position).value(), id);
+      found_ids.push_back(id);
+    }
+    EXPECT_EQ(found_ids, rows.ids);
+  }
+}
+
+TEST(SegmentTest, StoresOutlierPositionsAndRejectsInvalidOnes) {
+  const ModelPointer model =
+      MakeModel(Metric::kL2, {.values = {0, 10}}, /*list_count=*/2);
+  const SegmentFile file =
+      WriteSegmentFile(*model, {1, {0, 1, 2, 3}, {13, 2, -4, 10}}, {},
+                       /*thread_count=*/1, /*outlier_threshold=*/4);
+  EXPECT_EQ(file.summary.outlier_row_count, 2);
+  EXPECT_THAT(OpenSegment(file.bytes, model).value()->GetOutlierPositions(),
+              testing::ElementsAre(1, 2));
+
+  for (const char second_position : {1, 4}) {
+    Envelope envelope(file.bytes);
+    SectionEntry& entry = envelope.entries.back();
+    char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
+    section[sizeof(RowPosition)] = second_position;
+    entry.checksum = ComputeCrc32c({section, entry.byte_count});
+    EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
+                IsError(absl::StatusCode::kDataLoss, "outliers"));
+  }
+}
+
 TEST(SegmentWriterTest, SummarizesTheFileAndKeepsTheLastRowOfAnId) {
   const ModelPointer model =
       MakeModel(Metric::kL2, {.values = {0, 10, 20, 30, 40}}, /*list_count=*/5);
@@ -87,7 +126,8 @@ TEST(SegmentWriterTest, SummarizesTheFileAndKeepsTheLastRowOfAnId) {
             WriteSegmentFile(*model, {1, {9, 7, 3}, {12, 11, 29}}).bytes);
   EXPECT_THAT(file.summary,
               testing::FieldsAre(file.bytes.size(), ComputeCrc32c(file.bytes),
-                                 /*row_count=*/3, /*min_row_id=*/3,
+                                 /*row_count=*/3, /*outlier_row_count=*/0,
+                                 /*min_row_id=*/3,
                                  /*max_row_id=*/9, /*list_begin=*/1,
                                  /*list_end=*/4));
 }

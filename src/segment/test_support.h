@@ -43,16 +43,17 @@ struct SegmentFile {
   SegmentSummary summary;
 };
 
-inline SegmentFile WriteSegmentFile(const RoutingModel& model,
-                                    const RowBatch& rows,
-                                    std::span<const ListId> list_ids = {},
-                                    size_t thread_count = 1) {
+inline SegmentFile WriteSegmentFile(
+    const RoutingModel& model, const RowBatch& rows,
+    std::span<const ListId> list_ids = {}, size_t thread_count = 1,
+    double outlier_threshold = kNoOutlierThreshold) {
   MemoryFileSystem file_system;
   ThreadPool pool("writer", thread_count);
   const std::unique_ptr<File> file =
       file_system.OpenFile("segment", FileSystem::OpenMode::kCreate).value();
   const SegmentSummary summary =
-      WriteSegment(model, rows, list_ids, pool, *file).value();
+      WriteSegment(model, rows, list_ids, pool, *file, outlier_threshold)
+          .value();
   return {ReadWholeFile(file_system, "segment").value(), summary};
 }
 
