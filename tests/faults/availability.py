@@ -54,10 +54,17 @@ def extend_deadline(start: float, deadline: float, intervals: list[tuple[float, 
     return deadline
 
 
+def get_server_time_s(call: Call) -> float:
+    """Returns the handling time that the node reported, or 0 without a result."""
+    result = call.response.get("results", [call.response])[0]
+    return result.get("stats", {}).get("server_time_ms", 0) / 1000
+
+
 def check_deadlines(record: Record, counts: Counter[str]) -> Iterator[Violation]:
     """Requires a running node to respond by `timeout_ms`.
 
-    The time in which a kernel retransmitted on the call's own connection does not count.
+    The time in which a kernel retransmitted on the call's own connection does not count,
+    unless the node itself reports that it was late.
     """
     probe_times, retransmissions = defaultdict(list), defaultdict(list)
     for call in record.calls:
@@ -81,7 +88,8 @@ def check_deadlines(record: Record, counts: Counter[str]) -> Iterator[Violation]
         deadline = call.start + call.request["timeout_ms"] / 1000 + DEADLINE_SLACK_S
         if not is_late(call, deadline):
             continue
-        if is_late(call, extend_deadline(call.start, deadline, retransmissions[call.client_port])):
+        extended_deadline = extend_deadline(call.start, deadline, retransmissions[call.client_port])
+        if call.start + get_server_time_s(call) > deadline or is_late(call, extended_deadline):
             message = f"status {call.status} after {call.end - call.start:.3f} s"
             yield Violation(Promise.DEADLINE, message, call)
         else:

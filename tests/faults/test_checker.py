@@ -347,6 +347,8 @@ def test_deadline_excludes_only_retransmission_on_the_connection_of_the_call(
         for start, end in intervals
     ]
     assert builder.get_violated_promises() == expected
+    call.response = UNAVAILABLE | {"stats": {"server_time_ms": 1600}}
+    assert builder.get_violated_promises() == {Promise.DEADLINE}
 
 
 @pytest.mark.parametrize(
