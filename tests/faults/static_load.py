@@ -30,7 +30,7 @@ UPSERT_ROW_COUNT = 100
 IMPORT_PART_COUNT = 32
 HOT_LIST_COUNT, HOT_LIST_ROW_COUNT, HOT_DIMENSION = 32, 8000, 128
 # Codes are projected from 64 lists and 64 dimensions, if few axes hold most of the residuals.
-PROJECTED_SETTINGS = {"dimension": 96, "list_count": 64, "segment_rows": 5000}
+PROJECTED_SETTINGS = {"dimension": 96, "list_count": 64, "segment_rows": 2500}
 PROJECTED_ROW_COUNT, LATENT_DIMENSION = 20_000, 12
 PROJECTED_QUERY_COUNT, NEIGHBOR_COUNT = 8, 10
 REWRITE_INTERVAL_S = 3.0
