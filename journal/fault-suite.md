@@ -44,6 +44,7 @@ No record held a stale, mixed or wrongly ordered result.
 | A node with a full disk could not store a new model, and refused all searches. | 4 refusals in a passing test. The first version of the check asked only that some node answers. | The model is fetched into memory, and stored when space returns. |
 | Calibration chose `nprobe` 1. A partition stalled it for about 30 s, the load replaced most rows, its searches widened, and so every candidate looked sufficient. | A log line. The checker does not measure recall. In the simulation, replacing 7,000 of 8,000 rows gave recall 0.27. | A widened search counts as a miss. |
 | A node whose `fsync` fails refused all searches after a training. The fix for full disks had tested the error code, and EIO has that of an unreachable peer. | A test with a preloaded library. The test under load missed it, and the simulation does not require reads during a fault. | Any failure to store a model leads to the copy in memory. |
+| A restart logged 115 warnings in one run, all about models that no longer existed. The log's replay starts loads for old manifests, and these failed only after the node had caught up. | The nodes' logs | A warning requires that the latest manifest still has the file. Starting no load before catching up would make local files wait for a quorum. |
 
 The first defect needs the load not to touch the corrupt row between the two faults. One round of 6 faults missed it, and so
 did 30 faults of the same seed in an earlier run. It could have been called two damaged disks, but `/readyz` is the only
@@ -83,6 +84,7 @@ job-stalls.md covers the timeouts under sanitizers.
 | gRPC | A second checker, or translation into the HTTP form | Translation. Every check applies unchanged, and `DETERMINISM` compares the protocols. A unary 503 or 504 looks like a transport error, so only refusals on the stream are checked for `retryable`. |
 | Backups | Parse the files, or restore and read | Restore and read, as a `get` of all IDs with the backup's times and version. A write that overlaps the creation of the snapshot may be on either side. |
 | Divided tail scan, extra copies | A larger recorded load, or constant collections beside it | Constant collections, since the checker holds every written vector. These two paths are therefore checked without concurrent writes. |
+| Projected codes | 96 dimensions in the recorded load, or a third constant collection | A constant collection of rank 12. The recorded load checks a quantized search only for validity, so wrong codes would pass. Each query here has ten planted neighbors, which a quantized search must return. Upserts of equal vectors, compactions and trainings keep rebuilding the codes. All 35 segment files had the projected flag after the run. |
 
 The hot shard got no extra copy at 285 searches per second with `k` 10. The first guess, too few shards, led to a lower
 `segment_rows`, which did not help. The load is estimated at 10 µs per query and 2 µs per candidate, which gave 0.01 cores
@@ -94,14 +96,45 @@ start, since its certificate was not yet valid; the manual had said that only lo
 
 ## Late responses
 
-`DEADLINE` assumes that a search's connection works while the probe's connection does. Both runs on seven machines failed it.
+`DEADLINE` assumed that a search's connection works while the probe's connection does. Three runs on seven machines failed it.
 
 | Run | Evidence | Outcome |
 |---|---|---|
-| First: 17 gRPC searches, within 5 s of the start of a replaced machine | Their connections predated the replacement, and then ended with a reset. New connections were served meanwhile. | The recorder's gRPC client now reconnects after a timeout, as its HTTP client does. The second run had no such report. |
-| Second: 4 gRPC searches on two connections | Both were to a node that lost 25% of its packets. Of the 150 searches under such loss, six more succeeded only after 1.92 s. Of the 72,172 without loss or a failed probe, 1,729 of them refused or failed, the slowest took 1.21 s. | Probably TCP's exponential backoff, but not proven: there is no packet capture, and the node restarted before its histogram was read. The check is unchanged. |
+| First: 17 gRPC searches, within 5 s of the start of a replaced machine | Their connections predated the replacement, and then ended with a reset. New connections were served meanwhile. | The recorder's gRPC client now reconnects after a timeout, as its HTTP client does. |
+| Second: 4 searches under 25% packet loss. Third: 1 as a one-way partition ended. | None from their connections. Loss between the servers alone caused no violation. | Reproduced as below. |
 
-Packet loss between the servers alone would separate the network's delay from the node's.
+| Evidence that could separate the network's delay from the node's | Outcome |
+|---|---|
+| Probes on the search's own connection | Rejected. HTTP/1.1 has no multiplexing, and a node that stalls one connection would be excused. |
+| `server_time_ms` alone | Rejected. It omits the time before a node reads the request, and a call without a response has none. It can only confirm a violation. |
+| `TCP_INFO` of the client's socket | Rejected. A response that is lost after the request was acknowledged leaves no trace there. Only the server's kernel knew of 10 of the first 11 explained calls. |
+| **`ss` on both ends, every 30 ms** | Chosen. A kernel acknowledges data whether or not the process runs, so a slow node cannot produce this evidence. |
+
+The gRPC library does not expose a channel's port. It copies the keepalive timeout to `TCP_USER_TIMEOUT`, so a unique timeout
+identifies the socket.
+
+The cause is TCP's backoff. In one burst the node needed 15 to 24 ms, and its kernel then waited from 0.09 to 1.62 s for one
+acknowledgment, which is three timeouts of 0.2, 0.4 and 0.8 s. After a one-way partition, a search of 12 ms took 1.63 s on a
+connection whose two ends had been retransmitting since 1.9 s before it.
+
+| Experiment | Searches | Failed the old check | Fail the new one |
+|---|---|---|---|
+| Seven machines, 111 faults, the first monitor | 85,079 | 13 | 2 |
+| Seven machines, 25% loss on four for 115 s | 11,557 | 18 | 0 |
+| Two network namespaces, 25% loss toward the client for 292 s | 13,364 | 113 | 0 |
+| The same with `respond-late`: results whose node was prompt | 12,786 | 55 | 0 |
+| Those whose node was late | 60 | 29 | 29 |
+| Calls without a result | 45 | 29 | 2 |
+| `respond-late` without loss: results whose node was late | 98 | 90 | 90 |
+
+Both checks skip a call during which the probes had a gap, hence 29 of 60. A late response that is also lost until the client's
+timeout cannot be told from a prompt one.
+
+Two versions were wrong. The first monitor required a sample with a retransmitted segment in flight, which misses every
+timeout whose first retransmission succeeds. That is the likely reason for the two calls in the first row, whose node reported
+98 and 391 ms. It now compares the retransmission counter, and also counts waits beyond the longest delayed acknowledgment.
+The first check ignored `server_time_ms`, and caught only 26 of the 29: the client had retransmitted a request whose
+acknowledgment was lost, while the node was already late.
 
 ## Runs
 
@@ -117,6 +150,8 @@ Packet loss between the servers alone would separate the network's delay from th
 | One machine, seed 2, load average 60 to 80 | With the controller's pings | 403 | None |
 | Seven machines, TLS, extended load | `f12cdb4` | 50 | 17 `DEADLINE` |
 | Seven machines, TLS, extended and static load | `9b722ff` | 104 | 4 `DEADLINE` |
+| The same | `05c3e04` | 104 | 1 `DEADLINE` |
+| The same with projected codes, and nine more faults of the client's link | `1f4ea6e` | 111 | 2 `DEADLINE`, among those nine |
 
 ## Latency during a repair
 
@@ -133,13 +168,4 @@ destination stayed. Whether it suffices without idle cores is open.
 
 ## Not covered
 
-Large collections under writes, the cosine and dot metrics, recall, errors of a real block device, and torn blocks. No load has
-the 64 lists and 64 dimensions from which codes are projected.
-
-## The run on separate machines, repeated
-
-Commit `05c3e04` had one `DEADLINE` violation in 104 faults. The search was sent within 0.1 s of the end of a 2 s partition that
-dropped everything its node sent, to the client too. That fits a connection in retransmission backoff beside a probe that got
-through, but no packet capture confirms it. Ten seconds of 25% loss between the servers alone, with the client's links intact,
-caused no violation. The check is unchanged: it judges reachability by probes on another connection, and a replacement that is
-as strict needs evidence from the search's own.
+Large collections under writes, the cosine and dot metrics, recall, errors of a real block device, and torn blocks.
