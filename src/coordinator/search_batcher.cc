@@ -118,9 +118,12 @@ void SearchBatcher::ScheduleBatch(const Key& key, Queue& queue) {
 Duration SearchBatcher::GetBatchDelay(const Queue& queue,
                                       const SearchOptions& options) const {
   const PendingBatch& batch = queue.pending;
-  const bool is_ready =
-      !batch.expects_request && (queue.running_batch_count == 0 ||
-                                 batch.query_count >= kLargeBatchQueryCount);
+  const Duration max_delay =
+      std::min(max_delay_, options.timeout / kReservedTimeDivisor);
+  // The client has chosen the duration of its burst.
+  if (batch.expects_request) return max_delay;
+  const bool is_ready = queue.running_batch_count == 0 ||
+                        batch.query_count >= kLargeBatchQueryCount;
   if (is_ready && (batch.has_burst_ended || batch.requests.size() == 1)) {
     return Duration::zero();
   }
@@ -128,8 +131,7 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
       context_.fanout.GetLayout(batch.collection->GetLatestSnapshot())
           ->GetWorkerCount());
   const Duration delay =
-      std::min({max_delay_, kDelayPerWorker * (worker_count + 1),
-                options.timeout / kReservedTimeDivisor});
+      std::min(max_delay, kDelayPerWorker * (worker_count + 1));
   return is_ready ? delay / kBurstDelayDivisor : delay;
 }
 
