@@ -139,7 +139,8 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
          .parent_index = parent_index,
          .start_time = now,
          .unretried_targets = assignment.targets,
-         .retry_time = now + std::min(work + tracker_.GetHedgeDelay(),
+         .retry_time = now + std::min(kMessageWork +
+                                          tracker_.GetHedgeAge(assignment.work),
                                       unconditional_hedge_age_)});
   }
   return unassigned;

@@ -77,6 +77,21 @@ TEST_F(SegmentFanoutTest, AvoidsSlowHolderUntilItsSamplesExpire) {
   EXPECT_EQ(tracker_.GetCost("b", kStart + 10s), WorkerTracker::Cost());
 }
 
+TEST_F(SegmentFanoutTest, MovesLessWorkAmongFewWorkers) {
+  const auto record_response = [&](char letter, Duration latency) {
+    tracker_.RecordRequest({letter}, 1ms, kStart);
+    tracker_.RecordResponse({letter}, 1ms, latency, kStart);
+  };
+  for (const char letter : {'a', 'b', 'c'}) record_response(letter, 1ms);
+  record_response('d', 30ms);
+  EXPECT_GT(tracker_.GetHedgeAge(2ms), tracker_.GetHedgeDelay() + 20ms);
+  EXPECT_EQ(tracker_.GetCost("d", kStart + 1s), WorkerTracker::Cost());
+
+  for (const char letter : {'e', 'f', 'g', 'h'}) record_response(letter, 1ms);
+  EXPECT_EQ(tracker_.GetHedgeAge(2ms), tracker_.GetHedgeDelay() + 2ms);
+  EXPECT_GT(tracker_.GetCost("d", kStart + 1s), WorkerTracker::Cost());
+}
+
 TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
   SegmentFanout fanout = StartFanout({"ab"});
   fanout.HandleOutcome(0, /*is_success=*/false, kStart);

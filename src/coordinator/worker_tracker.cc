@@ -25,6 +25,15 @@ constexpr int kToleratedExcessDivisor = 2;
 // slow. Its sample weighs as much as all earlier ones.
 constexpr Duration kExcessLifetime = 2s;
 
+// Among so few busy workers, hedging or avoiding one turns a short slowdown
+// into an overload of the others. So the excess expires sooner, and a hedge
+// waits for a further multiple of its work. See
+// journal/one-machine-throughput.md.
+constexpr size_t kMaxFewWorkerCount = 7;
+constexpr Duration kFewWorkersExcessLifetime = 200ms;
+constexpr int kExtraHedgeAgeFactor = 16;
+constexpr Duration kMaxExtraHedgeAge = 40ms;
+
 }  // namespace
 
 WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
@@ -38,7 +47,7 @@ WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
       (worker.outstanding_work > Duration::zero() &&
        silence > worker.outstanding_work + GetHedgeDelay());
   const Duration excess =
-      silence < kExcessLifetime ? worker.excess_overhead : Duration::zero();
+      silence < GetExcessLifetime() ? worker.excess_overhead : Duration::zero();
   const Duration intolerable_excess = std::max(
       Duration::zero(), excess - (mean_overhead_ / kToleratedExcessDivisor));
   return {is_unresponsive, worker.outstanding_work +
@@ -69,7 +78,7 @@ void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
   worker.outstanding_work -= work;
   worker.excess_overhead +=
       (error - worker.excess_overhead) /
-      (now - std::exchange(worker.last_response_time, now) < kExcessLifetime
+      (now - std::exchange(worker.last_response_time, now) < GetExcessLifetime()
            ? kWorkerSampleCount
            : 2);
   worker.last_activity_time = now;
@@ -86,6 +95,21 @@ void WorkerTracker::RecordFailure(const NodeId& node_id, Duration work,
 Duration WorkerTracker::GetHedgeDelay() const {
   return std::clamp(mean_overhead_ + (kDeviationFactor * mean_deviation_),
                     kMinHedgeDelay, kMaxHedgeDelay);
+}
+
+Duration WorkerTracker::GetHedgeAge(Duration work) const {
+  const Duration extra_age =
+      HasFewWorkers() ? std::min(kExtraHedgeAgeFactor * work, kMaxExtraHedgeAge)
+                      : Duration::zero();
+  return work + GetHedgeDelay() + extra_age;
+}
+
+bool WorkerTracker::HasFewWorkers() const {
+  return workers_.size() <= kMaxFewWorkerCount;
+}
+
+Duration WorkerTracker::GetExcessLifetime() const {
+  return HasFewWorkers() ? kFewWorkersExcessLifetime : kExcessLifetime;
 }
 
 void WorkerTracker::AddHedgeCredit() {

@@ -38,6 +38,9 @@ class WorkerTracker {
   // Returns an overhead that few recent responses exceeded.
   Duration GetHedgeDelay() const;
 
+  // Returns the age at which a request of `work` is hedged.
+  Duration GetHedgeAge(Duration work) const;
+
   // Adds one request's share to the hedge budget.
   void AddHedgeCredit();
 
@@ -54,6 +57,11 @@ class WorkerTracker {
     MonotonicTime last_response_time;
     MonotonicTime penalty_end_time = MonotonicTime::min();
   };
+
+  // Returns whether one worker's share of the work could overload the others.
+  bool HasFewWorkers() const;
+
+  Duration GetExcessLifetime() const;
 
   absl::flat_hash_map<NodeId, WorkerState> workers_;
   Duration mean_overhead_{};
