@@ -30,6 +30,8 @@ constexpr double kMaxWriteP99Ms = 1000;
 // a packet. This rate occupies about half of a core up to this dimension.
 constexpr double kStreamRatePerThread = 25'000;
 constexpr double kReferenceDimension = 128;
+// Adds threads on a slower processor.
+constexpr double kMaxThreadUtilization = 0.6;
 
 // A group of searches becomes a batch, which costs messages to every worker. A
 // group of writes saves only its own packets. See journal/client-bursts.md.
@@ -89,8 +91,10 @@ absl::StatusOr<LoadGenerator> LoadGenerator::Create(
         *generator.threads_.emplace_back(std::make_unique<ThreadState>());
     SIVF_ASSIGN_OR_RETURN(auto clients,
                           CreateNodeClients(thread.loop, endpoints));
-    thread.client.emplace(thread.loop, std::move(clients),
-                          i == 0 ? std::min(linger, kMinLinger) : linger);
+    thread.client.emplace(
+        thread.loop, std::move(clients),
+        i == 0 ? std::min<Duration>(linger, settings.max_write_linger_us * 1us)
+               : linger);
     thread.driver.emplace(ClusterAccess{thread.loop, *thread.client}, workload,
                           settings.protocol);
   }
@@ -108,7 +112,10 @@ size_t LoadGenerator::ChooseSearchThreadCount(double search_rate) const {
   if (settings_.protocol == ClientProtocol::kHttp) return max_count;
   const double cost = std::max(1.0, dimension_ / kReferenceDimension);
   return std::clamp<size_t>(
-      std::ceil(cost * search_rate / kStreamRatePerThread), 1, max_count);
+      std::ceil(search_rate *
+                std::max(cost / kStreamRatePerThread,
+                         cpu_seconds_per_search_ / kMaxThreadUtilization)),
+      1, max_count);
 }
 
 TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
@@ -152,6 +159,11 @@ TrialResult LoadGenerator::RunTrial(const TrialSettings& settings) {
   if (schedule.IsAborted()) {
     result.elapsed =
         std::min(result.elapsed, Clock::now() - schedule.measurement_start);
+  }
+  if (settings.aborts_on_overload && result.IsSustained()) {
+    cpu_seconds_per_search_ =
+        static_cast<double>(result.generator_usage.cpu_time / 1.0s /
+                            result.measurements.answer_count);
   }
   return result;
 }

@@ -42,6 +42,7 @@ struct GeneratorSettings {
   ClientProtocol protocol = ClientProtocol::kGrpc;
   // For gRPC; see BalancedClient. If negative, it grows with the endpoints.
   int64_t linger_us = -1;
+  int64_t max_write_linger_us = 2000;
   size_t max_search_thread_count = 1;
   std::vector<pid_t> server_pids;  // Local processes whose usage is measured.
 };
@@ -68,6 +69,8 @@ class LoadGenerator {
 
   GeneratorSettings settings_;
   size_t dimension_;
+  double cpu_seconds_per_search_ =
+      0;  // Of the last sustained trial in a search for the rate.
   // The first thread writes, and the others search.
   std::vector<std::unique_ptr<ThreadState>> threads_;
 };

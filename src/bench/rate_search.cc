@@ -11,9 +11,8 @@ namespace {
 constexpr double kMinRate = 25;
 constexpr double kResolution = 1.04;
 
-// A confirmation spans flushes and merges that a short trial may miss. Each
-// failed one lowers the rate by one more step than the previous failure did.
-constexpr double kBackoffStep = 0.05;
+// Exceeds kResolution by more than its rounding errors.
+constexpr double kMinBisectedRatio = kResolution + 0.001;
 
 using TrialFunction = absl::FunctionRef<bool(double, TrialKind)>;
 
@@ -43,9 +42,22 @@ double LocateLimit(double rate, TrialFunction run_trial) {
 std::optional<double> FindSustainedRate(double initial_rate,
                                         TrialFunction run_trial) {
   double rate = LocateLimit(initial_rate, run_trial);
+  double failed_rate = std::numeric_limits<double>::infinity();
+  // A confirmation spans flushes and merges that a short trial may miss. Each
+  // failed one lowers the rate by one more step than the previous failure did.
   for (int attempt = 1; !run_trial(rate, TrialKind::kConfirmation); ++attempt) {
     if (rate <= kMinRate) return std::nullopt;
-    rate = std::max(kMinRate, rate * (1 - (attempt * kBackoffStep)));
+    failed_rate = rate;
+    rate = std::max(kMinRate, rate / std::pow(kResolution, attempt));
+  }
+  // The last step may have been large, or the short trials may have failed
+  // during maintenance.
+  for (int attempt = 1; failed_rate > rate * kMinBisectedRatio; ++attempt) {
+    const double next_rate = std::isinf(failed_rate)
+                                 ? rate * std::pow(kResolution, attempt)
+                                 : std::sqrt(rate * failed_rate);
+    (run_trial(next_rate, TrialKind::kConfirmation) ? rate : failed_rate) =
+        next_rate;
   }
   return rate;
 }

@@ -11,7 +11,7 @@ TEST(RateSearchTest, FindsTheCapacityFromAboveAndBelow) {
         1000, [&](double offered, TrialKind) { return offered <= capacity; });
     ASSERT_TRUE(rate.has_value());
     EXPECT_LE(*rate, capacity);
-    EXPECT_GE(*rate, capacity / 1.04);
+    EXPECT_GE(*rate, capacity / 1.041);
   }
 }
 
@@ -21,7 +21,21 @@ TEST(RateSearchTest, ReturnsOnlyARateThatPassedAConfirmation) {
   });
   ASSERT_TRUE(rate.has_value());
   EXPECT_LE(*rate, 4000);
-  EXPECT_GE(*rate, 3300);
+  EXPECT_GE(*rate, 4000 / 1.041);
+}
+
+TEST(RateSearchTest, ConfirmsARateAboveTheShortTrials) {
+  double min_failed_rate = 1e9;
+  const auto rate =
+      FindSustainedRate(1000, [&](double offered, TrialKind kind) {
+        if (kind == TrialKind::kShort) return offered <= 3000;
+        EXPECT_LT(offered, min_failed_rate);
+        if (offered > 4000) min_failed_rate = offered;
+        return offered <= 4000;
+      });
+  ASSERT_TRUE(rate.has_value());
+  EXPECT_LE(*rate, 4000);
+  EXPECT_GE(*rate, 4000 / 1.041);
 }
 
 TEST(RateSearchTest, ConfirmsARateFarBelowTheShortTrials) {

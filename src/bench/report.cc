@@ -232,10 +232,10 @@ std::string FormatTrial(const TrialResult& trial) {
   const TrialSummary summary(trial);
   std::string line = absl::StrFormat(
       "%s at %.0f/s for %.1f s: p50 %.1f ms, p99 %.1f ms, write p99 %.1f ms, "
-      "%s",
+      "send delay p99 %.1f ms, %s",
       GetMixName(trial.settings.mix), trial.settings.search_rate,
       trial.elapsed / 1.0s, summary.p50_ms, summary.p99_ms,
-      summary.write_p99_ms,
+      summary.write_p99_ms, summary.send_delay_p99_ms,
       trial.IsSustained() ? "sustained" : "not sustained");
   if (trial.server_usage.cpu_time > 0s) {
     absl::StrAppendFormat(&line, "; %.0f us per query on %.1f cores",

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
+#include <span>
 #include <thread>
 #include <utility>
 
@@ -115,11 +117,20 @@ class MixRunner {
       RunTrial(mix, settings_.search_rate, TrialKind::kConfirmation, result);
       return result;
     }
+    std::optional<size_t> confirmed_index;
     // The next mix starts from this one's rate.
     initial_rate_ =
         FindSustainedRate(initial_rate_, [&](double rate, TrialKind kind) {
-          return RunTrial(mix, rate, kind, result);
+          const bool is_sustained = RunTrial(mix, rate, kind, result);
+          if (is_sustained && kind == TrialKind::kConfirmation) {
+            confirmed_index = result.trials.size() - 1;
+          }
+          return is_sustained;
         }).value_or(initial_rate_);
+    if (confirmed_index.has_value()) {
+      const auto trials = std::span(result.trials).subspan(*confirmed_index);
+      std::ranges::rotate(trials, trials.begin() + 1);
+    }
     return result;
   }
 
