@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/crc32c.h"
+#include "kernels/resident_buffer.h"
 #include "worker/peer_methods.h"
 
 namespace sivf {
@@ -63,12 +64,29 @@ std::vector<NodeId> FileTransfer::GetMemberIds() const {
 Task<absl::Status> FileTransfer::FetchFile(const proto::FileReference& file,
                                            std::vector<NodeId> holder_ids,
                                            Throttle& throttle) {
+  // Writes of whole huge pages let the page cache use them, which spares
+  // reranking most TLB misses. See journal/one-machine-throughput.md.
+  std::string buffer;
+  const auto write_chunk = [&](File& output, uint64_t offset,
+                               std::string_view chunk) {
+    buffer.resize(offset % kHugePageByteCount);
+    buffer.append(chunk);
+    const uint64_t end = offset + chunk.size();
+    const size_t byte_count =
+        buffer.size() -
+        (end == file.byte_count() ? 0 : end % kHugePageByteCount);
+    if (byte_count == 0) return absl::OkStatus();
+    absl::Status status =
+        output.WriteAt(end - buffer.size(), {buffer.data(), byte_count});
+    buffer.erase(0, byte_count);
+    return status;
+  };
   co_return co_await TryHolders(
       file, std::move(holder_ids), [&](const NodeId& holder_id) {
         return store_.WriteFile(GetFileKey(file), [&](File& output) {
           return CopyChunks(file, holder_id, throttle,
                             [&](uint64_t offset, std::string_view chunk) {
-                              return output.WriteAt(offset, chunk);
+                              return write_chunk(output, offset, chunk);
                             });
         });
       });
