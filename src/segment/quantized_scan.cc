@@ -24,7 +24,7 @@ constexpr size_t kMinRoundUnit = 8;
 // The first round of blocks. Each further round is kRoundGrowth times as large.
 constexpr size_t kSeedBlockCount = 5;
 constexpr size_t kRoundGrowth = 16;
-constexpr size_t kRefinedRoundRowCount = 4;
+constexpr size_t kRefinedRoundRowCount = 3;
 // With more unrefined rows, a round of them first lowers the threshold.
 constexpr size_t kMaxWaitingRowCount = 24;
 // The first round takes its blocks from the nearest lists: this share of all.
@@ -139,6 +139,9 @@ void QuantizedScan::AddCentroidCodes(const uint32_t* words) {
   const size_t word_count = kCodeBlockRowCount * layout_->centroid_word_count;
   const size_t centroid_count = GetCodeBlockCount(piece.row_count);
   const size_t count = GetCodeBlockCount(centroid_count);
+  // These loads overlap with computing the terms of the remaining runs.
+  PrefetchBytes(words,
+                centroid_count * layout_->centroid_word_count * sizeof(*words));
   CodeBlock block = {.words = words,
                      .terms = &piece.terms.centroids,
                      .constant = piece.terms.constant,

@@ -53,6 +53,8 @@ class Scanner {
     std::ranges::sort(probes_, {}, &Probe::list_id);
     for (const Probe& probe : probes_) {
       ScanQuery& query = *probe.query;
+      PrefetchVector(
+          std::min<const Probe*>(&probe + 1, &probes_.back())->query->vector);
       for (size_t i = 0;
            i < query.list_ids.size() && !reranker_.GetCorruptRow();) {
         runs_.clear();

@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "base/status.h"
 #include "kernels/code_scan.h"
 
 namespace sivf {
@@ -26,6 +28,7 @@ class SurvivorBuffer {
   // Returns the memory for up to `count` more survivors. FinishAppend adds
   // those that were written.
   SurvivorColumns BeginAppend(size_t count) {
+    SIVF_CHECK(!max_taken_estimate_.has_value());
     if (size_ + count + kPaddingCount > indexes_.size()) Grow(count);
     return {&lower_bounds_[size_], &estimates_[size_], &indexes_[size_]};
   }
@@ -38,8 +41,9 @@ class SurvivorBuffer {
   void KeepPassing(float threshold);
 
   // Replaces the contents of `output` by about `count` survivors with the
-  // lowest estimates, and removes them. Moves at least one unless the buffer is
-  // empty, and all of equal ones.
+  // lowest estimates. Moves at least one unless the buffer is empty, and all of
+  // equal ones. Unless GetSize() is then 0, KeepPassing must be called next: it
+  // removes them in the same pass as the others.
   void MoveLowest(size_t count, SurvivorBuffer& output);
 
  private:
@@ -49,6 +53,7 @@ class SurvivorBuffer {
   float EstimateCutoff(size_t count) const;
 
   size_t size_ = 0;
+  std::optional<float> max_taken_estimate_;  // From MoveLowest to KeepPassing.
   std::vector<float> lower_bounds_;
   std::vector<float> estimates_;
   std::vector<uint32_t> indexes_;
