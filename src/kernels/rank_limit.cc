@@ -33,13 +33,14 @@ Value BisectValues(std::span<const Value> values, size_t k) {
       high = std::max(high, FlipNegative(std::bit_cast<Integer>(value)));
     }
 
-    while (low < high) {
+    const size_t tolerance = k / kRankToleranceDivisor;
+    while (low < high && values.size() > k + tolerance) {
       const Integer middle = std::midpoint(low, high);
       const auto limit = std::bit_cast<Value>(FlipNegative(middle));
       std::make_unsigned_t<Integer> count = 0;
 #pragma clang loop interleave_count(1)
       for (const Value value : values) count += value <= limit ? 1 : 0;
-      if (count - k <= k / kRankToleranceDivisor) return limit;
+      if (count - k <= tolerance) return limit;
       low = __builtin_unpredictable(count < k) ? middle + 1 : low;
       high = __builtin_unpredictable(count < k) ? high : middle;
     }

@@ -11,6 +11,7 @@
 #include "kernels/compress.h"
 #include "kernels/instruction_set.h"
 #include "kernels/lanes.h"
+#include "kernels/rank_limit.h"
 
 namespace sivf {
 namespace {
@@ -123,11 +124,6 @@ size_t CopySurvivors(SurvivorColumns input, std::span<const float> keys,
   return count;
 }
 
-// Maps the bits of a float32 number to an integer of the same order, and back.
-[[gnu::always_inline]] inline int32_t FlipNegativeBits(int32_t bits) {
-  return bits ^ ((bits >> 31) & INT32_MAX);
-}
-
 }  // namespace
 
 void SurvivorBuffer::Grow(size_t count) {
@@ -166,36 +162,18 @@ void SurvivorBuffer::MoveLowest(size_t count, SurvivorBuffer& output) {
       output.BeginAppend(size_)));
 }
 
-// Bisects the range of a sample, in which NaN counts as the lowest value.
+// Ranks a sample, in which NaN counts as the lowest value.
 float SurvivorBuffer::EstimateCutoff(size_t count) const {
-  return RunVectorized([count, size = size_, estimates = estimates_.data()] {
-    // An odd stride samples every lane of the blocks.
-    const size_t stride = (size + kMaxSampleCount - 1) / kMaxSampleCount | 1;
-    const size_t sample_count = size / stride;
-    const int rank = std::clamp<size_t>(count / stride, 1, sample_count);
-    alignas(64) std::array<int32_t, kMaxSampleCount + kFloatLaneCount> sample;
-    int32_t low = INT32_MAX;
-    int32_t high = INT32_MIN;
-    for (size_t i = 0; i < sample_count; ++i) {
-      sample[i] = FlipNegativeBits(
-          std::bit_cast<int32_t>(std::max(-kInfinity, estimates[i * stride])));
-      low = std::min(low, sample[i]);
-      high = std::max(high, sample[i]);
-    }
-    std::fill_n(&sample[sample_count], kFloatLaneCount, INT32_MAX);
-    while (low < high) {
-      const auto middle = static_cast<int32_t>((int64_t{low} + high) >> 1);
-      Int32x16 counts = {};
-      for (size_t i = 0; i < sample_count; i += kFloatLaneCount) {
-        counts -= *reinterpret_cast<const Int32x16*>(&sample[i]) <= middle;
-      }
-      const int excess = __builtin_reduce_add(counts) - rank;
-      low = excess < 0 ? middle + 1 : low;
-      high = excess < 0 ? high : middle;
-      if (static_cast<unsigned>(excess) <= rank / 16U) break;
-    }
-    return std::bit_cast<float>(FlipNegativeBits(high));
-  });
+  // An odd stride samples every lane of the blocks.
+  const size_t stride = (size_ + kMaxSampleCount - 1) / kMaxSampleCount | 1;
+  const size_t sample_count = size_ / stride;
+  alignas(64) std::array<float, kMaxSampleCount> sample;
+#pragma unroll 4
+  for (size_t i = 0; i < sample_count; ++i) {
+    sample[i] = std::max(-kInfinity, estimates_[i * stride]);
+  }
+  return FindRankLimit(std::span(sample).first(sample_count),
+                       std::clamp<size_t>(count / stride, 1, sample_count));
 }
 
 }  // namespace sivf
