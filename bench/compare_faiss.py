@@ -57,7 +57,7 @@ def list_codecs(dimension: int) -> dict[str, list[str]]:
             *(f"PQ{half}x4fs", f"PQ{half}x4fs_64", f"PQ{half}x4fsr"),
             *(f"PQ{quarter}x4fs", f"PQ{quarter}x4fsr"),
             *(f"PCAR{reduced},PQ{reduced // 2}x4fs", f"PCAR{reduced},PQ{reduced // 2}x4fsr"),
-            *(f"PCAR{size},PQ{size}x4fs" for size in (128, 64, 32) if size <= half),
+            *(f"PCAR{size},PQ{size}x4fs" for size in (128, 64, 48, 32, 24) if size <= half),
         ],
         "Faiss RaBitQ": [f"RR{dimension},RaBitQfs{bit_count}" for bit_count in (1, 2)],
         "Faiss SQ": ["SQ8"],

@@ -90,26 +90,32 @@ class Tuner:
         self, mode: Mode, choices: Choices, options: Options
     ) -> tuple[float, Setting | None]:
         """Starts from `options`. Returns the queries per second and the setting, or (0, None)."""
-        best = self._measure_options(options, mode)
+        best = self._find_setting(options, mode)
         for name, values in choices.items():
             for sequence in order_alternatives(values, options[name]):
                 for value in sequence:
-                    trial = self._measure_options(options | {name: value}, mode)
-                    if trial[0] > best[0]:
+                    trial = self._find_setting(options | {name: value}, mode)
+                    best_rate, trial_rate = self._measure_rates([best, trial], mode)
+                    if trial_rate > best_rate:
                         best, options = trial, options | {name: value}
-                    elif trial[0] < MIN_RATE_SHARE * best[0]:
+                    elif trial_rate < MIN_RATE_SHARE * best_rate:
                         break
-        return best
+        return self._measure_rates([best], mode)[0], best
 
-    def _measure_options(self, options: Options, mode: Mode) -> tuple[float, Setting | None]:
+    def _measure_rates(self, settings: list[Setting | None], mode: Mode) -> list[float]:
+        """Alternates between the settings, so that a changing load affects them equally."""
+        rates = [0.0] * len(settings)
+        for position, setting in [*enumerate(settings)] * TIMING_COUNT:
+            if setting is not None:
+                seconds, _ = self._index.run_search(setting, mode, TUNING_QUERIES)
+                rates[position] = max(rates[position], QUERY_COUNT / seconds)
+        return rates
+
+    def _find_setting(self, options: Options, mode: Mode) -> Setting | None:
         key = (self._recall, str(options))
         if key not in self._index.lowest_settings:
             self._index.lowest_settings[key] = self._find_lowest_effort(options, mode)
-        setting = self._index.lowest_settings[key]
-        if setting is None:
-            return 0, None
-        runs = (self._index.run_search(setting, mode, TUNING_QUERIES) for _ in range(TIMING_COUNT))
-        return QUERY_COUNT / min(seconds for seconds, _ in runs), setting
+        return self._index.lowest_settings[key]
 
     def _find_lowest_effort(self, options: Options, mode: Mode) -> Setting | None:
         def reaches_recall(effort: int) -> bool:
