@@ -144,11 +144,25 @@ Task<absl::Status> Collection::ApplyEntry(LogIndex index,
   const auto apply = [&](CollectionState& state) {
     return ApplyParsedCommand(state, index, command);
   };
+  absl::Status outcome;
   if (command.ok() && state_->IsSlowCommand(*command)) {
-    co_return co_await ApplyOffLoop(apply);
+    outcome = co_await ApplyOffLoop(apply);
+  } else {
+    outcome = apply(*state_);
+    PublishSnapshot();
   }
-  const absl::Status outcome = apply(*state_);
-  PublishSnapshot();
+  // Only the latest list of parts is read, and a retained copy per part would
+  // take memory quadratic in their number.
+  if (command.ok() && command->has_add_import_part() &&
+      GetLatestSnapshot().index == index) {
+    auto retained = std::next(snapshots_.rbegin());
+    for (const auto replaced = retained->snapshot.manifest;
+         retained != snapshots_.rend() &&
+         retained->snapshot.manifest == replaced;
+         ++retained) {
+      retained->snapshot.manifest = GetLatestSnapshot().manifest;
+    }
+  }
   co_return outcome;
 }
 

@@ -594,5 +594,13 @@ INSTANTIATE_TEST_SUITE_P(
                                          Fault::kPeerPartition),
                        ::testing::Bool()));
 
+TEST(ImportUploadTest, RetainsNoManifestPerPart) {
+  MaintainedCollection collection({});
+  const std::vector parts(50, collection.GenerateRows(0, 1));
+  ASSERT_OK(collection.UploadParts(collection.GetClientIndex(), parts));
+  EXPECT_EQ(collection.GetManifest().jobs(0).parts_size(), 50);
+  EXPECT_LT(collection.GetCollection().GetRetainedManifests().size(), 10);
+}
+
 }  // namespace
 }  // namespace sivf
