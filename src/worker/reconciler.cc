@@ -24,6 +24,10 @@ constexpr size_t kMaxConcurrentSegmentLoads = 8;
 // Leaves most disk threads to the loads, which searches wait for.
 constexpr size_t kMaxConcurrentVerifications = 2;
 
+// A verification reads ten times the bytes of a load, so it first waits for the
+// loads, but at most this long.
+constexpr Duration kMaxVerificationDelay = 5s;
+
 }  // namespace
 
 Reconciler::Reconciler(std::shared_ptr<CollectionContext> context)
@@ -142,9 +146,12 @@ Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id,
   if (info == nullptr || !IsHolder(*info, context_->node.node_id)) {
     co_return absl::OkStatus();
   }
-  SIVF_CO_RETURN_IF_ERROR(
+  ++active_load_count_;
+  const absl::Status status =
       (co_await context_->cache.LoadSegment(*info, *manifest, throttle))
-          .status());
+          .status();
+  --active_load_count_;
+  SIVF_CO_RETURN_IF_ERROR(status);
   slot.reset();
   if (context_->store.IsVerified(GetFileKey(info->file()))) {
     co_return absl::OkStatus();
@@ -154,6 +161,12 @@ Task<absl::Status> Reconciler::LoadSegment(SegmentId segment_id,
 
 Task<absl::Status> Reconciler::VerifySegment(const proto::FileReference& file,
                                              Throttle& throttle) {
+  EventLoop& loop = context_->node.loop;
+  const MonotonicTime latest_start_time =
+      loop.GetTime() + kMaxVerificationDelay;
+  while (active_load_count_ > 0 && loop.GetTime() < latest_start_time) {
+    co_await SleepFor(loop, kPollInterval);
+  }
   const Semaphore::Permit slot = co_await verification_slots_.Acquire();
   const absl::Status status =
       co_await context_->store.VerifyFile(file, throttle);

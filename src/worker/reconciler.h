@@ -49,6 +49,7 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
 
   const std::shared_ptr<CollectionContext> context_;
   Semaphore segment_load_slots_;
+  size_t active_load_count_ = 0;  // Of segments.
   Semaphore verification_slots_;
   // The models and segments that are loading or waiting for a retry.
   std::set<FileKey> pending_files_;
