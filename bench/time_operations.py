@@ -12,18 +12,28 @@ import statistics
 import tempfile
 import time
 from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
 
-from support.client import BRUTE_FORCE, MAX_TIMEOUT_MS, Collection, Json, encode_rows, encode_vector
+from support.client import (
+    BRUTE_FORCE,
+    CONNECTION_ERRORS,
+    MAX_TIMEOUT_MS,
+    Collection,
+    Json,
+    encode_rows,
+    encode_vector,
+)
 from support.cluster import Cluster
 from support.datasets import generate_clustered
 from support.workload import run_client_command
 
 FILE_ROW_COUNT = 250_000
 REPLICATION_FACTOR = 2
-WARM_UP_DELAY_S = 5
+POLL_INTERVAL_S = 0.01
+ALLOCATOR_DECAY_S = 20  # A node returns freed pages to the kernel within this time.
 MAX_BODY_BYTES = 64 << 20
 REQUEST_COUNTS = {1: 50, 100: 20, 10_000: 3}  # By the number of rows per request.
 
@@ -161,12 +171,28 @@ class OperationTimer:
         self.cluster.kill(*self.cluster.node_ids)
         for node_id in self.cluster.node_ids if cache_state == "cold" else []:
             evict_files(self.cluster.get_data_directory(node_id))
-        with time_block(f"Restart until the first answer, {cache_state} page cache"):
-            self.cluster.start()
-            self.collection.search(self.generate_rows(1)[0], k=50)
+        query = encode_vector(self.generate_rows(1)[0])
+        with (
+            time_block(f"Restart until all files are verified, {cache_state} page cache"),
+            ThreadPoolExecutor(1) as executor,
+        ):
+            with time_block(f"Restart until the first answer, {cache_state} page cache"):
+                start = executor.submit(self.cluster.start)
+                while not self.is_search_answered(query) and not start.done():
+                    time.sleep(POLL_INTERVAL_S)
+            start.result()
         self.time_searches(f"First searches, {cache_state} page cache", 10)
-        time.sleep(WARM_UP_DELAY_S)
-        self.time_searches(f"Searches {WARM_UP_DELAY_S} s later", 10)
+
+    def is_search_answered(self, query: str) -> bool:
+        """Probes all lists, so an answer requires every segment."""
+        try:
+            response = self.collection.send("search", vector=query, nprobe=BRUTE_FORCE["nprobe"])
+        except CONNECTION_ERRORS:
+            return False
+        return response.status == 200
+
+    def measure_idle_memory(self) -> None:
+        time.sleep(ALLOCATOR_DECAY_S)
         row_bytes = get_anonymous_bytes(self.cluster) / (REPLICATION_FACTOR * self.row_count)
         print(f"| Anonymous bytes per row copy, not ms | 1 | {row_bytes:.1f} | |")
 
@@ -195,6 +221,7 @@ def main() -> None:
         timer.time_reads()
         for cache_state in ("warm", "cold"):
             timer.time_restart(cache_state)
+        timer.measure_idle_memory()
         timer.time_writes()
         timer.time_maintenance()
 
