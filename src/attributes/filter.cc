@@ -134,7 +134,7 @@ absl::StatusOr<proto::Filter> CompileFilter(
 }
 
 bool MatchesFilter(const proto::Filter& filter, std::string_view record) {
-  return EvaluateFilter(filter, /*rows=*/1,
+  return EvaluateFilter(filter, /*rows=*/uint64_t{1},
                         [&](const proto::Filter& clause, uint64_t rows) {
                           return MatchesComparison(clause, record) ? rows : 0;
                         }) != 0;

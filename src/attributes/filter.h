@@ -46,19 +46,20 @@ struct FilterExpression {
 absl::StatusOr<proto::Filter> CompileFilter(const AttributeSchema& schema,
                                             const FilterExpression& expression);
 
-// Evaluates a filter for up to 64 rows. Returns those bits of `rows` that
-// match, given that `compare(clause, rows)` does so for a COMPARISON. `Clause`
-// has `kind()` and `operands()` like proto::Filter.
-template <typename Clause, typename Compare>
-uint64_t EvaluateFilter(const Clause& clause, uint64_t rows,
-                        const Compare& compare) {
+// Returns those bits of `rows` that match, given that `compare(clause, rows)`
+// does so for a COMPARISON. `Clause` has `kind()` and `operands()` like
+// proto::Filter, and `Mask` has the operators &, ~ and ==.
+template <typename Clause, typename Mask, typename Compare>
+Mask EvaluateFilter(const Clause& clause, const Mask& rows,
+                    const Compare& compare) {
   if (clause.kind() == proto::Filter::COMPARISON) return compare(clause, rows);
   // The rows that all operands of an AND match, or none of an OR or NOT.
-  uint64_t remaining = rows;
+  Mask remaining = rows;
   for (const Clause& operand : clause.operands()) {
-    if (remaining == 0) break;
-    const uint64_t matches = EvaluateFilter(operand, remaining, compare);
-    remaining &= clause.kind() == proto::Filter::AND ? matches : ~matches;
+    if (remaining == Mask{}) break;
+    const Mask matches = EvaluateFilter(operand, remaining, compare);
+    remaining =
+        remaining & (clause.kind() == proto::Filter::AND ? matches : ~matches);
   }
   return clause.kind() == proto::Filter::OR ? rows & ~remaining : remaining;
 }

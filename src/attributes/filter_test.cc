@@ -119,7 +119,7 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
 };
 
 TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
-  std::vector<AttributeMap> rows(1 + GenerateIndex(700));
+  std::vector<AttributeMap> rows(1 + GenerateIndex(2500));
   std::vector<std::string> records;
   for (AttributeMap& row : rows) {
     row = GenerateRow();
@@ -132,7 +132,7 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
   for (size_t row = 0; row < rows.size(); ++row) {
     ASSERT_EQ(columns.GetRecord(row), records[row]);
   }
-  for (int trial = 0; trial < 300; ++trial) {
+  for (int trial = 0; trial < 150; ++trial) {
     const FilterExpression expression = GenerateFilter(3);
     ASSERT_OK_AND_ASSIGN(const proto::Filter filter,
                          CompileFilter(schema_, expression));
@@ -140,6 +140,11 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
     const size_t begin = trial % 2 == 0 ? 0 : GenerateIndex(rows.size());
     const size_t end = begin + 1 + GenerateIndex(rows.size() - begin);
     std::vector<uint64_t> mask(GetMaskWordCount(rows.size()), random_());
+    // The matcher retains the words of this range.
+    const size_t other_begin = GenerateIndex(rows.size());
+    matcher.MarkRows(other_begin,
+                     other_begin + 1 + GenerateIndex(rows.size() - other_begin),
+                     std::vector(mask).data());
     const size_t match_count = matcher.MarkRows(begin, end, mask.data());
     size_t expected_count = 0;
     for (size_t row = begin; row < end; ++row) {

@@ -1,12 +1,12 @@
 #include "attributes/row_matcher.h"
 
-#include <emmintrin.h>
-
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 #include "attributes/filter.h"
+#include "kernels/instruction_set.h"
 
 namespace sivf {
 namespace {
@@ -18,30 +18,57 @@ constexpr size_t kMinRowsPerCandidate = 32;
 // With more ranges, one binary search per row is faster than a pass per range.
 constexpr size_t kMaxVectorizedRangeCount = 16;
 
-using WordCodes = std::span<const uint32_t, kMaskWordRowCount>;
-
-// Returns a mask of the `codes` in [begin, end).
-uint64_t FindCodesInRange(WordCodes codes, uint32_t begin, uint32_t end) {
-  alignas(__m128i) std::array<int8_t, kMaskWordRowCount> flags;
-  for (size_t i = 0; i < flags.size(); ++i) {
-    flags[i] = codes[i] - begin < end - begin ? -1 : 0;
-  }
+// Returns a mask of those of the 64 `codes` that are in [begin, end).
+[[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes,
+                                                        uint32_t begin,
+                                                        uint32_t end) {
+  constexpr size_t kLaneCount = 16;
+  using Codes = uint32_t __attribute__((ext_vector_type(kLaneCount)));
+  using Flags = bool __attribute__((ext_vector_type(kLaneCount)));
   uint64_t mask = 0;
-  for (size_t i = 0; i < flags.size(); i += sizeof(__m128i)) {
-    const auto* const vector = reinterpret_cast<const __m128i*>(&flags[i]);
-    mask |= static_cast<uint64_t>(_mm_movemask_epi8(*vector)) << i;
+  for (size_t i = 0; i < kMaskWordRowCount; i += kLaneCount) {
+    Codes lanes;
+    std::memcpy(&lanes, codes + i, sizeof(lanes));
+    const Flags flags =
+        __builtin_convertvector(lanes - begin < end - begin, Flags);
+    mask |= uint64_t{std::bit_cast<uint16_t>(flags)} << i;
   }
   return mask;
 }
 
 }  // namespace
 
+// Consecutive mask words, which share one traversal of the filter.
+struct RowMatcher::MaskBlock {
+  static constexpr size_t kWordCount = 16;
+
+  friend bool operator==(const MaskBlock&, const MaskBlock&) = default;
+
+  friend MaskBlock operator&(MaskBlock left, const MaskBlock& right) {
+    for (size_t i = 0; i < kWordCount; ++i) left.words[i] &= right.words[i];
+    return left;
+  }
+
+  friend MaskBlock operator~(MaskBlock block) {
+    for (uint64_t& word : block.words) word = ~word;
+    return block;
+  }
+
+  std::array<uint64_t, kWordCount> words = {};
+};
+
 RowMatcher::RowMatcher(const proto::Filter& filter,
                        const AttributeColumns& columns, size_t row_count)
     : root_(BindClause(filter, columns, row_count)) {
-  if (root_.max_match_count * kMinRowsPerCandidate > row_count) return;
-  candidates_.resize(GetMaskWordCount(row_count));
-  do_candidates_match_ = MarkCandidates(root_);
+  const size_t word_count = GetMaskWordCount(row_count);
+  if (root_.max_match_count * kMinRowsPerCandidate <= row_count) {
+    candidates_.resize(word_count);
+    do_candidates_match_ = MarkCandidates(root_);
+  }
+  if (do_candidates_match_) return;
+  matches_ = std::make_unique_for_overwrite<uint64_t[]>(word_count);
+  evaluated_words_ = std::vector<std::atomic<uint16_t>>(
+      (word_count / MaskBlock::kWordCount) + 1);
 }
 
 RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
@@ -105,18 +132,39 @@ bool RowMatcher::MarkCandidates(const Clause& clause) {
   return do_all_match;
 }
 
-uint64_t RowMatcher::CompareCodes(const Clause& clause, size_t word_index,
-                                  uint64_t rows) {
-  if (clause.ranges.empty()) return 0;
-  const WordCodes codes(&clause.column->codes[word_index * kMaskWordRowCount],
-                        kMaskWordRowCount);
-  uint64_t matches = 0;
-  if (clause.ranges.size() <= kMaxVectorizedRangeCount) {
-    for (const CodeRange& range : clause.ranges) {
-      matches |= FindCodesInRange(codes, range.begin, range.end);
+RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
+                                               size_t first_word_index,
+                                               const MaskBlock& rows) {
+  MaskBlock matches;
+  if (clause.ranges.size() > kMaxVectorizedRangeCount) {
+    for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
+      if (rows.words[i] == 0) continue;
+      matches.words[i] =
+          SearchCodes(clause, first_word_index + i, rows.words[i]);
     }
-    return matches & rows;
+    return matches;
   }
+  RunVectorized([&] {
+    for (const auto [begin, end] : clause.ranges) {
+      for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
+        if (rows.words[i] == 0) continue;  // As beyond the end of the column.
+        matches.words[i] |=
+            rows.words[i] &
+            FindCodesInRange(
+                &clause.column
+                     ->codes[(first_word_index + i) * kMaskWordRowCount],
+                begin, end);
+      }
+    }
+  });
+  return matches;
+}
+
+uint64_t RowMatcher::SearchCodes(const Clause& clause, size_t word_index,
+                                 uint64_t rows) {
+  const uint32_t* const codes =
+      &clause.column->codes[word_index * kMaskWordRowCount];
+  uint64_t matches = 0;
   for (; rows != 0; rows &= rows - 1) {
     const int bit = std::countr_zero(rows);
     const auto range = std::ranges::upper_bound(clause.ranges, codes[bit], {},
@@ -128,19 +176,43 @@ uint64_t RowMatcher::CompareCodes(const Clause& clause, size_t word_index,
   return matches;
 }
 
-inline uint64_t RowMatcher::MatchWord(size_t word_index) const {
-  const uint64_t rows =
-      candidates_.empty() ? ~uint64_t{0} : candidates_[word_index];
-  if (do_candidates_match_ || rows == 0) return rows;
-  return EvaluateFilter(root_, rows, [&](const Clause& clause, uint64_t bits) {
-    return CompareCodes(clause, word_index, bits);
-  });
+void RowMatcher::EvaluateWords(size_t begin, size_t end) const {
+  const size_t first = begin - (begin % MaskBlock::kWordCount);
+  std::atomic<uint16_t>& evaluated =
+      evaluated_words_[first / MaskBlock::kWordCount];
+  const uint16_t required = (1U << (end - first)) - (1U << (begin - first));
+  if ((evaluated & required) == required) return;
+  MaskBlock rows;
+  for (size_t i = begin; i < end; ++i) {
+    rows.words[i - first] = candidates_.empty() ? ~uint64_t{0} : candidates_[i];
+  }
+  const MaskBlock matches = EvaluateFilter(
+      root_, rows, [first](const Clause& clause, const MaskBlock& bits) {
+        return CompareCodes(clause, first, bits);
+      });
+  for (size_t i = begin; i < end; ++i) {
+    std::atomic_ref(matches_[i])
+        .store(matches.words[i - first], std::memory_order_relaxed);
+  }
+  evaluated |= required;
 }
 
 size_t RowMatcher::MarkRows(size_t begin, size_t end, uint64_t* mask) const {
-  for (size_t index = begin / kMaskWordRowCount; index < GetMaskWordCount(end);
-       ++index) {
-    mask[index] = MatchWord(index);
+  size_t index = begin / kMaskWordRowCount;
+  const size_t end_index = GetMaskWordCount(end);
+  if (do_candidates_match_) {
+    std::copy_n(&candidates_[index], end_index - index, &mask[index]);
+    return CountMarkedRows(mask, begin, end);
+  }
+  while (index < end_index) {
+    const size_t block_end =
+        std::min(end_index, index - (index % MaskBlock::kWordCount) +
+                                MaskBlock::kWordCount);
+    EvaluateWords(index, block_end);
+    for (; index < block_end; ++index) {
+      mask[index] =
+          std::atomic_ref(matches_[index]).load(std::memory_order_relaxed);
+    }
   }
   return CountMarkedRows(mask, begin, end);
 }

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <vector>
 
@@ -11,8 +13,8 @@ namespace sivf {
 
 // Finds the rows of one segment that match one filter. A selective filter marks
 // its candidates from the inverted indexes at construction. Any other is
-// evaluated on demand, so it costs time only for the rows that a scan probes.
-// Thread-safe.
+// evaluated on demand, so it costs time only for the rows that a scan probes,
+// once for all queries. Thread-safe.
 class RowMatcher {
  public:
   // Retains `columns`, which have `row_count` rows.
@@ -27,6 +29,8 @@ class RowMatcher {
   size_t MarkRows(size_t begin, size_t end, uint64_t* mask) const;
 
  private:
+  struct MaskBlock;
+
   struct CodeRange {
     uint32_t begin = 0;
     uint32_t end = 0;
@@ -50,16 +54,23 @@ class RowMatcher {
   static Clause BindClause(const proto::Filter& filter,
                            const AttributeColumns& columns, size_t row_count);
   static void BindComparison(const proto::Filter& filter, Clause& clause);
-  // Returns the bits of `rows` whose code in the word satisfies `clause`.
-  static uint64_t CompareCodes(const Clause& clause, size_t word_index,
-                               uint64_t rows);
+  // Returns the bits of `rows` whose code satisfies `clause`.
+  static MaskBlock CompareCodes(const Clause& clause, size_t first_word_index,
+                                const MaskBlock& rows);
+  static uint64_t SearchCodes(const Clause& clause, size_t word_index,
+                              uint64_t rows);
   // Returns whether all rows that it marked match `clause`.
   bool MarkCandidates(const Clause& clause);
-  uint64_t MatchWord(size_t word_index) const;
+  // Fills the words [begin, end) of `matches_`, which are in one MaskBlock.
+  void EvaluateWords(size_t begin, size_t end) const;
 
   Clause root_;
   std::vector<uint64_t> candidates_;  // Empty if every row is one.
   bool do_candidates_match_ = false;
+  // Unless the candidates match: a row mask, and for each of its blocks a mask
+  // of the initialized words. Threads that race to fill a word store one value.
+  std::unique_ptr<uint64_t[]> matches_;
+  mutable std::vector<std::atomic<uint16_t>> evaluated_words_;
 };
 
 }  // namespace sivf
