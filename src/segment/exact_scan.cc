@@ -14,6 +14,7 @@ constexpr size_t kMinScreenedQueryCount = 16;
 constexpr size_t kMinScreenedRowCount = 128;
 // The rows that are screened together stay in the L2 cache.
 constexpr size_t kMaxChunkByteCount = size_t{512} << 10;
+constexpr size_t kPrefetchRowCount = 16;
 
 // Calls `body(location, row)` for each row, until one fails its checksum.
 template <typename Body>
@@ -29,9 +30,24 @@ void ForEachRow(std::span<const ListRun> runs, Reranker& reranker,
   }
 }
 
-void ScreenRows(std::span<const ListRun> runs, size_t row_count,
-                MatrixView queries, std::span<TopK> results,
-                Reranker& reranker) {
+template <typename Body>
+void ForEachRow(std::span<const RowLocation> locations, Reranker& reranker,
+                const Body& body) {
+  for (size_t i = 0; i < locations.size(); ++i) {
+    if (i % kPrefetchRowCount == 0) {
+      reranker.PrefetchRows(locations.subspan(
+          i, std::min(kPrefetchRowCount, locations.size() - i)));
+    }
+    const std::optional<Segment::Row> row = reranker.ReadRow(locations[i]);
+    if (!row.has_value()) return;
+    body(locations[i], *row);
+  }
+}
+
+// `Rows` is an argument of ForEachRow.
+template <typename Rows>
+void ScreenRows(Rows rows, size_t row_count, MatrixView queries,
+                std::span<TopK> results, Reranker& reranker) {
   const size_t dimension = queries.dimension;
   const size_t chunk_row_count = std::max(
       kMinScreenedRowCount, kMaxChunkByteCount / (dimension * sizeof(float)));
@@ -53,7 +69,7 @@ void ScreenRows(std::span<const ListRun> runs, size_t row_count,
     chunk.values.clear();
     locations.clear();
   };
-  ForEachRow(runs, reranker,
+  ForEachRow(rows, reranker,
              [&](RowLocation location, const Segment::Row& row) {
                chunk.AppendRow(row.id, row.vector);
                locations.push_back(location);
@@ -62,16 +78,12 @@ void ScreenRows(std::span<const ListRun> runs, size_t row_count,
   if (!locations.empty()) screen_chunk();
 }
 
-}  // namespace
-
-void ScanExactly(std::span<const ListRun> runs,
-                 std::span<const ScanQuery* const> queries,
-                 Reranker& reranker) {
-  size_t row_count = 0;
-  for (const ListRun& run : runs) row_count += run.GetRowCount();
+template <typename Rows>
+void ScanRows(Rows rows, size_t row_count,
+              std::span<const ScanQuery* const> queries, Reranker& reranker) {
   if (queries.size() < kMinScreenedQueryCount ||
       row_count < kMinScreenedRowCount) {
-    ForEachRow(runs, reranker,
+    ForEachRow(rows, reranker,
                [&](RowLocation location, const Segment::Row& row) {
                  for (const ScanQuery* query : queries) {
                    const double distance = ComputeDistance(
@@ -91,11 +103,27 @@ void ScanExactly(std::span<const ListRun> runs,
     values.insert(values.end(), query->vector.begin(), query->vector.end());
     results.push_back(std::move(*query->result));
   }
-  ScreenRows(runs, row_count, {values, queries.front()->vector.size()}, results,
+  ScreenRows(rows, row_count, {values, queries.front()->vector.size()}, results,
              reranker);
   for (size_t i = 0; i < queries.size(); ++i) {
     *queries[i]->result = std::move(results[i]);
   }
+}
+
+}  // namespace
+
+void ScanExactly(std::span<const ListRun> runs,
+                 std::span<const ScanQuery* const> queries,
+                 Reranker& reranker) {
+  size_t row_count = 0;
+  for (const ListRun& run : runs) row_count += run.GetRowCount();
+  ScanRows(runs, row_count, queries, reranker);
+}
+
+void ScanExactly(std::span<const RowLocation> locations,
+                 std::span<const ScanQuery* const> queries,
+                 Reranker& reranker) {
+  ScanRows(locations, locations.size(), queries, reranker);
 }
 
 }  // namespace sivf

@@ -13,4 +13,8 @@ namespace sivf {
 void ScanExactly(std::span<const ListRun> runs,
                  std::span<const ScanQuery* const> queries, Reranker& reranker);
 
+// The same for scattered rows.
+void ScanExactly(std::span<const RowLocation> locations,
+                 std::span<const ScanQuery* const> queries, Reranker& reranker);
+
 }  // namespace sivf

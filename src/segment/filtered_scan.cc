@@ -8,8 +8,9 @@
 #include <utility>
 #include <vector>
 
-#include "kernels/distance.h"
-#include "kernels/prefetch.h"
+#include "absl/container/flat_hash_map.h"
+#include "segment/exact_scan.h"
+#include "segment/reranker.h"
 #include "segment/scanned_segments.h"
 
 namespace sivf {
@@ -20,10 +21,24 @@ namespace {
 constexpr size_t kMinListRowsPerDirectMatch = 64;
 // The same for a segment, whose lists may be too short for that rule.
 constexpr size_t kMinSegmentRowsPerDirectMatch = 512;
+// The same for a list of a segment whose mean list is read directly. Scanning
+// its few denser lists would not repay the preparation of the query.
+constexpr size_t kMinOutlierListRowsPerDirectMatch = 24;
 // The same for an exact scan, which reads every row of a list.
 constexpr size_t kMinListRowsPerExactDirectMatch = 4;
 
-constexpr size_t kPrefetchRowCount = 8;
+size_t GetMinRowsPerDirectMatch(const Segment& segment,
+                                const RowMatcher& matcher,
+                                Precision precision) {
+  if (matcher.GetMaxMatchCount() * kMinSegmentRowsPerDirectMatch <=
+      segment.GetRowCount()) {
+    return 0;
+  }
+  if (precision == Precision::kExact) return kMinListRowsPerExactDirectMatch;
+  return ExpectsDirectReads(segment, matcher)
+             ? kMinOutlierListRowsPerDirectMatch
+             : kMinListRowsPerDirectMatch;
+}
 
 // Removes and returns the leading queries that have equal lists, as those of a
 // narrow filter do: they probe all lists, in one order.
@@ -45,13 +60,12 @@ class FilteredScan final : public RowFilter {
                const RowFilter& filter, Precision precision)
       : filter_(filter), precision_(precision) {
     for (size_t i = 0; i < segments.size(); ++i) {
-      const size_t max_match_count = matchers[i]->GetMaxMatchCount();
       const size_t row_count = segments[i]->GetRowCount();
-      if (max_match_count == 0) continue;
+      if (matchers[i]->GetMaxMatchCount() == 0) continue;
       segments_.push_back(segments[i]);
       members_.push_back(
           {i, matchers[i],
-           max_match_count * kMinSegmentRowsPerDirectMatch <= row_count,
+           GetMinRowsPerDirectMatch(*segments[i], *matchers[i], precision),
            std::make_unique_for_overwrite<uint64_t[]>(
                GetMaskWordCount(row_count))});
     }
@@ -80,30 +94,38 @@ class FilteredScan final : public RowFilter {
   struct Member {
     size_t index = 0;  // Among the arguments of ScanMatchingRows.
     const RowMatcher* matcher = nullptr;
-    bool is_sparse = false;
+    size_t min_rows_per_direct_match = 0;
     // Only the words of probed lists are initialized.
     std::unique_ptr<uint64_t[]> mask;
   };
 
+  // The matches of a probed list, which all queries share.
+  struct ListMatches {
+    size_t match_count = 0;
+    bool needs_scan = false;
+    // The range in `direct_rows_` of the matches to read without their codes.
+    size_t direct_begin = 0;
+    size_t direct_end = 0;
+    std::vector<const ScanQuery*> direct_queries;
+  };
+
   absl::Status ScanQueries(std::span<ScanQuery> queries,
                            size_t& corrupt_index) {
+    if (segments_.empty()) return absl::OkStatus();
     // `scans` refers to the elements.
     std::deque<std::vector<ListId>> scanned_list_ids;
     std::vector<ScanQuery> scans;
     while (!queries.empty()) {
       const std::span<ScanQuery> group = TakeGroup(queries);
-      std::vector<ListId>& list_ids = scanned_list_ids.emplace_back();
-      direct_rows_.clear();
-      match_count_ = 0;
-      for (const ListId list_id : group.front().list_ids) {
-        if (MarkList(list_id)) list_ids.push_back(list_id);
+      const auto& list_ids = scanned_list_ids.emplace_back(PlanGroup(group));
+      if (list_ids.empty()) continue;
+      for (const ScanQuery& query : group) {
+        scans.emplace_back(query).list_ids = list_ids;
       }
-      SIVF_RETURN_IF_ERROR(ReadDirectRows(group, corrupt_index));
-      for (ScanQuery& query : group) {
-        query.scanned_row_count += match_count_;
-        if (list_ids.empty()) continue;
-        scans.push_back({query.vector, list_ids, query.result});
-      }
+    }
+    if (const std::optional<RowLocation> corrupt_row = ReadDirectRows()) {
+      corrupt_index = corrupt_row->segment_index;
+      return Segment::MakeCorruptRowError(corrupt_row->position);
     }
     if (scans.empty()) return absl::OkStatus();
     // Comes last, because marking a list rewrites words of its neighbors.
@@ -114,15 +136,35 @@ class FilteredScan final : public RowFilter {
     return ScanSegments(segments_, *this, precision_, scans, corrupt_index);
   }
 
-  // Marks and counts the list's matches, and adds to `direct_rows_` those to
-  // read without their codes. Returns whether others remain. The choice affects
-  // a row's key, so it does not depend on the other segments or the queries.
-  bool MarkList(ListId list_id) {
-    const size_t min_rows_per_direct_match =
-        precision_ == Precision::kExact ? kMinListRowsPerExactDirectMatch
-                                        : kMinListRowsPerDirectMatch;
-    const size_t first_direct_index = direct_rows_.size();
-    bool needs_scan = false;
+  // Counts the matches of queries with equal lists, and registers the queries
+  // for direct reads. Returns the lists whose codes they must scan.
+  std::vector<ListId> PlanGroup(std::span<ScanQuery> group) {
+    const std::span<const ListId> list_ids = group.front().list_ids;
+    list_indexes_.reserve(list_ids.size());
+    std::vector<ListId> scanned_list_ids;
+    scanned_list_ids.reserve(list_ids.size());
+    size_t match_count = 0;
+    for (const ListId list_id : list_ids) {
+      const auto [entry, is_new] =
+          list_indexes_.try_emplace(list_id, lists_.size());
+      if (is_new) lists_.push_back(MarkList(list_id));
+      ListMatches& list = lists_[entry->second];
+      match_count += list.match_count;
+      if (list.needs_scan) scanned_list_ids.push_back(list_id);
+      if (list.direct_begin == list.direct_end) continue;
+      list.direct_queries.reserve(group.size());
+      for (const ScanQuery& query : group)
+        list.direct_queries.push_back(&query);
+    }
+    for (ScanQuery& query : group) query.scanned_row_count += match_count;
+    return scanned_list_ids;
+  }
+
+  // Marks the list's matches, and adds to `direct_rows_` those to read without
+  // their codes. The choice affects a row's key, so it does not depend on the
+  // other segments or the queries.
+  ListMatches MarkList(ListId list_id) {
+    ListMatches list = {.direct_begin = direct_rows_.size()};
     for (size_t i = 0; i < members_.size(); ++i) {
       const auto [begin, end] =
           segments_[i]->GetDirectory().GetListRange(list_id);
@@ -130,19 +172,19 @@ class FilteredScan final : public RowFilter {
       const size_t match_count =
           members_[i].matcher->MarkRows(begin, end, members_[i].mask.get());
       if (match_count == 0) continue;
-      match_count_ += match_count;
-      if (members_[i].is_sparse ||
-          match_count * min_rows_per_direct_match <= end - begin) {
+      list.match_count += match_count;
+      if (match_count * members_[i].min_rows_per_direct_match <= end - begin) {
         AddDirectRows(i, begin, end);
       } else {
-        needs_scan = true;
+        list.needs_scan = true;
       }
     }
-    if (needs_scan) {
-      const auto rows = std::span(direct_rows_).subspan(first_direct_index);
+    list.direct_end = direct_rows_.size();
+    if (list.needs_scan) {
+      const auto rows = std::span(direct_rows_).subspan(list.direct_begin);
       unscanned_rows_.insert(unscanned_rows_.end(), rows.begin(), rows.end());
     }
-    return needs_scan;
+    return list;
   }
 
   void AddDirectRows(size_t segment_index, RowPosition begin, RowPosition end) {
@@ -156,48 +198,47 @@ class FilteredScan final : public RowFilter {
     }
   }
 
-  // Offers `direct_rows_` with key = canonical distance.
-  absl::Status ReadDirectRows(std::span<const ScanQuery> queries,
-                              size_t& corrupt_index) {
-    const size_t record_byte_count =
-        GetRecordByteCount(queries.front().vector.size());
-    for (size_t i = 0, prefetched_count = 0; i < direct_rows_.size(); ++i) {
-      while (prefetched_count <
-             std::min(direct_rows_.size(), i + kPrefetchRowCount)) {
-        const auto [index, position] = direct_rows_[prefetched_count++];
-        PrefetchBytes(segments_[index]->GetRecord(position), record_byte_count);
-      }
-      const auto [index, position] = direct_rows_[i];
-      const Segment& segment = *segments_[index];
-      const std::optional<Segment::Row> row = segment.ReadRow(position);
-      if (!row.has_value()) {
-        corrupt_index = index;
-        return Segment::MakeCorruptRowError(position);
-      }
-      for (const ScanQuery& query : queries) {
-        const double distance = ComputeDistance(segment.GetModel().GetMetric(),
-                                                query.vector, row->vector);
-        if (distance <= query.result->GetThreshold() &&
-            filter_.IsLive(members_[index].index, position, row->id)) {
-          query.result->Offer({distance, distance, row->id});
-        }
-      }
+  // Offers `direct_rows_` with key = canonical distance, and reads each once
+  // for all its queries. Returns a row that failed its checksum, if any.
+  std::optional<RowLocation> ReadDirectRows() {
+    ScannedSegments segments;
+    segments.Reset(segments_);
+    Reranker reranker(segments);
+    reranker.Reset(*this);
+    std::erase_if(lists_, [](const ListMatches& list) {
+      return list.direct_queries.empty();
+    });
+    for (auto first = lists_.begin(); first != lists_.end();) {
+      const auto end =
+          std::find_if(first + 1, lists_.end(), [&](const ListMatches& list) {
+            return list.direct_queries != first->direct_queries;
+          });
+      ScanExactly(std::span(direct_rows_)
+                      .first(std::prev(end)->direct_end)
+                      .subspan(first->direct_begin),
+                  first->direct_queries, reranker);
+      first = end;
     }
-    return absl::OkStatus();
+    return reranker.GetCorruptRow();
   }
 
   const RowFilter& filter_;
   const Precision precision_;
   std::vector<const Segment*> segments_;
   std::vector<Member> members_;  // Parallel to `segments_`.
-  // Of the current group of queries.
+  absl::flat_hash_map<ListId, uint32_t> list_indexes_;  // Into `lists_`.
+  std::vector<ListMatches> lists_;
   std::vector<RowLocation> direct_rows_;
-  size_t match_count_ = 0;
   // The direct rows of lists that are scanned for another segment's matches.
   std::vector<RowLocation> unscanned_rows_;
 };
 
 }  // namespace
+
+bool ExpectsDirectReads(const Segment& segment, const RowMatcher& matcher) {
+  return matcher.GetMaxMatchCount() * kMinListRowsPerDirectMatch <=
+         segment.GetRowCount();
+}
 
 absl::Status ScanMatchingRows(std::span<const Segment* const> segments,
                               std::span<const RowMatcher* const> matchers,

@@ -7,6 +7,10 @@
 
 namespace sivf {
 
+// Returns whether ScanMatchingRows is likely to read most matches without their
+// codes, once for all queries of a call.
+bool ExpectsDirectReads(const Segment& segment, const RowMatcher& matcher);
+
 // ScanSegments for the rows that `matchers`, one per segment, accept.
 // Increments each query's `scanned_row_count` by the matching rows of its
 // lists, live or not. The few matches of a very selective filter are read

@@ -32,9 +32,11 @@ class FilteredScanTest : public testing::TestWithParam<int64_t>, RowFilter {
     return id % 5 != 0;
   }
 
-  // Searches all lists for the rows whose rank is below the parameter.
-  std::vector<Candidate> Search(std::span<const float> vector,
-                                Precision precision, size_t segments_per_call) {
+  // Searches for the rows whose rank is below the parameter.
+  std::vector<std::vector<Candidate>> SearchBatch(MatrixView vectors,
+                                                  size_t probe_count,
+                                                  Precision precision,
+                                                  size_t segments_per_call) {
     const proto::Filter filter =
         *CompileFilter(MakeSchema({{"rank", "integer"}}),
                        MakeComparison("rank", FilterOperator::kLt, GetParam()));
@@ -47,19 +49,36 @@ class FilteredScanTest : public testing::TestWithParam<int64_t>, RowFilter {
       matcher_pointers.push_back(&matchers.emplace_back(
           filter, segment->GetAttributes(), segment->GetRowCount()));
     }
-    const auto list_ids =
-        model_->SelectLists({vector, vector.size()}, kListCount);
-    TopK result(kResultCount);
-    ScanQuery query = {vector, list_ids, &result};
+    const auto list_ids = model_->SelectLists(vectors, probe_count);
+    std::vector<TopK> results(vectors.GetRowCount(), TopK(kResultCount));
+    std::vector<ScanQuery> queries(results.size());
+    for (size_t i = 0; i < queries.size(); ++i) {
+      queries[i] = {vectors.GetRow(i),
+                    std::span(list_ids).subspan(i * probe_count, probe_count),
+                    &results[i]};
+    }
     for (size_t i = 0, corrupt_index = 0; i < 3; i += segments_per_call) {
       first_segment_index_ = i;
       EXPECT_OK(ScanMatchingRows(
           std::span(segments).subspan(i, segments_per_call),
           std::span(matcher_pointers).subspan(i, segments_per_call), *this,
-          precision, {&query, 1}, corrupt_index));
+          precision, queries, corrupt_index));
     }
-    EXPECT_EQ(query.scanned_row_count, GetParam());
-    return std::move(result).TakeSorted();
+    std::vector<std::vector<Candidate>> candidates;
+    for (const ScanQuery& query : queries) {
+      if (probe_count == kListCount) {
+        EXPECT_EQ(query.scanned_row_count, GetParam());
+      }
+      candidates.push_back(std::move(*query.result).TakeSorted());
+    }
+    return candidates;
+  }
+
+  // The same for one query and all lists.
+  std::vector<Candidate> Search(std::span<const float> vector,
+                                Precision precision, size_t segments_per_call) {
+    return SearchBatch({vector, vector.size()}, kListCount, precision,
+                       segments_per_call)[0];
   }
 
   const RowBatch rows_ = GenerateBatch(Distribution::kNormal, kRowCount, 32, 1);
@@ -94,10 +113,24 @@ TEST_P(FilteredScanTest, FindsNearestLiveMatchesHoweverSegmentsAreDivided) {
   EXPECT_LE(missed_count, queries_.ids.size() * kResultCount / 25);
 }
 
-// At 375 matches, a list is scanned in some segments and read directly in
+// The batch is large enough to screen its direct rows with int8 codes.
+TEST_P(FilteredScanTest, BatchYieldsTheCandidatesOfSingleQueries) {
+  const MatrixView vectors = queries_.GetVectors();
+  for (const size_t probe_count : {size_t{5}, kListCount}) {
+    const auto actual =
+        SearchBatch(vectors, probe_count, Precision::kQuantized, 3);
+    for (size_t i = 0; i < actual.size(); ++i) {
+      EXPECT_EQ(actual[i], SearchBatch(vectors.GetRows(i, 1), probe_count,
+                                       Precision::kQuantized, 3)[0]);
+    }
+  }
+}
+
+// At 384 matches, a list is scanned in some segments and read directly in
 // others.
 INSTANTIATE_TEST_SUITE_P(MatchCounts, FilteredScanTest,
-                         testing::Values(0, 7, 46, 375, 12'000, kRowCount));
+                         testing::Values(0, 7, 46, 375, 384, 12'000,
+                                         kRowCount));
 
 TEST(SegmentAttributesTest, RefusesCorruptAttributeSection) {
   RowBatch rows = GenerateBatch(Distribution::kNormal, 10, 4, 1);

@@ -54,6 +54,17 @@ void Reranker::Reset(const RowFilter& filter) {
   corrupt_row_.reset();
 }
 
+void Reranker::PrefetchRows(std::span<const RowLocation> locations) const {
+  // The first pass overlaps the TLB misses.
+  for (const size_t byte_count :
+       {size_t{1}, GetRecordByteCount(segments_.GetModel().GetDimension())}) {
+    for (const auto [segment_index, position] : locations) {
+      PrefetchBytes(segments_.GetSegment(segment_index).GetRecord(position),
+                    byte_count);
+    }
+  }
+}
+
 std::optional<Segment::Row> Reranker::ReadRow(RowLocation location) {
   const std::optional<Segment::Row> row =
       segments_.GetSegment(location.segment_index).ReadRow(location.position);

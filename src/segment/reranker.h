@@ -26,6 +26,9 @@ class Reranker {
   Metric GetMetric() const { return metric_; }
   const RowFilter& GetFilter() const { return *filter_; }
 
+  // Starts loading the rows into the CPU cache.
+  void PrefetchRows(std::span<const RowLocation> locations) const;
+
   // Returns nothing if the row fails its checksum; see GetCorruptRow.
   std::optional<Segment::Row> ReadRow(RowLocation location);
 

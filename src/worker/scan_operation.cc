@@ -21,6 +21,7 @@ namespace {
 // Cost estimates, in bytes read. They affect scheduling, never a result.
 constexpr uint64_t kListLookupBytes = 128;
 constexpr uint64_t kCodeOverheadBytesPerRow = 8;
+constexpr uint64_t kMaxSharingQueryCount = 16;
 
 // Less work than this does not repay waking another thread.
 constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
@@ -57,6 +58,11 @@ uint64_t EstimateScannedRowCount(const LiveSegment& segment) {
   if (segment.matcher == nullptr) return row_count;
   return std::min(row_count,
                   segment.matcher->GetMaxMatchCount() * kCodeBlockRowCount);
+}
+
+bool ReadsMatchesDirectly(const LiveSegment& segment) {
+  return segment.matcher != nullptr &&
+         ExpectsDirectReads(*segment.segment, *segment.matcher);
 }
 
 // Returns the size of the union of the segments' list ranges, at least 1.
@@ -229,15 +235,21 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
   const uint64_t row_bytes =
       request_.is_exact() ? GetRowBytes(dimension)
                           : dimension / CHAR_BIT + kCodeOverheadBytesPerRow;
+  const auto members =
+      std::span(read_.segments).subspan(segments.begin, segments.GetSize());
   const uint64_t list_bytes =
-      row_count * row_bytes /
-          CountCoveredLists(std::span(read_.segments)
-                                .subspan(segments.begin, segments.GetSize())) +
+      row_count * row_bytes / CountCoveredLists(members) +
       segments.GetSize() * kListLookupBytes;
+  // Queries for all lists share the lookups and reads of a narrow filter.
+  const uint64_t sharing_query_count =
+      request_.probe_count() >= list_count &&
+              std::ranges::all_of(members, ReadsMatchesDirectly)
+          ? std::min(query_count_, kMaxSharingQueryCount)
+          : 1;
   return {.segments = segments,
           .model = &model,
           .probe_count = probe_count,
-          .scan_bytes = probe_count * list_bytes,
+          .scan_bytes = probe_count * list_bytes / sharing_query_count,
           .routing_bytes = IsRoutingShared() ? 0 : list_count * dimension};
 }
 
