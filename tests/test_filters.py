@@ -142,6 +142,12 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
             results = collection.search_batch(queries, k=50, filter=clause)
             assert oracle.compute_recall(results, queries, min(50, len(oracle.rows))) >= 0.95
             assert all(result["stats"]["nprobe"] > default_nprobe for result in results)
+            # Workers that route scan all lists of each round, a partial search keeps no threshold
+            # between rounds, and a repeated search may skip rounds.
+            for options in ({"routing": "per_segment"}, {"allow_partial": True}, {}):
+                others = collection.search_batch(queries, k=50, filter=clause, **options)
+                for other, result in zip(others, results, strict=True):
+                    assert other["partial"] or other["hits"] == result["hits"]
 
 
 def test_upsert_replaces_all_attributes_of_a_row(collection):

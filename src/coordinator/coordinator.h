@@ -162,6 +162,7 @@ class Coordinator final : public Service {
   FanoutDriver fanout_;
   TailFanout tail_fanout_;
   ThresholdPredictorCache predictors_;
+  MatchCountCache match_counts_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
   bool is_measuring_recall_ = false;

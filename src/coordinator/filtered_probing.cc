@@ -18,6 +18,9 @@ constexpr double kRequiredMatchFactor = 1.5;
 // widens by at most this factor.
 constexpr double kMaxWideningFactor = 16;
 
+// A full MatchCountCache is emptied. Each entry is restored by one search.
+constexpr size_t kMaxCacheByteCount = size_t{1} << 20;
+
 }  // namespace
 
 FilteredProbing::FilteredProbing(const proto::Manifest& manifest,
@@ -33,8 +36,14 @@ FilteredProbing::FilteredProbing(const proto::Manifest& manifest,
   }
 }
 
-uint32_t FilteredProbing::GetInitialProbeCount() const {
-  if (calibrated_probe_count_ == 0) return list_count_;
+uint32_t FilteredProbing::GetInitialProbeCount(
+    std::optional<uint64_t> total_match_count) const {
+  if (calibrated_probe_count_ == 0 || list_count_ == 1) return list_count_;
+  // Fewer lists hold at most these matches, and require more.
+  if (total_match_count.has_value() &&
+      GetNextProbeCount(list_count_ - 1, *total_match_count) == list_count_) {
+    return list_count_;
+  }
   return ClampProbeCount(calibrated_probe_count_ * kInitialProbeFactor);
 }
 
@@ -58,6 +67,30 @@ uint32_t FilteredProbing::GetNextProbeCount(uint32_t probe_count,
 
 uint32_t FilteredProbing::ClampProbeCount(uint64_t probe_count) const {
   return 2 * probe_count > list_count_ ? list_count_ : probe_count;
+}
+
+std::optional<uint64_t> MatchCountCache::FindMatchCount(
+    const Snapshot& snapshot, const std::string& filter) const {
+  const auto entry = match_counts_.find(MakeKey(snapshot, filter));
+  if (entry == match_counts_.end()) return std::nullopt;
+  return entry->second;
+}
+
+void MatchCountCache::RecordMatchCount(const Snapshot& snapshot,
+                                       const std::string& filter,
+                                       uint64_t match_count) {
+  if (byte_count_ >= kMaxCacheByteCount) {
+    match_counts_.clear();
+    byte_count_ = 0;
+  }
+  if (match_counts_.emplace(MakeKey(snapshot, filter), match_count).second) {
+    byte_count_ += sizeof(Key) + sizeof(match_count) + filter.size();
+  }
+}
+
+MatchCountCache::Key MatchCountCache::MakeKey(const Snapshot& snapshot,
+                                              const std::string& filter) {
+  return {snapshot.collection_id, snapshot.manifest->commit_index(), filter};
 }
 
 }  // namespace sivf

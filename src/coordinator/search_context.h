@@ -4,6 +4,7 @@
 #include "base/executor.h"
 #include "base/semaphore.h"
 #include "coordinator/fanout_driver.h"
+#include "coordinator/filtered_probing.h"
 #include "coordinator/metrics.h"
 #include "coordinator/tail_fanout.h"
 #include "coordinator/threshold_predictor.h"
@@ -22,6 +23,7 @@ struct SearchContext {
   ThresholdPredictorCache& predictors;
   // One unit per probed list that admission has not counted.
   mutable Semaphore extra_lists;
+  MatchCountCache& match_counts;
   bool seeds_thresholds = true;
   bool predicts_thresholds = true;
 };

@@ -46,6 +46,9 @@ constexpr int kSeedTimeDivisor = 4;
 // journal/straggler-splitting.md.
 constexpr double kSeedStragglerDelayFactor = 0.5;
 constexpr double kMainStragglerDelayFactor = 0.15;
+// A filtered search tends to widen, and each part of a divided batch then reads
+// the same rows. See journal/filters.md.
+constexpr double kFilteredStragglerDelayFactor = 2;
 
 // The arguments of SearchSegments and the state that its stages share.
 struct Search {
@@ -117,6 +120,15 @@ ThresholdPredictor* FindPredictor(const Search& search, uint32_t probe_count) {
                                                    : nullptr;
 }
 
+// Returns whether a round skips the lists of the earlier ones, and adds to
+// their matches. Only a filtered search widens regularly.
+bool ExtendsMatches(const Search& search, uint32_t probe_count) {
+  return !search.options.compiled_filter.empty() &&
+         probe_count > search.initial_probe_count &&
+         NeedsRanking(search, probe_count);
+}
+
+// `queries` still have the probe count of their previous round.
 Task<absl::Status> RouteQueries(const Search& search,
                                 std::span<ActiveQuery> queries,
                                 uint32_t probe_count) {
@@ -135,8 +147,9 @@ Task<absl::Status> RouteQueries(const Search& search,
                                              probe_count, search.scope.deadline,
                                              GetInputs(queries)));
   const ThresholdPredictor* predictor = FindPredictor(search, probe_count);
-  bool may_seed =
-      search.context.seeds_thresholds && MayUseThreshold(search, probe_count);
+  const bool extends_matches = ExtendsMatches(search, probe_count);
+  bool may_seed = !extends_matches && search.context.seeds_thresholds &&
+                  MayUseThreshold(search, probe_count);
   if (predictor != nullptr && predictor->IsAccurate()) {
     may_seed = false;
     for (ActiveQuery& query : queries) {
@@ -146,7 +159,10 @@ Task<absl::Status> RouteQueries(const Search& search,
   }
   const auto plan_queries = [&] {
     for (ActiveQuery& query : queries) {
-      PlanQuery(layout, query.input->list_ids, may_seed, query);
+      const size_t first_rank =
+          extends_matches ? query.result.stats.probe_count : 0;
+      PlanQuery(layout, std::span(query.input->list_ids).subspan(first_rank),
+                may_seed, query);
       ++query.result.stats.routing_count;
     }
   };
@@ -182,7 +198,7 @@ Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries);
 // Discards the matches and returns true if a predicted threshold left too few.
 bool DiscardMisprediction(const Search& search, ActiveQuery& query) {
   SegmentMatches& matches = query.matches;
-  if (std::isinf(matches.predicted_max_key) ||
+  if (search.predictor == nullptr || std::isinf(matches.predicted_max_key) ||
       !matches.missing_segment_ids.empty()) {
     return false;
   }
@@ -212,8 +228,19 @@ void TrainPredictor(const Search& search, ActiveQuery& query) {
       matches.candidates.back().key);
 }
 
+void RecordMatchCount(const Search& search, const ActiveQuery& query) {
+  if (search.filtered_probing && query.matches.missing_segment_ids.empty() &&
+      query.result.stats.probe_count ==
+          search.scope.layout->GetMaxListCount()) {
+    search.context.match_counts.RecordMatchCount(
+        search.scope.snapshot, search.options.compiled_filter,
+        query.matches.probed_row_count);
+  }
+}
+
 // Passes on the queries whose lists sufficed, and searches the others again.
 Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
+  RecordMatchCount(search, queries.front());
   ActiveQueries finished;
   finished.reserve(queries.size());
   std::map<uint32_t, ActiveQueries> queries_by_probe_count;
@@ -242,13 +269,14 @@ Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
 }
 
 Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries) {
-  return RunScanRound(
-      {search.context, search.scope, search.options, search.fingerprint,
-       search.scope.deadline, kMainStragglerDelayFactor,
-       search.context.metrics.stages.main_round},
-      std::move(queries), [&search](ActiveQueries scanned) {
-        return WidenOrFinish(search, std::move(scanned));
-      });
+  return RunScanRound({search.context, search.scope, search.options,
+                       search.fingerprint, search.scope.deadline,
+                       search.filtered_probing ? kFilteredStragglerDelayFactor
+                                               : kMainStragglerDelayFactor,
+                       search.context.metrics.stages.main_round},
+                      std::move(queries), [&search](ActiveQueries scanned) {
+                        return WidenOrFinish(search, std::move(scanned));
+                      });
 }
 
 // The k-th key of the nearest lists bounds that of the result, so the workers
@@ -277,14 +305,27 @@ Task<absl::Status> RunSeedRound(const Search& search, ActiveQueries queries) {
       });
 }
 
+// Prepares a round that also scans the lists of the earlier ones.
+void ResetMatches(const Search& search, ActiveQuery& query) {
+  SegmentMatches previous = std::exchange(query.matches, {});
+  if (search.options.compiled_filter.empty()) return;
+  query.result.stats.scanned_row_count -= previous.probed_row_count;
+  // The k-th key cannot grow, unless the round misses a segment.
+  if (!search.options.allow_partial) {
+    query.matches.predicted_max_key = previous.KeepLowest(search.options.k);
+  }
+}
+
 // Replaces the matches of `queries` by those of `probe_count` lists.
 Task<absl::Status> ProbeLists(const Search& search, ActiveQueries queries,
                               uint32_t probe_count) {
-  for (ActiveQuery& query : queries) {
-    query.matches = {};
-    query.result.stats.probe_count = probe_count;
+  if (!ExtendsMatches(search, probe_count)) {
+    for (ActiveQuery& query : queries) ResetMatches(search, query);
   }
   SIVF_CO_RETURN_IF_ERROR(co_await RouteQueries(search, queries, probe_count));
+  for (ActiveQuery& query : queries) {
+    query.result.stats.probe_count = probe_count;
+  }
   const bool needs_one_round = std::ranges::all_of(
       queries, std::ranges::empty, &ActiveQuery::deferred_lists);
   co_return co_await (needs_one_round ? RunMainRound : RunSeedRound)(
@@ -367,8 +408,10 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
   uint32_t probe_count = GetInitialProbeCount(*scope.layout, options);
   if (!options.compiled_filter.empty() && options.probe_count == 0) {
     search.filtered_probing.emplace(manifest, scope.layout->GetMaxListCount());
-    probe_count =
-        std::max(probe_count, search.filtered_probing->GetInitialProbeCount());
+    probe_count = std::max(probe_count,
+                           search.filtered_probing->GetInitialProbeCount(
+                               context.match_counts.FindMatchCount(
+                                   scope.snapshot, options.compiled_filter)));
   }
   search.initial_probe_count = probe_count;
   if (MayPredictThresholds(search)) {
