@@ -103,10 +103,10 @@ def target(collection):
 
 
 @contextlib.contextmanager
-def suspend_command(collection: Collection, path_suffix: str, command: str, *arguments):
-    """Runs a command whose first endpoint is a proxy, and yields its process.
+def suspend_command(collection: Collection, path_suffix: str, command: str, *arguments, other_nodes=()):
+    """Runs a command with a proxy before the collection's node and `other_nodes`, and yields it.
 
-    From the first response to `path_suffix` until the end of the block, the proxy delays those
+    From the first response to `path_suffix` until the end of the block, the proxies delay those
     responses. Then this function waits for the process, and sets its attribute `output`.
     """
     is_suspended, may_continue = threading.Event(), threading.Event()
@@ -117,10 +117,13 @@ def suspend_command(collection: Collection, path_suffix: str, command: str, *arg
             may_continue.wait()
         return False
 
-    with HttpProxy(collection.client) as proxy:
-        proxy.drops_response = delay_response
-        words = [BINARY, command, "--json", "--endpoint", proxy.endpoint, *arguments]
-        words += ["--collection", collection.name]
+    with contextlib.ExitStack() as stack:
+        words = [BINARY, command, "--json"]
+        for node in (collection.client, *other_nodes):
+            proxy = stack.enter_context(HttpProxy(node))
+            proxy.drops_response = delay_response
+            words += ["--endpoint", proxy.endpoint]
+        words += [*arguments, "--collection", collection.name]
         pipe = subprocess.PIPE
         with subprocess.Popen(map(str, words), stdout=pipe, stderr=pipe, text=True) as process:
             try:
@@ -133,9 +136,9 @@ def suspend_command(collection: Collection, path_suffix: str, command: str, *arg
                 process.kill()
 
 
-def suspend_backup(collection: Collection, *arguments):
+def suspend_backup(collection: Collection, *arguments, **options):
     """Suspends a backup after it has pinned its snapshot, and before it has read a row."""
-    return suspend_command(collection, "/centroid_parts/0", "backup", *SMALL_FILES, *arguments)
+    return suspend_command(collection, "/centroid_parts/0", "backup", *SMALL_FILES, *arguments, **options)
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
@@ -208,9 +211,9 @@ def test_backup_survives_a_killed_node_and_restores_onto_fewer_nodes(
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     expected_hits = search_exactly(collection)
     node_id = max(collection.describe()["segments"][0]["node_ids"])
-    endpoints = ["--endpoint", cluster.get_client(node_id).endpoint]
+    other_nodes = [cluster.get_client(node_id)]
 
-    with suspend_backup(collection, *endpoints, tmp_path / "backup") as process:
+    with suspend_backup(collection, tmp_path / "backup", other_nodes=other_nodes) as process:
         cluster.kill(node_id)
 
     assert process.returncode == 0, process.error
@@ -218,6 +221,55 @@ def test_backup_survives_a_killed_node_and_restores_onto_fewer_nodes(
     assert_stored_rows_equal(target, expected_rows)
     assert search_exactly(target) == expected_hits
     assert {len(segment["node_ids"]) for segment in target.describe()["segments"]} == {3}
+
+
+@pytest.mark.parametrize("first_ignored_path", ["/v1/cluster", "parts/"])
+def test_backup_ends_while_its_requests_to_a_silent_endpoint_are_pending(
+    collection, tmp_path, first_ignored_path
+):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    ignored_paths, has_ended = [], threading.Event()
+
+    def ignore_request(method: str, path: str) -> bool:
+        if ignored_paths or first_ignored_path in path:
+            ignored_paths.append(path)
+            return has_ended.wait()
+        return False
+
+    def wait_for_ignored_request(method: str, path: str) -> bool:
+        if "/parts/" in path:
+            wait_until(lambda: ignored_paths, "the silent endpoint ignores a request")
+        return False
+
+    with HttpProxy(collection.client) as silent, HttpProxy(collection.client) as responsive:
+        silent.drops_response, responsive.drops_response = ignore_request, wait_for_ignored_request
+        endpoints = ["--endpoint", silent.endpoint, "--endpoint", responsive.endpoint]
+        try:
+            run_sivf("backup", *endpoints, "--collection", collection.name, *SMALL_FILES, tmp_path)
+        finally:
+            has_ended.set()
+
+    assert read_backup_rows(tmp_path) == expected_rows
+
+
+def test_backup_takes_a_new_snapshot_when_a_rolling_restart_loses_the_first(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    mirror = populate_mirror(collection)
+    other_nodes = [cluster.get_client(node_id) for node_id in cluster.node_ids[1:]]
+    arguments = ["--timeout-s", 3600, tmp_path / "backup"]
+
+    with suspend_backup(collection, *arguments, other_nodes=other_nodes) as process:
+        mirror.upsert(*generate_rows(range(50), seed=4))
+        # A restarted node loads only the segments that replace those of the snapshot.
+        collection.post("train")
+        for node_id in cluster.node_ids:
+            cluster.restart(node_id)
+
+    assert process.returncode == 0, process.error
+    assert read_backup_rows(tmp_path / "backup") == get_row_bits(mirror.rows)
 
 
 def test_backup_fails_and_leaves_no_file_when_a_segment_loses_all_holders(outage, tmp_path):

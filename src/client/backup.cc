@@ -4,9 +4,12 @@
 #include <boost/asio/signal_set.hpp>
 #include <boost/json/serialize.hpp>
 #include <csignal>
+#include <set>
 #include <utility>
+#include <vector>
 
 #include "absl/time/clock.h"
+#include "api/response_encoding.h"
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "client/backup_writer.h"
@@ -25,8 +28,18 @@ namespace json = boost::json;
 constexpr size_t kMinStreamCount = 8;
 constexpr size_t kMaxStreamCount = 64;
 
-// A paused node delays each request that it receives by this long.
-constexpr Duration kMaxAttemptTimeout = 30s;
+// When no part has been saved for this long, an idle stream also requests the
+// outstanding ones, each from at most this many endpoints.
+constexpr Duration kHedgeDelay = 1s;
+constexpr size_t kMaxEndpointsPerPart = 3;
+
+// The snapshot counts as lost once a part has been refused this many times in a
+// row, each after the latest snapshot was readable.
+constexpr int kLostSnapshotRefusalCount = 3;
+constexpr Duration kRetryDelay = 1s;
+// A rolling restart can lose a snapshot at several of its nodes.
+constexpr int kMaxSnapshotCount = 10;
+
 constexpr Duration kReleaseTimeout = 5s;
 
 bool ContainsValue(const json::value& array, const json::value& value) {
@@ -44,13 +57,16 @@ class BackupDownloader {
         write_pool_("backup", std::clamp(endpoints.urls.size(), kMinStreamCount,
                                          kMaxStreamCount)) {}
 
+  // Returns Aborted if the cluster has lost the snapshot.
   absl::Status Run() {
     SIVF_ASSIGN_OR_RETURN(client_, ClusterClient::Create(loop_, endpoints_));
     boost::asio::signal_set signals(loop_.GetIoContext(), SIGINT, SIGTERM);
     signals.async_wait([this](boost::system::error_code, int) {
       Finish(absl::CancelledError("the backup was interrupted"));
     });
-    Spawn(loop_, Download(), [this](absl::Status status) { Finish(status); });
+    Spawn(loop_, StartStreams(), [this](const absl::Status& status) {
+      if (!status.ok()) Finish(status);
+    });
     loop_.Run();
     return *result_;
   }
@@ -59,6 +75,18 @@ class BackupDownloader {
   const json::value& GetJob() const { return job_; }
 
  private:
+  struct Part {
+    json::value holder_node_ids;
+    std::set<size_t> endpoint_indexes;  // Of the streams that requested it.
+    bool is_received = false;
+  };
+
+  struct PartSequence {
+    const BackupSequence& files;
+    std::vector<Part> parts;
+    size_t saved_count = 0;
+  };
+
   // Abandons all tasks, so that no retry delays the result.
   void Finish(const absl::Status& status) {
     if (!result_.has_value()) result_ = status;
@@ -66,71 +94,120 @@ class BackupDownloader {
   }
 
   // Leaves time for other endpoints.
-  Duration GetAttemptTimeout() const {
-    return std::min(kMaxAttemptTimeout, settings_.timeout / 4);
-  }
+  Duration GetAttemptTimeout() const { return settings_.timeout / 4; }
 
-  Task<absl::Status> Download() {
-    SIVF_CO_ASSIGN_OR_RETURN(const std::string collection_path,
+  Task<absl::Status> StartStreams() {
+    // The next call reports a failure, after the whole timeout.
+    (co_await client_->SelectEndpoint()).IgnoreError();
+    SIVF_CO_ASSIGN_OR_RETURN(collection_path_,
                              MakeCollectionPath(settings_.collection_name));
     json::object options = {{"idle_timeout_ms", settings_.timeout / 1ms}};
     if (settings_.file_rows) options["part_rows"] = *settings_.file_rows;
     SIVF_CO_ASSIGN_OR_RETURN(
-        job_, co_await client_->Call({"POST", collection_path + "/backups",
+        job_, co_await client_->Call({"POST", collection_path_ + "/backups",
                                       json::serialize(options)},
                                      loop_.GetTime() + settings_.timeout,
                                      {.attempt_timeout = GetAttemptTimeout()}));
-    const size_t stream_count = write_pool_.GetConcurrency();
-    SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
-        loop_, GetCountField(job_, "centroid_part_count"), stream_count,
-        [this](size_t index) {
-          return DownloadPart(kBackupCentroids, index,
-                              /*endpoint_index=*/index);
-        }));
-    is_part_requested_.resize(GetArrayField(job_, "part_node_ids").size());
-    co_return co_await RunConcurrently(
-        loop_, stream_count, stream_count,
-        [this](size_t index) { return RunStream(index); });
+    centroids_.parts.resize(GetCountField(job_, "centroid_part_count"));
+    for (const json::value& node_ids : GetArrayField(job_, "part_node_ids")) {
+      rows_.parts.emplace_back().holder_node_ids = node_ids;
+    }
+    for (size_t index = 0; std::cmp_less(index, write_pool_.GetConcurrency());
+         ++index) {
+      Spawn(loop_, RunStream(index % client_->GetEndpointCount()),
+            [this](const absl::Status& status) { Finish(status); });
+    }
+    co_return absl::OkStatus();
   }
 
   // Requests parts from one endpoint, so that a slow node receives fewer
-  // requests. Begins with those that the node holds.
+  // requests. Succeeds once all parts are saved, by any streams.
   Task<absl::Status> RunStream(size_t endpoint_index) {
     const absl::StatusOr<json::value> cluster = co_await client_->Call(
         {"GET", "/v1/cluster"}, loop_.GetTime() + settings_.timeout,
         {endpoint_index, GetAttemptTimeout()});
     const json::value node_id = GetField(cluster.value_or(nullptr), "node_id");
-    const json::array& parts = GetArrayField(job_, "part_node_ids");
-    for (const bool requires_holder : {true, false}) {
-      for (size_t index = 0; index < parts.size(); ++index) {
-        if (is_part_requested_[index] ||
-            (requires_holder && !ContainsValue(parts[index], node_id))) {
+    const auto is_unrequested = [](const Part& part) {
+      return part.endpoint_indexes.empty();
+    };
+    const auto is_local = [&](const Part& part) {
+      return is_unrequested(part) &&
+             ContainsValue(part.holder_node_ids, node_id);
+    };
+    const auto may_hedge = [&](const Part& part) {
+      return !part.is_received &&
+             part.endpoint_indexes.size() < kMaxEndpointsPerPart &&
+             !part.endpoint_indexes.contains(endpoint_index);
+    };
+    for (PartSequence* sequence : {&centroids_, &rows_}) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await DownloadParts(*sequence, endpoint_index, is_local));
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await DownloadParts(*sequence, endpoint_index, is_unrequested));
+      while (sequence->saved_count < sequence->parts.size()) {
+        if (co_await part_saved_.WaitUntil(loop_.GetTime() + kHedgeDelay)) {
           continue;
         }
-        is_part_requested_[index] = true;
-        const absl::Status status =
-            co_await DownloadPart(kBackupRows, index, endpoint_index);
-        if (status.ok()) continue;
-        Finish(status);
-        co_return status;
+        SIVF_CO_RETURN_IF_ERROR(
+            co_await DownloadParts(*sequence, endpoint_index, may_hedge));
       }
     }
     co_return absl::OkStatus();
   }
 
-  Task<absl::Status> DownloadPart(const BackupSequence& sequence, size_t index,
-                                  size_t endpoint_index) {
-    const std::string path =
-        absl::StrFormat("/v1/jobs/%s/%s/%d", GetStringField(job_, "job_id"),
-                        sequence.has_ids ? "parts" : "centroid_parts", index);
-    const absl::StatusOr<std::string> part = co_await client_->CallForText(
-        {"GET", path}, loop_.GetTime() + settings_.timeout,
-        {endpoint_index, GetAttemptTimeout()});
-    SIVF_CO_RETURN_IF_ERROR(AddContext(part.status(), "GET " + path));
+  Task<absl::Status> DownloadParts(
+      PartSequence& sequence, size_t endpoint_index,
+      std::function<bool(const Part&)> is_selected) {
+    for (size_t index = 0; index < sequence.parts.size(); ++index) {
+      Part& part = sequence.parts[index];
+      if (!is_selected(part)) continue;
+      part.endpoint_indexes.insert(endpoint_index);
+      const std::string path = absl::StrFormat(
+          "/v1/jobs/%s/%s/%d", GetStringField(job_, "job_id"),
+          sequence.files.has_ids ? "parts" : "centroid_parts", index);
+      const absl::StatusOr<std::string> body =
+          co_await RequestPart(path, endpoint_index);
+      if (std::exchange(part.is_received, true)) continue;
+      SIVF_CO_RETURN_IF_ERROR(AddContext(body.status(), "GET " + path));
+      SIVF_CO_RETURN_IF_ERROR(co_await SavePart(sequence, index, *body));
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Retries until the timeout, unless the snapshot is lost.
+  Task<absl::StatusOr<std::string>> RequestPart(const std::string& path,
+                                                size_t endpoint_index) {
+    const MonotonicTime deadline = loop_.GetTime() + settings_.timeout;
+    const CallOptions options = {endpoint_index, GetAttemptTimeout(),
+                                 /*tries_each_endpoint_once=*/true};
+    absl::Status error;
+    for (int refusal_count = 0; loop_.GetTime() < deadline;) {
+      absl::StatusOr<std::string> body =
+          co_await client_->CallForText({"GET", path}, deadline, options);
+      if (!IsRetryable(body.status().code())) co_return body;
+      const bool is_refused = absl::IsUnavailable(body.status());
+      if (is_refused || error.ok()) error = body.status();
+      if (is_refused && refusal_count == kLostSnapshotRefusalCount) {
+        co_return absl::AbortedError(error.message());
+      }
+      const bool is_latest_readable =
+          is_refused && (co_await client_->CallForText(
+                             {"GET", collection_path_}, deadline, options))
+                            .ok();
+      refusal_count = is_latest_readable ? refusal_count + 1 : 0;
+      co_await SleepFor(loop_, kRetryDelay);
+    }
+    co_return error;
+  }
+
+  Task<absl::Status> SavePart(PartSequence& sequence, size_t index,
+                              const std::string& body) {
     SIVF_CO_RETURN_IF_ERROR(co_await RunOn(loop_, write_pool_, [&] {
-      return writer_.WritePart(sequence, index, *part);
+      return writer_.WritePart(sequence.files, index, body);
     }));
-    if (sequence.has_ids) saved_row_count_ += GetImportPartRowCount(*part);
+    ++sequence.saved_count;
+    part_saved_.NotifyAll();
+    if (sequence.files.has_ids) saved_row_count_ += GetImportPartRowCount(body);
     settings_.report_progress(
         absl::StrFormat("saved %d of %d rows", saved_row_count_,
                         GetCountField(job_, "row_count")));
@@ -141,10 +218,13 @@ class BackupDownloader {
   const BackupSettings& settings_;
   BackupWriter& writer_;
   json::value job_;
-  std::vector<bool> is_part_requested_;
+  std::string collection_path_;
+  PartSequence centroids_{kBackupCentroids};
+  PartSequence rows_{kBackupRows};
   uint64_t saved_row_count_ = 0;
   std::optional<absl::Status> result_;
   AsioEventLoop loop_;
+  Notifier part_saved_{loop_};
   std::unique_ptr<ClusterClient> client_;
   // Last, because its closures refer to the loop's tasks.
   ThreadPool write_pool_;
@@ -157,16 +237,8 @@ void ReleaseSnapshot(const ClusterEndpoints& endpoints,
       .IgnoreError();
 }
 
-}  // namespace
-
-absl::StatusOr<BackupSummary> BackUpCollection(
-    const ClusterEndpoints& endpoints, const BackupSettings& settings) {
-  // A wrong endpoint or name fails quickly, and creates no directory.
-  SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
-                        MakeCollectionPath(settings.collection_name));
-  SIVF_RETURN_IF_ERROR(
-      CallCluster(endpoints, {"GET", collection_path}, settings.timeout)
-          .status());
+absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
+                                             const BackupSettings& settings) {
   SIVF_ASSIGN_OR_RETURN(
       const std::unique_ptr<BackupWriter> writer,
       BackupWriter::Create(GetPosixFileSystem(), settings.directory));
@@ -191,6 +263,26 @@ absl::StatusOr<BackupSummary> BackUpCollection(
   return BackupSummary{settings.collection_name,
                        GetStringField(job, "snapshot_version"),
                        GetCountField(job, "row_count")};
+}
+
+}  // namespace
+
+absl::StatusOr<BackupSummary> BackUpCollection(
+    const ClusterEndpoints& endpoints, const BackupSettings& settings) {
+  // A wrong endpoint or name fails quickly, and creates no directory.
+  SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
+                        MakeCollectionPath(settings.collection_name));
+  SIVF_RETURN_IF_ERROR(
+      CallCluster(endpoints, {"GET", collection_path}, settings.timeout)
+          .status());
+  for (int snapshot_count = 1;; ++snapshot_count) {
+    absl::StatusOr<BackupSummary> summary = BackUpSnapshot(endpoints, settings);
+    if (!absl::IsAborted(summary.status()) ||
+        snapshot_count == kMaxSnapshotCount) {
+      return summary;
+    }
+    settings.report_progress("the cluster lost the snapshot; starting again");
+  }
 }
 
 }  // namespace sivf

@@ -26,7 +26,8 @@ struct BackupSettings {
 };
 
 // Writes one snapshot of a collection to an empty or absent directory. Spreads
-// the requests over `endpoints`, and continues while one of them serves.
+// the requests over `endpoints`, and continues while one of them serves. Starts
+// again with a later snapshot if restarted nodes have lost the first.
 //
 // Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
 // error it removes the files that it wrote.

@@ -22,6 +22,7 @@ constexpr Duration kMinAttemptDuration = 50ms;
 
 // A wrong endpoint fails quickly; waiting for a job outlasts a failover.
 constexpr Duration kReachabilityTimeout = 10s;
+constexpr Duration kNextEndpointDelay = 250ms;
 constexpr Duration kJobCallTimeout = 100s;
 constexpr Duration kJobPollInterval = 500ms;
 constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
@@ -57,7 +58,8 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     if (is_answered) last_refusal = body.status();
     const bool has_tried_all = attempt_count % clients_.size() == 0;
     const Duration pause = has_tried_all ? backoff : Duration::zero();
-    if (loop_.GetTime() + pause + kMinAttemptDuration >= deadline) {
+    if ((has_tried_all && options.tries_each_endpoint_once) ||
+        loop_.GetTime() + pause + kMinAttemptDuration >= deadline) {
       // A node's refusal explains more than the timeout of a later attempt.
       if (is_answered || last_refusal.ok()) co_return body;
       co_return AddContext(
@@ -77,6 +79,26 @@ Task<absl::StatusOr<boost::json::value>> ClusterClient::Call(
       const std::string body,
       co_await CallForText(std::move(request), deadline, options));
   co_return ParseResponseBody(body);
+}
+
+Task<absl::Status> ClusterClient::SelectEndpoint() {
+  const MonotonicTime start_time = loop_.GetTime();
+  const Promise<absl::Status> first_outcome(loop_);
+  const auto call_endpoint = [=, this](size_t index) {
+    Spawn(loop_,
+          Call({"GET", "/v1/cluster"}, start_time + kReachabilityTimeout,
+               {index, kBoundedAttempts.attempt_timeout}),
+          [=](const auto& body) { first_outcome.Resolve(body.status()); });
+  };
+  std::vector<EventLoop::TimerId> timer_ids(clients_.size());
+  for (size_t index = 0; index < clients_.size(); ++index) {
+    timer_ids[index] =
+        loop_.StartTimer(start_time + (index * kNextEndpointDelay),
+                         [=] { call_endpoint(index); });
+  }
+  const absl::Status status = co_await first_outcome;
+  for (const auto& timer_id : timer_ids) loop_.CancelTimer(timer_id);
+  co_return status;
 }
 
 Task<absl::Status> ClusterClient::WaitForJob(
@@ -101,11 +123,7 @@ absl::StatusOr<boost::json::value> CallCluster(
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const auto client,
                         ClusterClient::Create(loop, endpoints));
-  SIVF_RETURN_IF_ERROR(
-      loop.RunTask(client->Call({"GET", "/v1/cluster"},
-                                loop.GetTime() + kReachabilityTimeout,
-                                kBoundedAttempts))
-          .status());
+  SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
   return loop.RunTask(
       client->Call(std::move(request), loop.GetTime() + timeout));
 }

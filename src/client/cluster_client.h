@@ -20,6 +20,8 @@ struct CallOptions {
   std::optional<size_t> endpoint_index;
   // Moves on from an endpoint that has not answered in this time.
   std::optional<Duration> attempt_timeout;
+  // Yields a retryable error once every endpoint has failed.
+  bool tries_each_endpoint_once = false;
 };
 
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.
@@ -41,6 +43,10 @@ class ClusterClient {
   Task<absl::StatusOr<boost::json::value>> Call(HttpRequest request,
                                                 MonotonicTime deadline,
                                                 CallOptions options = {});
+
+  // Makes an endpoint that answers within seconds the default. A silent one
+  // only briefly delays the next; its request continues in the background.
+  Task<absl::Status> SelectEndpoint();
 
   // Polls the job at `job_path` and passes each step to `report_progress`.
   // Yields the job's outcome.
