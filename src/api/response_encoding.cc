@@ -417,7 +417,7 @@ std::string EncodeRecoveries(
 std::string EncodeRecall(const RecallResult& result) {
   std::string body;
   Append(body, R"({"k":)", result.k, R"(,"query_count":)", result.query_count);
-  Append(body, R"(,"nprobe":)", result.max_probe_count, R"(,"mean_recall":)");
+  Append(body, R"(,"nprobe":)", result.min_probe_count, R"(,"mean_recall":)");
   AppendFloat(body, result.mean_recall);
   Append(body, R"(,"min_recall":)");
   AppendFloat(body, result.min_recall);

@@ -99,7 +99,8 @@ std::vector<Hit> SelectHits(std::vector<Hit> hits, size_t k,
 absl::StatusOr<RecallResult> CompareOutcomes(
     const QueryOutcomes& actual, const QueryOutcomes& expected,
     const std::vector<RowId>& query_ids, uint32_t k) {
-  RecallResult result{.k = k, .min_recall = 1};
+  RecallResult result{
+      .k = k, .min_probe_count = kMaxListCount, .min_recall = 1};
   for (size_t query = 0; query < actual.size(); ++query) {
     SIVF_RETURN_IF_ERROR(actual[query].status());
     SIVF_RETURN_IF_ERROR(expected[query].status());
@@ -116,8 +117,8 @@ absl::StatusOr<RecallResult> CompareOutcomes(
     ++result.query_count;
     result.mean_recall += recall;
     result.min_recall = std::min(result.min_recall, recall);
-    result.max_probe_count =
-        std::max(result.max_probe_count, actual[query]->stats.probe_count);
+    result.min_probe_count =
+        std::min(result.min_probe_count, actual[query]->stats.probe_count);
     result.snapshot_version = actual[query]->snapshot_version;
   }
   if (result.query_count == 0) {

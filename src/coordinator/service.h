@@ -230,7 +230,7 @@ struct RecallRequest {
 struct RecallResult {
   uint32_t k = 0;
   uint32_t query_count = 0;
-  uint32_t max_probe_count = 0;
+  uint32_t min_probe_count = 0;  // Widened queries and outliers probe more.
   double mean_recall = 0;
   double min_recall = 0;
   LogIndex snapshot_version = 0;
