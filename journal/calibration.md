@@ -168,7 +168,7 @@ than the old. Hence the recall deficit, by which mild drift must reach more rows
 
 Early retraining has a price. The new region gets few lists, they keep their recall as they grow, and nothing retrains again:
 at 50%, a query scans 10% of the rows, against 5% when the first retraining came at 10%. `l2` always behaved so. A trigger on
-list sizes is missing.
+list sizes is missing. [Outliers](outliers.md) now cover the rows below the trigger.
 
 ## Routing under `dot`
 
