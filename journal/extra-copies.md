@@ -35,6 +35,12 @@ an earlier commit.
 The skew without copies is far below the 2.3 that one copy per list gave in a simulation. Latency followed the machine's other load, so
 these runs show no gain in it: the crowd's p99 was 71 ms without copies, and 130 and 64 ms with them.
 
+## Calibration looked like load
+
+On 2 cores, a collection that no client searched gained copies of 6 segments. Its calibration of 0.3 s had overlapped a poll, and
+so counted in two consecutive intervals. Requiring a third interval would delay every reaction by 2 s, and a calibration on a slow
+machine would still span it. Workers now leave its scans out.
+
 ## Limit
 
 Here a move took under a second. A shard of 300M rows on 40 workers has 1.1 GB, so each doubling takes a projected 22 s at 50 MB/s.

@@ -156,6 +156,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_fingerprint(round_.fingerprint);
   scan.set_scans_outliers(round_.scans_outliers);
   scan.set_includes_attributes(options.includes_attributes);
+  scan.set_is_calibration(options.is_calibration);
   if (!options.compiled_filter.empty())
     scan.set_filter(options.compiled_filter);
 

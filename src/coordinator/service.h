@@ -55,6 +55,8 @@ struct SearchOptions {
   bool force_per_segment_routing = false;
   bool is_exact = false;
   bool includes_attributes = false;
+  // Such a search is no lasting load, so it causes no extra copies of shards.
+  bool is_calibration = false;
   // A serialized proto::Filter, or empty. The service sets it from the
   // request's `filter`.
   std::string compiled_filter;

@@ -10,8 +10,10 @@ namespace {
 Task<absl::StatusOr<std::vector<NeighborList>>> FindNeighbors(
     Coordinator* coordinator, std::shared_ptr<Collection> collection,
     RowBatch queries, uint32_t k, uint32_t probe_count) {
-  const SearchOptions options{
-      .k = k, .probe_count = probe_count, .timeout = kMaxSearchTimeout};
+  const SearchOptions options{.k = k,
+                              .probe_count = probe_count,
+                              .timeout = kMaxSearchTimeout,
+                              .is_calibration = true};
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::vector<SearchResult> results,
       co_await coordinator->SearchCollection(std::move(collection),

@@ -14,8 +14,8 @@ class LoadCounter {
  public:
   explicit LoadCounter(MonotonicTime now) : start_time_(now) {}
 
-  // Records a successful scan. Ignores one without shared routing by the model
-  // of `shard_map`, since it visits all workers.
+  // Records a successful scan. Ignores one of a calibration, and one without
+  // shared routing by the model of `shard_map`, since that visits all workers.
   void RecordScan(const proto::ShardMap& shard_map,
                   const proto::ScanQueries& request,
                   const proto::ScanResults& results);
