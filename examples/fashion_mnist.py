@@ -15,7 +15,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 DATASET_DIRECTORY = Path("/usr/share/datasets/fashion-mnist")
-PIXEL_COUNT = 28 * 28
+IMAGE_SIZE = 28
+PIXEL_COUNT = IMAGE_SIZE * IMAGE_SIZE
 IMAGE_HEADER_BYTES = 16
 LABEL_HEADER_BYTES = 8
 LABEL_NAMES = (

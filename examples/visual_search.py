@@ -10,19 +10,15 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-import torch
-from fashion_mnist import read_images, read_labels
+from fashion_mnist import IMAGE_SIZE, read_images, read_labels
+from image_encoder import ImageEncoder
 from numpy.typing import NDArray
 from PIL import Image, ImageDraw
-from transformers import AutoModel
 
 import sivf
 from sivf.importer import ImportOptions, import_dataset, open_dataset
 
 MODEL_NAME = "google/vit-base-patch16-224"
-MODEL_IMAGE_SIZE = 224
-IMAGE_SIZE = 28
-MODEL_BATCH_SIZE = 25
 SHARD_ROWS = 500
 # The index of a test image, and the category to search in, if any.
 QUERIES = ((0, None), (0, "sandal"), (4, None), (4, "dress"), (18, None))
@@ -31,24 +27,6 @@ MATCH_COUNT = 8
 TILE_SIZE = 56
 CELL_SIZE = 76
 CAPTION_WIDTH = 110
-
-
-class ImageEncoder:
-    def __init__(self, model_name: str) -> None:
-        self._model = AutoModel.from_pretrained(model_name, add_pooling_layer=False).eval()
-
-    def embed_images(self, images: NDArray[np.uint8]) -> NDArray[np.float32]:
-        """Returns the normalized class token of each grayscale image."""
-        pixels = torch.tensor(images).reshape(-1, 1, IMAGE_SIZE, IMAGE_SIZE)
-        embeddings = []
-        with torch.inference_mode():
-            for batch in pixels.split(MODEL_BATCH_SIZE):
-                # The model expects RGB in [-1, 1]. Inverting restores the white background.
-                batch = torch.nn.functional.interpolate(
-                    1 - batch / 127.5, MODEL_IMAGE_SIZE, mode="bilinear"
-                )
-                embeddings.append(self._model(batch.expand(-1, 3, -1, -1)).last_hidden_state[:, 0])
-        return np.asarray(torch.nn.functional.normalize(torch.cat(embeddings)))
 
 
 def write_shards(encoder: ImageEncoder, image_count: int, directory: Path) -> list[Path]:
@@ -113,8 +91,7 @@ def main() -> None:
 
     client = sivf.Client(arguments.endpoint)
     client.list_collections()  # Fails before the slow step if the cluster is not running.
-    torch.set_num_threads(arguments.threads)
-    encoder = ImageEncoder(arguments.model)
+    encoder = ImageEncoder(arguments.model, arguments.threads)
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     paths = write_shards(encoder, arguments.image_count, arguments.output_directory)
     dataset = open_dataset(paths, [path.with_suffix(".parquet") for path in paths])
