@@ -103,7 +103,9 @@ def target(collection):
 
 
 @contextlib.contextmanager
-def suspend_command(collection: Collection, path_suffix: str, command: str, *arguments, other_nodes=()):
+def suspend_command(
+    collection: Collection, path_suffix: str, command: str, *arguments, other_nodes=()
+):
     """Runs a command with a proxy before the collection's node and `other_nodes`, and yields it.
 
     From the first response to `path_suffix` until the end of the block, the proxies delay those
@@ -138,7 +140,9 @@ def suspend_command(collection: Collection, path_suffix: str, command: str, *arg
 
 def suspend_backup(collection: Collection, *arguments, **options):
     """Suspends a backup after it has pinned its snapshot, and before it has read a row."""
-    return suspend_command(collection, "/centroid_parts/0", "backup", *SMALL_FILES, *arguments, **options)
+    return suspend_command(
+        collection, "/centroid_parts/0", "backup", *SMALL_FILES, *arguments, **options
+    )
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
