@@ -9,6 +9,7 @@
 #include "log/replicated_log.h"
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
+#include "metadata/repeated_field.h"
 #include "metadata/transaction_edits.h"
 #include "rpc/rpc.h"
 
@@ -111,9 +112,8 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
         sessions_.IsApplied(write.session_id(), write.sequence_number()));
     if (is_applied) return absl::OkStatus();
   }
-  const std::vector<float> values =
-      CopyFromBytes<float>(write.upsert_vectors());
-  const MatrixView vectors{values, manifest_->settings().dimension()};
+  const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
+                           manifest_->settings().dimension()};
   SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
 
   // A future segment has a later base index than any change so far.
