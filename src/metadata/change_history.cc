@@ -53,6 +53,10 @@ class ChangeTable {
     return ordinal == 0 ? 0 : changes_[ordinal - 1].index;
   }
 
+  void PrefetchId(RowId id) const {
+    __builtin_prefetch(&filter_[LocateInFilter(id).first]);
+  }
+
   // Returns those of the first `change_count` changes that follow `index`.
   std::span<const Change> GetChangesAfter(LogIndex index,
                                           size_t change_count) const {
@@ -63,12 +67,16 @@ class ChangeTable {
 
  private:
   static constexpr size_t kChangesPerFilterWord = 8;
+  static constexpr size_t kFilterBitsPerId = 4;
 
-  // Returns the word of `filter_` for `id`, and its two bits there.
+  // Returns the word of `filter_` for `id`, and its bits there.
   std::pair<size_t, uint64_t> LocateInFilter(RowId id) const {
-    const size_t hash = absl::Hash<RowId>()(id);
-    return {hash / (64 * 64) & (filter_.size() - 1),
-            uint64_t{1} << hash % 64 | uint64_t{1} << hash / 64 % 64};
+    size_t hash = absl::Hash<RowId>()(id);
+    uint64_t mask = 0;
+    for (size_t i = 0; i < kFilterBitsPerId; ++i, hash /= 64) {
+      mask |= uint64_t{1} << hash % 64;
+    }
+    return {hash & (filter_.size() - 1), mask};
   }
 
   // Returns the slot of `id`, or a free one, and the ordinal in it.
@@ -88,7 +96,7 @@ class ChangeTable {
   // Open addressing. An ordinal is a position in `changes_` plus one; 0 is
   // none.
   std::vector<std::atomic<uint32_t>> ordinals_;
-  // A Bloom filter of the IDs. Scans look up unchanged IDs, and it answers 95%
+  // A Bloom filter of the IDs. Scans look up unchanged IDs, and it answers 97%
   // of those from a thirty-second of the memory, without a mispredicted branch.
   std::vector<std::atomic<uint64_t>> filter_;
   uint32_t change_count_ = 0;
@@ -106,6 +114,10 @@ constexpr size_t kMaxKeptCapacity = size_t{1} << 18;
 bool ChangeSnapshot::HasChanged(RowId id, LogIndex base_index) const {
   return change_count_ > 0 &&
          table_->FindLastChange(id, change_count_) > base_index;
+}
+
+void ChangeSnapshot::PrefetchId(RowId id) const {
+  if (change_count_ > 0) table_->PrefetchId(id);
 }
 
 void ChangeSnapshot::VisitChanges(

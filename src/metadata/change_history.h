@@ -20,6 +20,9 @@ class ChangeSnapshot {
   // Returns whether `id` changed after `base_index`, in expected constant time.
   bool HasChanged(RowId id, LogIndex base_index) const;
 
+  // Starts loading the memory that HasChanged reads first.
+  void PrefetchId(RowId id) const;
+
   // Calls `visit` for each change after `base_index`, in log order. An ID
   // appears once per change.
   void VisitChanges(LogIndex base_index,

@@ -131,6 +131,8 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
     }
     const double key = std::max<double>(*distance, lower_bounds[i]);
     if (key > threshold) continue;
+    filter_->PrefetchRow(locations[i].segment_index, locations[i].position,
+                         record.id);
     passing_rows_.push_back({locations[i], {key, *distance, record.id}});
   }
 }

@@ -26,6 +26,10 @@ class RowFilter {
   virtual bool IsLive(size_t segment_index, RowPosition position,
                       RowId id) const = 0;
 
+  // Announces a call of IsLive with the same arguments.
+  virtual void PrefetchRow(size_t /*segment_index*/, RowPosition /*position*/,
+                           RowId /*id*/) const {}
+
   // Returns a mask as in attributes/row_mask.h, outside which no row of the
   // probed lists is live. Null for all segments or for none.
   virtual const uint64_t* GetRowMask(size_t /*segment_index*/) const {

@@ -43,6 +43,14 @@ class LivenessFilter final : public RowFilter {
     return segments_[segment_index].IsLive(changes_, position, id);
   }
 
+  void PrefetchRow(size_t segment_index, RowPosition position,
+                   RowId id) const override {
+    if (const auto& bitmap = segments_[segment_index].bitmap) {
+      bitmap->PrefetchPosition(position);
+    }
+    changes_.PrefetchId(id);
+  }
+
  private:
   std::span<const LiveSegment> segments_;
   const ChangeSnapshot& changes_;
