@@ -24,7 +24,7 @@ namespace json = boost::json;
 constexpr uint32_t kAllLists = 1 << 20;
 
 constexpr uint64_t kWideProbeCountFactor = 16;
-constexpr size_t kWideHitCount = 2 * kHitCount;
+constexpr size_t kWideHitCount = 4 * kHitCount;
 
 // A search response is parsed without a heap allocation.
 constexpr size_t kParseBufferBytes = size_t{16} << 10;
