@@ -95,6 +95,8 @@ TCP transport (3 s, or 10 s for bulk calls). Before, it waited for its deadline,
 | Cluster, with the request validation and log scrubbing | 20,000 to 47,999 | 0 | |
 | Log, with random faults and with resumed leaders | 1,000,000 to 1,049,999 each | 0 | |
 | Cluster, with backups and the controller's pings, before the block codes | 100,000 to 119,999 | 0 | |
+| Cluster at `c2f041e` | 200,000 to 204,799 and 300,000 to 304,899 | 0 | See docs/guarantees.md |
+| Log at `c2f041e`, with random faults and with resumed leaders | 2,000,000 to 2,075,999 each | 0 | See docs/guarantees.md |
 
 The first two took about 12 minutes each on 8 cores of a loaded machine.
 
