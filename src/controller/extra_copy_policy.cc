@@ -11,8 +11,9 @@
 namespace sivf {
 namespace {
 
-// A worker is overloaded above this multiple of the workers' mean load.
-constexpr double kOverloadFactor = 1.2;
+// A worker is overloaded above this multiple of the workers' mean load. Replica
+// choice alone gives a fast machine 1.3, and a copy delays searches.
+constexpr double kOverloadFactor = 1.4;
 
 // The mean load counts as at least this many cores, so that light traffic moves
 // no data.
@@ -26,6 +27,10 @@ constexpr double kRemovalFactor = 1.1;
 // A worker's extra copies take at most this share of the mean bytes per worker,
 // or are one shard. That also bounds their memory.
 constexpr double kMaxExtraByteShare = 0.25;
+
+// A search waits for its slowest worker, so only a few may copy at a time.
+constexpr size_t kWorkersPerCopy = 20;
+constexpr size_t kMinCopiesPerMove = 2;
 
 // A destination needs this multiple of the shard's size in free disk space.
 constexpr uint64_t kFreeDiskFactor = 4;
@@ -124,7 +129,8 @@ class LoadModel {
     double load = 0;
     uint64_t extra_byte_count = 0;
     uint64_t available_disk_bytes = 0;
-    bool is_receiving = false;  // One shard per move keeps the move short.
+    bool is_receiving = false;   // One shard per move keeps the move short.
+    size_t sent_copy_count = 0;  // Planned copies of the shards that it holds.
   };
 
   void AddShard(size_t index) {
@@ -152,14 +158,24 @@ class LoadModel {
     return load;
   }
 
-  // One move at most doubles the copies, since the overloaded holders send
-  // them.
+  // The holders share the sending of each copy, and are overloaded. So each
+  // sends at most one copy's worth of bytes per move.
+  bool CanSendCopy(const Shard& shard) const {
+    const NodeIds sources = shard.group->GetHolders();
+    return std::ranges::all_of(sources, [&](const NodeId& node_id) {
+      return workers_.at(node_id).sent_copy_count < sources.size();
+    });
+  }
+
+  // Replica choice relieves an overloaded holder while another one is not.
   bool NeedsCopy(const Shard& shard) const {
     return shard.load >
                kAdditionFactor * mean_copy_load_ * shard.holders.size() &&
-           CanChangeHolders(shard) &&
-           shard.holders.size() < 2 * shard.group->GetHolders().size() &&
-           GetMaxHolderLoad(shard) > kOverloadFactor * mean_worker_load_;
+           CanChangeHolders(shard) && CanSendCopy(shard) &&
+           std::ranges::all_of(shard.holders, [&](const NodeId& node_id) {
+             return workers_.at(node_id).load >
+                    kOverloadFactor * mean_worker_load_;
+           });
   }
 
   // Returns the least loaded worker that has space, unless the copy would give
@@ -193,6 +209,9 @@ class LoadModel {
     shard.holder_loads[node_id] += share * shard.load;
     workers_.at(node_id).load += share * shard.load;
     workers_.at(node_id).is_receiving = true;
+    for (const NodeId& source_id : shard.group->GetHolders()) {
+      ++workers_.at(source_id).sent_copy_count;
+    }
   }
 
   const proto::Manifest& manifest_;
@@ -229,8 +248,11 @@ std::vector<SegmentMove> ExtraCopyPolicy::PlanMoves(
   }
   if (has_removal) return model.GetMoves();
 
-  bool is_imbalanced = false;
-  while (model.AddCopy()) is_imbalanced = true;
+  const size_t max_copy_count =
+      std::max(kMinCopiesPerMove, loads.size() / kWorkersPerCopy);
+  size_t copy_count = 0;
+  while (copy_count < max_copy_count && model.AddCopy()) ++copy_count;
+  const bool is_imbalanced = copy_count > 0;
   if (!std::exchange(was_imbalanced_, is_imbalanced)) return {};
   return model.GetMoves();
 }

@@ -89,13 +89,23 @@ TEST_F(ExtraCopyPolicyTest, DoublesCopiesUntilBalancedAndRestoresTheHolders) {
   RunFor(2s);
   EXPECT_THAT(GetFirstShardHolders(), SizeIs(4));
   RunFor(5s);
-  // Each holder then has the load 1.71, and the mean is 1.48.
-  EXPECT_THAT(GetFirstShardHolders(), SizeIs(7));
+  // Each holder then has the load 2, and the mean is 1.48.
+  EXPECT_THAT(GetFirstShardHolders(), SizeIs(5));
   EXPECT_EQ(RunFor(5min), 0);
   shard_loads_[0] = 0.25;
   EXPECT_EQ(RunFor(ExtraCopyPolicy::kRemovalDelay), 0);
   RunFor(1s);
   EXPECT_THAT(GetFirstShardHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(ExtraCopyPolicyTest, TwoHoldersSendOnlyTwoCopiesPerMove) {
+  for (const int shard : {0, 10, 20, 30}) shard_loads_[shard] = 5;
+  RunFor(2s);
+  int copy_count = 0;
+  for (const proto::SegmentInfo& segment : manifest_.segments()) {
+    copy_count += segment.node_ids_size();
+  }
+  EXPECT_EQ(copy_count, (2 * kShardCount) + 2);
 }
 
 TEST_F(ExtraCopyPolicyTest, KeepsCopiesThroughShortPausesOfTheLoad) {
