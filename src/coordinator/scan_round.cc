@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cstring>
 #include <numeric>
 #include <utility>
 
 #include "base/async.h"
 #include "base/bytes.h"
+#include "metadata/candidate_encoding.h"
 
 namespace sivf {
 namespace {
@@ -81,26 +81,24 @@ bool IsWellFormed(const proto::ScanResults& results, size_t query_count) {
   const auto& counts = results.candidate_counts();
   return std::cmp_equal(counts.size(), query_count) &&
          results.scanned_row_counts_size() == counts.size() &&
-         std::accumulate(counts.begin(), counts.end(), size_t{0}) *
-                 sizeof(Candidate) ==
-             results.candidates().size();
+         std::cmp_equal(
+             std::accumulate(counts.begin(), counts.end(), size_t{0}),
+             results.candidates().ids_size());
 }
 
 // Adds the results of the request's query number `position`, whose candidates
 // begin at `first_candidate`.
-void RecordResults(const proto::ScanResults& results, int position,
+void RecordResults(const proto::ScanResults& results,
+                   std::span<const Candidate> all_candidates, int position,
                    size_t first_candidate, ActiveQuery& query) {
   SegmentMatches& matches = query.matches;
   matches.probed_row_count += results.scanned_row_counts(position);
   query.result.stats.scanned_row_count += results.scanned_row_counts(position);
   query.result.stats.routing_count += results.routing_count();
-  const size_t count = results.candidate_counts(position);
-  if (count == 0) return;
-  matches.candidates.resize(matches.candidates.size() + count);
-  const auto candidates = std::span(matches.candidates).last(count);
-  std::memcpy(candidates.data(),
-              &results.candidates()[first_candidate * sizeof(Candidate)],
-              candidates.size_bytes());
+  const auto candidates = all_candidates.subspan(
+      first_candidate, results.candidate_counts(position));
+  matches.candidates.insert(matches.candidates.end(), candidates.begin(),
+                            candidates.end());
   if (results.attribute_records().empty()) return;
   for (size_t index = first_candidate;
        const Candidate& candidate : candidates) {
@@ -224,6 +222,11 @@ absl::StatusOr<ActiveQueries> RoundQueries::TakeQueries(
         !IsWellFormed(*results, request_queries_[i].size())) {
       return absl::UnavailableError("a worker's scan results are malformed");
     }
+    std::vector<Candidate> candidates;
+    if (results != nullptr) {
+      SIVF_ASSIGN_OR_RETURN(candidates,
+                            DecodeCandidates(results->candidates()));
+    }
     size_t first_candidate = 0;
     for (int position = 0; const uint32_t index : request_queries_[i]) {
       ActiveQuery* query = taken_by_index[index];
@@ -233,7 +236,7 @@ absl::StatusOr<ActiveQueries> RoundQueries::TakeQueries(
       }
       if (results == nullptr) continue;
       if (query != nullptr) {
-        RecordResults(*results, position, first_candidate, *query);
+        RecordResults(*results, candidates, position, first_candidate, *query);
       }
       first_candidate += results->candidate_counts(position++);
     }

@@ -4,9 +4,7 @@
 #include <memory>
 #include <optional>
 
-#include "kernels/top_k.h"
 #include "rpc/rpc.h"
-#include "worker/wire_rows.h"
 
 namespace sivf {
 
@@ -31,17 +29,15 @@ Task<absl::Status> CreateRowMatchers(ReadOperation& read,
 Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
                                           proto::ScanResults& results) {
   TimeSlice slice(read);
-  for (const Candidate& candidate :
-       ViewBytesAs<Candidate>(results.candidates())) {
+  for (const RowId id : results.candidates().ids()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await slice.BeginStep(read.segments.size() * kRowSearchBytes));
     std::string& record = *results.add_attribute_records();
     for (const LiveSegment& live : read.segments) {
-      const auto found = live.segment->FindRow(candidate.id);
+      const auto found = live.segment->FindRow(id);
       if (!found.ok()) co_return read.ReportCorruption(live, found.status());
       const std::optional<RowPosition> position = *found;
-      if (position &&
-          live.IsLive(read.snapshot.changes, *position, candidate.id)) {
+      if (position && live.IsLive(read.snapshot.changes, *position, id)) {
         record = live.segment->GetAttributes().GetRecord(*position);
         break;
       }

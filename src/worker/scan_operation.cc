@@ -8,8 +8,8 @@
 
 #include "attributes/schema.h"
 #include "base/async.h"
-#include "base/bytes.h"
 #include "kernels/code_scan.h"
+#include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/filtered_scan.h"
 #include "worker/outlier_scan.h"
@@ -443,7 +443,7 @@ absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
       const std::vector<Candidate> candidates = std::move(merged).TakeSorted();
       results.add_candidate_counts(candidates.size());
       results.add_scanned_row_counts(scanned_row_count);
-      results.mutable_candidates()->append(ViewAsBytes(candidates));
+      AppendCandidates(candidates, *results.mutable_candidates());
     }
   }
   return results;

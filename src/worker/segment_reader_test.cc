@@ -2,6 +2,7 @@
 #include <functional>
 #include <numeric>
 
+#include "metadata/candidate_encoding.h"
 #include "worker/test_support.h"
 
 namespace sivf {
@@ -47,7 +48,7 @@ class SegmentReaderTest : public WorkerTest {
     const proto::ScanResults scan =
         Call(kReplica, kReadSegments, request).value().scan();
     EXPECT_EQ(scan.routing_count(), expected_routing_count);
-    const auto candidates = CopyFromBytes<Candidate>(scan.candidates());
+    const auto candidates = DecodeCandidates(scan.candidates()).value();
     Results results;
     auto next = candidates.begin();
     for (const uint32_t count : scan.candidate_counts()) {
