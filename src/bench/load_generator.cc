@@ -35,7 +35,7 @@ constexpr double kMaxThreadUtilization = 0.6;
 
 // A group of searches becomes a batch, which costs messages to every worker. A
 // group of writes saves only its own packets. See journal/client-bursts.md.
-constexpr Duration kLingerPerEndpoint = 250us;
+constexpr Duration kLingerPerEndpoint = 125us;
 constexpr Duration kMinLinger = 2ms;
 constexpr Duration kMaxLinger = 12ms;
 

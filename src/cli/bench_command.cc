@@ -106,7 +106,7 @@ void AddGeneratorOptions(CLI::App& command, GeneratorSettings& settings) {
       ->check(CLI::IsMember({"grpc", "http"}));
   AddSetting(command, "--linger-us", settings.linger_us, 0, kLatencyLimit / 1us,
              "Microseconds that a gRPC request may wait to share a packet "
-             "(default: 250 per endpoint, from 2000 to 12000)");
+             "(default: 125 per endpoint, from 2000 to 12000)");
   AddSetting(command, "--max-write-linger-us", settings.max_write_linger_us, 0,
              kLatencyLimit / 1us, "Upper limit of --linger-us for writes");
   settings.max_search_thread_count =

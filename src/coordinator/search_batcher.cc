@@ -12,7 +12,7 @@ namespace {
 // A batch of this size is worth its messages, and waits only for the rest of a
 // burst: the requests that a multiplexing client sent together. That takes this
 // fraction of the ordinary delay.
-constexpr size_t kLargeBatchQueryCount = 64;
+constexpr size_t kLargeBatchQueryCount = 32;
 constexpr int kBurstDelayDivisor = 24;
 
 // A batch of this size gains little from growing further.

@@ -109,6 +109,7 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
   ReadTargets unassigned;
   for (const ReadTarget& target : targets) {
     Assignment* best = nullptr;
+    WorkerTracker::Cost best_cost;
     for (const NodeId& node_id : target.group->node_ids) {
       const auto [entry, is_new] = assignments.try_emplace(node_id);
       Assignment& assignment = entry->second;
@@ -116,9 +117,13 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
         assignment.is_eligible = IsEligible(node_id, parent_index, now);
         assignment.cost = tracker_.GetCost(node_id, now);
       }
-      if (assignment.is_eligible &&
-          (best == nullptr || assignment.GetCost() < best->GetCost())) {
+      WorkerTracker::Cost cost = assignment.GetCost();
+      if (node_id != target.group->node_ids.front()) {
+        cost.second += kLaterHolderPenalty;
+      }
+      if (assignment.is_eligible && (best == nullptr || cost < best_cost)) {
         best = &assignment;
+        best_cost = cost;
       }
     }
     if (best == nullptr) {

@@ -62,6 +62,10 @@ class SegmentFanout {
   // also delays the others on the network. See journal/cluster-throughput.md.
   static constexpr Duration kNewWorkerPenalty = 2ms;
 
+  // Adjacent shards have one first holder, so a query needs fewer workers if
+  // those are asked. A read accepts this much imbalance for that.
+  static constexpr Duration kLaterHolderPenalty = 1ms;
+
   // The groups and `tracker` must outlive this object.
   SegmentFanout(ReadTargets targets, WorkerTracker& tracker, MonotonicTime now,
                 MonotonicTime deadline);

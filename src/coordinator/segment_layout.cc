@@ -51,7 +51,8 @@ void SegmentLayout::GroupSegments() {
   }
   for (auto& [node_ids, group] : groups) {
     workers.insert(node_ids.begin(), node_ids.end());
-    group.node_ids = node_ids;
+    const auto& holder_ids = group.segments.front()->node_ids();
+    group.node_ids.assign(holder_ids.begin(), holder_ids.end());
     groups_.push_back(std::move(group));
   }
   worker_count_ = workers.size();

@@ -15,7 +15,7 @@ namespace sivf {
 // Segments with the same holders. A read sends them to one holder together, so
 // that the recent segments of a list range add no worker to a query.
 struct SegmentGroup {
-  std::vector<NodeId> node_ids;
+  std::vector<NodeId> node_ids;  // In the order of the oldest segment.
   std::vector<const proto::SegmentInfo*> segments;  // By ascending ID.
   uint64_t row_count = 0;
   std::vector<uint32_t> interval_indexes;  // Where it may have rows.

@@ -14,7 +14,7 @@ constexpr size_t kMaxPredictorCount = 64;
 
 // A seed round is cheaper if the margin doubles the rows below the threshold
 // more often than this.
-constexpr double kMaxDoublingCount = 4.5;
+constexpr double kMaxDoublingCount = 6;
 
 // Keeps the normal equations solvable when features are equal.
 constexpr double kRidgeFactor = 1 + 1e-9;
