@@ -54,15 +54,19 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
   // Skipped and failed inserts only lower this estimate.
   uint64_t block = (std::max(row_count, loaded_row_count) - loaded_row_count) /
                    kRowGrowthPerBlock;
-  bool is_first_scan = true;
-  for (;; is_first_scan = false) {
+  const uint64_t estimated_block = block;
+  // The step doubles while scans find inserts, and halves otherwise.
+  for (uint64_t step = 0;;) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const std::vector<RowId> ids,
-        co_await FindInsertedIds(cluster, requests, plan, block));
-    if (ids.empty()) break;
+        co_await FindInsertedIds(cluster, requests, plan,
+                                 block + (step * kScanBlockCount)));
+    if (ids.empty() && step == 0) break;
+    step = ids.empty() ? step / 2 : (2 * step) + 1;
+    if (ids.empty()) continue;
     block = ((std::ranges::max(ids) - loaded_row_count) / kBlockSize) + 1;
   }
-  if (is_first_scan && row_count == loaded_row_count) co_return 0;
+  if (block == estimated_block && row_count == loaded_row_count) co_return 0;
   // Each process may have started one more block.
   co_return block + kMaxProcessCount;
 }
