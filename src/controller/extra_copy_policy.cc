@@ -158,6 +158,13 @@ class LoadModel {
     return load;
   }
 
+  double GetMeanHolderLoad(const Shard& shard) const {
+    double load = 0;
+    for (const NodeId& node_id : shard.holders)
+      load += workers_.at(node_id).load;
+    return load / shard.holders.size();
+  }
+
   // The holders share the sending of each copy, and are overloaded. So each
   // sends at most one copy's worth of bytes per move.
   bool CanSendCopy(const Shard& shard) const {
@@ -167,15 +174,12 @@ class LoadModel {
     });
   }
 
-  // Replica choice relieves an overloaded holder while another one is not.
+  // Replica choice can even out the holders, so their mean load decides.
   bool NeedsCopy(const Shard& shard) const {
     return shard.load >
                kAdditionFactor * mean_copy_load_ * shard.holders.size() &&
            CanChangeHolders(shard) && CanSendCopy(shard) &&
-           std::ranges::all_of(shard.holders, [&](const NodeId& node_id) {
-             return workers_.at(node_id).load >
-                    kOverloadFactor * mean_worker_load_;
-           });
+           GetMeanHolderLoad(shard) > kOverloadFactor * mean_worker_load_;
   }
 
   // Returns the least loaded worker that has space, unless the copy would give

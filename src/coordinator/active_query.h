@@ -29,7 +29,7 @@ struct QueryInput {
   std::vector<float> vector;
   std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
   std::vector<ListId> list_ids;               // Roughly nearest first.
-  CentroidDistances centroid_distances{};
+  QueryPosition position;
 };
 
 std::vector<QueryInput> CreateQueryInputs(MatrixView vectors);

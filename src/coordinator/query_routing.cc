@@ -8,16 +8,20 @@
 namespace sivf {
 namespace {
 
-CentroidDistances MeasureCentroidDistances(const QueryInput& query) {
+QueryPosition LocateQuery(const QueryInput& query) {
   constexpr size_t kRankDivisor = 4;
-  CentroidDistances distances{};
-  for (size_t rank = query.list_ids.size() - 1; double& distance : distances) {
+  QueryPosition position;
+  for (size_t rank = query.list_ids.size() - 1;
+       double& distance : position.distances) {
     distance = ComputeDistance(
         query.model->GetMetric(), query.vector,
         query.model->GetCentroids().GetRow(query.list_ids[rank]));
     rank /= kRankDivisor;
   }
-  return distances;
+  for (size_t rank = 0; ListId & list_id : position.nearest_list_ids) {
+    list_id = query.list_ids[rank++ % query.list_ids.size()];
+  }
+  return position;
 }
 
 }  // namespace
@@ -68,7 +72,7 @@ Task<absl::Status> RankLists(const SearchContext& context,
         for (auto first = list_ids.begin(); QueryInput * query : chunk) {
           query->model = model;
           query->list_ids.assign(first, first + probe_count);
-          query->centroid_distances = MeasureCentroidDistances(*query);
+          query->position = LocateQuery(*query);
           first += probe_count;
         }
       });

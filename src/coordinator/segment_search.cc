@@ -154,7 +154,7 @@ Task<absl::Status> RouteQueries(const Search& search,
     may_seed = false;
     for (ActiveQuery& query : queries) {
       query.matches.predicted_max_key =
-          predictor->PredictMaxKey(query.input->centroid_distances);
+          predictor->PredictMaxKey(query.input->position);
     }
   }
   const auto plan_queries = [&] {
@@ -223,7 +223,7 @@ void TrainPredictor(const Search& search, ActiveQuery& query) {
   matches.KeepLowest(search.options.k);
   SortByKey(matches.candidates);
   predictor->RecordResult(
-      query.input->centroid_distances,
+      query.input->position,
       matches.candidates[(matches.candidates.size() - 1) / 2].key,
       matches.candidates.back().key);
 }

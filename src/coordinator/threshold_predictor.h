@@ -19,8 +19,14 @@
 
 namespace sivf {
 
-// A query's distances to the centroids at fixed ranks of its probed lists.
-using CentroidDistances = std::array<double, 4>;
+// Where a query lies among the centroids.
+struct QueryPosition {
+  static constexpr size_t kDistanceCount = 4;
+
+  // To the centroids at fixed ranks of its probed lists.
+  std::array<double, kDistanceCount> distances{};
+  std::array<ListId, 8> nearest_list_ids{};  // May repeat.
+};
 
 // A linear model, fitted to the recent queries of one collection, k and probe
 // count. Not thread-safe.
@@ -35,27 +41,28 @@ class ThresholdPredictor {
 
   // Returns whether a model is fitted, and tight enough to replace a seed
   // round.
-  bool IsAccurate() const { return weights_.has_value(); }
+  bool IsAccurate() const;
 
   // Returns infinity unless IsAccurate.
-  double PredictMaxKey(const CentroidDistances& distances) const;
+  double PredictMaxKey(const QueryPosition& position) const;
 
   // `median_key` and `max_key` are those of the query's k lowest rows.
-  void RecordResult(const CentroidDistances& distances, double median_key,
+  void RecordResult(const QueryPosition& position, double median_key,
                     double max_key);
 
  private:
   // The transformed distances, then 1.
-  using Features = std::array<double, std::tuple_size_v<CentroidDistances> + 1>;
+  using Features = std::array<double, QueryPosition::kDistanceCount + 1>;
 
   struct Sample {
     Features features{};
-    double median_key = 0;  // Both are transformed.
+    double median_key = 0;  // Both are transformed, and exclude the offset.
     double max_key = 0;
   };
 
   double Transform(double distance) const;
-  Features ComputeFeatures(const CentroidDistances& distances) const;
+  Features ComputeFeatures(const QueryPosition& position) const;
+  double GetOffset(const QueryPosition& position) const;
   Features SolveLeastSquares() const;
   void FitModel();
 
@@ -63,7 +70,12 @@ class ThresholdPredictor {
   const bool is_logarithmic_;
   std::vector<Sample> samples_;  // A ring buffer.
   size_t recorded_count_ = 0;
-  std::optional<Features> weights_;  // The last includes the safety margin.
+  std::optional<Features> weights_;
+  double margin_ = 0;
+  // The increase of a transformed threshold that doubles the rows below it.
+  double doubling_step_ = 0;
+  // By hashed list ID. They learn the local density, which distances miss.
+  std::vector<float> list_offsets_;
 };
 
 // Keeps a bounded number of predictors. Not thread-safe.

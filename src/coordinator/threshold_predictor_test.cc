@@ -3,12 +3,19 @@
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <numeric>
 #include <random>
 
 namespace sivf {
 namespace {
 
 constexpr size_t kQueryCount = 20'000;
+
+auto MakeListIds(uint32_t seed) {
+  decltype(QueryPosition::nearest_list_ids) list_ids{};
+  std::iota(list_ids.begin(), list_ids.end(), seed % 1000 * list_ids.size());
+  return list_ids;
+}
 
 // The k-th key is `factor` times the nearest centroid's distance, with the
 // relative error `deviation`. Returns how many predictions were too low.
@@ -20,11 +27,12 @@ size_t CountRepetitions(ThresholdPredictor& predictor, double sign,
   size_t repetition_count = 0;
   for (size_t i = 0; i < kQueryCount; ++i) {
     const double nearest = sign * scale(random);
-    const CentroidDistances distances = {sign * scale(random), nearest, nearest,
-                                         nearest};
+    const QueryPosition position{
+        {sign * scale(random), nearest, nearest, nearest},
+        MakeListIds(random())};
     const double key = factor * nearest * error(random);
-    repetition_count += predictor.PredictMaxKey(distances) < key ? 1 : 0;
-    predictor.RecordResult(distances, key - (0.06 * std::abs(key)), key);
+    repetition_count += predictor.PredictMaxKey(position) < key ? 1 : 0;
+    predictor.RecordResult(position, key - (0.06 * std::abs(key)), key);
   }
   return repetition_count;
 }
@@ -45,8 +53,23 @@ TEST(ThresholdPredictorTest, FollowsAChangeOfTheQueries) {
   ThresholdPredictor predictor(Metric::kL2);
   for (const double factor : {1.0, 3.0, 0.5}) {
     CountRepetitions(predictor, 1, factor, 0.01);
-    EXPECT_NEAR(predictor.PredictMaxKey({1, 2, 2, 2}) / factor, 2.04, 0.02);
+    EXPECT_NEAR(predictor.PredictMaxKey({{1, 2, 2, 2}}) / factor, 2.05, 0.05);
   }
+}
+
+TEST(ThresholdPredictorTest, LearnsTheDensityOfEachRegion) {
+  ThresholdPredictor predictor(Metric::kL2);
+  const QueryPosition dense{{5, 4, 3, 2}, MakeListIds(1)};
+  const QueryPosition sparse{{5, 4, 3, 2}, MakeListIds(2)};
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    predictor.RecordResult(dense, 0.9, 1);
+    predictor.RecordResult(sparse, 1.1, 1.2);
+  }
+  EXPECT_NEAR(predictor.PredictMaxKey(dense), 1, 0.02);
+  EXPECT_NEAR(predictor.PredictMaxKey(sparse), 1.2, 0.02);
+  // Rounding must not make a repeated query need a second round.
+  EXPECT_GE(predictor.PredictMaxKey(dense), 1);
+  EXPECT_GE(predictor.PredictMaxKey(sparse), 1.2);
 }
 
 TEST(ThresholdPredictorTest, PredictsNothingFromFewOrNoisySamples) {
@@ -54,18 +77,18 @@ TEST(ThresholdPredictorTest, PredictsNothingFromFewOrNoisySamples) {
   EXPECT_FALSE(predictor.IsAccurate());
   CountRepetitions(predictor, 1, 1, 0.5);
   EXPECT_FALSE(predictor.IsAccurate());
-  EXPECT_TRUE(std::isinf(predictor.PredictMaxKey({1, 1, 1, 1})));
+  EXPECT_TRUE(std::isinf(predictor.PredictMaxKey({{1, 1, 1, 1}})));
 }
 
 TEST(ThresholdPredictorTest, IgnoresDistancesOfZero) {
   ThresholdPredictor predictor(Metric::kL2);
   CountRepetitions(predictor, 1, 1, 0.01);
   for (size_t i = 0; i < kQueryCount; ++i) {
-    predictor.RecordResult({1, 1, 1, 1}, 0, 0);
-    predictor.RecordResult({1, 1, 1, 0}, 1, 1);
+    predictor.RecordResult({{1, 1, 1, 1}}, 0, 0);
+    predictor.RecordResult({{1, 1, 1, 0}}, 1, 1);
   }
-  EXPECT_NEAR(predictor.PredictMaxKey({1, 1, 1, 1}), 1.02, 0.01);
-  EXPECT_TRUE(std::isinf(predictor.PredictMaxKey({1, 1, 1, 0})));
+  EXPECT_NEAR(predictor.PredictMaxKey({{1, 1, 1, 1}}), 1.02, 0.01);
+  EXPECT_TRUE(std::isinf(predictor.PredictMaxKey({{1, 1, 1, 0}})));
 }
 
 }  // namespace

@@ -19,7 +19,7 @@ class WorkerTracker {
   using Cost = std::pair<bool, Duration>;
 
   static constexpr Duration kMinHedgeDelay = 4ms;
-  static constexpr Duration kMaxHedgeDelay = 20ms;
+  static constexpr Duration kMaxHedgeDelay = 30ms;
   // How long a failure counts against a worker.
   static constexpr Duration kPenaltyDuration = 1s;
   // Hedges are limited to one per this many requests, after an initial burst.
