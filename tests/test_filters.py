@@ -150,6 +150,24 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
                     assert other["partial"] or other["hits"] == result["hits"]
 
 
+def test_widened_search_scans_each_list_once_despite_the_approximate_list_order(collection):
+    row_count, dimension = 30_000, 8
+    collection.create(
+        dimension, attributes={"rank": "integer"}, list_count=1024, auto_compaction=False
+    )
+    mirror = MirroredCollection(collection)
+    attributes = [{"rank": i} for i in range(row_count)]
+    mirror.import_rows(range(row_count), generate_vectors(row_count, dimension, seed=1), attributes)
+    queries = generate_vectors(200, dimension, seed=2)
+    options = {"k": 300, "filter": {"field": "rank", "lt": 900}, "nprobe": 128}
+
+    results = collection.search_batch(queries, **options)
+
+    expected = collection.search_batch(queries, routing="per_segment", **options)
+    assert {result["stats"]["nprobe"] for result in results} == {512}
+    assert list(map(get_hits, results)) == list(map(get_hits, expected))
+
+
 def test_upsert_replaces_all_attributes_of_a_row(collection):
     collection.create(DIMENSION, attributes=SCHEMA)
     mirror = MirroredCollection(collection)

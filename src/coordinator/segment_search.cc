@@ -128,7 +128,18 @@ bool ExtendsMatches(const Search& search, uint32_t probe_count) {
          NeedsRanking(search, probe_count);
 }
 
-// `queries` still have the probe count of their previous round.
+// Returns `list_ids` without `scanned_ids`. Rankings are only roughly ordered,
+// so a shorter one is a subset of a longer one, but not its prefix.
+std::vector<ListId> SelectUnscannedLists(std::vector<ListId> list_ids,
+                                         std::vector<ListId> scanned_ids) {
+  std::ranges::sort(scanned_ids);
+  std::erase_if(list_ids, [&](ListId list_id) {
+    return std::ranges::binary_search(scanned_ids, list_id);
+  });
+  return list_ids;
+}
+
+// `queries` still have the ranking of their previous round.
 Task<absl::Status> RouteQueries(const Search& search,
                                 std::span<ActiveQuery> queries,
                                 uint32_t probe_count) {
@@ -143,11 +154,16 @@ Task<absl::Status> RouteQueries(const Search& search,
     }
     co_return absl::OkStatus();
   }
+  const bool extends_matches = ExtendsMatches(search, probe_count);
+  std::vector<std::vector<ListId>> scanned_ids(extends_matches ? queries.size()
+                                                               : 0);
+  for (size_t i = 0; i < scanned_ids.size(); ++i) {
+    scanned_ids[i] = std::exchange(queries[i].input->list_ids, {});
+  }
   SIVF_CO_RETURN_IF_ERROR(co_await RankLists(search.context, search.model,
                                              probe_count, search.scope.deadline,
                                              GetInputs(queries)));
   const ThresholdPredictor* predictor = FindPredictor(search, probe_count);
-  const bool extends_matches = ExtendsMatches(search, probe_count);
   bool may_seed = !extends_matches && search.context.seeds_thresholds &&
                   MayUseThreshold(search, probe_count);
   if (predictor != nullptr && predictor->IsAccurate()) {
@@ -158,11 +174,15 @@ Task<absl::Status> RouteQueries(const Search& search,
     }
   }
   const auto plan_queries = [&] {
-    for (ActiveQuery& query : queries) {
-      const size_t first_rank =
-          extends_matches ? query.result.stats.probe_count : 0;
-      PlanQuery(layout, std::span(query.input->list_ids).subspan(first_rank),
-                may_seed, query);
+    for (size_t i = 0; ActiveQuery & query : queries) {
+      const std::vector<ListId>& list_ids = query.input->list_ids;
+      if (extends_matches) {
+        PlanQuery(layout,
+                  SelectUnscannedLists(list_ids, std::move(scanned_ids[i++])),
+                  may_seed, query);
+      } else {
+        PlanQuery(layout, list_ids, may_seed, query);
+      }
       ++query.result.stats.routing_count;
     }
   };
