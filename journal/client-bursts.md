@@ -50,3 +50,21 @@ and only the last part delays the batch.
 Threads waited for a core although a third of the CPU was idle, so we tried the scheduler again, at 80,000 queries/s: pinning
 the scan threads, keeping them off one core, slices of 0.2 and 20 ms, nice 0 and 19, and a lower weight for the whole
 process. All gave p50 57–62 ms against 51–56 unchanged. On five machines, CUBIC instead of BBR was no better either.
+
+## With one round
+
+After [predicted thresholds](threshold-prediction.md), a read index still took 13 ms at 100,000 queries/s, against 9 at 60,000, with only
+an eighth more packets. Across trials it followed the bytes per node. A burst of 139 queries sends 750 kB from one machine, which takes
+over 4 ms at the measured bandwidth, and nearly as much returns. Single trials of 8 to 10 s at 100,000:
+
+| Change | MB/s per node, both ways | Batch | p50, ms | p99, ms |
+|---|---|---|---|---|
+| None, in three trials | 68–70 | 139 | 43–48 | 86–92 |
+| First holders preferred by 1 ms of imbalance; by 2.5 ms | 63; 62 | 139 | 43; 43 | 83; 88 |
+| Plus candidates without a separate key, Zipf | 54 | 140 | 43 | 82 |
+| Groups of 5 ms | 52 | 82 | 36 | 70 |
+| Groups of 3.5 ms | 51 | 70 | 37 | 67 |
+| **Groups of 5 ms, and a burst of 32 starts at once** | 54 | 70 | 35 | 67 |
+
+The best group had been 10 ms with two rounds, so this setting had to be tuned again. A busy loop at idle priority on every core, meant to
+avoid waking virtual processors, halved the throughput: the kernel schedules each session as a group, whatever its threads' priority.

@@ -45,3 +45,20 @@ machine would still span it. Workers now leave its scans out.
 
 Here a move took under a second. A shard of 300M rows on 40 workers has 1.1 GB, so each doubling takes a projected 22 s at 50 MB/s.
 Until then, only spare capacity and admission control protect the latency.
+
+## On 40 machines
+
+At full size, the policy above was the main cause of bad windows. Per-second samples of every node showed episodes of 25 s in which the
+mean node received 45 MB/s more, one sent 350 MB/s, and up to 13% of 100,000 queries/s were refused. The controller was copying about 40
+shards at once, **under uniform traffic**. Replica choice gives a fast machine 1.3 times the mean load on purpose, and the policy read
+that as overload. It probably also caused the spikes that had followed a kill by 10 to 20 s, which have not recurred since.
+
+| Rule | Result |
+|---|---|
+| Any holder above 1.2; a shard's copies at most double | As above. A holder of several hot shards sent them all. |
+| Any holder above 1.5; a holder sends one shard's bytes per move | Still 15 copies at once under Zipf, with p99 90 to 100 ms against 67 |
+| Every holder above 1.4; two copies per move | No bad window from copies. A simulation test failed: with first holders preferred, the second can be idle. |
+| **The holders' mean above 1.4; two copies per move** | The same, and the test passes |
+
+One or two copies at a time had no visible effect on latency. The trial on one machine could not show any of this, because its moves
+took under a second.

@@ -39,3 +39,13 @@ Only the last was built.
 
 The longest read is one hedge delay, or two if the fetch also goes to the paused node. Later reads avoid that node and
 probe it in the background.
+
+## Hedging a congested feed
+
+At 10,000 writes/s on 40 machines, the log once fell behind for 10 s, and 500,000 searches were refused. A node that waited 10 ms for an
+index fetched it from one replica after another, each time with everything that it lacked. By arithmetic, 37 nodes then ask three replicas
+for 590 MB/s, more than their links carry, so the lag sustains itself.
+
+A larger fixed delay would slow every search behind a paused relay. A delay that grows with the size of any response diverges when the
+parent is paused. So only the parent's response postpones hedges, by 0.5 ms per kB. In the next such run, 48 searches were refused. That
+run also had fewer extra copies, so the two changes are not separated.

@@ -24,13 +24,13 @@ mean number of rows within the predicted bound; 50 would be ideal.
 | Seven distances, list radii and sizes | 0.11 | 146 | 243 | 300 |
 
 We had guessed an error of 6% and 2.5 times the ideal row count. Repetitions must stay below 1% to keep out of p99, which
-leaves a bound six to nine times too loose. It was not built.
+leaves a bound six to nine times too loose. It was not built then, but [later replaced the seed round](threshold-prediction.md) for most searches.
 
 **Ask each worker for fewer than k rows.** That suits rows placed at random. With list ranges, one worker holds about half of
 the result. It was not built, so the row-range layout still pays for a top k on every worker.
 
 **Ask the workers of the nearest lists first.** Their k-th key is a true bound, so nothing is ever repeated. It costs a
-round trip and more messages. This is the default.
+round trip and more messages.
 
 ## Measurements
 
