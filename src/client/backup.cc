@@ -27,8 +27,6 @@ namespace json = boost::json;
 // Within these limits there is one per endpoint.
 constexpr size_t kMinStreamCount = 8;
 constexpr size_t kMaxStreamCount = 64;
-// Those threads yield to the searches of a node on the same machine.
-constexpr int kWriteThreadNiceness = 15;
 
 // When no part has been saved for this long, an idle stream also requests the
 // outstanding ones, each from at most this many endpoints.
@@ -56,10 +54,8 @@ class BackupDownloader {
       : endpoints_(endpoints),
         settings_(settings),
         writer_(writer),
-        write_pool_(
-            "backup",
-            std::clamp(endpoints.urls.size(), kMinStreamCount, kMaxStreamCount),
-            kWriteThreadNiceness) {}
+        write_pool_("backup", std::clamp(endpoints.urls.size(), kMinStreamCount,
+                                         kMaxStreamCount)) {}
 
   // Returns Aborted if the cluster has lost the snapshot.
   absl::Status Run() {
