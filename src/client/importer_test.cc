@@ -103,7 +103,7 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
           return ReadyResult<absl::Status>();
         });
     EXPECT_CALL(service,
-                CommitImport("j", testing::FieldsAre(4, 1, 0, 1500, 0)))
+                CommitImport("j", testing::FieldsAre(24, 1, 0, 1500, 0)))
         .WillRepeatedly(Yield(absl::OkStatus()));
     EXPECT_CALL(service, DescribeJob("j", _))
         .WillRepeatedly(Yield(JobDescription{.state = "succeeded"}));
@@ -123,11 +123,11 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
       ImportRows({.urls = {node_.GetEndpoint(), other_node.GetEndpoint()}},
                  rows_, settings_));
   const std::scoped_lock lock(mutex);
-  ASSERT_EQ(parts.size(), 4);
+  ASSERT_EQ(parts.size(), 24);
   for (const auto& [index, part] : parts) {
     ASSERT_OK_AND_ASSIGN(const RowBatch expected,
-                         rows_.ReadRows(index * 750, 750));
-    EXPECT_EQ(part.first, index < 2 ? &node_ : &other_node);
+                         rows_.ReadRows(index * 125, 125));
+    EXPECT_EQ(part.first, index < 12 ? &node_ : &other_node);
     EXPECT_EQ(part.second.ids, expected.ids);
     EXPECT_TRUE(part.second.values == expected.values);
   }
