@@ -134,3 +134,63 @@ alone. A dependent load took 220 ns within 512 MB and 320 ns within 4 GB. Change
 - **Lists of 7.3 rows regressed again,** from 158 to 184 µs alone and from 129 to 177 in a batch. Each of a query's 1,920
   runs now has terms of its own.
 - **Rows on disk** take 2.1 ms per query, of which 1.75 is CPU.
+
+## The last fifth
+
+At 768 dimensions a batched query had to fall from about 100 to 60 µs. It fell to 80. Cells give the time relative to the
+preceding version in a batch, as AVX-512 / AVX2, from 11 to 25 alternating rounds on Zen 5 at a load of 40 to 60. Identical
+variants differed by up to 2%. [Routing](routing-sets.md) changed first.
+
+| Change | 1M × 768 | Fashion-MNIST | 10M × 128 |
+|---|---|---|---|
+| `-mtune=generic` | 0.99 / 0.93 | 0.99 / 0.92 | 0.99 / 0.94 |
+| The checksum inside the distance loop | 0.93 / 0.95 | 0.88 / 0.91 | 0.99 / 1.00 |
+| A list's terms from float32 distances, under `l2` | 1.02 / 0.97 | 0.98 / 0.97 | 0.98 / 0.98 |
+| Removing taken survivors in the threshold's pass | 0.98 / 0.99 | 0.99 / 0.99 | 0.99 / 0.97 |
+| One rank search for routing and the scan, with an early exit | 0.99 / 0.99 | 0.97 / 0.98 | 0.98 / 0.99 |
+| Prefetching centroid codes while the lists' terms are computed | 0.99 / 1.00 | 1.00 / 1.00 | 0.99 / 1.03 |
+| Prefetching the next query's vector | 0.98 / 1.01 | 0.99 / 0.99 | 1.00 / 1.01 |
+| A first round of 3 k refinements instead of 4 k | 0.97 / 1.04 | 1.00 / 0.97 | 0.99 / 0.99 |
+
+The last three are within the noise here. The first of them stays because `worker_benchmark` gained 2 and 3% in two trials.
+
+- **`-march=x86-64-v2` also selects a tuning,** which splits every unaligned 32-byte load and store in two, even in functions
+  that target AVX2. The benchmark had 300 such loads, and has 19 now.
+- **The checksum cost time by pausing the loads.** Only the distance loop prefetched the next rows.
+
+| Tried without gain | Result |
+|---|---|
+| Interleaving a request's queries: touch or load the rows to rerank, prepare the next query, then rerank | 1.00 to 1.01 on a worker, 1.00 to 1.02 in a batch |
+| Finding the next query's runs early | 0.99 on a worker |
+| Prefetching row codes or refinement codes while their addresses are computed | 0.99 to 1.04 |
+| Touching each 4 KiB page of the row codes first | 1.00 to 1.02 |
+| Prefetching rows into L2 only, or without temporal locality; twice as far ahead | 0.99 to 1.01; 0.96 to 1.04 |
+| Multiplying one block ahead in the AVX2 kernel | 1.01 to 1.02 on `catalog`, 0.97 on real data |
+| Choosing a round's cutoff from 128 samples instead of 512 | 1.14 to 1.16, presumably from first rounds of fewer than k rows |
+| Fewer reranked rows: a refined bound of 2.0 or 1.6 deviations instead of 2.5 | 0.96 to 1.00, for up to 0.0007 or 0.0023 of recall. At 128-d, 0.0025 costs 5% in probes. |
+
+Three ideas were not built, because the profile bounds their gain:
+
+- **A float32 screen of the reranked rows, or verifying only some.** Reranking 100 rows of 768 components takes 20 µs, and
+  loading them 15. A screen loads the same bytes, and a row that is discarded unverified could hide a corrupt neighbor.
+- **Projecting a batch with one matrix product.** The projection is 1.5% of a query at 768 dimensions.
+- **A query path without allocations.** The scan reuses its memory. Routing and the results allocate, which is 2.5% of a
+  single query at 128 dimensions, 1.6% at 768, and under 1% in a batch.
+
+**What is left is address translation and memory.** Without the loop that touches both ends of each row first, a query takes
+15 to 17% longer. No other function has more than a sixth of the time, and moving prefetches only moves the wait.
+
+## Rows under a memory limit
+
+`segment_benchmark` ran in a memory cgroup, after its files were dropped from the page cache. 10M × 128 has 0.45 GB of resident
+codes and 5.2 GB of rows, and 4,000 queries repeat.
+
+| Limit | ms per single query | Of which CPU | With the key of rank 100, in batches of 16 |
+|---|---|---|---|
+| None | 0.10 | 0.10 | |
+| 1 GiB | 1.9, 2.0, 2.2 | 1.8, 1.9, 2.1 | 2.2 |
+| 640 MiB | 2.4 | 2.3 | |
+
+The reads already overlap: a run loaded 1.4 million pages with about 4,000 major faults. The cost is the kernel's, about
+13 µs per row: 19% reclaims pages, 11% inserts them, 30% submits the reads and 13% maps them. Direct reads through `io_uring`
+would avoid most of that, but would need a row cache of their own for skewed traffic, and were not built.
