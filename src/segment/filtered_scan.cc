@@ -23,7 +23,7 @@ constexpr size_t kMinListRowsPerDirectMatch = 64;
 constexpr size_t kMinSegmentRowsPerDirectMatch = 512;
 // The same for a list of a segment whose mean list is read directly. Scanning
 // its few denser lists would not repay the preparation of the query.
-constexpr size_t kMinOutlierListRowsPerDirectMatch = 24;
+constexpr size_t kMinDenseListRowsPerDirectMatch = 24;
 // The same for an exact scan, which reads every row of a list.
 constexpr size_t kMinListRowsPerExactDirectMatch = 4;
 
@@ -35,9 +35,8 @@ size_t GetMinRowsPerDirectMatch(const Segment& segment,
     return 0;
   }
   if (precision == Precision::kExact) return kMinListRowsPerExactDirectMatch;
-  return ExpectsDirectReads(segment, matcher)
-             ? kMinOutlierListRowsPerDirectMatch
-             : kMinListRowsPerDirectMatch;
+  return ExpectsDirectReads(segment, matcher) ? kMinDenseListRowsPerDirectMatch
+                                              : kMinListRowsPerDirectMatch;
 }
 
 // Removes and returns the leading queries that have equal lists, as those of a

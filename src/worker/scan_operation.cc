@@ -352,8 +352,10 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
                                             TimeSlice& slice) {
   if (request_.scans_outliers()) {
     for (size_t i = group.segments.begin; i < group.segments.end; ++i) {
+      const LiveSegment& live = read_.segments[i];
+      const LivenessFilter filter({&live, 1}, read_.snapshot.changes);
       SIVF_CO_RETURN_IF_ERROR(
-          co_await ScanOutlierRows(read_, read_.segments[i], scans, slice));
+          co_await ScanOutlierRows(read_, live, filter, scans, slice));
     }
     co_return absl::OkStatus();
   }
