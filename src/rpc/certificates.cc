@@ -57,7 +57,9 @@ class CertificateBuilder {
 
   CertifiedKey Sign(X509& issuer, EVP_PKEY& issuer_key) {
     AddExtension(NID_subject_key_identifier, "hash");
-    AddExtension(NID_authority_key_identifier, "keyid:always", &issuer);
+    if (X509_get_ext_by_NID(&issuer, NID_subject_key_identifier, -1) >= 0) {
+      AddExtension(NID_authority_key_identifier, "keyid:always", &issuer);
+    }
     const BioPointer certificate_text(BIO_new(BIO_s_mem()));
     const BioPointer key_text(BIO_new(BIO_s_mem()));
     SIVF_CHECK(X509_set_issuer_name(certificate_.get(),
