@@ -30,12 +30,15 @@ void ReportStep(const BenchmarkSettings& settings, std::string_view step,
       absl::StrFormat("%s in %.1f s", step, (Clock::now() - start) / 1.0s));
 }
 
+absl::Status ValidateProcessIndex(const BenchmarkSettings& settings) {
+  if (settings.process_index < settings.process_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "--process-index is %d, expected less than --process-count %d",
+      settings.process_index, settings.process_count));
+}
+
 absl::Status ValidateProcessSettings(const BenchmarkSettings& settings) {
-  if (settings.process_index >= settings.process_count) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("--process-index is %d, expected less than %d",
-                        settings.process_index, settings.process_count));
-  }
+  SIVF_RETURN_IF_ERROR(ValidateProcessIndex(settings));
   if (settings.process_count > 1 &&
       (settings.search_rate == 0 || !settings.skips_load ||
        settings.backlog_row_count > 0)) {
@@ -198,11 +201,7 @@ absl::StatusOr<std::string> StartSharedLoad(const ClusterEndpoints& endpoints,
 absl::Status LoadShare(const ClusterEndpoints& endpoints,
                        const BenchmarkSettings& settings,
                        const std::string& job_id) {
-  if (settings.process_index >= settings.process_count) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "--process-index is %d, expected less than --process-count %d",
-        settings.process_index, settings.process_count));
-  }
+  SIVF_RETURN_IF_ERROR(ValidateProcessIndex(settings));
   return LoadCollection(
       endpoints, settings, Catalog(settings.dimension, settings.seed),
       ImportShare{job_id, settings.process_index, settings.process_count});
