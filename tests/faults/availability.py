@@ -64,7 +64,8 @@ def check_deadlines(record: Record, counts: Counter[str]) -> Iterator[Violation]
     """Requires a running node to respond by `timeout_ms`.
 
     The time in which a kernel retransmitted on the call's own connection does not count,
-    unless the node itself reports that it was late.
+    unless the node itself reports that it was late. A call without a response gets only half the
+    slack then, because the client's timeout would otherwise end it before the extended deadline.
     """
     probe_times, retransmissions = defaultdict(list), defaultdict(list)
     for call in record.calls:
@@ -88,7 +89,9 @@ def check_deadlines(record: Record, counts: Counter[str]) -> Iterator[Violation]
         deadline = call.start + call.request["timeout_ms"] / 1000 + DEADLINE_SLACK_S
         if not is_late(call, deadline):
             continue
-        extended_deadline = extend_deadline(call.start, deadline, retransmissions[call.client_port])
+        reduction_s = DEADLINE_SLACK_S / 2 if call.status == NO_RESPONSE else 0
+        intervals = retransmissions[call.client_port]
+        extended_deadline = extend_deadline(call.start, deadline - reduction_s, intervals)
         if call.start + get_server_time_s(call) > deadline or is_late(call, extended_deadline):
             message = f"status {call.status} after {call.end - call.start:.3f} s"
             yield Violation(Promise.DEADLINE, message, call)

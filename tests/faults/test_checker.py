@@ -351,6 +351,15 @@ def test_deadline_excludes_only_retransmission_on_the_connection_of_the_call(
     assert builder.get_violated_promises() == {Promise.DEADLINE}
 
 
+@pytest.mark.parametrize(("duration_s", "expected"), [(0.9, {Promise.DEADLINE}), (1.1, set())])
+def test_retransmission_must_explain_most_of_an_unanswered_call(builder, duration_s, expected):
+    call = builder.add_call("search", NO_RESPONSE, {"timeout_ms": 500}, {})
+    call.end, call.client_port = call.start + 2, 5000
+    builder.advance_time(4)
+    builder.record.retransmissions = [Retransmission(5000, call.start, call.start + duration_s)]
+    assert builder.get_violated_promises() == expected
+
+
 @pytest.mark.parametrize(
     ("allows_requests", "expected"), [(True, {Promise.PROGRESS}), (False, set())]
 )
