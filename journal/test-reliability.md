@@ -14,6 +14,7 @@ in a hundred runs fails 3% of the CI runs, and a few repetitions of the suite do
 | Nine runs of one test | The hot-shard test waited for a copy of either probed shard, and then required one of the nearest. | It waits for that shard. |
 | The suite on 2 cores | [Calibration counted as load](extra-copies.md#calibration-looked-like-load) and moved data. | Workers leave it out. |
 | Logging both sides of each passing inequality, with `pytest_assertion_pass` | One recall check passed by 2.3 standard deviations, and five by 4 to 4.6. None failed in up to 59 runs. | [A wider margin](calibration.md) below 50,000 rows |
+| The second TSan run | Two false race reports on an error status that two threads shared: Debian's Abseil decrements its reference count in uninstrumented code. | The TSan build wraps that function in a mutex. A suppression cannot name it, since it has no frame in the report. |
 | Reading | Two tests needed an election to end within a search's timeout. Listings raced with removals. | They wait for the leader, and tolerate a removal. |
 
 ## Builds beside the tests
