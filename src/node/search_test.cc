@@ -272,7 +272,9 @@ TEST_F(SeededSearchTest, AnnouncedBurstIsOneBatchWithTheSameResults) {
   const std::vector<SearchResult> expected = Search(options);
   for (const bool is_ended : {true, false}) {
     const auto batch_count = CountBatches();
-    const auto actual = SearchInBurst(options, 20us, is_ended);
+    // Longer than the delay of an unannounced batch.
+    const auto actual =
+        SearchInBurst(options, Duration(15ms) / std::ssize(expected), is_ended);
     EXPECT_EQ(CountBatches(), batch_count + 1);
     for (size_t i = 0; i < actual.size(); ++i) {
       ASSERT_EQ(actual[i].result.hits, expected[i].hits) << "i=" << i;
