@@ -19,7 +19,7 @@ These were compared on paper.
 
 The price is that a node which restarts from a later checkpoint has no pin, and that a restarted node does not load pinned
 segments that have been replaced. One such node costs nothing, since each segment has a second holder. A rolling restart
-may fail the backup.
+may lose the snapshot; see below.
 
 Only the node that answers a request needs the pin. It asks holders for the rows that the snapshot's delete bitmap leaves,
 with the call that imports use for unpublished segments, and applies the pinned change history itself. So backups added no
@@ -31,6 +31,25 @@ the parts, so two separate computations of liveness must agree before a backup i
 Two defects were injected. With the holder's latest change history applied too, the cluster simulation failed at seed 0.
 The four scripted simulation tests passed, because retraining had trimmed the history before they read; a fifth now reads
 right after later writes. With garbage collection ignoring pins, two of the scripted tests failed.
+
+## Rolling restarts and silent endpoints
+
+After a retraining and a restart of each node, no node serves the pinned segments. The test of that sequence hung until it was
+interrupted, with a timeout of an hour. The first two options were compared on paper.
+
+| Option | Assessment |
+|---|---|
+| Pins in the checkpoint | Rejected above, and it changes a stored format. |
+| No checkpoint beyond the oldest pin, so that a restart replays it | The log grows by 3.7 GB per hour at 2,000 writes/s, and a restart must replay that. |
+| **The command takes a new snapshot** | Repeats the download, but changes nothing on the nodes. The new snapshot also includes every write acknowledged before the command. |
+
+A node cannot tell whether a snapshot is lost or its holders are only absent. The client decides: a part must be refused three
+times in a row, each after the latest snapshot was completely readable. An outage therefore never discards a download.
+
+A silent endpoint cost 30 s even when it held no part, because the backup awaited every stream's first request; by the code,
+each reachability check could add 6 s. The backup now ends with its last part, and the check tries another endpoint every
+250 ms. Parts are hedged only by streams that have nothing left to request. A timer per request was rejected: on a slow link it
+would fire for every part, and double the traffic.
 
 ## Format and restore
 
