@@ -20,6 +20,12 @@ constexpr size_t kMaxPendingCallCount = 4;
 // See journal/one-machine-throughput.md.
 constexpr Duration kGroupCommitInterval = 4ms;
 
+// A new leader receives all writes of the outage at once. Every read waits
+// until a commit has reached its node, so this backlog is committed in small
+// steps.
+constexpr Duration kBacklogDuration = 1s;
+constexpr size_t kBacklogBytesPerInterval = size_t{24} << 10;
+
 // How often the leader checks that the store has neither regressed nor recorded
 // a later candidate.
 constexpr Duration kPublishInterval = 2s;
@@ -38,7 +44,9 @@ std::shared_ptr<Leader> Leader::Start(LogContext& context) {
 Leader::Leader(LogContext& context)
     : context_(context),
       replica_(context.replica),
-      epoch_(replica_.GetPromisedEpoch()) {}
+      epoch_(replica_.GetPromisedEpoch()),
+      start_time_(context.GetTime()),
+      released_index_(replica_.GetLog().GetLastIndex()) {}
 
 bool Leader::IsActive() const {
   return !context_.is_dropped && replica_.IsLeader() &&
@@ -243,11 +251,20 @@ MonotonicTime Leader::ReleaseEntries() {
   const LogIndex last_index = replica_.GetLog().GetLastIndex();
   if (released_index_ == last_index) return MonotonicTime::max();
   if (context_.GetTime() < next_release_time_) return next_release_time_;
-  released_index_ = last_index;
+  if (context_.GetTime() < start_time_ + kBacklogDuration) {
+    released_index_ = std::max(released_index_, replica_.GetCommitIndex());
+    released_index_ +=
+        replica_.GetLog()
+            .GetRange(released_index_, last_index, kBacklogBytesPerInterval)
+            .entries.size();
+  } else {
+    released_index_ = last_index;
+  }
   if (last_index > replica_.GetCommitIndex() + 1) {
     next_release_time_ = context_.GetTime() + kGroupCommitInterval;
   }
-  return MonotonicTime::max();
+  return released_index_ < last_index ? next_release_time_
+                                      : MonotonicTime::max();
 }
 
 void Leader::SendEntries(const NodeId& node_id, Peer& peer) {

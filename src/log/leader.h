@@ -84,7 +84,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   LogContext& context_;
   Replica& replica_;
   const Epoch epoch_;
-  LogIndex released_index_ = 0;  // The last entry that may be sent to peers.
+  const MonotonicTime start_time_;
+  LogIndex released_index_;  // The last entry that may be sent to peers.
   MonotonicTime next_release_time_ = MonotonicTime::min();
   // Shared with pending calls, which may outlive a peer's membership.
   std::map<NodeId, std::shared_ptr<Peer>> peers_;

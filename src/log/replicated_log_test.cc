@@ -30,7 +30,9 @@ class ReplicatedLogTest : public ::testing::TestWithParam<uint64_t> {
     other_follower_ = replicas[2];
   }
 
-  std::string MakePayload() { return std::to_string(++payload_count_); }
+  std::string MakePayload() {
+    return std::to_string(++payload_count_) + payload_suffix_;
+  }
 
   void AppendEntries(size_t node, size_t count) {
     for (size_t i = 0; i < count; ++i) {
@@ -121,6 +123,7 @@ class ReplicatedLogTest : public ::testing::TestWithParam<uint64_t> {
   size_t other_follower_ = 0;
   LogIndex last_index_ = 0;  // The highest acknowledged one.
   size_t payload_count_ = 0;
+  std::string payload_suffix_;
   std::vector<Duration> latencies_;
 };
 
@@ -181,6 +184,18 @@ TEST_P(ReplicatedLogTest, KeepsReadLatencyAndResumesWritesWhenLeaderPauses) {
   EXPECT_LT(latencies_.back(), 1500ms);
   cluster_->ResumeNode(leader_);
   ExpectFreshRead(leader_);
+}
+
+TEST_P(ReplicatedLogTest, NewLeaderCommitsTheBacklogInSmallSteps) {
+  StartCluster(5);
+  constexpr size_t kWriteCount = 6000;
+  payload_suffix_.resize(60);
+  cluster_->PauseNode(leader_);
+  StartLoad({follower_}, 100us, kWriteCount);
+  ASSERT_TRUE(cluster_->RunUntil([&] { return !latencies_.empty(); }, 5s));
+  const Duration duration = Measure([&] { FinishLoad(kWriteCount); });
+  EXPECT_GT(duration, 80ms);
+  EXPECT_LT(duration, 200ms);
 }
 
 TEST_P(ReplicatedLogTest, ElectsLeaderWhenSyncsOutlastTheFailureTimeout) {
