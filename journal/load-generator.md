@@ -94,9 +94,28 @@ trials take 1 to 2 s, and each failed short trial can be repeated: in the first 
 passed. Short trials overestimate. In that run (1M rows, 4 server cores shared with other work) they
 passed at 1,957/s, and the first confirmation to pass was at 853/s. Interference and the growing tail
 were not separated. The steps down grow (5%, 10%, 15%, …) to bound the run time, so a noisy machine
-gives a coarse, low figure. A limit of seven confirmations was removed after it reported 0 on one
+gave a coarse, low figure; further confirmations now bisect the last step, or step up. A limit of seven confirmations was removed after it reported 0 on one
 server core that could sustain about 180/s.
 
 The first run against real nodes had no successful write, because the generator assumed a numeric
 session ID. The searches alone looked excellent. The figure was 0 only because a trial also requires
 write p99 < 1 s.
+
+## Recall of a mix
+
+The recall of one query has a standard deviation of about 0.085, so 200 exact searches give a standard error of 0.006. The
+calibration leaves a margin of about 0.005, and one run in six reported 0 by chance.
+
+| Option | Judgment |
+|---|---|
+| Fail only two standard errors below 0.95 | Would accept a recall of 0.94 |
+| 10,000 exact searches | About 20 minutes per mix at 10M rows |
+| Only the truth queries | They say nothing about the Zipf mix, whose noise moves its queries away from the rows |
+| **10,000 wide searches, whose own loss 200 exact searches measure** | Standard error about 0.001, in little more time than the exact searches |
+
+We expected a search of 16 times the lists with `k` = 100 to be exact in practice. It found 0.9968 and 0.9982 of the exact
+hits, which is half of the margin. So that loss is subtracted, and `k` is 200.
+
+On 300M rows, eight load processes each ran eight exact searches at once, and two had not finished after five minutes. We did
+not reproduce that. Each of those searches should take 20 s, while a snapshot is retained for 5 s and a flush repeats a search. The
+processes now share both the queries and the concurrency of eight, and start no exact search after 120 s.

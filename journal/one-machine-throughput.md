@@ -50,3 +50,75 @@ At `02c50b9`, with projected codes, gRPC bursts and paced maintenance, three run
 per query fell by 38%, from about 890 to 550 µs, but the rate rose by only 30%: the confirmed trials had 8.6 to 11 busy cores and a
 p99 of 17 to 24 ms. So the last two gaps probably limit the figure now. We kept only the confirmed trials, so that is unproven.
 The check with 200 queries took 41 to 45 s, and passed narrowly in the third run, with 0.9505 where 27,127 truth queries had 0.9548.
+
+## Why cores stayed idle
+
+All further experiments had only 4 or 5 server cores of a Zen 5 virtual machine whose other cores had a load of 40 to 110.
+Equal 3 s trials differed by 10% in CPU time. So these causes are shown on 4 cores, and only inferred for 16.
+
+We sampled the cores with `perf` and counted each node's threads per 100 ms around the slowest windows. At 70% load and even
+without writes, all nodes went to 100% for over half a second. Then one node's scan thread fell to 5% while the others
+refused searches.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Hedges amplify a slowdown. Each coordinator's burst of 200 is sized for 40 workers; on four, a hedge repeats a quarter of a round. | Trials of 7 s at 11,000/s with p99 of 80 ms or more: 12 of 16 with hedges, 0 of 8 without. With a burst of 20, 3 of 4 still failed. | Among fewer than eight workers, a hedge waits 16 times its work longer, up to 40 ms. |
+| A slow worker is avoided for 2 s, which removes a quarter of the capacity. | The idle scan thread. With 200 ms and the old hedges, 2 of 2 trials still failed. | 200 ms among fewer than eight workers |
+| `sivf up` gives each node its own session, and Linux applies thread priorities only within one. | Event loops waited for a core twice as long as they ran. Rate searches gave 10,399/s at 312 µs with a core per node, and 5,746/s on shared cores, where a query took 370 µs at 8,700/s. A disk stall lowered the second. | `scripts/benchmark` pins each node. |
+| The rate search never stepped up after a failed confirmation. | An aborted confirmation takes 2 s, so one flush could fail three in a row, which cost 27%. | Confirmations bisect. |
+
+After the first two changes, two trials of 20 s at that rate had p99 46 and 68 ms. One session for all nodes did not remove the
+spikes. We also suspected the load generator's single thread below 25,000/s, but it took only 20 to 45 µs per query here. It now adds
+threads by its measured CPU time, and each trial prints its send delay and busy cores.
+
+Twice, searches timed out in a trial at or below the rate that short trials sustained. Two traces of 100 s did not reproduce that.
+
+## Where the CPU time goes
+
+A profile at 11,000/s without writes, with groups of 12 ms and 259 µs per query:
+
+| Part | µs |
+|---|---|
+| Row and centroid codes | 82 |
+| Refinement codes | 24 |
+| Reranking | 24 |
+| Other scan work, routing and merging | 62 |
+| Event loops, outside the kernel | 27 |
+| gRPC threads, outside the kernel | 5 |
+| Kernel, over half of it switching threads | 35 |
+
+Writes add 0.5 cores, and a flush about 0.7 for 2.5 s. A query makes 3.5 to 4 calls of the scan, which together read about 2,800 blocks,
+refine 1,450 rows and rerank 250. A batch costs about 3 ms whatever its size.
+
+| Change | Effect by itself | Kept |
+|---|---|---|
+| Seed round instead of a predicted threshold | Scan threads 258 → 216 µs; with batches of 290, 288 → 209. The prediction read 4,250 blocks. | Below six workers |
+| A batch waits for its whole burst; it was cut after 3.75 ms | 293 → 271 µs, for batches of 290 instead of about 64 | Yes, with groups of 10 ms |
+| Writes in groups of 10 instead of 2 ms | 0.8 → 0.5 cores; write p99 8 → 14 ms | In `scripts/benchmark` |
+| Prefetch a reranked row's delete bit and Bloom filter word | −2.1 ± 0.5% under writes, −1.1 ± 0.8% without | Yes |
+| Four bits per ID in that filter instead of two | Not measured; false positives took 40% of the lookups' time | Yes |
+| Write fetched files in units of 2 MiB | Rows in huge pages 1.28 → 2.58 GB per node. Reranking fell from 0.44 to 0.38 of the time of the codes, in one profile each. | Yes |
+| Seed with all shards of one worker's contiguous range, and always ask a shard's first holder | 333 → 325 µs; 358 if the load may override the holder, and 375 with free choice | No: it gives up load balancing |
+| Seed with the groups of the two nearest lists | +5.3 ± 1.1% | No |
+| Sort the whole batch by nearest list | +0.8 ± 0.9% | No |
+| Four times the work per time slice and per thread | +0.3 ± 0.9% | No |
+| Route and merge in chunks of 64 queries instead of 16 | +0.1 ± 1.0% | No |
+| No straggler splitting; no read-ahead after a slow rerank; twice the prefetch distance for codes | +1.2, −0.1 and +0.2, each ± 1.0 to 1.3% | No |
+
+Rows with a standard error switched the setting every 150 ms, in random order, within one trial. The first two rows and the
+seeding by worker are medians of three alternating 3 s trials. That method had shown gains of 8% for sorting and 7% for longer slices, with predicted thresholds. We believed them
+until the finer method found none with a seed round. Our guess is that neighbors in a batch of 160 share too few blocks.
+
+## Result on four cores
+
+`scripts/benchmark --server-cores 4 --duration 20` with all these changes, under a load of 80 to 110 on the other cores:
+
+| Run | Per core, uniform and Zipf | CPU per query, µs | Busy cores | p99, ms |
+|---|---|---|---|---|
+| 1 | **1,975**, 2,365 | 374, 302 | 3.0, 2.9 | 65, 62 |
+| 2 | 2,262, **2,015** | 336, 360 | 3.0, 2.9 | 68, 68 |
+| 3 | 2,444, **2,290** | 315, 326 | 3.1, 3.0 | 76, 62 |
+
+One earlier run, with 15 s trials of the uniform mix, gave 1,525 at 496 µs. The runs did not alternate, and the scan also
+became faster meanwhile. A quarter of the cores is still idle: with one core per node, any slowdown at a higher rate exceeds 80 ms. In
+the third run, the 200 exact searches had a recall of 0.948, where the [new estimate](load-generator.md#recall-of-a-mix) is 0.9526.

@@ -77,6 +77,20 @@ After the first column, the order seemed irrelevant and the fair one was kept. I
 to the second experiment. Under sustained overload the oldest waiter has almost no time left, so it times out and closes the
 connection that it just got.
 
+That did not suffice for 20 endpoints. A load generator with 4 threads on 2 cores and 21 endpoints, offered 7,500 searches/s,
+answered none in one run of 15 s and at most half in two shorter ones, and spent over 60% of its time in P-384 arithmetic. Once
+behind schedule, it sent each search just before its deadline, so the timeout closed the connection again. It now counts a
+search that is 500 ms overdue as failed without sending it, and its warm-up covers the first handshakes.
+
+| Run after that change | p99, ms |
+|---|---|
+| 7,500/s, twice | 9.5; and infinite, after a stall of unknown cause in which 3,669 searches were not sent |
+| 12,000/s | 70 |
+| 7,500/s with all nodes paused for 200 ms, twice | 484 and 653 in that window of 5 s, and 8 and 10 in the next |
+| The same, and a handshake keeps its slot for 4 times its duration; not kept | 447 and infinite, then 30 and 27 |
+
+So the generator recovers, but handshakes still double or triple the effect of a stall.
+
 A node has no such defense against other clients' handshakes.
 
 ## Server paths
