@@ -19,7 +19,8 @@ absl::StatusOr<NetworkAddress> ParseNetworkAddress(std::string_view text) {
   const std::string_view port =
       text.substr(std::min(colon_index + 1, text.size()));
   std::string_view punctuation = ".-_";
-  if (host.starts_with('[') && host.ends_with(']')) {
+  if (host.starts_with('[') && host.ends_with(']') &&
+      host.find(':') != std::string_view::npos) {
     host = host.substr(1, host.size() - 2);
     punctuation = ".:%";
   }
