@@ -1,26 +1,22 @@
 """Failures of `fsync` in the node processes, under the recorded load."""
 
 import contextlib
-import subprocess
 import time
 from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 from loaded_cluster import LoadedCluster
+from preload import preload_library
 
 from support.cluster import Cluster
 
-LIBRARY_SOURCE = Path(__file__).with_name("failing_sync.cc")
 FAULT_DURATION_S = 5
 
 
 @pytest.fixture
 def keep_syncs_failing(tmp_path, monkeypatch):
     """Returns a context manager, which works on the clusters that the test then starts."""
-    library = tmp_path / "failing_sync.so"
-    subprocess.run(["clang++-19", "-shared", "-fPIC", "-o", library, LIBRARY_SOURCE], check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library))
+    preload_library("failing_sync", tmp_path, monkeypatch)
     monkeypatch.setenv("SIVF_FAILING_SYNC_DIRECTORY", str(tmp_path))
 
     @contextlib.contextmanager
