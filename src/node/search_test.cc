@@ -1,6 +1,7 @@
 // Searches of list-range segments on enough workers for a seed round.
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <optional>
 #include <ranges>
@@ -153,6 +154,53 @@ TEST_F(SeededSearchTest, PredictedThresholdsChangeNoResult) {
   }
   EXPECT_GT(GetService().GetMetrics().sufficient_prediction_count, 1000);
   EXPECT_GT(GetService().GetMetrics().repeated_prediction_count, 10);
+}
+
+// ClusterSimulationTest has too few nodes and rows for predictions.
+TEST_F(SeededSearchTest, PredictedThresholdsChangeNoResultUnderRandomFaults) {
+  SimulatedNodes& nodes = collection_.GetNodes();
+  EventLoop& loop = nodes.GetContext(collection_.GetClientIndex()).loop;
+  Random& random = nodes.GetRandom();
+  const SearchOptions options{.k = 10, .probe_count = 12, .timeout = 10s};
+  SearchOptions reference_options = options;
+  reference_options.force_per_segment_routing = true;
+  for (int round = 0; round < 16; ++round) {
+    const size_t node = (collection_.GetClientIndex() + 1 +
+                         random.GenerateIndex(kNodeCount - 1)) %
+                        kNodeCount;
+    const std::vector<std::function<void()>> faults = {
+        [&] { nodes.RestartNode(node); }, [&] { nodes.PauseNode(node); },
+        [&] { nodes.IsolateNode(node); },
+        [&] {
+          nodes.GetNetwork().GetConditions() = {.delay = {50us, 20ms},
+                                                .duplication_probability = 0.1};
+        }};
+    queries_ = collection_.GenerateRows(0, 100);
+    collection_.UpsertRows(random.GenerateIndex(kRowCount), 50);
+    if (round % 5 == 4) ASSERT_OK(collection_.Compact());
+    collection_.DeleteRows(random.GenerateIndex(kRowCount), 200);
+
+    std::optional<absl::StatusOr<std::vector<SearchResult>>> actual;
+    Spawn(loop,
+          GetService().Search(MaintainedCollection::kName,
+                              {MakeRequestVectors(queries_.GetVectors()),
+                               options, loop.GetTime()}),
+          [&](auto results) { actual = std::move(results); });
+    nodes.RunFor(random.GenerateDuration({0us, 2ms}));
+    faults[round % faults.size()]();
+    ASSERT_TRUE(nodes.RunUntil([&] { return actual.has_value(); }, 1min));
+    nodes.HealPartitions();
+    nodes.ResumeNode(node);
+    nodes.GetNetwork().GetConditions() = {};
+    ASSERT_TRUE(nodes.WaitUntilReady());
+
+    ASSERT_OK_AND_ASSIGN(const auto results, *actual);
+    for (size_t i = 0; const auto& expected : Search(reference_options)) {
+      ASSERT_EQ(results[i++].hits, expected.hits) << "round=" << round;
+    }
+  }
+  EXPECT_GT(GetService().GetMetrics().sufficient_prediction_count, 500);
+  EXPECT_GT(GetService().GetMetrics().repeated_prediction_count, 0);
 }
 
 TEST_F(SeededSearchTest, RefusesPredictedSearchOfSilentHolders) {
