@@ -136,6 +136,17 @@ timeout whose first retransmission succeeds. That is the likely reason for the t
 The first check ignored `server_time_ms`, and caught only 26 of the 29: the client had retransmitted a request whose
 acknowledgment was lost, while the node was already late.
 
+## Independent review of changed tests
+
+| Change | Verdict |
+|---|---|
+| `DEADLINE` excludes retransmissions (`c2f041e`, `ee77b99`) | Identical without monitor files. With them, it was weaker for a call without a response: the client gives up after 2 s, so 0.5 s of retransmission excused a node that never answers. Such a call now needs 1 s. That catches one more call of `respond-late`, and none of the 131 late calls of correct nodes. A probe gap that straddles the original deadline now also excuses a call, as it does four in the first row above; the record cannot exclude a pause there. |
+| The seed-round test (`d3965e0`, `da247e8`, `c6497cf`) | Stricter. The old schedule still runs whole, after a new one that requires a measured seed round during each fault. |
+| Waits for an election, a dashboard table or a file listing (`4956665`), and for the hot shard (`381759d`) | As strict. The assertions are unchanged, and `DEADLINE` covers refusals during an election. |
+| Routing is compared as a set (`61a6ddf`) | Matches the new contract, but one caller still relied on the order. A widened filtered search skipped a prefix of its ranking, and so scanned a list twice or never. It now subtracts the scanned set. No test revealed this; a new one with 1,024 lists did at its first query. |
+| The default `nprobe` in `test_filters.py`, and the trial count of `RandomFilterTest` | Weaker. The first now also bounds every query, and the second is restored. |
+| A merge may change quantized hits (`ce2088e`, `3af121c`) | The test with 98% overlap also requires equal exact hits. The deleted test had no successor. `MergeChangesOnlyKeysAndNoExactCandidate` now requires equal rows and distances, and a quantized result that is exactly the lowest keys. |
+
 ## Runs
 
 | Run | Code | Faults | Violations |

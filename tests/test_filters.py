@@ -131,8 +131,9 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
     queries = generate_vectors(40, 16, seed=2)
     default_nprobe = collection.describe()["default_nprobe"]
 
-    unfiltered = collection.search_batch(queries, k=50)
-    assert np.median([result["stats"]["nprobe"] for result in unfiltered]) == default_nprobe
+    nprobes = [result["stats"]["nprobe"] for result in collection.search_batch(queries, k=50)]
+    assert min(nprobes) == np.median(nprobes) == default_nprobe
+    assert max(nprobes) <= 4 * default_nprobe  # That of an outlier.
     assert collection.search(queries[0], k=50, nprobe=3)["stats"]["nprobe"] == 3
     for selectivity in (0.5, 0.01, 0.0001):
         independent = {"field": "rank", "lt": round(selectivity * row_count)}

@@ -132,7 +132,7 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
   for (size_t row = 0; row < rows.size(); ++row) {
     ASSERT_EQ(columns.GetRecord(row), records[row]);
   }
-  for (int trial = 0; trial < 150; ++trial) {
+  for (int trial = 0; trial < 300; ++trial) {
     const FilterExpression expression = GenerateFilter(3);
     ASSERT_OK_AND_ASSIGN(const proto::Filter filter,
                          CompileFilter(schema_, expression));

@@ -148,6 +148,37 @@ TEST_P(ScanDistributionTest, KeepsEqualCandidatesHoweverTheWorkIsDivided) {
   });
 }
 
+// A quantized key depends on the other rows of its segment. A merge may
+// therefore lose only rows whose own key, after it, exceeds the k-th key.
+TEST(SegmentScanTest, MergeChangesOnlyKeysAndNoExactCandidate) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 250, 100, 1);
+  const MatrixView queries = rows.GetVectors();
+  for (const Metric metric : kAllMetrics) {
+    const ModelPointer model = MakeModel(metric, rows, 3);
+    const auto merged = BuildSegments(model, rows, 1);
+    TestSearch search;
+    search.probe_count = 2;
+    const Results best_rows = search.Run(merged, queries).value();
+    search.k = rows.ids.size();
+    const Results all_rows = search.Run(merged, queries).value();
+    search.precision = Precision::kExact;
+    const Results expected =
+        search.Run(BuildSegments(model, rows, 4), queries).value();
+
+    EXPECT_EQ(search.Run(merged, queries).value(), expected);
+    for (size_t i = 0; i < expected.size(); ++i) {
+      std::vector<Candidate> prefix = all_rows[i];
+      prefix.resize(std::min(prefix.size(), TestSearch().k));
+      EXPECT_EQ(best_rows[i], prefix);
+      TopK by_distance(search.k);
+      for (const Candidate& row : all_rows[i]) {
+        by_distance.Offer({row.distance, row.distance, row.id});
+      }
+      EXPECT_EQ(std::move(by_distance).TakeSorted(), expected[i]);
+    }
+  }
+}
+
 // Of the 3 segments, only the first has divided lists.
 TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
   const Catalog catalog(/*dimension=*/96, /*seed=*/3);
