@@ -27,7 +27,7 @@ from support.client import Json
 from support.cluster import Cluster, run_sivf
 from support.datasets import generate_clustered
 
-NODE_COUNT = 4
+CLUSTER_SIZE = 4
 DIMENSION = 128
 COLLECTION = "catalog"
 ATTRIBUTE_COLLECTION = "catalog_with_attributes"
@@ -191,8 +191,8 @@ def main() -> None:
     results = collections.defaultdict(list)
     with (
         tempfile.TemporaryDirectory() as directory,
-        Cluster(Path(directory, "plain"), NODE_COUNT, threads_per_node=1) as plain,
-        Cluster(Path(directory, "tls"), NODE_COUNT, threads_per_node=1, is_secure=True) as secure,
+        Cluster(Path(directory, "plain"), CLUSTER_SIZE, threads_per_node=1) as plain,
+        Cluster(Path(directory, "tls"), CLUSTER_SIZE, threads_per_node=1, is_secure=True) as secure,
     ):
         benchmark = FeatureBenchmark(plain, secure, arguments)
         benchmark.load_rows()
