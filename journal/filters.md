@@ -52,7 +52,7 @@ replaced, recall can fall until compaction removes them; the result still has k 
 Times are in µs, in batches of 50. The second row combines three changes, but the 1% columns probe all lists in both
 rows. A late test fails because the threshold is that of the 50th *match*: at 1%, about 5,000 rows lie below it, and
 all were read in float32. A direct read costs about 120 ns, and a list's query preparation and scan about 2.5 µs, which
-suggested the limit of 1 in 64; no other limit was tried.
+suggested the limit of 1 in 64.
 
 A directly read row has its distance as its key, and a scanned row the maximum of that and its bound. The choice between
 the two therefore depends only on the segment, the list and the filter, never on the batch.
@@ -92,8 +92,52 @@ Two local clusters with 1M rows and no attributes, `nprobe` 42, measured alterna
 Neither difference exceeds the noise, and the first cannot be a real gain. A segment without attributes has no attribute
 section.
 
+## Narrowing the gap to Faiss
+
+Profiles of the three nodes, in batches of 50, showed a different cause at each selectivity:
+
+| Filter | Cause |
+|---|---|
+| 50% | Comparing attribute codes took 20%, since each query evaluated its own lists, one word per call. |
+| 10% | The same, and the second round scanned the first round's lists again without a threshold. |
+| 1% | Direct reads took 37% and their float64 distances 29%. The worker's cost estimate divided a batch into small steps, each of which read all rows. |
+| 0.01% | The 100 distances took 5%. The first round, with its routing, could never suffice. |
+
+Each series alternated its builds. Cells are µs per query, one figure per run. Series differ in the machine's load, so compare
+rows only within one, and with their unfiltered time. Each row adds to the one above.
+
+| Series | Change | Unfiltered | 50% | 10% | 1% | 0.01% |
+|---|---|---|---|---|---|---|
+| 1 | Before | 162, 175 | 327, 347 | 790, 895 | 777, 950 | 134, 170 |
+| 1 | Vectorized comparisons; the queries of a step share each list's mask and rows; int8 screen | 164, 187 | 283, 329 | 701, 830 | 576, 568 | 161, 140 |
+| 1 | A round extends the last, or inherits its threshold; cached match counts | 200, 217 | 269, 330 | 540, 460 | 607, 505 | 86, 77 |
+| 2 | The same build | 193, 200, 158 | 320, 333, 265 | 556, 511, 427 | 467, 564, 429 | 80, 86, 90 |
+| 2 | Whole batches per step; a longer wait before stragglers divide a batch | 202, 187, 178 | 348, 329, 274 | 530, 425, 445 | 403, 377, 380 | 81, 74, 96 |
+| 2 | Mask words kept for the whole request | 194, 178, 179 | 267, 278, 316 | 489, 468, 460 | 413, 358, 394 | 92, 75, 86 |
+| 3 | Before | 169, 162, 158 | 278, 292, 291 | 784, 806, 740 | 730, 925, 863 | |
+| 3 | All of the above | 164, 154, 163 | 282, 221, 229 | 481, 356, 381 | 387, 413, 333 | |
+| 3 | **Direct reads up to 1 in 24 rows of a list, if the segment has at most 1 in 64** | 181, 135, 169 | 281, 218, 269 | 402, 430, 407 | 337, 334, 335 | |
+
+The kept mask words gain at most a tenth at 50%, which is close to the noise. At 0.01%, the kernel's thread switches and locks now
+take a quarter of the time and the distances 3%. The rest is the cost of any request with 50 hits, which a library call does not have.
+
+These failed:
+
+| Trial | Result |
+|---|---|
+| Steps of 64 queries and a few lists, as for an exact scan | 539 µs at 1%, and no gain for clusters. Each step encoded the queries and rescored its own top k. |
+| Direct reads up to 1 in 32 rows of every list | No gain at 1%, and 1,065 and 998 µs instead of 585 and 617 at 2.5%, where queries share few lists. |
+| Screened chunks of 4 MiB, with the mask's address stored in each piece of the scan | 310 to 334 µs instead of 335 at 1%; within the noise. |
+| Starting at 1.5`p0` and stopping at `T`/`r` | Simulated: 67 lists instead of 88 at 50%, but a lowest recall of 0.962 instead of 0.972. |
+| Widening by at most 4 first, and stopping when a round adds under a quarter of the top k | Simulated: 388 lists instead of 1,000 at 1%, but recall 0.960 for a half-space at k = 50, and 0.955 at k = 10. |
+
+The simulations had 96 cases on four datasets, without quantization, which costs up to another 0.01. The last rule rested on a wrong
+guess: that few new hits show convergence. For a half-space, the remaining hits are spread thinly over hundreds of lists. The
+`nprobe` rule is therefore unchanged.
+
 ## Not done
 
-- A wider round scans the lists of the earlier ones again. By list counts, that is a third of the work at 10%.
+- At 1%, the first round is still wasted, and a single query reads all 10,000 matching rows by itself.
+- Single queries gained little: from 1,153, 3,280 and 1,354 µs at 50%, 1% and 0.01% to 1,184, 2,936 and 1,074, in one run each.
 - Searches with different filters do not share a batch, so each costs its own messages.
 - Attribute columns are resident even if no filter uses them.
