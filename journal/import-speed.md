@@ -28,7 +28,25 @@ Each number is one run, and equal runs differed by several seconds.
 - The client's checking pass no longer encodes the parts, and the check for finite components is vectorized. Neither was
   timed by itself.
 
+## Smaller parts
+
+With all processes on one core, page faults were again a quarter of the time, and `madvise` 7%. The calls came from the threads that
+free the parts, presumably because jemalloc purges adjacent free buffers at once when they total 128 MiB. One run each:
+
+| Version | Total | Client | User | Page faults | `pwrite` |
+|---|---|---|---|---|---|
+| Parts of 16 MiB | 38.4, 38.6 | 5.9, 6.4 | 17.7 | 9.9 | 5.7 |
+| The same, never purging; the nodes then keep 2 GB | 29.1 | 1.6 | | | |
+| The same, huge pages for all allocations | 26.3 | 1.6 | | | |
+| **Parts of 2 MiB**, codes read in place, no median per list, and newer routing kernels | 28.6 | 1.3 | 14.3 | 4.6 | 5.7 |
+
+The median was 0.3 s by the profile; the other changes were not timed singly. On 14 saturated cores, where the import ends
+sooner, the gain was smaller: 31.1 and 28.7 s became 24.9 and 23.7. After fetched copies began to be
+[written in huge pages](one-machine-throughput.md), three further pairs gave 35.0, 30.0 and 26.4 s against 30.3, 27.1 and 24.7.
+Parts grow with the import, so one of 16 GiB or more gains nothing from this.
+
 ## What remains
 
-Writing the parts and two copies to the page cache is 15% of the profile, page faults 12%, calibration 10%, and socket calls
-and their copies 8%. Faiss does none of these, except for the page faults of one copy.
+The import touches 4.5 GB of new pages: the parts, the builders' rows and two copies. On this virtual machine, the first touch of a
+huge page costs about 3 s per GB, so these pages are a third of the total. The user time is flat: copies are 5% of the total, k-means 4%,
+and no other function reaches 3%. Direct I/O for the parts would save a gigabyte, but would make each sampled row a disk read, and was not tried.

@@ -28,3 +28,32 @@ segment; a worker now scans a segment's IDs once it has over one requested ID pe
 
 An upsert of 10,000 rows takes 88 ms at dimension 128. Page faults are 29% of its profile, writing the log 13% and base64
 decoding 4%, so it was left alone.
+
+## Apparent regressions against the baseline
+
+Three alternating runs with 2M × 128 rows and all nodes on one core:
+
+| Finding | Cause | Change | Before, ms | After |
+|---|---|---|---|---|
+| A get of 100 rows took twice as long | One binary search per ID and list-range segment, with two cache misses per step | 32 searches advance together | 5.1, 6.9, 7.0 | 3.9, 5.9, 5.5 |
+| A restart took 6 times as long | The script waited for `sivf up`, which waits for the verification of all files | It polls with a search over all lists | 1,800–2,000 | 540–730 |
+| The first answer after a cold restart | Verification competed with the loads, which also copied the codes twice | Loads go first and read in place | 726, 540, 668 | 518, 469, 529 |
+
+The last change delays readiness by up to 0.3 s. A search with k = 10,000 at 768 dimensions was not slower than the baseline's on one
+core, and was left alone. Half of an upsert of 10,000 rows is page faults for its copies. One copy per node was removed, without a
+timing of its own.
+
+## Resident memory
+
+Idle nodes had about 50 MB besides their codes. We expected buffers in the arenas of the disk threads; jemalloc's heap profile showed:
+
+| Memory | Size | Change |
+|---|---|---|
+| One retained manifest per import part, each with all earlier parts. The log's replay creates them again after a restart. | 23 MB for 500 parts | The snapshots of an upload share one manifest |
+| Scan scratch, sized by the widest search so far | 15 MB per query thread | Renewed every 1,024 calls |
+| Recent log entries, for nodes that return from a pause | 42 MB after writes | None |
+| Tail and change history at 2,000 writes/s | 25 MB | None |
+
+The script also measured after 5 s, although freed pages are returned within 20 s. With 3M copies per node, the old version had 60.5
+bytes per copy after 5 s and 52.1 after 25 s; the new one has 55.3 and 49.8. Under load, the changes are barely visible: nodes with 30 MB of
+codes had 113 to 218 MB before, and 103 to 212 MB after.
