@@ -1,19 +1,18 @@
 #include "coordinator/segment_search.h"
 
 #include <algorithm>
-#include <cmath>
 #include <iterator>
 #include <map>
-#include <numeric>
-#include <optional>
 #include <span>
 #include <utility>
 
 #include "attributes/schema.h"
 #include "base/async.h"
-#include "coordinator/filtered_probing.h"
+#include "coordinator/predicted_thresholds.h"
+#include "coordinator/query_planning.h"
 #include "coordinator/query_routing.h"
 #include "coordinator/scan_round.h"
+#include "coordinator/segment_search_state.h"
 
 namespace sivf {
 namespace {
@@ -22,20 +21,6 @@ constexpr uint32_t kWideningFactor = 4;
 
 // Queries are divided among fan-outs so that no message is larger than this.
 constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
-
-// Planning more lists would occupy the event loop for over half a millisecond.
-constexpr size_t kMaxInlineListCount = 50'000;
-
-// The groups of the nearest 1/128 of the lists form the seed round, which is
-// worthwhile only if the threshold spares several workers their own top k. See
-// journal/threshold-seeding.md.
-constexpr size_t kListsPerSeedList = 128;
-constexpr size_t kMinSeededWorkerCount = 4;
-
-// A seed round on a large share of the lists yields a tighter threshold than a
-// prediction: on four workers, it saves a sixth of the scan time. See
-// journal/one-machine-throughput.md.
-constexpr size_t kMinPredictedWorkerCount = 6;
 
 // The seed round may use this fraction of the remaining time, so that the other
 // workers are asked even if a group does not answer.
@@ -50,152 +35,9 @@ constexpr double kMainStragglerDelayFactor = 0.15;
 // the same rows. See journal/filters.md.
 constexpr double kFilteredStragglerDelayFactor = 2;
 
-// The arguments of SearchSegments and the state that its stages share.
-struct Search {
-  const SearchContext& context;
-  const ReadScope& scope;
-  SearchOptions options;    // Its `k` includes the spare candidates.
-  uint32_t required_count;  // The request's `k`.
-  SearchStage next_stage;
-  // Both are empty if workers route.
-  std::string fingerprint;
-  std::shared_ptr<const RoutingModel> model;
-  std::optional<FilteredProbing> filtered_probing;
-  // Null, or for the queries that have `initial_probe_count`.
-  std::shared_ptr<ThresholdPredictor> predictor;
-  uint32_t initial_probe_count = 0;
-  // Held to the end, because a query's ranking outlasts its rounds.
-  mutable std::vector<Semaphore::Permit> list_permits;
-};
-
-// With `may_seed`, defers the lists outside the groups of the nearest ones.
-void PlanQuery(const SegmentLayout& layout, std::span<const ListId> list_ids,
-               bool may_seed, ActiveQuery& query) {
-  query.lists.clear();
-  query.deferred_lists.clear();
-  query.lists.reserve(list_ids.size());
-  if (may_seed) query.deferred_lists.reserve(list_ids.size());
-  const size_t nearest_count =
-      may_seed ? (list_ids.size() / kListsPerSeedList) + 1 : 0;
-  std::vector<uint32_t> seed_groups;
-  for (size_t rank = 0; rank < list_ids.size(); ++rank) {
-    const ProbedList list{list_ids[rank], layout.FindInterval(list_ids[rank])};
-    const auto group = layout.GetMajorityGroup(list.interval_index);
-    if (group.has_value() && rank < nearest_count) {
-      seed_groups.push_back(*group);
-    }
-    const bool is_deferred =
-        !seed_groups.empty() && std::ranges::count(seed_groups, group) == 0;
-    (is_deferred ? query.deferred_lists : query.lists).push_back(list);
-  }
-}
-
-// A narrow filter leaves so few rows in all lists that ranking the lists would
-// take longer than scanning them. Their order does not affect the result.
-bool NeedsRanking(const Search& search, uint32_t probe_count) {
-  return search.model != nullptr &&
-         (search.options.compiled_filter.empty() ||
-          probe_count < search.model->GetListCount());
-}
-
-bool MayUseThreshold(const Search& search, uint32_t probe_count) {
-  const SegmentLayout& layout = *search.scope.layout;
-  // With a second round, a query for all lists could outlast its snapshot.
-  return layout.GetWorkerCount() >= kMinSeededWorkerCount &&
-         probe_count < layout.GetMaxListCount();
-}
-
-// A partial result has no time left for a repetition, and each filter would
-// need its own model.
-bool MayPredictThresholds(const Search& search) {
-  return search.context.predicts_thresholds && search.model != nullptr &&
-         !search.options.allow_partial &&
-         search.scope.layout->GetWorkerCount() >= kMinPredictedWorkerCount &&
-         search.options.compiled_filter.empty() &&
-         MayUseThreshold(search, search.initial_probe_count);
-}
-
-ThresholdPredictor* FindPredictor(const Search& search, uint32_t probe_count) {
-  return probe_count == search.initial_probe_count ? search.predictor.get()
-                                                   : nullptr;
-}
-
-// Returns whether a round skips the lists of the earlier ones, and adds to
-// their matches. Only a filtered search widens regularly.
-bool ExtendsMatches(const Search& search, uint32_t probe_count) {
-  return !search.options.compiled_filter.empty() &&
-         probe_count > search.initial_probe_count &&
-         NeedsRanking(search, probe_count);
-}
-
-// Returns `list_ids` without `scanned_ids`. Rankings are only roughly ordered,
-// so a shorter one is a subset of a longer one, but not its prefix.
-std::vector<ListId> SelectUnscannedLists(std::vector<ListId> list_ids,
-                                         std::vector<ListId> scanned_ids) {
-  std::ranges::sort(scanned_ids);
-  std::erase_if(list_ids, [&](ListId list_id) {
-    return std::ranges::binary_search(scanned_ids, list_id);
-  });
-  return list_ids;
-}
-
-// `queries` still have the ranking of their previous round.
-Task<absl::Status> RouteQueries(const Search& search,
-                                std::span<ActiveQuery> queries,
-                                uint32_t probe_count) {
-  if (search.model == nullptr) co_return absl::OkStatus();
-  const SegmentLayout& layout = *search.scope.layout;
-  if (!NeedsRanking(search, probe_count)) {
-    std::vector<ListId> list_ids(probe_count);
-    std::iota(list_ids.begin(), list_ids.end(), 0);
-    PlanQuery(layout, list_ids, /*may_seed=*/false, queries.front());
-    for (ActiveQuery& query : queries.subspan(1)) {
-      query.lists = queries.front().lists;
-    }
-    co_return absl::OkStatus();
-  }
-  const bool extends_matches = ExtendsMatches(search, probe_count);
-  std::vector<std::vector<ListId>> scanned_ids(extends_matches ? queries.size()
-                                                               : 0);
-  for (size_t i = 0; i < scanned_ids.size(); ++i) {
-    scanned_ids[i] = std::exchange(queries[i].input->list_ids, {});
-  }
-  SIVF_CO_RETURN_IF_ERROR(co_await RankLists(search.context, search.model,
-                                             probe_count, search.scope.deadline,
-                                             GetInputs(queries)));
-  const ThresholdPredictor* predictor = FindPredictor(search, probe_count);
-  bool may_seed = !extends_matches && search.context.seeds_thresholds &&
-                  MayUseThreshold(search, probe_count);
-  if (predictor != nullptr && predictor->IsAccurate()) {
-    may_seed = false;
-    for (ActiveQuery& query : queries) {
-      query.matches.predicted_max_key =
-          predictor->PredictMaxKey(query.input->position);
-    }
-  }
-  const auto plan_queries = [&] {
-    for (size_t i = 0; ActiveQuery & query : queries) {
-      const std::vector<ListId>& list_ids = query.input->list_ids;
-      if (extends_matches) {
-        PlanQuery(layout,
-                  SelectUnscannedLists(list_ids, std::move(scanned_ids[i++])),
-                  may_seed, query);
-      } else {
-        PlanQuery(layout, list_ids, may_seed, query);
-      }
-      ++query.result.stats.routing_count;
-    }
-  };
-  if (queries.size() * probe_count <= kMaxInlineListCount) {
-    plan_queries();
-  } else {
-    co_await RunOn(search.context.loop, search.context.executor, plan_queries);
-  }
-  co_return absl::OkStatus();
-}
-
 // Returns more than the query's probe count if its lists did not suffice.
-uint32_t GetNextProbeCount(const Search& search, const ActiveQuery& query) {
+uint32_t GetNextProbeCount(const SegmentSearch& search,
+                           const ActiveQuery& query) {
   const SegmentMatches& matches = query.matches;
   const uint32_t probe_count = query.result.stats.probe_count;
   if (!matches.missing_segment_ids.empty()) return probe_count;
@@ -209,46 +51,14 @@ uint32_t GetNextProbeCount(const Search& search, const ActiveQuery& query) {
                            search.scope.layout->GetMaxListCount()));
 }
 
-Task<absl::Status> ProbeListsInChunks(const Search& search,
+Task<absl::Status> ProbeListsInChunks(const SegmentSearch& search,
                                       ActiveQueries queries,
                                       uint32_t probe_count);
 
-Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries);
+Task<absl::Status> RunMainRound(const SegmentSearch& search,
+                                ActiveQueries queries);
 
-// Discards the matches and returns true if a predicted threshold left too few.
-bool DiscardMisprediction(const Search& search, ActiveQuery& query) {
-  SegmentMatches& matches = query.matches;
-  if (search.predictor == nullptr || std::isinf(matches.predicted_max_key) ||
-      !matches.missing_segment_ids.empty()) {
-    return false;
-  }
-  if (matches.candidates.size() >= search.required_count) {
-    ++search.context.metrics.sufficient_prediction_count;
-    return false;
-  }
-  ++search.context.metrics.repeated_prediction_count;
-  query.result.stats.scanned_row_count -= matches.probed_row_count;
-  matches = {};
-  return true;
-}
-
-void TrainPredictor(const Search& search, ActiveQuery& query) {
-  ThresholdPredictor* predictor =
-      FindPredictor(search, query.result.stats.probe_count);
-  SegmentMatches& matches = query.matches;
-  if (predictor == nullptr || !matches.missing_segment_ids.empty() ||
-      matches.candidates.size() < search.required_count) {
-    return;
-  }
-  matches.KeepLowest(search.options.k);
-  SortByKey(matches.candidates);
-  predictor->RecordResult(
-      query.input->position,
-      matches.candidates[(matches.candidates.size() - 1) / 2].key,
-      matches.candidates.back().key);
-}
-
-void RecordMatchCount(const Search& search, const ActiveQuery& query) {
+void RecordMatchCount(const SegmentSearch& search, const ActiveQuery& query) {
   if (search.filtered_probing && query.matches.missing_segment_ids.empty() &&
       query.result.stats.probe_count ==
           search.scope.layout->GetMaxListCount()) {
@@ -259,7 +69,8 @@ void RecordMatchCount(const Search& search, const ActiveQuery& query) {
 }
 
 // Passes on the queries whose lists sufficed, and searches the others again.
-Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
+Task<absl::Status> WidenOrFinish(const SegmentSearch& search,
+                                 ActiveQueries queries) {
   RecordMatchCount(search, queries.front());
   ActiveQueries finished;
   finished.reserve(queries.size());
@@ -288,7 +99,8 @@ Task<absl::Status> WidenOrFinish(const Search& search, ActiveQueries queries) {
   co_return co_await stages.Join();
 }
 
-Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries) {
+Task<absl::Status> RunMainRound(const SegmentSearch& search,
+                                ActiveQueries queries) {
   return RunScanRound({search.context, search.scope, search.options,
                        search.fingerprint, search.scope.deadline,
                        search.filtered_probing ? kFilteredStragglerDelayFactor
@@ -301,7 +113,8 @@ Task<absl::Status> RunMainRound(const Search& search, ActiveQueries queries) {
 
 // The k-th key of the nearest lists bounds that of the result, so the workers
 // of the main round rerank and return only rows that can still win.
-Task<absl::Status> RunSeedRound(const Search& search, ActiveQueries queries) {
+Task<absl::Status> RunSeedRound(const SegmentSearch& search,
+                                ActiveQueries queries) {
   for (ActiveQuery& query : queries) {
     // A query that needs only one round takes the one with the full timeout.
     if (query.deferred_lists.empty()) query.lists.swap(query.deferred_lists);
@@ -326,7 +139,7 @@ Task<absl::Status> RunSeedRound(const Search& search, ActiveQueries queries) {
 }
 
 // Prepares a round that also scans the lists of the earlier ones.
-void ResetMatches(const Search& search, ActiveQuery& query) {
+void ResetMatches(const SegmentSearch& search, ActiveQuery& query) {
   SegmentMatches previous = std::exchange(query.matches, {});
   if (search.options.compiled_filter.empty()) return;
   query.result.stats.scanned_row_count -= previous.probed_row_count;
@@ -337,8 +150,8 @@ void ResetMatches(const Search& search, ActiveQuery& query) {
 }
 
 // Replaces the matches of `queries` by those of `probe_count` lists.
-Task<absl::Status> ProbeLists(const Search& search, ActiveQueries queries,
-                              uint32_t probe_count) {
+Task<absl::Status> ProbeLists(const SegmentSearch& search,
+                              ActiveQueries queries, uint32_t probe_count) {
   if (!ExtendsMatches(search, probe_count)) {
     for (ActiveQuery& query : queries) ResetMatches(search, query);
   }
@@ -354,7 +167,7 @@ Task<absl::Status> ProbeLists(const Search& search, ActiveQueries queries,
 
 // Calls ProbeLists. If the lists exceed this node's memory limit, the workers
 // route instead, which gives the same hits. See journal/admission-control.md.
-Task<absl::Status> ProbeListsWithinLimit(const Search& search,
+Task<absl::Status> ProbeListsWithinLimit(const SegmentSearch& search,
                                          ActiveQueries queries,
                                          uint32_t probe_count) {
   if (auto permit =
@@ -363,16 +176,16 @@ Task<absl::Status> ProbeListsWithinLimit(const Search& search,
     co_return co_await ProbeLists(search, std::move(queries), probe_count);
   }
   for (ActiveQuery& query : queries) query.result.is_routing_shared = false;
-  const Search unrouted{.context = search.context,
-                        .scope = search.scope,
-                        .options = search.options,
-                        .required_count = search.required_count,
-                        .next_stage = search.next_stage,
-                        .filtered_probing = search.filtered_probing};
+  const SegmentSearch unrouted{.context = search.context,
+                               .scope = search.scope,
+                               .options = search.options,
+                               .required_count = search.required_count,
+                               .next_stage = search.next_stage,
+                               .filtered_probing = search.filtered_probing};
   co_return co_await ProbeLists(unrouted, std::move(queries), probe_count);
 }
 
-Task<absl::Status> ProbeListsInChunks(const Search& search,
+Task<absl::Status> ProbeListsInChunks(const SegmentSearch& search,
                                       ActiveQueries queries,
                                       uint32_t probe_count) {
   const uint32_t admitted_probe_count =
@@ -418,7 +231,8 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
     co_return co_await next_stage(std::move(queries));
   }
 
-  Search search{context, scope, options, options.k, std::move(next_stage)};
+  SegmentSearch search{context, scope, options, options.k,
+                       std::move(next_stage)};
   search.options.k += kSpareCandidateCount;
   SIVF_CO_ASSIGN_OR_RETURN(search.model,
                            co_await GetSharedModel(context, scope, options));
@@ -434,11 +248,7 @@ Task<absl::Status> SearchSegments(const SearchContext& context,
                                    scope.snapshot, options.compiled_filter)));
   }
   search.initial_probe_count = probe_count;
-  if (MayPredictThresholds(search)) {
-    search.predictor = context.predictors.GetPredictor(
-        scope.snapshot.collection_id, search.model->GetMetric(), options.k,
-        probe_count);
-  }
+  search.predictor = SelectPredictor(search);
   co_return co_await ProbeListsInChunks(search, std::move(queries),
                                         probe_count);
 }
