@@ -73,3 +73,31 @@ an otherwise idle 32-core Zen 3 machine. Tuning rates with AVX2, batch / single,
 - **The ratio depends on the machine.** With AVX2 at 128 dimensions it was 2.47 and 4.15 on the loaded Zen 5, and 1.59 and
   2.14 on the idle Zen 3. Load, processor and noisy tuning were not separated. An idle run with AVX-512 is still missing.
 - **More lists now help us too,** since a list no longer costs a query preparation: 8,192 beat 2,048.
+
+## The third sweep
+
+It added 24 and 48 components and more list counts, and tuned each instruction set by itself, with BLAS kernels to match.
+
+- **Faiss's best moved a third time.** At 128 dimensions 48 components beat 32 and 64, and at 768, 4,096 lists beat 2,048 with
+  AVX-512. 24 components were slower. So [10 to 20% less time](scan-loop.md#the-last-fifth) per query left the batched
+  ratio at 128 dimensions at 2.4.
+- **The tuner followed the noise.** It compared timings that were taken many seconds apart, and once chose a refinement factor
+  of 4 where 2.5 sufficed. It now alternates each trial with the incumbent.
+
+Ratios of the 7 rounds that followed the tuning, at a load of 60 to 100. The documented ones are from 15 later rounds of the
+same finalists.
+
+| Rows | AVX-512, batch | Single | AVX2, batch | Single |
+|---|---|---|---|---|
+| 10M × 128 | 2.44 | 4.47 | 2.46 | 3.65 |
+| 1M × 768 | 1.50 | 2.43 | 1.56 | 2.48 |
+| Fashion-MNIST | 1.54 | 1.57 | 1.59 | 1.95 |
+| MiniLM | 1.46 | 2.71 | 1.80 | 2.45 |
+
+**No compact codec reaches 0.95 without refinement.** These are Faiss's codecs on 100,000 `catalog` rows with all lists probed.
+Cells give the share of the true 50 among the first 50 / 200 estimates, for 200 queries.
+
+| Dimension | RaBitQ, 1 bit | RaBitQ, 2 bits | 4-bit PQ, 2 bits per dimension | The same of residuals |
+|---|---|---|---|---|
+| 128 | 0.66 / 0.963 | 0.82 / 1.000 | 0.79 / 0.999 | 0.79 / 0.998 |
+| 768 | 0.85 / 1.000 | 0.93 / 1.000 | 0.91 / 1.000 | 0.88 / 1.000 |

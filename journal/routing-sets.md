@@ -22,3 +22,17 @@ alternating rounds on a Zen 5 machine at a load of 40; identical programs differ
   threshold, and no threshold changes a result. A prefix of a ranking is no longer the ranking for a lower `nprobe`.
 - **Scores are kept for at most 8,192 rows and 8 queries,** which bounds the scratch memory. Larger sets still stream.
 - **Assignment** uses the same rule, so a row whose nearest centroid is unambiguous needs no float64 distance.
+
+## Models with a filter
+
+Time of routing alone relative to the former code, with the compiler's tuning changed too, over batches of 1 to 64. Both versions
+of `exact_search_benchmark` shared one core, in a single run.
+
+| 128 dimensions | AVX-512 | AVX2 |
+|---|---|---|
+| Selection from 2,048 lists | 0.88 to 0.90 | 1.06 to 1.13 |
+| Selection from 65,536 lists | 0.99 to 1.06 | 1.00 to 1.09 |
+| Assignment | 0.90 to 0.94 | 0.85 to 0.90 |
+
+So a large model gains nothing, and **AVX2 selection regressed.** The likely cause: its wider bounds leave more than 128
+candidates, which are all sorted, and beyond 128 `SortByKey` uses a comparison sort. Sorting only the certain ones was not tried.

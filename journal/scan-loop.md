@@ -177,6 +177,8 @@ Three ideas were not built, because the profile bounds their gain:
 - **A query path without allocations.** The scan reuses its memory. Routing and the results allocate, which is 2.5% of a
   single query at 128 dimensions, 1.6% at 768, and under 1% in a batch.
 
+Merging the replies of 15 workers through `TopK` takes 2.3 µs with 7 candidates each and 5.3 with 50, so it was left alone.
+
 **What is left is address translation and memory.** Without the loop that touches both ends of each row first, a query takes
 15 to 17% longer. No other function has more than a sixth of the time, and moving prefetches only moves the wait.
 
