@@ -2,6 +2,7 @@
 
 #include "api/mock_node.h"
 #include "cli/import_command.h"
+#include "cli/retrain_command.h"
 #include "cli/search_command.h"
 #include "cli/status_command.h"
 #include "formats/test_files.h"
@@ -13,7 +14,9 @@ using testing::AllOf;
 using testing::ElementsAre;
 using testing::Field;
 using testing::HasSubstr;
+using testing::MatchesRegex;
 using testing::Return;
+using testing::StartsWith;
 
 class ClientCommandsTest : public testing::Test {
  protected:
@@ -22,6 +25,7 @@ class ClientCommandsTest : public testing::Test {
                          bool should_succeed = true) {
     CLI::App app;
     AddImportCommand(app);
+    AddRetrainCommand(app);
     AddSearchCommand(app);
     AddStatusCommand(app);
     testing::internal::CaptureStdout();
@@ -33,9 +37,9 @@ class ClientCommandsTest : public testing::Test {
       exit_status = app.exit(error);
     }
     const std::string output = testing::internal::GetCapturedStdout();
-    const std::string errors = testing::internal::GetCapturedStderr();
-    EXPECT_EQ(exit_status == 0, should_succeed) << errors;
-    return exit_status == 0 ? output : errors;
+    standard_error_ = testing::internal::GetCapturedStderr();
+    EXPECT_EQ(exit_status == 0, should_succeed) << standard_error_;
+    return exit_status == 0 ? output : standard_error_;
   }
 
   static auto HasQueryValues(auto matcher) {
@@ -43,6 +47,7 @@ class ClientCommandsTest : public testing::Test {
                  Field(&RequestVectors::values, matcher));
   }
 
+  std::string standard_error_;  // Of the last command.
   MockNode node_;
   MockService& service_ = node_.GetService();
   TestFiles files_;
@@ -97,6 +102,22 @@ TEST_F(ClientCommandsTest, ImportIntoNonemptyCollectionRequiresExplicitIds) {
       .WillOnce(Yield(JobDescription{.state = "succeeded"}));
   EXPECT_THAT(RunCommand(command + " --first-id 0 --json"),
               HasSubstr(R"("imported_row_count":3)"));
+}
+
+TEST_F(ClientCommandsTest, RetrainPrintsJobProgressToStandardError) {
+  EXPECT_CALL(service_, StartTraining("c", 37)).WillOnce(Yield("j"));
+  // One running state, because only the first progress line is not
+  // rate-limited.
+  EXPECT_CALL(service_, DescribeJob("j", testing::_))
+      .WillOnce(Yield(
+          JobDescription{.state = "running", .progress = "calibrating nprobe"}))
+      .WillOnce(Yield(JobDescription{.state = "succeeded"}));
+  EXPECT_CALL(service_, DescribeCollection("c"))
+      .WillOnce(Yield(CollectionDescription{.row_count = 5}));
+  EXPECT_THAT(RunCommand("retrain --collection c --list-count 37"),
+              StartsWith("Retrained c: 5 rows"));
+  EXPECT_THAT(standard_error_,
+              MatchesRegex("\\[[0-9]+ s\\] calibrating nprobe\n"));
 }
 
 TEST_F(ClientCommandsTest, StatusSucceedsWhileACollectionIsUnavailable) {
