@@ -43,6 +43,29 @@ The last change delays readiness by up to 0.3 s. A search with k = 10,000 at 768
 core, and was left alone. Half of an upsert of 10,000 rows is page faults for its copies. One copy per node was removed, without a
 timing of its own.
 
+## Compaction after writes
+
+With 250,000 × 768 rows, the compaction after 64,100 upserts took 6,316 ms against the baseline's 566. We suspected a wait for paced
+background work. We repeated the script's import and writes, then polled the job, the tail size and the nodes' CPU time every 50 ms.
+All processes shared one core of a saturated machine, at commit `3d63546`. Except for the first current run, the three variants alternated.
+
+| Variant | Rows that the job flushes | Until the tail is empty, s | Drift check and calibration, s | Total, s |
+|---|---|---|---|---|
+| Baseline | 8,781 | 0.7, 0.5, 0.5 | None | 0.7, 0.6, 0.5 |
+| Current | 33,009 | 2.7, 3.0, 6.7, 5.0 | 1.6, 1.9, 1.7, 2.6 | 4.3, 4.9, 8.4, 7.6 |
+| Current; the client first waits for the background flush | 8,781 | 5.2, 6.9, 6.9 | 3.1, 1.8, 2.0 | 8.3, 8.8, 8.9 |
+
+The guess was wrong: the nodes used 87 to 90% of the core during the job, and no shuffle ran. The job does more work:
+
+- The upserts replace about a fifth of the rows, so the job checks for drift and calibrates. The baseline compared only the row count
+  and the models. The calibration is needed: it raised `nprobe` from 12–14 to 15–16 in all four runs. It is not specific to the
+  dimension: with 250,000 × 128 rows and an empty tail, the job took 2.5 and 2.9 s. With 2M rows, the upserts stay below its threshold of 5%.
+- The baseline had finished a background flush of 24,228 rows before the job. Now that flush is paced and also rewrites 17,395 rows of
+  small segments, so it is still running. The job aborts it and flushes its rows again. A worker checks for cancellation
+  before it writes a segment, so aborted builds may compete with the job's; that was not timed separately.
+
+Waiting for the background flush instead of aborting it was slower in all three pairs, so nothing was changed.
+
 ## Resident memory
 
 Idle nodes had about 50 MB besides their codes. We expected buffers in the arenas of the disk threads; jemalloc's heap profile showed:
@@ -57,3 +80,15 @@ Idle nodes had about 50 MB besides their codes. We expected buffers in the arena
 The script also measured after 5 s, although freed pages are returned within 20 s. With 3M copies per node, the old version had 60.5
 bytes per copy after 5 s and 52.1 after 25 s; the new one has 55.3 and 49.8. Under load, the changes are barely visible: nodes with 30 MB of
 codes had 113 to 218 MB before, and 103 to 212 MB after.
+
+From a constant 15 MB per process, we extrapolated that 5M copies per node would meet the target of 48 bytes, and 6.7M would have 47.3.
+A measurement with 10M rows on 3 nodes refuted that. The rows were imported 1M at a time, since one shuffle of all rows doubles the disk space.
+
+| Restart | Segments | Bytes per copy after 20 s | After 10,000 searches | 20 s later |
+|---|---|---|---|---|
+| First, during background merges | 45, falling to 36 | 65.87 | 51.18 | 50.45 |
+| Second | 36 | 48.95 | 49.45 | 49.17 |
+| Third | 36 | 48.85 | 49.51 | 49.17 |
+
+The additional 10 MB per node were not profiled. Each import adds a segment to every list until they are merged, so per-segment overhead is a
+candidate; a fully compacted collection of this size was not measured.
