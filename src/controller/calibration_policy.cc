@@ -20,6 +20,9 @@ constexpr double kMeasurementBias = 0.001;
 // A bound at this distance is wrong in one of 740 measurements.
 constexpr double kStandardErrorCount = 3;
 
+// Under skewed traffic a few popular queries weigh heavily, and they may be
+// harder than the average one.
+constexpr double kSkewMargin = 0.005;
 // Below this size lists are cheap to scan, so the margin also covers the
 // sampling error of a user's check with a few hundred queries.
 constexpr uint64_t kSmallRowCount = 250'000;
@@ -56,7 +59,7 @@ constexpr uint32_t kResolution = 32;
 
 double GetSizeMargin(uint64_t row_count) {
   if (row_count < kTinyRowCount) return kTinyCollectionMargin;
-  return row_count < kSmallRowCount ? kSmallCollectionMargin : 0;
+  return row_count < kSmallRowCount ? kSmallCollectionMargin : kSkewMargin;
 }
 
 struct RecallStatistics {

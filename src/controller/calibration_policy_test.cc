@@ -99,8 +99,8 @@ TEST(CalibrationPolicyTest, ComputesRecallAtTheCommonDepth) {
 
 TEST(CalibrationPolicyTest, RequiresALargerMarginForNoisierRecalls) {
   constexpr uint64_t kRowCount = 1'000'000;
-  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.952), 0, kRowCount), true);
-  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.9505), 0, kRowCount), false);
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.957), 0, kRowCount), true);
+  EXPECT_EQ(JudgeRecalls(std::vector(500, 0.9555), 0, kRowCount), false);
   std::vector<double> recalls(480, 1.0);
   recalls.resize(500, 0.0);  // Mean 0.96.
   EXPECT_EQ(JudgeRecalls(recalls, 0, kRowCount), false);
@@ -109,7 +109,7 @@ TEST(CalibrationPolicyTest, RequiresALargerMarginForNoisierRecalls) {
 
 TEST(CalibrationPolicyTest, RequiresALargerMarginForSmallCollections) {
   std::vector<double> recalls(250, 1.0);
-  recalls.resize(500, 0.92);  // Mean 0.96, standard error 0.0018.
+  recalls.resize(500, 0.924);  // Mean 0.962, standard error 0.0017.
   EXPECT_EQ(JudgeRecalls(recalls, 0, 250'000), true);
   EXPECT_EQ(JudgeRecalls(recalls, 0, 249'999), false);
   EXPECT_EQ(JudgeRecalls(std::vector(500, 0.96), 0, 50'000), true);
@@ -122,10 +122,10 @@ TEST(CalibrationPolicyTest, JudgesEarlyOnlyFarFromTheTarget) {
     recalls.resize(256, mean + 0.03);
     return JudgeRecalls(recalls, 4000, 10'000'000);
   };
-  EXPECT_EQ(judge_mean(0.94), false);
-  EXPECT_EQ(judge_mean(0.95), std::nullopt);
+  EXPECT_EQ(judge_mean(0.945), false);
   EXPECT_EQ(judge_mean(0.955), std::nullopt);
-  EXPECT_EQ(judge_mean(0.96), true);
+  EXPECT_EQ(judge_mean(0.96), std::nullopt);
+  EXPECT_EQ(judge_mean(0.965), true);
 }
 
 TEST(ProbeCountSearchTest, FindsASufficientCountNearTheSmallestInFewSteps) {
