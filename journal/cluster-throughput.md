@@ -91,14 +91,41 @@ Single trials of 6 s at 100,000, against p99 77 and 82 ms unchanged. None was ke
 | That, and dividing a worker's request among threads sooner | 81 |
 | That, and a smaller penalty for asking another worker | 90 |
 
+## Reaching it
+
+That version held 90,000 queries/s with the uniform mix (p99 77 ms), and no tried rate with Zipf (85 ms at 80,000 and 90,000). At 72,000,
+4 of 24 windows of the fault run were above 80 ms, the worst at 220. Each of its two rounds waited 15 ms for the slowest worker.
+
+| Step | p50 and p99 at 100,000, ms |
+|---|---|
+| Unchanged, on new machines | 52, 92 |
+| [A predicted threshold](threshold-prediction.md) instead of the seed round | 40–48, 75–96 |
+| [Far fewer extra copies](extra-copies.md#on-40-machines) | The same, without episodes of refusals |
+| [Fewer bytes and smaller bursts](client-bursts.md#with-one-round) | 35–40, 67–82 |
+| Offsets per list, and a hedge delay of up to 30 ms instead of 20 | 34, 67 |
+| Reloaded with [huge pages for all rows](one-machine-throughput.md) and faster reranking; six runs of 180 s | 27–31, 51–59 |
+
+The second and third steps removed or reduced features that we had added for speed. Samples of every node once per second found the extra
+copies at first sight, after averages over whole trials had hidden them.
+
+**The first six runs did not count.** Their truth recall was 0.952, but 10,000 Zipf queries had only 0.948, against 0.951 uniform ones.
+Zipf(1.0) has the weight of about 90 independent queries, so its recall can differ from the mean by several thousandths however many are
+sent. Calibration now adds 0.005 for skew. That raised `nprobe` from 58 to 66, and the six runs were repeated.
+
+**A new log leader caused the last bad window of the fault run,** at 98 ms. It committed a second's writes at once, and every read then
+waited until that megabyte had crossed two levels of the feed tree. It now commits 24 kB per 4 ms during its first second. That window had
+41 to 49 ms in the next three runs, which also had the last two steps above.
+
+A third of our tuning trials were void. Each run of the load generator left a gap in the IDs, and the next one searched those gaps
+linearly. It eventually started late, and then followed the writes of the other processes. That may also explain two processes of an
+earlier run that never finished. Clean trials at 110,000 showed no gain from weighing latency more, a larger penalty per worker, later log
+hedges, or more even turns among coordinators: p99 was 65 to 72 ms, against 61 and 80 unchanged.
+
 ## What limits it now
 
-At 100,000 queries/s, the mean stages are: waiting for the rest of the burst 4.3 ms, routing a part 3.5, seed round 14.7, main
-round 16.2, tail 2.3. The cluster answers 125,000 queries/s without a latency limit, still with 1.3 idle cores per node.
+At 100,000 queries/s, the mean stages are: the rest of the burst 1.8 ms, routing 3.3, the round 14, tail 1.7. The read index takes 10 ms
+meanwhile. The cluster answers 160,000 queries/s without a latency limit, still with 0.8 idle cores per node.
 
-1. **The slowest worker of a round**, mostly time in the tunnel. Asking only first holders would cut the workers per query
-   from 10.8 to 8.9 in simulation.
-2. **The log's hosts.** The first three node IDs got the log, and two of them also run etcd. They had up to twice the packets.
-3. **Hot shards under Zipf.** Their copies are made at peak load, and the first windows of a run are the worst.
-4. **Unexplained:** two windows at 220 and 157 ms, 10 to 20 s after a node was killed, and the log falling behind at the start of
-   10,000 writes/s. The killed node's catch-up may be involved in the second.
+1. **The tunnel.** It takes a third of the busy CPU and most of the round. Two thirds of the bytes are the query vector, sent to ten workers.
+2. **The log's hosts.** Two also run etcd, and they have up to twice the packets. Writes wait for them, and miss their 50 ms.
+3. **Loose thresholds.** A prediction costs about a tenth more scan time than a seed round.
