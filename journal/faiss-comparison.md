@@ -101,3 +101,24 @@ Cells give the share of the true 50 among the first 50 / 200 estimates, for 200 
 |---|---|---|---|---|
 | 128 | 0.66 / 0.963 | 0.82 / 1.000 | 0.79 / 0.999 | 0.79 / 0.998 |
 | 768 | 0.85 / 1.000 | 0.93 / 1.000 | 0.91 / 1.000 | 0.88 / 1.000 |
+
+## The finalists on an idle machine
+
+Commit `0de0389`, on an otherwise idle 32-core Zen 3. Both commands together took 14 minutes, with the build.
+
+```sh
+options=(--instruction-sets avx2 --rounds 15 --codecs 'sivf|PCAR(32|48|64),PQ\1x4fs')
+scripts/compare-faiss "${options[@]}" --lists 8192 32768 --sivf-lists 8192
+scripts/compare-faiss "${options[@]}" --rows 1000000 --dimension 768 --lists 4096 2048 8192 --sivf-lists 512 1024
+```
+
+| Ratio with AVX2, batch / single | Idle Zen 3, second sweep | Idle Zen 3, this run | Loaded Zen 5, third sweep |
+|---|---|---|---|
+| 10M × 128 | 1.59 / 2.14 | 1.61 / 2.18 | 2.51 / 4.23 |
+| 1M × 768 | 1.07 / 1.31 | 1.03 / 1.23 | 1.49 / 2.53 |
+
+- **The 10 to 20% gained on Zen 5 did not raise the ratios here.** Our single queries rose by 6% at 128 dimensions and 19% at 768.
+  Faiss's rose by 4% and 26%, the latter with 32 components and 4,096 lists. Batches at 768 dimensions are level within their ranges.
+- **The two machines rank differently for the two engines.** Faiss's single queries are 43 to 50% faster on the idle Zen 3 than
+  on the loaded Zen 5, while ours are about 26% slower. So load probably inflates the Zen 5 ratios. An idle Zen 5 run is still missing.
+- At their best list counts, the tuning rates of 32, 48 and 64 components were within 10% of each other.

@@ -3,7 +3,7 @@
 ## Problem
 
 The baseline sustained 241 queries/s per server core in `scripts/benchmark`, at 2,500 µs of CPU per query. The goal is the
-rate of in-process Faiss, which we took to be 2,072; on this machine it later measured 3,177.
+rate of in-process Faiss, which we took to be 2,072; on this machine it later measured 3,177 and 3,301.
 
 ## Experiments
 
@@ -46,10 +46,25 @@ At commit `adde787`, three runs gave 770, 0 and 852 per core, against 241, 201 a
 | Rate search | After several failed confirmations it steps down by 15 or 20% and does not search upward again. Unchanged. |
 
 At `02c50b9`, with projected codes, gRPC bursts and paced maintenance, three runs gave 978, 1,164 and 998, alternately with 203,
-251 and 249 for the baseline ([every run](../docs/benchmarks.md#results)). The changes were not timed separately here. The CPU time
+251 and 249 for the baseline (table below). The changes were not timed separately here. The CPU time
 per query fell by 38%, from about 890 to 550 µs, but the rate rose by only 30%: the confirmed trials had 8.6 to 11 busy cores and a
 p99 of 17 to 24 ms. So the last two gaps probably limit the figure now. We kept only the confirmed trials, so that is unproven.
 The check with 200 queries took 41 to 45 s, and passed narrowly in the third run, with 0.9505 where 27,127 truth queries had 0.9548.
+
+| Run | Version | Mix | Queries/s | Per server core | p50, ms | p99, ms | Recall | CPU per query, µs | Busy cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | `02c50b9` | Uniform | 16,288 | 1,018 | 11.1 | 23.7 | 0.9559 | 574 | 9.3 |
+| | | Zipf | 15,650 | **978** | 11.4 | 18.7 | 0.9530 | 586 | 9.2 |
+| | Baseline | Uniform | 3,995 | 249 | 5.2 | 13.2 | 0.9671 | 2,687 | 10.7 |
+| | | Zipf | 3,250 | **203** | 4.6 | 9.6 | 0.9679 | 2,919 | 9.5 |
+| 2 | `02c50b9` | Uniform | 18,626 | **1,164** | 11.0 | 17.4 | 0.9561 | 515 | 9.6 |
+| | | Zipf | 19,572 | 1,223 | 13.0 | 23.5 | 0.9559 | 564 | 11.0 |
+| | Baseline | Uniform | 4,017 | **251** | 5.0 | 10.5 | 0.9598 | 2,588 | 10.4 |
+| | | Zipf | 4,038 | 252 | 5.1 | 11.7 | 0.9630 | 2,588 | 10.4 |
+| 3 | `02c50b9` | Uniform | 16,672 | 1,042 | 10.8 | 17.3 | 0.9507 | 529 | 8.8 |
+| | | Zipf | 15,970 | **998** | 10.7 | 17.5 | 0.9505 | 538 | 8.6 |
+| | Baseline | Uniform | 4,613 | 288 | 5.8 | 12.5 | 0.9653 | 2,458 | 11.3 |
+| | | Zipf | 3,990 | **249** | 4.8 | 9.3 | 0.9649 | 2,574 | 10.3 |
 
 ## Why cores stayed idle
 
@@ -122,3 +137,27 @@ until the finer method found none with a seed round. Our guess is that neighbors
 One earlier run, with 15 s trials of the uniform mix, gave 1,525 at 496 µs. The runs did not alternate, and the scan also
 became faster meanwhile. A quarter of the cores is still idle: with one core per node, any slowdown at a higher rate exceeds 80 ms. In
 the third run, the 200 exact searches had a recall of 0.948, where the [new estimate](load-generator.md#recall-of-a-mix) is 0.9526.
+
+## Result on sixteen cores
+
+Three runs of `scripts/benchmark --duration 20` at `047d6b2` alternated with the baseline on an idle machine
+([every run](../docs/benchmarks.md#results)). They did not alternate with `02c50b9`, which ran on another machine of that size.
+
+| | `02c50b9` | `047d6b2` |
+|---|---|---|
+| Per core, slower mix | 978, 1,164, **998** | **1,423**, 1,596, 1,352 |
+| The baseline in the same runs | 203, 251, **249** | 250, 201, **225** |
+| CPU per query, µs | 515–586 | 413–525 |
+| The baseline's | 2,458–2,919 | 2,425–2,772 |
+| Busy cores | 8.6–11.0 | 10.6–12.1 |
+| p50, ms | 11–13 | 24–34 |
+| p99, ms | 17–24 | 60–75 |
+
+- The median rose by 43%. The median CPU time per query fell by 15%, and the rest is higher utilization. The cost is over twice the
+  p50. The changes were not timed separately on 16 cores.
+- The rate search now ends at the latency limit. In runs 1 and 3, Zipf trials at 4% and 2.5% above the reported rate had a p99 of
+  120 ms, with only 11.5 and 12.3 busy cores. Their send delay had a p99 of at most 6 ms, so the load generator was not the limit.
+- On four cores we attributed the idle quarter to having one core per node. With four per node, as much is idle. The cause is unknown.
+- The goal of 3,301 allows 303 µs per query with no idle time, so utilization alone cannot reach it.
+- In run 3, the slowest, the virtual cores waited 100 s in total for the host's, against under 2 s in the other two.
+- We recorded only the model name, AMD EPYC. Zen 3 is inferred from the baseline's CPU times.
