@@ -163,6 +163,7 @@ acknowledgment was lost, while the node was already late.
 | Seven machines, TLS, extended and static load | `9b722ff` | 104 | 4 `DEADLINE` |
 | The same | `05c3e04` | 104 | 1 `DEADLINE` |
 | The same with projected codes, and nine more faults of the client's link | `1f4ea6e` | 111 | 2 `DEADLINE`, among those nine |
+| The same without those nine, with predicted thresholds and the corrected monitor | `07074f0` | 103 | None, and no search needed the allowance for retransmissions |
 
 ## Latency during a repair
 
