@@ -2,7 +2,8 @@ include(GoogleTest)
 
 add_custom_target(fuzzers)
 
-# Defines the targets of the current directory from its file names:
+# Defines the targets of the current directory and its subdirectories from their
+# file names:
 #   *_test.cc       the GoogleTest program <name>_test
 #   *_benchmark.cc  one program each, linked with Google Benchmark
 #   *_fuzzer.cc     one program each, linked with libFuzzer if SIVF_FUZZERS is on
@@ -10,10 +11,10 @@ add_custom_target(fuzzers)
 #   other *.cc      the library sivf_<name>
 function(sivf_add_module name)
   cmake_parse_arguments(PARSE_ARGV 1 argument "" "" "DEPENDS;TEST_DEPENDS")
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
-  file(GLOB test_sources CONFIGURE_DEPENDS *_test.cc)
-  file(GLOB benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
-  file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
+  file(GLOB_RECURSE test_sources CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE benchmark_sources CONFIGURE_DEPENDS *_benchmark.cc)
+  file(GLOB_RECURSE fuzzer_sources CONFIGURE_DEPENDS *_fuzzer.cc)
   list(FILTER sources EXCLUDE REGEX "(_test|_benchmark|_fuzzer|/main)\\.cc$")
 
   add_library(sivf_${name} STATIC ${sources})

@@ -8,9 +8,9 @@
 #include <vector>
 
 #include "absl/strings/escaping.h"
-#include "api/request_decoding.h"
-#include "api/response_encoding.h"
-#include "api/routes.h"
+#include "api/http/request_decoding.h"
+#include "api/http/response_encoding.h"
+#include "api/http/routes.h"
 #include "base/bytes.h"
 
 namespace sivf {

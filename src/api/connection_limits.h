@@ -4,7 +4,7 @@
 
 #include <cstddef>
 
-#include "api/http_connection.h"
+#include "api/http/http_connection.h"
 
 namespace sivf {
 

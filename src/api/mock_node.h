@@ -9,7 +9,7 @@
 #include <thread>
 #include <utility>
 
-#include "api/http_server.h"
+#include "api/http/http_server.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {

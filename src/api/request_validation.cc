@@ -1,6 +1,6 @@
 #include "api/request_validation.h"
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 

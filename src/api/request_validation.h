@@ -6,7 +6,7 @@
 #include <cstddef>
 #include <string_view>
 
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 

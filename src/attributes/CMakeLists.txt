@@ -1,1 +1,1 @@
-sivf_add_module(attributes DEPENDS sivf_formats sivf_kernels sivf_proto)
+sivf_add_module(attributes DEPENDS sivf_kernels sivf_proto)

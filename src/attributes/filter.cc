@@ -5,7 +5,7 @@
 #include <optional>
 #include <utility>
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 #include <vector>
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 namespace {

@@ -1,2 +1,2 @@
 sivf_add_module(bench DEPENDS sivf_client
-                TEST_DEPENDS sivf_segment sivf_simulation GTest::gmock)
+                TEST_DEPENDS sivf_segment sivf_simulation sivf_tail GTest::gmock)

@@ -14,7 +14,7 @@
 #include "kernels/prefetch.h"
 #include "kernels/resident_buffer.h"
 #include "routing/kmeans.h"
-#include "segment/segment_writer.h"
+#include "segment/build/segment_writer.h"
 #include "tail/tail.h"
 
 namespace sivf {

@@ -12,8 +12,8 @@
 #include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
 #include "base/bytes.h"
+#include "base/quoted_text.h"
 #include "client/cluster_client.h"
-#include "formats/quoted_text.h"
 
 namespace sivf {
 namespace {

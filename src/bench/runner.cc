@@ -7,7 +7,7 @@
 #include <thread>
 #include <utility>
 
-#include "api/routes.h"
+#include "api/http/routes.h"
 #include "base/thread_pool.h"
 #include "bench/collection_setup.h"
 #include "bench/exact_comparison.h"

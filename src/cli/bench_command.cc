@@ -10,7 +10,7 @@
 #include "bench/collection_setup.h"
 #include "bench/runner.h"
 #include "cli/terminal.h"
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
-#include "api/json_decoder.h"
+#include "api/http/json_decoder.h"
 
 namespace sivf {
 namespace {

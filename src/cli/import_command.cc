@@ -6,7 +6,7 @@
 #include "cli/terminal.h"
 #include "client/file_row_reader.h"
 #include "client/importer.h"
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

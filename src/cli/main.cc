@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <string>
 
+#include "base/quoted_text.h"
 #include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/command.h"
@@ -18,7 +19,6 @@
 #include "cli/status_command.h"
 #include "cli/toml_config.h"
 #include "cli/up_command.h"
-#include "formats/quoted_text.h"
 
 // The options of jemalloc. By default it unmaps a freed buffer of 8 MiB at
 // once, so every import part would fault in new pages. The thread releases

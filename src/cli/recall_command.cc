@@ -8,7 +8,7 @@
 #include "client/cluster_client.h"
 #include "client/file_row_reader.h"
 #include "client/json_fields.h"
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

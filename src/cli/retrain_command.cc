@@ -7,8 +7,8 @@
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
-#include "coordinator/service.h"
 #include "rpc/asio_event_loop.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

@@ -10,13 +10,13 @@
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "base/bytes.h"
+#include "base/quoted_text.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
-#include "coordinator/service.h"
 #include "formats/array_file.h"
-#include "formats/quoted_text.h"
 #include "rpc/asio_event_loop.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 namespace {

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "absl/time/clock.h"
-#include "api/response_encoding.h"
+#include "api/http/response_encoding.h"
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "client/backup_writer.h"

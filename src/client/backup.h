@@ -9,8 +9,8 @@
 
 #include "base/file_system.h"
 #include "client/backup_format.h"
-#include "coordinator/service.h"
 #include "rpc/endpoint.h"
+#include "service/service.h"
 
 namespace sivf {
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "api/response_encoding.h"
+#include "api/http/response_encoding.h"
 #include "attributes/test_support.h"
 #include "base/test_support.h"
 #include "base/thread_pool.h"

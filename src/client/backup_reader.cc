@@ -4,12 +4,12 @@
 #include <mutex>
 #include <sstream>
 
-#include "api/attribute_decoding.h"
-#include "api/response_encoding.h"
+#include "api/http/attribute_decoding.h"
+#include "api/http/response_encoding.h"
+#include "base/quoted_text.h"
 #include "base/sha256.h"
 #include "client/json_fields.h"
 #include "formats/import_part.h"
-#include "formats/quoted_text.h"
 
 namespace sivf {
 namespace {

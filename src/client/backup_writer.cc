@@ -4,10 +4,10 @@
 #include <random>
 #include <utility>
 
+#include "base/quoted_text.h"
 #include "base/sha256.h"
 #include "client/json_fields.h"
 #include "formats/import_part.h"
-#include "formats/quoted_text.h"
 
 namespace sivf {
 

@@ -5,7 +5,7 @@
 #include <tuple>
 #include <utility>
 
-#include "api/response_encoding.h"
+#include "api/http/response_encoding.h"
 #include "client/cluster_client.h"
 
 namespace sivf {

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "api/response_encoding.h"
-#include "api/routes.h"
+#include "api/http/response_encoding.h"
+#include "api/http/routes.h"
 #include "base/async.h"
+#include "base/quoted_text.h"
 #include "client/json_fields.h"
-#include "formats/quoted_text.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {

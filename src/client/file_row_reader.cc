@@ -6,7 +6,7 @@
 #include <span>
 #include <utility>
 
-#include "coordinator/service.h"
+#include "service/service.h"
 
 namespace sivf {
 

@@ -6,14 +6,14 @@
 #include <csignal>
 #include <utility>
 
-#include "api/response_encoding.h"
+#include "api/http/response_encoding.h"
 #include "base/async.h"
 #include "base/thread_pool.h"
 #include "client/cluster_client.h"
 #include "client/import_plan.h"
 #include "client/json_fields.h"
-#include "coordinator/service.h"
 #include "rpc/asio_event_loop.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <boost/json/parse.hpp>
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 namespace {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "absl/strings/numbers.h"
-#include "api/grpc_methods.h"
+#include "api/grpc/grpc_methods.h"
 #include "base/async.h"
 #include "grpc/grpc_wire.h"
 #include "grpc/http2_session.h"

@@ -5,14 +5,14 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "controller/flush.h"
-#include "controller/fold.h"
-#include "controller/merge.h"
-#include "controller/move.h"
-#include "controller/shard_policy.h"
-#include "controller/shuffle.h"
-#include "controller/training_policy.h"
-#include "controller/transaction.h"
+#include "controller/policy/shard_policy.h"
+#include "controller/policy/training_policy.h"
+#include "controller/procedures/flush.h"
+#include "controller/procedures/fold.h"
+#include "controller/procedures/merge.h"
+#include "controller/procedures/move.h"
+#include "controller/procedures/shuffle.h"
+#include "controller/steps/transaction.h"
 #include "metadata/manifest.h"
 
 namespace sivf {

@@ -5,11 +5,11 @@
 
 #include "base/logging.h"
 #include "controller/background_work.h"
-#include "controller/extra_copies.h"
 #include "controller/jobs.h"
+#include "controller/procedures/extra_copies.h"
+#include "controller/steps/transaction.h"
+#include "controller/steps/worker_calls.h"
 #include "controller/term.h"
-#include "controller/transaction.h"
-#include "controller/worker_calls.h"
 
 namespace sivf {
 namespace {

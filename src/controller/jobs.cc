@@ -3,12 +3,12 @@
 #include <utility>
 
 #include "base/logging.h"
-#include "controller/flush.h"
-#include "controller/import.h"
-#include "controller/merge.h"
-#include "controller/train.h"
-#include "controller/training_policy.h"
-#include "controller/worker_calls.h"
+#include "controller/policy/training_policy.h"
+#include "controller/procedures/flush.h"
+#include "controller/procedures/import.h"
+#include "controller/procedures/merge.h"
+#include "controller/procedures/train.h"
+#include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
 
 namespace sivf {

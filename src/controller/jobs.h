@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "controller/calibrate.h"
+#include "controller/procedures/calibrate.h"
 #include "controller/term.h"
 
 namespace sivf {

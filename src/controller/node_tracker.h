@@ -5,7 +5,7 @@
 
 #include "base/event_loop.h"
 #include "cluster/cluster_directory.h"
-#include "controller/placement.h"
+#include "controller/policy/placement.h"
 #include "controller/reachability_monitor.h"
 
 namespace sivf {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "controller/training_policy.h"
+#include "controller/policy/training_policy.h"
 #include "metadata/manifest.h"
 
 namespace sivf {

@@ -8,12 +8,12 @@
 #include <vector>
 
 #include "cluster/cluster_directory.h"
-#include "coordinator/fanout_driver.h"
-#include "coordinator/search_batcher.h"
-#include "coordinator/service.h"
+#include "coordinator/fanout/fanout_driver.h"
+#include "coordinator/search/search_batcher.h"
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
 #include "metadata/snapshot_row_source.h"
+#include "service/service.h"
 
 namespace sivf {
 

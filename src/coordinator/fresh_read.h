@@ -4,7 +4,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/fanout_driver.h"
+#include "coordinator/fanout/fanout_driver.h"
 #include "metadata/collection.h"
 
 namespace sivf {

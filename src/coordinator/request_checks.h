@@ -9,7 +9,7 @@
 
 #include "base/status.h"
 #include "cluster/cluster_directory.h"
-#include "coordinator/service.h"
+#include "service/service.h"
 #include "sivf/cluster.pb.h"
 
 namespace sivf {

@@ -6,8 +6,8 @@
 
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/search_context.h"
-#include "coordinator/service.h"
+#include "coordinator/search/search_context.h"
+#include "service/service.h"
 
 namespace sivf {
 

@@ -10,8 +10,8 @@
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "base/bytes.h"
+#include "base/quoted_text.h"
 #include "formats/npy_header.h"
-#include "formats/quoted_text.h"
 
 namespace sivf {
 namespace {

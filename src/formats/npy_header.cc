@@ -6,7 +6,7 @@
 #include <cstring>
 #include <optional>
 
-#include "formats/quoted_text.h"
+#include "base/quoted_text.h"
 
 namespace sivf {
 namespace {

@@ -5,8 +5,8 @@
 #include <set>
 #include <vector>
 
-#include "controller/compaction_policy.h"
-#include "controller/shards.h"
+#include "controller/policy/compaction_policy.h"
+#include "controller/policy/shards.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
 #include "node/simulated_files.h"

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "controller/compaction_policy.h"
+#include "controller/policy/compaction_policy.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
 

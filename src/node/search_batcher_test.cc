@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/async.h"
-#include "coordinator/query_routing.h"
+#include "coordinator/search/query_routing.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {

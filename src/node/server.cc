@@ -11,7 +11,7 @@
 #include <memory>
 #include <string_view>
 
-#include "api/http_server.h"
+#include "api/http/http_server.h"
 #include "base/crc32c.h"
 #include "base/logging.h"
 #include "base/thread_pool.h"

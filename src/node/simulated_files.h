@@ -12,8 +12,8 @@
 #include "base/crc32c.h"
 #include "metadata/manifest.h"
 #include "node/simulated_nodes.h"
-#include "segment/section_table.h"
-#include "worker/file_key.h"
+#include "segment/format/section_table.h"
+#include "worker/files/file_key.h"
 
 namespace sivf {
 

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "segment/segment_scan.h"
-#include "segment/segment_writer.h"
+#include "segment/build/segment_writer.h"
+#include "segment/scan/segment_scan.h"
 
 namespace sivf {
 

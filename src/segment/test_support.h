@@ -12,8 +12,8 @@
 
 #include "base/thread_pool.h"
 #include "kernels/test_support.h"
-#include "segment/segment_scan.h"
-#include "segment/segment_writer.h"
+#include "segment/build/segment_writer.h"
+#include "segment/scan/segment_scan.h"
 #include "simulation/memory_file_system.h"
 
 namespace sivf {

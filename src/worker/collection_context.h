@@ -4,10 +4,10 @@
 #include <utility>
 
 #include "metadata/collection.h"
-#include "worker/file_cache.h"
-#include "worker/file_store.h"
-#include "worker/file_transfer.h"
-#include "worker/load_counter.h"
+#include "worker/files/file_cache.h"
+#include "worker/files/file_store.h"
+#include "worker/files/file_transfer.h"
+#include "worker/read/load_counter.h"
 
 namespace sivf {
 

@@ -4,8 +4,8 @@
 
 #include "attributes/row_matcher.h"
 #include "metadata/change_history.h"
-#include "segment/delete_bitmap.h"
-#include "segment/segment.h"
+#include "segment/format/delete_bitmap.h"
+#include "segment/format/segment.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {

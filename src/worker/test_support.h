@@ -14,7 +14,7 @@
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 #include "simulation/simulated_cluster.h"
-#include "worker/file_key.h"
+#include "worker/files/file_key.h"
 #include "worker/worker.h"
 
 namespace sivf {

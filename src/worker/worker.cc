@@ -8,15 +8,15 @@
 #include "base/logging.h"
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
-#include "worker/garbage_collector.h"
-#include "worker/memory_locker.h"
+#include "worker/files/garbage_collector.h"
+#include "worker/files/memory_locker.h"
+#include "worker/files/reconciler.h"
+#include "worker/files/scrubber.h"
 #include "worker/peer_methods.h"
-#include "worker/reconciler.h"
-#include "worker/row_access.h"
-#include "worker/scrubber.h"
-#include "worker/segment_reader.h"
-#include "worker/snapshot_rows.h"
-#include "worker/tasks.h"
+#include "worker/read/row_access.h"
+#include "worker/read/segment_reader.h"
+#include "worker/tasks/snapshot_rows.h"
+#include "worker/tasks/tasks.h"
 
 namespace sivf {
 namespace {

@@ -1,0 +1,149 @@
+#include "api/grpc/grpc_encoding.h"
+
+#include <span>
+#include <variant>
+
+#include "api/http/response_encoding.h"
+
+namespace sivf {
+namespace {
+
+using AttributeMap = google::protobuf::Map<std::string, v1::Value>;
+
+void SetValue(const std::string& keyword, v1::Value& message) {
+  message.set_keyword(keyword);
+}
+void SetValue(double number, v1::Value& message) { message.set_number(number); }
+void SetValue(int64_t integer, v1::Value& message) {
+  message.set_integer(integer);
+}
+void SetValue(bool boolean, v1::Value& message) {
+  message.set_boolean(boolean);
+}
+
+void EncodeAttributes(std::string_view record, AttributeMap& attributes) {
+  while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
+    v1::Value& message = attributes[std::string(attribute->name)];
+    std::visit([&](const auto& value) { SetValue(value, message); },
+               attribute->DecodeValue());
+  }
+}
+
+void CopyElements(const auto& elements, auto* repeated_field) {
+  repeated_field->Add(elements.begin(), elements.end());
+}
+
+void EncodeSettings(const proto::CollectionSettings& settings,
+                    v1::CollectionSettings& message) {
+  message.set_dimension(settings.dimension());
+  message.set_metric(static_cast<v1::Metric>(settings.metric()));
+  message.set_replication_factor(settings.replication_factor());
+  for (const proto::AttributeField& field : settings.attributes()) {
+    (*message.mutable_attributes())[field.name()] =
+        static_cast<v1::AttributeType>(field.type());
+  }
+  if (settings.list_count() > 0) message.set_list_count(settings.list_count());
+  message.set_segment_rows(settings.segment_rows());
+  message.set_auto_compaction(settings.auto_compaction());
+  message.set_layout(static_cast<v1::Layout>(settings.layout()));
+}
+
+void EncodeSegment(const SegmentDescription& segment, v1::Segment& message) {
+  message.set_segment_id(segment.segment_id);
+  message.set_row_count(segment.row_count);
+  message.set_fingerprint(segment.fingerprint);
+  CopyElements(segment.node_ids, message.mutable_node_ids());
+  message.set_list_begin(segment.list_begin);
+  message.set_list_end(segment.list_end);
+}
+
+void EncodeResult(const SearchResult& result, Duration server_time,
+                  v1::SearchResponse& message) {
+  message.mutable_ids()->Reserve(result.hits.size());
+  message.mutable_distances()->Reserve(result.hits.size());
+  for (const Hit& hit : result.hits) {
+    message.add_ids(hit.id);
+    message.add_distances(hit.distance);
+  }
+  for (const std::string& record : result.attribute_records) {
+    EncodeAttributes(record, *message.add_attributes()->mutable_values());
+  }
+  message.set_partial(!result.missing_segment_ids.empty());
+  CopyElements(result.missing_segment_ids,
+               message.mutable_missing_segment_ids());
+  message.set_snapshot_version(result.snapshot_version);
+  message.set_per_segment_routing(!result.is_routing_shared);
+  v1::SearchStats& stats = *message.mutable_stats();
+  stats.set_nprobe(result.stats.probe_count);
+  stats.set_routing_count(result.stats.routing_count);
+  stats.set_segment_count(result.stats.segment_count);
+  stats.set_worker_count(result.stats.worker_count);
+  stats.set_scanned_row_count(result.stats.scanned_row_count);
+  stats.set_tail_row_count(result.stats.tail_row_count);
+  stats.set_server_time_ms(
+      std::chrono::duration<float, std::milli>(server_time).count());
+}
+
+}  // namespace
+
+void EncodeMessage(const absl::Status& error, v1::Error& message) {
+  message.set_code(static_cast<uint32_t>(error.code()));
+  message.set_message(std::string(error.message()));
+  message.set_retryable(IsRetryable(error.code()));
+  CopyElements(GetMissingSegmentIds(error),
+               message.mutable_missing_segment_ids());
+}
+
+void EncodeMessage(const CollectionDescription& collection,
+                   v1::Collection& message) {
+  message.set_name(collection.name);
+  EncodeSettings(collection.settings, *message.mutable_settings());
+  message.set_row_count(collection.row_count);
+  message.set_tail_row_count(collection.tail_row_count);
+  message.set_snapshot_version(collection.snapshot_version);
+  CopyElements(collection.log_node_ids, message.mutable_log_node_ids());
+  message.set_max_list_row_count(collection.max_list_row_count);
+  message.set_model_list_count(collection.model_list_count);
+  message.set_default_nprobe(collection.default_probe_count);
+  for (const SegmentDescription& segment : collection.segments) {
+    EncodeSegment(segment, *message.add_segments());
+  }
+}
+
+void EncodeMessage(const std::vector<std::string>& names,
+                   v1::ListCollectionsResponse& message) {
+  CopyElements(names, message.mutable_collections());
+}
+
+void EncodeMessage(const std::string& session_id, v1::Session& message) {
+  message.set_session_id(session_id);
+}
+
+void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message) {
+  message.set_snapshot_version(snapshot_version);
+}
+
+void EncodeMessage(const RowBatch& rows, v1::GetResponse& message) {
+  for (size_t i = 0; i < rows.ids.size(); ++i) {
+    v1::Row& row = *message.add_rows();
+    row.set_id(rows.ids[i]);
+    CopyElements(rows.GetVectors().GetRow(i), row.mutable_vector());
+    EncodeAttributes(GetAttributeRecord(rows.attribute_records, i),
+                     *row.mutable_attributes());
+  }
+}
+
+void EncodeMessage(const std::vector<SearchResult>& results,
+                   Duration server_time, v1::SearchResponse& message) {
+  SIVF_CHECK(results.size() == 1);
+  EncodeResult(results.front(), server_time, message);
+}
+
+void EncodeMessage(const std::vector<SearchResult>& results,
+                   Duration server_time, v1::SearchBatchResponse& message) {
+  for (const SearchResult& result : results) {
+    EncodeResult(result, server_time, *message.add_results());
+  }
+}
+
+}  // namespace sivf

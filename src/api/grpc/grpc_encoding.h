@@ -1,0 +1,31 @@
+// Converts the results of Service to gRPC responses. Each function fills an
+// empty `message`.
+
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "service/service.h"
+#include "sivf/v1/vector_search.pb.h"
+
+namespace sivf {
+
+void EncodeMessage(const absl::Status& error, v1::Error& message);
+
+void EncodeMessage(const CollectionDescription& collection,
+                   v1::Collection& message);
+void EncodeMessage(const std::vector<std::string>& names,
+                   v1::ListCollectionsResponse& message);
+
+void EncodeMessage(const std::string& session_id, v1::Session& message);
+void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message);
+void EncodeMessage(const RowBatch& rows, v1::GetResponse& message);
+
+// Requires exactly one result.
+void EncodeMessage(const std::vector<SearchResult>& results,
+                   Duration server_time, v1::SearchResponse& message);
+void EncodeMessage(const std::vector<SearchResult>& results,
+                   Duration server_time, v1::SearchBatchResponse& message);
+
+}  // namespace sivf

@@ -1,0 +1,54 @@
+// Maps gRPC request messages to calls of Service. Performs no I/O. A request
+// passes the same three steps as in routes.h.
+
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "absl/functional/any_invocable.h"
+#include "api/access_control.h"
+#include "service/service.h"
+
+namespace sivf {
+
+// A method's HTTP/2 path is this prefix and its name.
+inline constexpr std::string_view kGrpcPathPrefix = "/sivf.v1.VectorSearch/";
+
+// A response message with its length prefix, or the error that ends the call.
+using GrpcResponse = absl::StatusOr<std::string>;
+
+// The result of a request, not yet encoded.
+struct GrpcReply {
+  // Call it once, on any thread, with the time since the request's arrival.
+  absl::AnyInvocable<GrpcResponse(Duration)> encode;
+  // Whether encoding takes long enough to delay other requests.
+  bool is_large = false;
+};
+
+using GrpcReplyCallback = absl::AnyInvocable<void(GrpcReply)>;
+
+// Call it once, on the loop's thread. It calls the callback once, also there.
+using GrpcServiceCall =
+    absl::AnyInvocable<void(EventLoop&, Service&, GrpcReplyCallback)>;
+
+// What a request message does not state itself.
+struct GrpcContext {
+  MonotonicTime arrival_time;
+  // The error for a write on a stream that a read-only key has opened.
+  absl::Status write_access;
+};
+
+struct GrpcMethod {
+  std::string_view name;
+  Permission permission;
+  // Decodes one request message, which it does not retain. The call for an
+  // invalid one replies with the error and does not use the service.
+  GrpcServiceCall (*bind)(std::string_view message, const GrpcContext& context);
+  bool is_streaming = false;
+};
+
+// Returns the method with the HTTP/2 path `path`, or Unimplemented.
+absl::StatusOr<const GrpcMethod*> FindGrpcMethod(std::string_view path);
+
+}  // namespace sivf

@@ -1,0 +1,286 @@
+#include "api/grpc/grpc_session.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "absl/strings/str_join.h"
+#include "base/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+// The connection count bounds the memory of this much incomplete input.
+constexpr size_t kMaxUnaccountedBytes = size_t{128} << 10;
+
+// Clients refuse trailers above 8 KiB.
+constexpr size_t kMaxStatusMessageBytes = 700;
+constexpr size_t kMaxListedSegmentCount = 256;
+
+// What SETTINGS_MAX_HEADER_LIST_SIZE adds to each header's name and value.
+constexpr size_t kHeaderOverheadBytes = 32;
+
+Http2Headers MakeResponseHeaders() {
+  return {{":status", "200"},
+          {"content-type", std::string(kGrpcContentType)},
+          {"grpc-accept-encoding", "identity"}};
+}
+
+Http2Headers AppendStatus(const absl::Status& status, Http2Headers headers) {
+  headers.emplace_back("grpc-status", std::to_string(status.raw_code()));
+  if (status.ok()) return headers;
+  headers.emplace_back("grpc-message",
+                       EncodeGrpcStatusMessage(GetMessage(status).substr(
+                           0, kMaxStatusMessageBytes)));
+  std::vector<SegmentId> missing_ids = GetMissingSegmentIds(status);
+  if (missing_ids.empty()) return headers;
+  missing_ids.resize(std::min(missing_ids.size(), kMaxListedSegmentCount));
+  headers.emplace_back("sivf-missing-segment-ids",
+                       absl::StrJoin(missing_ids, ","));
+  return headers;
+}
+
+}  // namespace
+
+GrpcSession::GrpcSession(const ApiKeys& keys, absl::Status refusal)
+    : keys_(keys),
+      refusal_(std::move(refusal)),
+      http2_(Http2Session::Role::kServer, *this) {}
+
+void GrpcSession::Receive(std::string_view bytes, MonotonicTime now) {
+  receive_time_ = now;
+  http2_.Receive(bytes);
+}
+
+std::vector<GrpcRequest> GrpcSession::TakeRequests(
+    MonotonicTime now, const absl::Status& memory_status) {
+  FinishExpiredCalls(now);
+  std::vector<GrpcRequest> requests;
+  while (!readable_stream_ids_.empty() && !IsSaturated()) {
+    const Http2StreamId stream_id = readable_stream_ids_.front();
+    readable_stream_ids_.pop_front();
+    Call& call = calls_.at(stream_id);
+    call.is_readable = false;
+    absl::StatusOr<std::optional<std::string>> message = TakeMessage(call);
+    if (!message.ok()) {
+      FinishCall(stream_id, message.status());
+    } else if (message->has_value()) {
+      const size_t message_bytes = (*message)->size();
+      requests.push_back({{stream_id, message_bytes},
+                          call.method,
+                          **std::move(message),
+                          {now, call.write_access}});
+      ++call.pending_request_count;
+      ++pending_request_count_;
+      pending_request_bytes_ += message_bytes;
+      MarkReadable(stream_id, call);
+    } else if (!memory_status.ok() && call.buffered_bytes > 0 &&
+               buffered_bytes_ > kMaxUnaccountedBytes) {
+      FinishCall(stream_id, memory_status);
+    } else {
+      http2_.ReleaseWindow(stream_id,
+                           std::exchange(call.withheld_window_bytes, 0));
+      FinishCallIfDrained(stream_id, call);
+    }
+  }
+  return requests;
+}
+
+void GrpcSession::CompleteRequest(GrpcRequestHandle handle,
+                                  GrpcResponse response) {
+  --pending_request_count_;
+  pending_request_bytes_ -= handle.message_bytes;
+  Call* const call = FindCall(handle.stream_id);
+  if (call == nullptr) return;
+  if (!response.ok()) return FinishCall(handle.stream_id, response.status());
+  StartResponse(handle.stream_id, *call);
+  http2_.SendData(handle.stream_id, *std::move(response));
+  --call->pending_request_count;
+  FinishCallIfDrained(handle.stream_id, *call);
+}
+
+void GrpcSession::FinishExpiredCalls(MonotonicTime now) {
+  if (now < next_deadline_) return;
+  next_deadline_ = MonotonicTime::max();
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    const auto& [stream_id, call] = *next++;
+    if (now < call.deadline) {
+      next_deadline_ = std::min(next_deadline_, call.deadline);
+    } else {
+      // The protocol suggests a reset, but grpcio reports that as CANCELLED if
+      // it arrives before the client's own timer has fired.
+      FinishCall(stream_id, absl::DeadlineExceededError(
+                                "the call did not finish in grpc-timeout"));
+    }
+  }
+}
+
+size_t GrpcSession::GetInFlightBytes() const {
+  return buffered_bytes_ + pending_request_bytes_ + http2_.GetUnsentBytes();
+}
+
+bool GrpcSession::IsWaitingForClient() const {
+  return http2_.GetUnsentBytes() > 0 || (buffered_bytes_ > 0 && !IsSaturated());
+}
+
+void GrpcSession::HandleHeader(Http2StreamId stream_id, std::string_view name,
+                               std::string_view value) {
+  // An invalid header block has no HandleHeadersEnd.
+  if (headers_.stream_id != stream_id) headers_ = {.stream_id = stream_id};
+  headers_.byte_count += name.size() + value.size() + kHeaderOverheadBytes;
+  if (name == ":method") {
+    headers_.is_post = value == "POST";
+  } else if (name == "content-type") {
+    headers_.has_grpc_content_type = value.starts_with(kGrpcContentType);
+  } else if (name == ":path") {
+    headers_.path = value;
+  } else if (name == "authorization") {
+    headers_.authorization = value;
+  } else if (name == "grpc-encoding") {
+    headers_.encoding = value;
+  } else if (name == "grpc-timeout") {
+    headers_.timeout = value;
+  }
+}
+
+void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
+  const RequestHeaders headers = std::exchange(headers_, {});
+  // Stream IDs ascend, so these would be a request's trailers.
+  if (stream_id <= last_stream_id_) return;
+  last_stream_id_ = stream_id;
+  if (!headers.is_post || !headers.has_grpc_content_type) {
+    // Any other client would take the 200 of a gRPC error for a success.
+    return http2_.SendEmptyResponse(stream_id, {{":status", "415"}});
+  }
+  absl::StatusOr<Call> call = CreateCall(headers);
+  if (!call.ok()) return FinishCall(stream_id, call.status());
+  next_deadline_ = std::min(next_deadline_, call->deadline);
+  // Some clients send no message until they have the response's headers.
+  if (call->method->is_streaming) StartResponse(stream_id, *call);
+  calls_.emplace(stream_id, *std::move(call));
+}
+
+void GrpcSession::HandleData(Http2StreamId stream_id, std::string_view bytes) {
+  Call* const call = FindCall(stream_id);
+  if (call == nullptr) return http2_.ReleaseWindow(stream_id, bytes.size());
+  call->reader.Append(bytes);
+  call->withheld_window_bytes += bytes.size();
+  call->buffered_bytes += bytes.size();
+  buffered_bytes_ += bytes.size();
+  MarkReadable(stream_id, *call);
+}
+
+void GrpcSession::HandleInputEnd(Http2StreamId stream_id) {
+  Call* const call = FindCall(stream_id);
+  if (call == nullptr) return;
+  call->has_input_ended = true;
+  MarkReadable(stream_id, *call);
+}
+
+void GrpcSession::HandleStreamClose(Http2StreamId stream_id) {
+  RemoveCall(stream_id);
+}
+
+absl::StatusOr<GrpcSession::Call> GrpcSession::CreateCall(
+    const RequestHeaders& headers) const {
+  SIVF_RETURN_IF_ERROR(refusal_);
+  if (headers.byte_count > Http2Session::kMaxHeaderListBytes) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the request metadata has %d bytes, expected at most %d",
+        headers.byte_count, Http2Session::kMaxHeaderListBytes));
+  }
+  Call call;
+  SIVF_ASSIGN_OR_RETURN(call.method, FindGrpcMethod(headers.path));
+  const std::string_view token = ParseBearerToken(headers.authorization);
+  SIVF_RETURN_IF_ERROR(keys_.CheckAccess(token, call.method->permission));
+  if (call.method->is_streaming) {
+    call.write_access = keys_.CheckAccess(token, Permission::kWrite);
+  }
+  if (headers.encoding != "identity") {
+    return absl::UnimplementedError(
+        absl::StrFormat("grpc-encoding is %s, expected 'identity'",
+                        QuoteText(headers.encoding)));
+  }
+  if (headers.timeout.has_value()) {
+    SIVF_ASSIGN_OR_RETURN(const Duration timeout,
+                          ParseGrpcTimeout(*headers.timeout));
+    call.deadline = receive_time_ + timeout;
+  }
+  return call;
+}
+
+GrpcSession::Call* GrpcSession::FindCall(Http2StreamId stream_id) {
+  const auto entry = calls_.find(stream_id);
+  return entry == calls_.end() ? nullptr : &entry->second;
+}
+
+void GrpcSession::MarkReadable(Http2StreamId stream_id, Call& call) {
+  if (std::exchange(call.is_readable, true)) return;
+  readable_stream_ids_.push_back(stream_id);
+}
+
+void GrpcSession::StartResponse(Http2StreamId stream_id, Call& call) {
+  if (std::exchange(call.has_response_started, true)) return;
+  http2_.StartResponse(stream_id, MakeResponseHeaders());
+}
+
+bool GrpcSession::IsSaturated() const {
+  return pending_request_count_ >= kMaxPendingRequestCount ||
+         pending_request_bytes_ >= kMaxPendingRequestBytes ||
+         http2_.GetUnsentBytes() >= kMaxUnsentBytes;
+}
+
+absl::StatusOr<std::optional<std::string>> GrpcSession::TakeMessage(
+    Call& call) {
+  if (!call.next_message.has_value()) {
+    SIVF_ASSIGN_OR_RETURN(call.next_message,
+                          call.reader.TakeMessage(kMaxBodyBytes));
+  }
+  const size_t remaining_bytes = call.reader.GetBufferedBytes();
+  const bool is_unary = !call.method->is_streaming;
+  if (!call.next_message.has_value()) {
+    const bool expects_message =
+        remaining_bytes > 0 || (is_unary && call.pending_request_count == 0);
+    if (!call.has_input_ended || !expects_message) return std::nullopt;
+    return absl::InvalidArgumentError(
+        "the call ends without a complete message");
+  }
+  if (is_unary && remaining_bytes > 0) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "%s has several request messages, expected one", call.method->name));
+  }
+  if (is_unary && !call.has_input_ended) return std::nullopt;
+  buffered_bytes_ -=
+      std::exchange(call.buffered_bytes, remaining_bytes) - remaining_bytes;
+  return std::exchange(call.next_message, std::nullopt);
+}
+
+void GrpcSession::FinishCallIfDrained(Http2StreamId stream_id,
+                                      const Call& call) {
+  if (call.has_input_ended && call.buffered_bytes == 0 &&
+      call.pending_request_count == 0) {
+    FinishCall(stream_id, absl::OkStatus());
+  }
+}
+
+void GrpcSession::FinishCall(Http2StreamId stream_id,
+                             const absl::Status& status) {
+  const Call* const call = FindCall(stream_id);
+  if (call != nullptr && call->has_response_started) {
+    http2_.SendTrailers(stream_id, AppendStatus(status, {}));
+  } else {
+    http2_.SendEmptyResponse(stream_id,
+                             AppendStatus(status, MakeResponseHeaders()));
+  }
+  RemoveCall(stream_id);
+}
+
+void GrpcSession::RemoveCall(Http2StreamId stream_id) {
+  const auto entry = calls_.extract(stream_id);
+  if (entry.empty()) return;
+  const Call& call = entry.mapped();
+  buffered_bytes_ -= call.buffered_bytes;
+  http2_.ReleaseWindow(stream_id, call.withheld_window_bytes);
+  if (call.is_readable) std::erase(readable_stream_ids_, stream_id);
+}
+
+}  // namespace sivf

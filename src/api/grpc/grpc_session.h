@@ -1,0 +1,146 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "api/grpc/grpc_methods.h"
+#include "grpc/grpc_wire.h"
+#include "grpc/http2_session.h"
+
+namespace sivf {
+
+// Identifies a request from TakeRequests to CompleteRequest.
+struct GrpcRequestHandle {
+  Http2StreamId stream_id = 0;
+  size_t message_bytes = 0;
+};
+
+struct GrpcRequest {
+  GrpcServiceCall Bind() const { return method->bind(message, context); }
+
+  GrpcRequestHandle handle;
+  const GrpcMethod* method = nullptr;
+  std::string message;
+  GrpcContext context;
+};
+
+// The server side of one gRPC connection: turns received bytes into request
+// messages, and responses into bytes to send. Performs no I/O and reads no
+// clock. Not thread-safe.
+//
+// At any of the limits below, it yields no request and withholds the receive
+// window, so a client that sends faster than it reads is made to wait.
+class GrpcSession final : private Http2Listener {
+ public:
+  static constexpr size_t kMaxPendingRequestCount = 4096;
+  static constexpr size_t kMaxPendingRequestBytes = kMaxBodyBytes;
+  static constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
+
+  // `keys` must outlive the session. Unless `refusal` is OK, every call fails
+  // with it.
+  explicit GrpcSession(const ApiKeys& keys, absl::Status refusal = {});
+
+  void Receive(std::string_view bytes, MonotonicTime now);
+
+  // Removes and returns the complete requests. If `memory_status` is not OK,
+  // calls whose incomplete messages occupy much memory fail with it.
+  std::vector<GrpcRequest> TakeRequests(MonotonicTime now,
+                                        const absl::Status& memory_status);
+
+  // Call it once for each request. Discards `response` if the call has ended.
+  void CompleteRequest(GrpcRequestHandle handle, GrpcResponse response);
+
+  // Ends with DeadlineExceeded the calls whose grpc-timeout has expired.
+  void FinishExpiredCalls(MonotonicTime now);
+
+  // Returns a time before which no call expires.
+  MonotonicTime GetNextDeadline() const { return next_deadline_; }
+
+  // See Http2Session.
+  bool HasOutput() const { return http2_.HasOutput(); }
+  void TakeOutput(std::string& output) { http2_.TakeOutput(output); }
+  void Terminate() { http2_.Terminate(); }
+  bool IsFinished() const { return http2_.IsFinished(); }
+
+  // Returns the number of requests that await CompleteRequest.
+  size_t GetPendingRequestCount() const { return pending_request_count_; }
+
+  // Returns the size of all messages that are buffered or pending.
+  size_t GetInFlightBytes() const;
+
+  // Returns whether only the client can advance an unfinished message.
+  bool IsWaitingForClient() const;
+
+ private:
+  // The headers of the request that is arriving. HTTP/2 does not interleave
+  // header blocks.
+  struct RequestHeaders {
+    Http2StreamId stream_id = 0;
+    size_t byte_count = 0;
+    bool is_post = false;
+    bool has_grpc_content_type = false;
+    std::string path;
+    std::string authorization;
+    std::string encoding = "identity";
+    std::optional<std::string> timeout;
+  };
+
+  // A call whose status has not been sent.
+  struct Call {
+    const GrpcMethod* method = nullptr;
+    absl::Status write_access;
+    MonotonicTime deadline = MonotonicTime::max();
+    GrpcMessageReader reader;
+    // A unary call executes only once it is known to have no second message.
+    std::optional<std::string> next_message;
+    size_t buffered_bytes = 0;  // Of the two members above.
+    size_t withheld_window_bytes = 0;
+    size_t pending_request_count = 0;
+    bool is_readable = false;  // Whether it is in `readable_stream_ids_`.
+    bool has_input_ended = false;
+    bool has_response_started = false;
+  };
+
+  void HandleHeader(Http2StreamId stream_id, std::string_view name,
+                    std::string_view value) override;
+  void HandleHeadersEnd(Http2StreamId stream_id) override;
+  void HandleData(Http2StreamId stream_id, std::string_view bytes) override;
+  void HandleInputEnd(Http2StreamId stream_id) override;
+  void HandleStreamClose(Http2StreamId stream_id) override;
+
+  absl::StatusOr<Call> CreateCall(const RequestHeaders& headers) const;
+  Call* FindCall(Http2StreamId stream_id);
+  void MarkReadable(Http2StreamId stream_id, Call& call);
+  void StartResponse(Http2StreamId stream_id, Call& call);  // Idempotent.
+  bool IsSaturated() const;
+
+  // Returns the next message that `call` may execute, if there is one.
+  absl::StatusOr<std::optional<std::string>> TakeMessage(Call& call);
+
+  // These may destroy `call`.
+  void FinishCallIfDrained(Http2StreamId stream_id, const Call& call);
+  void FinishCall(Http2StreamId stream_id, const absl::Status& status);
+  void RemoveCall(Http2StreamId stream_id);
+
+  const ApiKeys& keys_;
+  const absl::Status refusal_;
+  Http2Session http2_;
+  MonotonicTime receive_time_;
+  RequestHeaders headers_;
+  Http2StreamId last_stream_id_ = 0;
+
+  std::unordered_map<Http2StreamId, Call> calls_;
+  // The calls with unexamined input, which take turns.
+  std::deque<Http2StreamId> readable_stream_ids_;
+  MonotonicTime next_deadline_ = MonotonicTime::max();
+  size_t buffered_bytes_ = 0;
+  size_t pending_request_count_ = 0;
+  size_t pending_request_bytes_ = 0;
+};
+
+}  // namespace sivf

@@ -1,0 +1,367 @@
+#include "api/http/http_connection.h"
+
+#include <array>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "api/connection_limits.h"
+#include "api/grpc/grpc_connection.h"
+#include "api/http/routes.h"
+#include "base/quoted_text.h"
+#include "rpc/byte_stream.h"
+
+namespace sivf {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using ErrorCode = boost::system::error_code;
+using Clock = std::chrono::steady_clock;
+
+// HTTP/2 carries only gRPC, so a client that offers both, such as a browser,
+// gets HTTP/1.1.
+constexpr std::string_view kAlpnProtocols = "http/1.1,h2";
+constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
+constexpr size_t kSmallReadBytes = size_t{16} << 10;
+constexpr size_t kLargeReadBytes = size_t{256} << 10;
+
+ApiResponse MakeProtocolError(int status_code, const std::string& message) {
+  ApiResponse response = MakeErrorResponse(absl::InvalidArgumentError(message));
+  response.status_code = status_code;
+  return response;
+}
+
+ApiResponse MakeParserError(ErrorCode error) {
+  if (error == http::error::body_limit) {
+    return MakeProtocolError(
+        413, absl::StrFormat("the request body exceeds the limit of %d bytes",
+                             kMaxBodyBytes));
+  }
+  if (error == http::error::header_limit) {
+    return MakeProtocolError(
+        400, absl::StrFormat("the request header exceeds the limit of %d bytes",
+                             kMaxHeaderBytes));
+  }
+  return MakeProtocolError(400, "malformed HTTP request: " + error.message());
+}
+
+// Beast ignores any other coding. It would yield an empty body, and then parse
+// the actual body as the next request (RFC 9112, 6.3).
+absl::Status CheckTransferEncoding(const http::fields& headers) {
+  const auto header = headers.find(http::field::transfer_encoding);
+  if (header == headers.end() ||
+      (headers.count(http::field::transfer_encoding) == 1 &&
+       boost::beast::iequals(header->value(), "chunked"))) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("Transfer-Encoding has %s, expected only 'chunked'",
+                      QuoteText(header->value())));
+}
+
+// Reads a request, calls the service, writes the response, and repeats.
+//
+// The pending deadline check owns the connection. It has no deadline and does
+// not close during a call, so other threads may refer to it until they reply.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(TcpSocket socket, HttpServerContext& context)
+      : context_(context),
+        account_(context),
+        executor_(socket.get_executor()),
+        stream_(std::move(socket), context.security.tls, kAlpnProtocols),
+        timer_(executor_),
+        deadline_(context.limits) {}
+
+  void Start() {
+    asio::post(executor_, [this, self = shared_from_this()] {
+      deadline_.StartHandshakeTimeout();
+      ScheduleDeadlineCheck();
+      stream_.StartHandshake([this, self](const absl::Status& status) {
+        HandleHandshake(status);
+      });
+    });
+  }
+
+ private:
+  void HandleHandshake(const absl::Status& status) {
+    if (absl::IsInvalidArgument(status)) {
+      stream_.DisableTls();
+      return Refuse(MakeErrorResponse(status));
+    }
+    if (!status.ok()) return Close();
+    BeginRequest();
+  }
+
+  // Returns a completion handler that closes the connection after an error, and
+  // otherwise calls `next` with the number of bytes transferred.
+  template <typename Next>
+  auto MakeHandler(Next next) {
+    return [this, self = shared_from_this(), next](ErrorCode error,
+                                                   size_t byte_count) {
+      if (error || !stream_.IsOpen()) return Close();
+      next(byte_count);
+    };
+  }
+
+  void Close() {
+    stream_.Close();
+    timer_.cancel();
+  }
+
+  void ScheduleDeadlineCheck() {
+    timer_.expires_after(deadline_.GetCheckInterval());
+    timer_.async_wait([this, self = shared_from_this()](ErrorCode /*error*/) {
+      if (!stream_.IsOpen() || deadline_.HasExpired()) return Close();
+      ScheduleDeadlineCheck();
+    });
+  }
+
+  void BeginRequest() {
+    parser_.emplace();
+    parser_->eager(true);
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxBodyBytes);
+    has_sent_continue_ = false;
+    is_head_ = false;
+    if (buffer_.size() > 0) {
+      deadline_.StartTransferTimeout();
+      return ParseRequest();
+    }
+    if (buffer_.capacity() >= kLargeReadBytes) buffer_.shrink_to_fit();
+    if (account_.CheckAdmission().ok()) {
+      deadline_.StartIdleTimeout();
+    } else {
+      deadline_.StartTransferTimeout();
+    }
+    ReadRequest();
+  }
+
+  void ReadRequest() {
+    stream_.async_read_some(
+        buffer_.prepare(account_.HasLargeBody() ? kLargeReadBytes
+                                                : kSmallReadBytes),
+        MakeHandler([this](size_t byte_count) {
+          if (!parser_->got_some() && buffer_.size() == 0)
+            deadline_.StartTransferTimeout();
+          deadline_.RecordProgress(byte_count);
+          buffer_.commit(byte_count);
+          ParseRequest();
+        }));
+  }
+
+  std::string_view GetUnparsedBytes() const {
+    return {static_cast<const char*>(buffer_.data().data()), buffer_.size()};
+  }
+
+  // Hands the connection over if it starts with the preface of HTTP/2.
+  void SelectProtocol() {
+    const std::string_view bytes = GetUnparsedBytes();
+    if (bytes.starts_with(kHttp2Preface)) {
+      ServeGrpcConnection(std::move(stream_), bytes, std::move(account_),
+                          context_);
+      return Close();
+    }
+    if (kHttp2Preface.starts_with(bytes)) return ReadRequest();
+    is_protocol_known_ = true;
+    const absl::Status admission = account_.CheckAdmission();
+    if (admission.ok()) return ParseRequest();
+    Refuse(MakeErrorResponse(admission));
+  }
+
+  void ParseRequest() {
+    if (!is_protocol_known_) return SelectProtocol();
+    if (!parser_->got_some()) {
+      // Empty lines may precede a request (RFC 9112, 2.2).
+      buffer_.consume(GetUnparsedBytes().find_first_not_of("\r\n"));
+      if (buffer_.size() == 0) return BeginRequest();
+    }
+    ErrorCode error;
+    while (buffer_.size() > 0 && !parser_->is_done() && !error) {
+      buffer_.consume(parser_->put(buffer_.data(), error));
+    }
+    // The parser does not bound chunk extensions and trailers.
+    if (error == http::error::need_more && buffer_.size() > kMaxHeaderBytes) {
+      error = http::error::header_limit;
+    }
+    if (error && error != http::error::need_more) {
+      return Refuse(MakeParserError(error));
+    }
+    if (!parser_->is_header_done()) return ReadRequest();
+
+    const auto& request = parser_->get();
+    absl::Status status = CheckTransferEncoding(request);
+    if (status.ok()) status = ReserveBodyMemory();
+    if (!status.ok()) return Refuse(MakeErrorResponse(status));
+    if (parser_->is_done()) return DispatchRequest();
+    if (!has_sent_continue_ && request.version() >= 11 &&
+        boost::beast::iequals(request[http::field::expect], "100-continue")) {
+      return SendContinue();
+    }
+    ReadRequest();
+  }
+
+  absl::Status ReserveBodyMemory() {
+    const auto& request = parser_->get();
+    const size_t body_bytes =
+        parser_->content_length().value_or(request.body().size());
+    if (body_bytes > kMaxSmallBodyBytes && !account_.HasLargeBody()) {
+      // Only a client with a key may use the shared budget for large bodies.
+      SIVF_RETURN_IF_ERROR(context_.security.keys.CheckAccess(
+          ParseBearerToken(request[http::field::authorization]),
+          Permission::kRead));
+    }
+    return account_.SetInFlightBytes(body_bytes);
+  }
+
+  void SendContinue() {
+    static constexpr std::string_view kContinue =
+        "HTTP/1.1 100 Continue\r\n\r\n";
+    has_sent_continue_ = true;
+    asio::async_write(stream_, asio::buffer(kContinue),
+                      MakeHandler([this](size_t) { ReadRequest(); }));
+  }
+
+  void DispatchRequest() {
+    ++context_.call_count;
+    deadline_.Disable();
+    arrival_time_ = Clock::now();
+    keeps_alive_ = parser_->keep_alive();
+    is_head_ = parser_->get().method() == http::verb::head;
+    const auto decode_and_call = [this] {
+      context_.loop.Post([this, call = DecodeRequest()]() mutable {
+        call(context_.loop, context_.service,
+             [this](Reply reply) { EncodeReply(std::move(reply)); });
+      });
+    };
+    if (!account_.HasLargeBody()) return decode_and_call();
+    context_.large_body_executor->Submit(decode_and_call);
+  }
+
+  // Also frees the request's body.
+  ServiceCall DecodeRequest() {
+    const auto request = parser_->release();
+    return RouteRequest(
+        {.method = is_head_ ? "GET" : std::string_view(request.method_string()),
+         .target = request.target(),
+         .body = request.body(),
+         .arrival_time = arrival_time_,
+         .bearer_token = ParseBearerToken(request[http::field::authorization])},
+        context_.security.keys);
+  }
+
+  // Runs on the event loop.
+  void EncodeReply(Reply reply) {
+    --context_.call_count;
+    const auto encode = [this](Reply& encoded) {
+      return encoded.encode(Clock::now() - arrival_time_);
+    };
+    if (reply.is_large) {
+      context_.large_body_executor->Submit(
+          [this, encode, reply = std::move(reply)]() mutable {
+            asio::post(executor_, [this, response = encode(reply)]() mutable {
+              SendResponse(std::move(response));
+            });
+          });
+    } else {
+      asio::post(executor_, [this, encode, reply = std::move(reply)]() mutable {
+        SendResponse(encode(reply));
+      });
+    }
+  }
+
+  // Answers before the end of the request, and so ends the connection.
+  void Refuse(ApiResponse response) {
+    parser_.reset();
+    keeps_alive_ = false;
+    SendResponse(std::move(response));
+  }
+
+  void SendResponse(ApiResponse response) {
+    response_body_ = std::move(response.body);
+    response_header_.clear();
+    absl::StrAppendFormat(
+        &response_header_,
+        "HTTP/1.1 %d %s\r\nContent-Type: %s\r\n"
+        "Content-Length: %d\r\nConnection: %s\r\n%s\r\n",
+        response.status_code,
+        std::string_view(
+            http::obsolete_reason(http::int_to_status(response.status_code))),
+        response.content_type, response_body_.size(),
+        keeps_alive_ ? "keep-alive" : "close", response.headers);
+    unsent_ = {
+        asio::buffer(response_header_),
+        asio::buffer(response_body_, is_head_ ? 0 : response_body_.size())};
+    // The work is done, so a response is counted but never refused.
+    account_.SetInFlightBytes(response_body_.size()).IgnoreError();
+    deadline_.StartTransferTimeout();
+    WriteResponse();
+  }
+
+  void WriteResponse() {
+    stream_.async_write_some(unsent_, MakeHandler([this](size_t byte_count) {
+                               deadline_.RecordProgress(byte_count);
+                               const size_t header_bytes =
+                                   std::min(byte_count, unsent_[0].size());
+                               unsent_[0] += header_bytes;
+                               unsent_[1] += byte_count - header_bytes;
+                               if (asio::buffer_size(unsent_) > 0)
+                                 return WriteResponse();
+                               FinishResponse();
+                             }));
+  }
+
+  void FinishResponse() {
+    std::string().swap(response_body_);
+    account_.SetInFlightBytes(0).IgnoreError();
+    if (keeps_alive_) return BeginRequest();
+    stream_.ShutDownWriting();
+    buffer_.clear();
+    DiscardInput();
+  }
+
+  // Reads until the client closes or the transfer timeout expires. Closing with
+  // unread input would reset the connection, and a client that is still sending
+  // would never read the response.
+  void DiscardInput() {
+    stream_.async_read_some(buffer_.prepare(kSmallReadBytes),
+                            MakeHandler([this](size_t) { DiscardInput(); }));
+  }
+
+  HttpServerContext& context_;
+  ConnectionAccount account_;
+  const TcpSocket::executor_type executor_;
+  ByteStream stream_;
+
+  asio::steady_timer timer_;
+  ConnectionDeadline deadline_;
+
+  boost::beast::flat_buffer buffer_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  MonotonicTime arrival_time_;
+  bool is_protocol_known_ = false;
+  bool has_sent_continue_ = false;
+  bool is_head_ = false;
+  bool keeps_alive_ = false;
+
+  std::string response_header_;
+  std::string response_body_;
+  std::array<asio::const_buffer, 2> unsent_;  // Of the header and the body.
+};
+
+}  // namespace
+
+void ServeHttpConnection(TcpSocket socket, HttpServerContext& context) {
+  std::make_shared<Connection>(std::move(socket), context)->Start();
+}
+
+}  // namespace sivf

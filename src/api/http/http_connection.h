@@ -1,0 +1,32 @@
+// The part of HttpServer that serves one client.
+
+#pragma once
+
+#include <atomic>
+
+#include "api/access_control.h"
+#include "api/http/http_server.h"
+#include "base/executor.h"
+#include "rpc/tcp_socket.h"
+
+namespace sivf {
+
+// What all connections of a server share. Thread-safe.
+struct HttpServerContext {
+  EventLoop& loop;
+  Service& service;
+  // Decodes and encodes large bodies, which would delay other connections.
+  Executor* large_body_executor = nullptr;
+  HttpLimits limits;
+  ApiSecurity security;
+  std::atomic<size_t> connection_count = 0;
+  std::atomic<size_t> call_count = 0;  // Requests that await their reply.
+  std::atomic<size_t> in_flight_bytes = 0;
+};
+
+// Answers the requests on `socket` in order, on the single thread that runs its
+// io_context, until the connection ends. Counts the connection in `context`
+// before it returns. `context` must outlive the io_context.
+void ServeHttpConnection(TcpSocket socket, HttpServerContext& context);
+
+}  // namespace sivf

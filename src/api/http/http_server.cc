@@ -1,0 +1,66 @@
+#include "api/http/http_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "api/http/http_connection.h"
+#include "base/thread_pool.h"
+#include "rpc/socket_thread_pool.h"
+
+namespace sivf {
+namespace {
+
+// With one thread, a 64 MiB body would delay every other large one.
+constexpr size_t kMinLargeBodyThreadCount = 2;
+
+class BeastHttpServer final : public HttpServer {
+ public:
+  BeastHttpServer(size_t thread_count, EventLoop& loop, Service& service,
+                  const HttpLimits& limits, const ApiSecurity& security)
+      : context_{.loop = loop,
+                 .service = service,
+                 .limits = limits,
+                 .security = security},
+        socket_pool_("http", thread_count, context_.call_count),
+        large_body_pool_("http-large",
+                         std::max(thread_count, kMinLargeBodyThreadCount)) {
+    context_.large_body_executor = &large_body_pool_;
+  }
+
+  // The socket threads submit to `large_body_pool_`, which is destroyed first.
+  ~BeastHttpServer() override { socket_pool_.Stop(); }
+
+  uint16_t GetPort() const override { return port_; }
+
+  absl::Status Listen(const std::string& address) {
+    const auto serve = [this](TcpSocket socket) {
+      // Connections that are being refused are bounded too.
+      if (context_.connection_count <
+          2 * context_.limits.max_connection_count) {
+        ServeHttpConnection(std::move(socket), context_);
+      }
+    };
+    SIVF_ASSIGN_OR_RETURN(port_, socket_pool_.Listen(address, serve));
+    return absl::OkStatus();
+  }
+
+ private:
+  // Each member may refer to those above it.
+  HttpServerContext context_;
+  SocketThreadPool socket_pool_;
+  ThreadPool large_body_pool_;
+  uint16_t port_ = 0;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<HttpServer>> HttpServer::Start(
+    const std::string& address, size_t thread_count, EventLoop& loop,
+    Service& service, const HttpLimits& limits, const ApiSecurity& security) {
+  auto server = std::make_unique<BeastHttpServer>(thread_count, loop, service,
+                                                  limits, security);
+  SIVF_RETURN_IF_ERROR(server->Listen(address));
+  return server;
+}
+
+}  // namespace sivf

@@ -1,0 +1,414 @@
+#include "api/http/request_decoding.h"
+
+#include <algorithm>
+#include <charconv>
+#include <chrono>
+#include <cmath>
+#include <cstdlib>
+#include <cstring>
+#include <limits>
+#include <string>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/escaping.h"
+#include "api/http/attribute_decoding.h"
+#include "api/http/json_decoder.h"
+#include "api/request_validation.h"
+#include "base/quoted_text.h"
+#include "kernels/distance.h"
+#include "metadata/transaction_edits.h"
+
+namespace sivf {
+namespace {
+
+constexpr bool kRequired = true;
+constexpr uint64_t kMaxUint32 = std::numeric_limits<uint32_t>::max();
+constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
+
+absl::Status DecodeObject(std::string_view body,
+                          std::vector<JsonField> fields) {
+  return DecodeJson(body, MakeObjectDecoder(std::move(fields)));
+}
+
+// Appends the float32 nearest to the JSON number `text`.
+absl::Status AppendComponent(std::string_view text,
+                             std::vector<float>& values) {
+  float value = 0;
+  if (std::from_chars(text.begin(), text.end(), value).ec != std::errc()) {
+    // from_chars does not distinguish underflow, which is valid, from overflow.
+    value = std::strtof(std::string(text).c_str(), nullptr);
+    if (std::isinf(value)) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "is %s, which is outside the range of float32", QuoteText(text)));
+    }
+  }
+  values.push_back(value);
+  return absl::OkStatus();
+}
+
+absl::Status AppendBase64Vector(std::string_view text,
+                                RequestVectors& vectors) {
+  std::string bytes;
+  if (!absl::Base64Unescape({text.data(), text.size()}, &bytes)) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("is %s, which is not base64", QuoteText(text)));
+  }
+  const size_t size = bytes.size() / sizeof(float);
+  if (bytes.size() % sizeof(float) != 0 || size == 0 || size > kMaxDimension) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "encodes %d bytes, expected 1 to %d float32 components of 4 bytes",
+        bytes.size(), kMaxDimension));
+  }
+  const size_t offset = vectors.values.size();
+  vectors.values.resize(offset + size);
+  std::memcpy(&vectors.values[offset], bytes.data(), bytes.size());
+  vectors.sizes.push_back(size);
+  return absl::OkStatus();
+}
+
+JsonDecoder MakeVectorDecoder(RequestVectors& vectors) {
+  JsonDecoder decoder =
+      MakeArrayDecoder({.expected_type = "a number",
+                        .decode_number =
+                            [&vectors](std::string_view text) {
+                              return AppendComponent(text, vectors.values);
+                            }},
+                       kMaxDimension);
+  decoder.expected_type = "an array of numbers or a base64 string";
+  decoder.finish_array = [&vectors](size_t size) {
+    vectors.sizes.push_back(size);
+  };
+  decoder.decode_string = [&vectors](std::string_view text) {
+    return AppendBase64Vector(text, vectors);
+  };
+  return decoder;
+}
+
+// Calls `store` with a uint64 that is written as a number or as a string.
+template <typename Store>
+JsonDecoder MakeUint64Decoder(Store store) {
+  const auto decode = [store](std::string_view text) {
+    SIVF_ASSIGN_OR_RETURN(const uint64_t value,
+                          ParseInteger(text, 0, kMaxUint64));
+    store(value);
+    return absl::OkStatus();
+  };
+  return {.expected_type = "an integer or a decimal string",
+          .decode_number = decode,
+          .decode_string = decode};
+}
+
+JsonDecoder MakeIdDecoder(std::vector<RowId>& ids) {
+  return MakeUint64Decoder([&ids](RowId id) { ids.push_back(id); });
+}
+
+JsonField MakeIdsField(std::vector<RowId>& ids) {
+  return {"ids", MakeArrayDecoder(MakeIdDecoder(ids), kMaxRowsPerRequest),
+          kRequired};
+}
+
+// Accepts two names, and stores whether the value is the second.
+JsonDecoder MakeChoiceDecoder(bool& is_alternative,
+                              std::string_view default_name,
+                              std::string_view alternative_name) {
+  return {.expected_type = "a string",
+          .decode_string = [=, &is_alternative](std::string_view text) {
+            is_alternative = text == alternative_name;
+            if (is_alternative || text == default_name) return absl::OkStatus();
+            return absl::InvalidArgumentError(
+                absl::StrFormat("is %s, expected '%s' or '%s'", QuoteText(text),
+                                default_name, alternative_name));
+          }};
+}
+
+JsonDecoder MakeLayoutDecoder(std::optional<proto::Layout>& layout) {
+  return {.expected_type = "a string",
+          .decode_string = [&layout](std::string_view text) {
+            bool is_row_range = false;
+            SIVF_RETURN_IF_ERROR(
+                MakeChoiceDecoder(is_row_range, "list_range", "row_range")
+                    .decode_string(text));
+            layout = is_row_range ? proto::LAYOUT_ROW_RANGE
+                                  : proto::LAYOUT_LIST_RANGE;
+            return absl::OkStatus();
+          }};
+}
+
+JsonDecoder MakeMetricDecoder(Metric& metric) {
+  return {.expected_type = "a string",
+          .decode_string = [&metric](std::string_view text) {
+            const absl::StatusOr<Metric> parsed = ParseMetric(text);
+            if (!parsed.ok()) {
+              return absl::InvalidArgumentError(absl::StrFormat(
+                  "is %s, expected 'l2', 'cosine' or 'dot'", QuoteText(text)));
+            }
+            metric = *parsed;
+            return absl::OkStatus();
+          }};
+}
+
+JsonField MakeListCountField(uint32_t& list_count) {
+  return {"list_count", MakeIntegerDecoder(list_count, 1, kMaxListCount)};
+}
+
+JsonField MakeSegmentRowsField(uint32_t& segment_rows) {
+  return {"segment_rows",
+          MakeIntegerDecoder(segment_rows, kMinSegmentRows, kMaxSegmentRows)};
+}
+
+JsonField MakeReplicationFactorField(std::optional<uint32_t>& factor) {
+  return {"replication_factor",
+          MakeIntegerDecoder(factor, kMinReplicationFactor, kMaxUint32)};
+}
+
+// Decodes a body that consists of `payload` and an optional write identity.
+absl::Status DecodeWrite(std::string_view body, JsonField payload,
+                         std::optional<WriteIdentity>& identity) {
+  std::optional<std::string> session_id;
+  std::optional<uint64_t> sequence_number;
+  const auto decode_session_id = [&session_id](std::string_view text) {
+    SIVF_RETURN_IF_ERROR(CheckSessionId(text));
+    session_id = text;
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {std::move(payload),
+       {"session_id",
+        {.expected_type = "a string", .decode_string = decode_session_id}},
+       {"sequence_number",
+        MakeUint64Decoder([&](uint64_t value) { sequence_number = value; })}}));
+  if (session_id.has_value() && sequence_number.has_value()) {
+    identity = {*std::move(session_id), *sequence_number};
+  } else if (session_id.has_value() || sequence_number.has_value()) {
+    return absl::InvalidArgumentError(
+        "the request body has one of 'session_id' and 'sequence_number', "
+        "expected both or neither");
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
+    std::string_view body) {
+  uint32_t dimension = 0;
+  Metric metric = Metric::kL2;
+  std::optional<uint32_t> replication_factor;
+  uint32_t list_count = 0;
+  uint32_t segment_rows = 0;
+  bool auto_compaction = true;
+  std::optional<proto::Layout> layout;
+  AttributeSchema attributes;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"dimension", MakeIntegerDecoder(dimension, 1, kMaxDimension),
+              kRequired},
+             {"metric", MakeMetricDecoder(metric)},
+             MakeReplicationFactorField(replication_factor),
+             {"attributes", MakeSchemaDecoder(attributes)},
+             MakeListCountField(list_count),
+             MakeSegmentRowsField(segment_rows),
+             {"layout", MakeLayoutDecoder(layout)},
+             {"auto_compaction", MakeBoolDecoder(auto_compaction)}}));
+  proto::CollectionSettings settings;
+  settings.set_dimension(dimension);
+  settings.set_metric(static_cast<proto::Metric>(metric));
+  settings.set_replication_factor(replication_factor.value_or(0));
+  settings.set_list_count(list_count);
+  settings.set_segment_rows(segment_rows);
+  settings.set_auto_compaction(auto_compaction);
+  *settings.mutable_attributes() = std::move(attributes);
+  settings.set_layout(layout.value_or(proto::LAYOUT_LIST_RANGE));
+  return settings;
+}
+
+absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
+  SettingsUpdate update;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
+             {"layout", MakeLayoutDecoder(update.layout)},
+             MakeReplicationFactorField(update.replication_factor)}));
+  return update;
+}
+
+absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(
+    std::string_view body) {
+  proto::NodeIntent intent;
+  const auto decode_node_id = [&](std::string_view text) {
+    intent.set_node_id(std::string(text));
+    return absl::OkStatus();
+  };
+  const auto decode_state = [&](std::string_view text) {
+    proto::NodeIntent::State state{};
+    if (!proto::NodeIntent::State_Parse(
+            absl::AsciiStrToUpper(std::string(text)), &state)) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("is %s, expected 'active', 'draining' or 'removed'",
+                          QuoteText(text)));
+    }
+    intent.set_state(state);
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"node_id",
+              {.expected_type = "a string", .decode_string = decode_node_id},
+              kRequired},
+             {"state",
+              {.expected_type = "a string", .decode_string = decode_state},
+              kRequired}}));
+  return intent;
+}
+
+absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body) {
+  WriteRequest request{.vectors = {.field_name = "rows[#].vector"}};
+  size_t row_count = 0;
+  const auto get_attribute_record = [&]() -> std::string& {
+    request.vectors.attribute_records.resize(row_count);
+    return request.vectors.attribute_records.back();
+  };
+  JsonDecoder row = MakeObjectDecoder(
+      {{"id", MakeIdDecoder(request.ids), kRequired},
+       {"vector", MakeVectorDecoder(request.vectors), kRequired},
+       {"attributes", MakeAttributesDecoder(get_attribute_record)}});
+  row.begin_object = [&row_count] {
+    ++row_count;
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(DecodeWrite(
+      body,
+      {"rows", MakeArrayDecoder(std::move(row), kMaxRowsPerRequest), kRequired},
+      request.identity));
+  return request;
+}
+
+absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body) {
+  WriteRequest request;
+  SIVF_RETURN_IF_ERROR(
+      DecodeWrite(body, MakeIdsField(request.ids), request.identity));
+  return request;
+}
+
+absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body) {
+  GetRowsRequest request;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {MakeIdsField(request.ids),
+             {"vector_encoding",
+              MakeChoiceDecoder(request.is_base64, "numbers", "base64")}}));
+  return request;
+}
+
+absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
+                                                  bool is_batch) {
+  SearchRequest request{
+      .queries = {.field_name = is_batch ? "vectors[#]" : "vector"}};
+  SearchOptions& options = request.options;
+  JsonDecoder queries = MakeVectorDecoder(request.queries);
+  if (is_batch) {
+    queries = MakeArrayDecoder(std::move(queries), kMaxQueriesPerRequest);
+  }
+  uint64_t probe_count = 0;
+  uint64_t timeout_ms = options.timeout / 1ms;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{is_batch ? "vectors" : "vector", std::move(queries), kRequired},
+       {"k", MakeIntegerDecoder(options.k, 1, kMaxK)},
+       {"nprobe", MakeIntegerDecoder(probe_count, 1, kMaxUint64)},
+       {"timeout_ms",
+        MakeIntegerDecoder(timeout_ms, 1, kMaxSearchTimeout / 1ms)},
+       {"allow_partial", MakeBoolDecoder(options.allow_partial)},
+       {"routing", MakeChoiceDecoder(options.force_per_segment_routing, "auto",
+                                     "per_segment")},
+       {"precision", MakeChoiceDecoder(options.is_exact, "quantized", "exact")},
+       {"filter", MakeFilterDecoder(request.filter)},
+       {"include_attributes", MakeBoolDecoder(options.includes_attributes)}}));
+  SIVF_RETURN_IF_ERROR(CheckAttributeHitCount(request));
+  options.probe_count = std::min<uint64_t>(probe_count, kMaxListCount);
+  options.timeout = std::chrono::milliseconds(timeout_ms);
+  return request;
+}
+
+absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body) {
+  JobRequest request;
+  SIVF_RETURN_IF_ERROR(
+      DecodeObject(body, {{"full", MakeBoolDecoder(request.is_full)},
+                          {"wait", MakeBoolDecoder(request.waits)}}));
+  return request;
+}
+
+absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
+  JobRequest request;
+  SIVF_RETURN_IF_ERROR(
+      DecodeObject(body, {MakeListCountField(request.list_count),
+                          {"wait", MakeBoolDecoder(request.waits)}}));
+  return request;
+}
+
+absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body) {
+  constexpr uint64_t kMaxTrainedRowCount = uint64_t{1} << 53;
+  ImportOptions options;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"part_count",
+              MakeIntegerDecoder(options.part_count, 0, kMaxUint32), kRequired},
+             {"centroid_part_count",
+              MakeIntegerDecoder(options.centroid_part_count, 0, kMaxUint32)},
+             MakeListCountField(options.list_count),
+             {"trained_row_count", MakeIntegerDecoder(options.trained_row_count,
+                                                      0, kMaxTrainedRowCount)},
+             MakeSegmentRowsField(options.segment_rows)}));
+  if (options.part_count == 0 && options.centroid_part_count == 0) {
+    return absl::InvalidArgumentError(
+        "part_count is 0, expected at least 1 in an import without centroids");
+  }
+  return options;
+}
+
+absl::StatusOr<proto::BackupOptions> DecodeBackupRequest(
+    std::string_view body) {
+  uint32_t idle_timeout_ms = kDefaultBackupTimeout / 1ms;
+  uint32_t part_rows = kMaxUint32;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"idle_timeout_ms", MakeIntegerDecoder(idle_timeout_ms, 1s / 1ms,
+                                                    kMaxBackupTimeout / 1ms)},
+             {"part_rows", MakeIntegerDecoder(part_rows, 1, kMaxUint32)}}));
+  proto::BackupOptions options;
+  options.set_idle_timeout_ms(idle_timeout_ms);
+  options.set_part_rows(part_rows);
+  return options;
+}
+
+absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body) {
+  RecallRequest request{.queries = {.field_name = "vectors[#]"}};
+  std::optional<uint32_t> query_count;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{"vectors", MakeArrayDecoder(MakeVectorDecoder(request.queries),
+                                    kMaxQueriesPerRequest)},
+       {"query_count",
+        MakeIntegerDecoder(query_count, 1, kMaxQueriesPerRequest)},
+       {"k", MakeIntegerDecoder(request.k, 1, kMaxRecallK)},
+       {"nprobe", MakeIntegerDecoder(request.probe_count, 1, kMaxListCount)}}));
+  if (query_count.has_value() && !request.queries.sizes.empty()) {
+    return absl::InvalidArgumentError(
+        "the request body has 'vectors' and 'query_count', expected at most "
+        "one");
+  }
+  request.query_count = query_count.value_or(request.query_count);
+  return request;
+}
+
+absl::Status DecodeRecoverRequest(std::string_view body) {
+  bool accepts_data_loss = false;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body, {{"accept_data_loss", MakeBoolDecoder(accepts_data_loss)}}));
+  if (accepts_data_loss) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      "accept_data_loss is false or absent, expected true, because recovery "
+      "may discard acknowledged writes");
+}
+
+absl::Status DecodeEmptyRequest(std::string_view body) {
+  return DecodeObject(body, {});
+}
+
+}  // namespace sivf

@@ -1,0 +1,59 @@
+// Converts JSON request bodies to the arguments of Service. The functions
+// perform no I/O. They check the syntax and the limits that do not depend on
+// the collection, and return InvalidArgument otherwise.
+
+#pragma once
+
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "service/service.h"
+
+namespace sivf {
+
+struct WriteRequest {
+  std::vector<RowId> ids;
+  RequestVectors vectors;  // Empty for a delete.
+  std::optional<WriteIdentity> identity;
+};
+
+struct JobRequest {
+  bool is_full = false;     // Compaction only.
+  uint32_t list_count = 0;  // Training only.
+  bool waits = true;
+};
+
+absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
+    std::string_view body);
+absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body);
+
+absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(std::string_view body);
+
+absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body);
+absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body);
+struct GetRowsRequest {
+  std::vector<RowId> ids;
+  bool is_base64 = false;  // The encoding of the response's vectors.
+};
+
+absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body);
+
+// Leaves `arrival_time` to the caller.
+absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
+                                                  bool is_batch);
+
+absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body);
+absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body);
+absl::StatusOr<proto::BackupOptions> DecodeBackupRequest(std::string_view body);
+absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body);
+
+absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body);
+
+// Returns InvalidArgument unless the body accepts data loss.
+absl::Status DecodeRecoverRequest(std::string_view body);
+
+// For the calls without parameters.
+absl::Status DecodeEmptyRequest(std::string_view body);
+
+}  // namespace sivf

@@ -1,0 +1,232 @@
+#include "api/http/routes.h"
+
+#include <algorithm>
+#include <array>
+#include <chrono>
+#include <limits>
+#include <optional>
+#include <utility>
+
+#include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "api/http/json_decoder.h"
+#include "api/http/response_encoding.h"
+#include "api/http/service_calls.h"
+#include "base/quoted_text.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kMaxCollectionNameBytes = 64;
+constexpr size_t kMaxJobIdBytes = 128;
+constexpr Duration kMaxJobWait = 60s;
+
+using enum Permission;
+
+struct Route {
+  std::string_view method;
+  std::string_view pattern;  // A name in braces matches one path segment.
+  // Precedes `bind`, so that a route without it does not compile.
+  Permission permission;
+  BoundCall (*bind)(CallArguments);
+  bool accepts_wait = false;  // The query parameter wait_ms.
+};
+
+// Searched in order, so the frequent calls come first. openapi.json documents
+// each route, which tests/test_openapi.py checks.
+constexpr auto kRoutes = std::to_array<Route>({
+    {"POST", "/v1/collections/{name}/search", kRead, BindSearch},
+    {"POST", "/v1/collections/{name}/upsert", kWrite, BindUpsert},
+    {"POST", "/v1/collections/{name}/delete", kWrite, BindDelete},
+    {"POST", "/v1/collections/{name}/get", kRead, BindGet},
+    {"POST", "/v1/collections/{name}/search_batch", kRead, BindSearchBatch},
+    {"POST", "/v1/collections/{name}/sessions", kWrite, BindCreateSession},
+    {"POST", "/v1/collections/{name}/compact", kWrite, BindCompact},
+    {"POST", "/v1/collections/{name}/train", kWrite, BindTrain},
+    {"POST", "/v1/collections/{name}/recall", kRead, BindMeasureRecall},
+    {"POST", "/v1/collections/{name}/imports", kWrite, BindStartImport},
+    {"POST", "/v1/collections/{name}/backups", kWrite, BindStartBackup},
+    {"GET", "/v1/collections/{name}", kRead, BindDescribeCollection},
+    {"PUT", "/v1/collections/{name}", kWrite, BindCreateCollection},
+    {"PATCH", "/v1/collections/{name}", kWrite, BindUpdateCollection},
+    {"DELETE", "/v1/collections/{name}", kWrite, BindDropCollection},
+    {"GET", "/v1/collections", kRead, BindListCollections},
+    {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, /*accepts_wait=*/true},
+    {"DELETE", "/v1/jobs/{job_id}", kWrite, BindCancelJob},
+    {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
+    {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
+     BindAddCentroidPart},
+    {"GET", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindReadRowPart},
+    {"GET", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
+     BindReadCentroidPart},
+    {"POST", "/v1/jobs/{job_id}/commit", kWrite, BindCommitImport},
+    {"POST", "/v1/cluster/node_state", kWrite, BindSetNodeState},
+    {"GET", "/v1/cluster", kRead, BindDescribeCluster},
+    {"POST", "/v1/cluster/recover", kWrite, BindRecoverCluster},
+    {"GET", "/livez", kPublic, BindLiveness},
+    {"GET", "/readyz", kPublic, BindReadiness},
+    {"GET", "/openapi.json", kPublic, BindOpenApiDocument},
+    {"GET", "/metrics", kRead, BindMetrics},
+    {"GET", "/", kPublic, BindDashboardFile},
+    {"GET", "/dashboard/{file}", kPublic, BindDashboardFile},
+});
+
+// Removes and returns the text before the first `delimiter`, and removes that.
+std::string_view ConsumeUntil(std::string_view& text, char delimiter) {
+  const std::string_view prefix = text.substr(0, text.find(delimiter));
+  text.remove_prefix(std::min(text.size(), prefix.size() + 1));
+  return prefix;
+}
+
+// Removes the scheme and the authority of an absolute URI (RFC 9112, 3.2.2).
+std::string_view RemoveOrigin(std::string_view target) {
+  for (const absl::string_view scheme : {"http://", "https://"}) {
+    if (absl::StartsWithIgnoreCase({target.data(), target.size()}, scheme)) {
+      const size_t path_offset = target.find_first_of("/?", scheme.size());
+      return path_offset < target.size() ? target.substr(path_offset) : "/";
+    }
+  }
+  return target;
+}
+
+struct PathParameters {
+  std::optional<std::string_view> name;
+  std::optional<std::string_view> job_id;
+  std::optional<std::string_view> index;
+  std::optional<std::string_view> file;
+};
+
+std::optional<PathParameters> MatchPath(std::string_view pattern,
+                                        std::string_view path) {
+  PathParameters parameters;
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view expected = ConsumeUntil(pattern, '/');
+    const std::string_view segment = ConsumeUntil(path, '/');
+    if (expected == "{name}") {
+      parameters.name = segment;
+    } else if (expected == "{job_id}") {
+      parameters.job_id = segment;
+    } else if (expected == "{index}") {
+      parameters.index = segment;
+    } else if (expected == "{file}") {
+      parameters.file = segment;
+    } else if (expected != segment) {
+      return std::nullopt;
+    }
+  }
+  if (!pattern.empty() || !path.empty()) return std::nullopt;
+  return parameters;
+}
+
+absl::Status ValidateJobId(std::string_view job_id) {
+  if (job_id.size() <= kMaxJobIdBytes &&
+      std::ranges::all_of(job_id, absl::ascii_isgraph)) {
+    return absl::OkStatus();
+  }
+  return absl::NotFoundError(
+      absl::StrFormat("job %s does not exist", QuoteText(job_id)));
+}
+
+absl::StatusOr<uint64_t> ParseParameter(std::string_view name,
+                                        std::string_view text, uint64_t max) {
+  absl::StatusOr<uint64_t> value = ParseInteger(text, 0, max);
+  if (value.ok()) return value;
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s %s", name, GetMessage(value.status())));
+}
+
+absl::StatusOr<Duration> ParseQueryString(const Route& route,
+                                          std::string_view query) {
+  if (query.empty()) return Duration::zero();
+  const std::string_view name = ConsumeUntil(query, '=');
+  if (!route.accepts_wait || name != "wait_ms") {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s %s has no query parameter %s", route.method,
+                        route.pattern, QuoteText(name)));
+  }
+  SIVF_ASSIGN_OR_RETURN(const uint64_t wait_ms,
+                        ParseParameter(name, query, kMaxJobWait / 1ms));
+  return std::chrono::milliseconds(wait_ms);
+}
+
+BoundCall BindRoute(const Route& route, const PathParameters& parameters,
+                    std::string_view query, const ApiRequest& request,
+                    const ApiKeys& keys) {
+  SIVF_RETURN_IF_ERROR(
+      keys.CheckAccess(request.bearer_token, route.permission));
+  CallArguments arguments{.body = request.body,
+                          .arrival_time = request.arrival_time};
+  if (parameters.name.has_value()) {
+    SIVF_RETURN_IF_ERROR(ValidateCollectionName(*parameters.name));
+    arguments.name = *parameters.name;
+  }
+  if (parameters.job_id.has_value()) {
+    SIVF_RETURN_IF_ERROR(ValidateJobId(*parameters.job_id));
+    arguments.name = *parameters.job_id;
+  }
+  if (parameters.file.has_value()) arguments.name = *parameters.file;
+  if (parameters.index.has_value()) {
+    SIVF_ASSIGN_OR_RETURN(
+        arguments.part_index,
+        ParseParameter("the part index", *parameters.index,
+                       std::numeric_limits<uint32_t>::max() - 1));
+  }
+  SIVF_ASSIGN_OR_RETURN(arguments.max_wait, ParseQueryString(route, query));
+  return route.bind(std::move(arguments));
+}
+
+}  // namespace
+
+ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
+  std::string_view query = RemoveOrigin(request.target);
+  const std::string_view path = ConsumeUntil(query, '?');
+  std::string allowed_methods;
+  for (const Route& route : kRoutes) {
+    const std::optional<PathParameters> parameters =
+        MatchPath(route.pattern, path);
+    if (!parameters.has_value()) continue;
+    if (route.method == request.method) {
+      BoundCall call = BindRoute(route, *parameters, query, request, keys);
+      return call.ok() ? *std::move(call)
+                       : MakeFixedCall(MakeErrorResponse(call.status()));
+    }
+    if (!allowed_methods.empty()) allowed_methods += ", ";
+    allowed_methods += route.method;
+  }
+  if (allowed_methods.empty()) {
+    return MakeFixedCall(MakeErrorResponse(absl::NotFoundError(
+        absl::StrFormat("the API has no path %s", QuoteText(path)))));
+  }
+  return MakeFixedCall(
+      {.status_code = 405,
+       .body = EncodeError(absl::InvalidArgumentError(absl::StrFormat(
+           "%s does not accept the method %s, expected %s", QuoteText(path),
+           QuoteText(request.method), allowed_methods))),
+       .headers = absl::StrFormat("Allow: %s\r\n", allowed_methods)});
+}
+
+ApiResponse MakeErrorResponse(const absl::Status& error) {
+  ApiResponse response{.status_code = GetHttpStatusCode(error.code()),
+                       .body = EncodeError(error)};
+  if (IsRetryable(error.code())) response.headers = "Retry-After: 1\r\n";
+  if (absl::IsUnauthenticated(error)) {
+    response.headers = "WWW-Authenticate: Bearer\r\n";
+  }
+  return response;
+}
+
+absl::Status ValidateCollectionName(std::string_view name) {
+  const auto is_valid = [](char character) {
+    return absl::ascii_isalnum(character) || character == '_' ||
+           character == '-';
+  };
+  if (!name.empty() && name.size() <= kMaxCollectionNameBytes &&
+      std::ranges::all_of(name, is_valid)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the collection name %s does not match [A-Za-z0-9_-]{1,%d}",
+      QuoteText(name), kMaxCollectionNameBytes));
+}
+
+}  // namespace sivf

@@ -1,0 +1,395 @@
+#include "api/http/service_calls.h"
+
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "api/http/attribute_decoding.h"
+#include "api/http/metrics_encoding.h"
+#include "api/http/request_decoding.h"
+#include "api/http/response_encoding.h"
+#include "api/http/static_files.h"
+#include "api/result_size.h"
+
+namespace sivf {
+namespace {
+
+// Any duration is correct; it only sets how often a waiting call wakes.
+constexpr Duration kJobPollInterval = 10s;
+
+template <typename T, typename Encode>
+Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
+  const bool is_large = IsLargeResult(result);
+  return {
+      [result = std::move(result),
+       encode](Duration server_time) -> ApiResponse {
+        if (!result.ok()) return MakeErrorResponse(result.status());
+        if constexpr (std::is_invocable_v<Encode, T, Duration>) {
+          return {.body = encode(*result, server_time)};
+        } else if constexpr (std::is_invocable_r_v<ApiResponse, Encode, T>) {
+          return encode(*result);
+        } else {
+          return {.body = encode(*result)};
+        }
+      },
+      is_large};
+}
+
+// `invoke` takes the Service and returns a Service::Result<T>. `encode` takes
+// the T, optionally with the server time, and returns the response body,
+// or the whole response if that is not JSON.
+template <typename Invoke, typename Encode>
+ServiceCall MakeCall(Invoke invoke, Encode encode) {
+  return [invoke = std::move(invoke), encode](EventLoop& loop, Service& service,
+                                              ReplyCallback callback) mutable {
+    Spawn(loop, invoke(service),
+          [encode, callback = std::move(callback)](auto result) mutable {
+            callback(MakeReply(std::move(result), encode));
+          });
+  };
+}
+
+template <typename T>
+Task<T> MakeReadyTask(T value) {
+  co_return value;
+}
+
+// Yields the response body `body` if `task` succeeds.
+Service::Result<std::string> YieldOnSuccess(Task<absl::Status> task,
+                                            std::string body) {
+  SIVF_CO_RETURN_IF_ERROR(co_await task);
+  co_return body;
+}
+
+// For an `invoke` that returns a Task<absl::Status>.
+template <typename Invoke>
+ServiceCall MakeStatusCall(Invoke invoke, std::string body = "{}") {
+  return MakeCall(
+      [invoke = std::move(invoke), body](Service& service) mutable {
+        return YieldOnSuccess(invoke(service), std::move(body));
+      },
+      [](const std::string& encoded) { return encoded; });
+}
+
+std::string EncodeJobId(std::string_view job_id) {
+  return EncodeStringField("job_id", job_id);
+}
+
+// Yields the job that `start` submits once it has succeeded.
+Service::Result<JobDescription> RunJob(Service& service,
+                                       Service::Result<std::string> start) {
+  SIVF_CO_ASSIGN_OR_RETURN(const std::string job_id, co_await start);
+  while (true) {
+    absl::StatusOr<JobDescription> job =
+        co_await service.DescribeJob(job_id, kJobPollInterval);
+    if (!job.ok()) {
+      co_return AddContext(job.status(), "waiting for job " + job_id);
+    }
+    SIVF_CO_RETURN_IF_ERROR(
+        AddContext(job->error, "job " + job_id + " failed"));
+    if (job->state == "succeeded") co_return job;
+  }
+}
+
+// For a `start` that yields a job ID.
+template <typename Start>
+ServiceCall MakeJobCall(Start start, bool waits) {
+  if (!waits) return MakeCall(std::move(start), EncodeJobId);
+  return MakeCall(
+      [start = std::move(start)](Service& service) {
+        return RunJob(service, start(service));
+      },
+      EncodeJob);
+}
+
+template <typename Encode>
+BoundCall BindQueries(CallArguments arguments, bool is_batch, Encode encode) {
+  SIVF_ASSIGN_OR_RETURN(SearchRequest request,
+                        DecodeSearchRequest(arguments.body, is_batch));
+  request.arrival_time = arguments.arrival_time;
+  return MakeCall(
+      [name = std::move(arguments.name),
+       request = std::move(request)](Service& service) mutable {
+        return service.Search(std::move(name), std::move(request));
+      },
+      encode);
+}
+
+BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
+  ImportPart part{.job_id = std::move(arguments.name),
+                  .part_index = arguments.part_index,
+                  .has_centroids = has_centroids};
+  SIVF_ASSIGN_OR_RETURN(
+      part.rows,
+      DecodePartWithAttributes(arguments.body, /*has_ids=*/!has_centroids));
+  return MakeStatusCall([part = std::move(part)](Service& service) mutable {
+    return service.AddImportPart(std::move(part));
+  });
+}
+
+BoundCall BindReadPart(CallArguments arguments, bool has_centroids) {
+  return MakeCall(
+      [job_id = std::move(arguments.name), part_index = arguments.part_index,
+       has_centroids](Service& service) {
+        return service.ReadBackupPart(job_id, part_index, has_centroids);
+      },
+      [has_centroids](const RowBatch& rows) {
+        return ApiResponse{
+            .body = EncodePartWithAttributes(rows, /*has_ids=*/!has_centroids),
+            .content_type = "application/octet-stream"};
+      });
+}
+
+}  // namespace
+
+ServiceCall MakeFixedCall(ApiResponse response) {
+  return
+      [response = std::move(response)](
+          EventLoop& /*loop*/, Service& /*service*/, ReplyCallback callback) {
+        callback({[response](Duration /*server_time*/) { return response; }});
+      };
+}
+
+BoundCall BindLiveness(CallArguments /*arguments*/) {
+  return MakeStatusCall(
+      [](Service& /*service*/) { return MakeReadyTask(absl::OkStatus()); });
+}
+
+BoundCall BindReadiness(CallArguments /*arguments*/) {
+  return MakeStatusCall(
+      [](Service& service) { return MakeReadyTask(service.CheckReadiness()); });
+}
+
+BoundCall BindOpenApiDocument(CallArguments /*arguments*/) {
+  return MakeFixedCall(MakeStaticFileResponse("openapi.json"));
+}
+
+BoundCall BindMetrics(CallArguments /*arguments*/) {
+  return [](EventLoop& /*loop*/, Service& service, ReplyCallback callback) {
+    NodeMetrics metrics{service.GetMetrics(), service.CheckReadiness().ok(),
+                        service.DescribeCluster()};
+    callback({[metrics = std::move(metrics)](Duration /*server_time*/) {
+                return ApiResponse{.body = EncodeMetrics(metrics),
+                                   .content_type = kMetricsContentType};
+              },
+              /*is_large=*/true});
+  };
+}
+
+BoundCall BindDashboardFile(CallArguments arguments) {
+  return MakeFixedCall(MakeStaticFileResponse(
+      "dashboard/" + (arguments.name.empty() ? "index.html" : arguments.name)));
+}
+
+BoundCall BindDescribeCluster(CallArguments /*arguments*/) {
+  return MakeCall(
+      [](Service& service) { return MakeReadyTask(service.DescribeCluster()); },
+      EncodeCluster);
+}
+
+BoundCall BindRecoverCluster(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(DecodeRecoverRequest(arguments.body));
+  return MakeCall([](Service& service) { return service.RecoverCluster(); },
+                  EncodeRecoveries);
+}
+
+BoundCall BindListCollections(CallArguments /*arguments*/) {
+  return MakeCall([](Service& service) { return service.ListCollections(); },
+                  EncodeCollectionNames);
+}
+
+BoundCall BindCreateCollection(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const proto::CollectionSettings settings,
+                        DecodeCreateRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, settings](Service& service) {
+        return service.CreateCollection(name, settings);
+      },
+      EncodeCollection);
+}
+
+BoundCall BindDescribeCollection(CallArguments arguments) {
+  return MakeCall(
+      [name = arguments.name](Service& service) {
+        return service.DescribeCollection(name);
+      },
+      EncodeCollection);
+}
+
+BoundCall BindUpdateCollection(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const SettingsUpdate update,
+                        DecodeUpdateRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, update](Service& service) {
+        return service.UpdateCollection(name, update);
+      },
+      EncodeCollection);
+}
+
+BoundCall BindDropCollection(CallArguments arguments) {
+  // A body that names rows was meant for POST /delete.
+  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  return MakeStatusCall([name = arguments.name](Service& service) {
+    return service.DropCollection(name);
+  });
+}
+
+BoundCall BindCreateSession(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name](Service& service) {
+        return service.CreateSession(name);
+      },
+      [](std::string_view id) { return EncodeStringField("session_id", id); });
+}
+
+BoundCall BindUpsert(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(WriteRequest write,
+                        DecodeUpsertRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       write = std::move(write)](Service& service) mutable {
+        return service.UpsertRows(std::move(name), std::move(write.ids),
+                                  std::move(write.vectors),
+                                  std::move(write.identity));
+      },
+      EncodeSnapshotVersion);
+}
+
+BoundCall BindDelete(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(WriteRequest write,
+                        DecodeDeleteRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       write = std::move(write)](Service& service) mutable {
+        return service.DeleteRows(std::move(name), std::move(write.ids),
+                                  std::move(write.identity));
+      },
+      EncodeSnapshotVersion);
+}
+
+BoundCall BindGet(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(GetRowsRequest request,
+                        DecodeGetRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       ids = std::move(request.ids)](Service& service) mutable {
+        return service.GetRows(std::move(name), std::move(ids));
+      },
+      [is_base64 = request.is_base64](const RowBatch& rows) {
+        return EncodeRows(rows, is_base64);
+      });
+}
+
+BoundCall BindSearch(CallArguments arguments) {
+  return BindQueries(
+      std::move(arguments), /*is_batch=*/false,
+      [](const std::vector<SearchResult>& results, Duration server_time) {
+        SIVF_CHECK(results.size() == 1);
+        return EncodeSearchResult(results.front(), server_time);
+      });
+}
+
+BoundCall BindSearchBatch(CallArguments arguments) {
+  return BindQueries(std::move(arguments), /*is_batch=*/true,
+                     EncodeSearchResults);
+}
+
+BoundCall BindMeasureRecall(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(RecallRequest request,
+                        DecodeRecallRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       request = std::move(request)](Service& service) mutable {
+        return service.MeasureRecall(std::move(name), std::move(request));
+      },
+      EncodeRecall);
+}
+
+BoundCall BindCompact(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const JobRequest request,
+                        DecodeCompactRequest(arguments.body));
+  return MakeJobCall(
+      [name = arguments.name, request](Service& service) {
+        return service.StartCompaction(name, request.is_full);
+      },
+      request.waits);
+}
+
+BoundCall BindTrain(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const JobRequest request,
+                        DecodeTrainRequest(arguments.body));
+  return MakeJobCall(
+      [name = arguments.name, request](Service& service) {
+        return service.StartTraining(name, request.list_count);
+      },
+      request.waits);
+}
+
+BoundCall BindStartImport(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  return MakeCall([name = arguments.name](
+                      Service& service) { return service.StartImport(name); },
+                  EncodeJobId);
+}
+
+BoundCall BindAddRowPart(CallArguments arguments) {
+  return BindAddPart(std::move(arguments), /*has_centroids=*/false);
+}
+
+BoundCall BindAddCentroidPart(CallArguments arguments) {
+  return BindAddPart(std::move(arguments), /*has_centroids=*/true);
+}
+
+BoundCall BindCommitImport(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const ImportOptions options,
+                        DecodeCommitRequest(arguments.body));
+  return MakeStatusCall(
+      [job_id = arguments.name, options](Service& service) {
+        return service.CommitImport(job_id, options);
+      },
+      EncodeJobId(arguments.name));
+}
+
+BoundCall BindStartBackup(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const proto::BackupOptions options,
+                        DecodeBackupRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, options](Service& service) {
+        return service.StartBackup(name, options);
+      },
+      EncodeBackup);
+}
+
+BoundCall BindReadRowPart(CallArguments arguments) {
+  return BindReadPart(std::move(arguments), /*has_centroids=*/false);
+}
+
+BoundCall BindReadCentroidPart(CallArguments arguments) {
+  return BindReadPart(std::move(arguments), /*has_centroids=*/true);
+}
+
+BoundCall BindDescribeJob(CallArguments arguments) {
+  return MakeCall(
+      [job_id = arguments.name, wait = arguments.max_wait](Service& service) {
+        return service.DescribeJob(job_id, wait);
+      },
+      EncodeJob);
+}
+
+BoundCall BindSetNodeState(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const proto::NodeIntent intent,
+                        DecodeNodeStateRequest(arguments.body));
+  return MakeCall(
+      [intent](Service& service) { return service.SetNodeState(intent); },
+      EncodeNodeAssignments);
+}
+
+BoundCall BindCancelJob(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  return MakeStatusCall([job_id = arguments.name](Service& service) {
+    return service.CancelJob(job_id);
+  });
+}
+
+}  // namespace sivf

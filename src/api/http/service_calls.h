@@ -1,0 +1,60 @@
+// One function per API call, which decodes the request and binds it to Service.
+
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "api/http/routes.h"
+
+namespace sivf {
+
+struct CallArguments {
+  std::string name;  // The collection name, job ID or file name in the path.
+  uint32_t part_index = 0;
+  Duration max_wait{};
+  std::string_view body;
+  MonotonicTime arrival_time;
+};
+
+using BoundCall = absl::StatusOr<ServiceCall>;
+
+// Returns a call that replies with `response` and does not use the service.
+ServiceCall MakeFixedCall(ApiResponse response);
+
+BoundCall BindSetNodeState(CallArguments arguments);
+BoundCall BindLiveness(CallArguments arguments);
+BoundCall BindReadiness(CallArguments arguments);
+BoundCall BindOpenApiDocument(CallArguments arguments);
+BoundCall BindMetrics(CallArguments arguments);
+BoundCall BindDashboardFile(CallArguments arguments);
+BoundCall BindDescribeCluster(CallArguments arguments);
+BoundCall BindRecoverCluster(CallArguments arguments);
+
+BoundCall BindListCollections(CallArguments arguments);
+BoundCall BindCreateCollection(CallArguments arguments);
+BoundCall BindDescribeCollection(CallArguments arguments);
+BoundCall BindUpdateCollection(CallArguments arguments);
+BoundCall BindDropCollection(CallArguments arguments);
+
+BoundCall BindCreateSession(CallArguments arguments);
+BoundCall BindUpsert(CallArguments arguments);
+BoundCall BindDelete(CallArguments arguments);
+BoundCall BindGet(CallArguments arguments);
+BoundCall BindSearch(CallArguments arguments);
+BoundCall BindSearchBatch(CallArguments arguments);
+BoundCall BindMeasureRecall(CallArguments arguments);
+
+BoundCall BindCompact(CallArguments arguments);
+BoundCall BindTrain(CallArguments arguments);
+BoundCall BindStartImport(CallArguments arguments);
+BoundCall BindAddRowPart(CallArguments arguments);
+BoundCall BindAddCentroidPart(CallArguments arguments);
+BoundCall BindCommitImport(CallArguments arguments);
+BoundCall BindStartBackup(CallArguments arguments);
+BoundCall BindReadRowPart(CallArguments arguments);
+BoundCall BindReadCentroidPart(CallArguments arguments);
+BoundCall BindDescribeJob(CallArguments arguments);
+BoundCall BindCancelJob(CallArguments arguments);
+
+}  // namespace sivf

@@ -1,0 +1,273 @@
+#include "controller/policy/repair_policy.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <utility>
+
+#include "controller/policy/shards.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// A batch is the work that one failure undoes, and holds its segments' locks.
+constexpr uint64_t kBatchBytesPerWorker = uint64_t{256} << 20;
+
+// Rebalancing tolerates a difference between two workers of 1 / this of the
+// larger load, and one of fewer rows than a segment may have, up to this limit.
+constexpr uint64_t kImbalanceDivisor = 8;
+constexpr uint64_t kMaxToleratedRowCount = 100'000;
+
+NodeIds FilterNodes(NodeIds node_ids, const NodeIds& filter, bool is_member) {
+  std::erase_if(node_ids, [&](const NodeId& node_id) {
+    return ContainsNode(filter, node_id) != is_member;
+  });
+  return node_ids;
+}
+
+NodeIds ChooseRepairedHolders(const PlacementGroup& group,
+                              size_t replication_factor,
+                              const WorkerAvailability& workers,
+                              const Placement& placement) {
+  NodeIds current = group.GetHolders();
+  const uint64_t row_count = group.CountUnmarkedRows();
+  const NodeIds live = FilterNodes(current, workers.live_node_ids, true);
+  if (live.empty()) return current;
+  const NodeIds staying = FilterNodes(live, workers.draining_node_ids, false);
+  if (staying.size() >= replication_factor && !group.HasExtraCopies()) {
+    return placement.ChooseHolders({}, replication_factor, row_count, staying);
+  }
+  NodeIds holders =
+      FilterNodes(FilterNodes(current, workers.lost_node_ids, false),
+                  workers.draining_node_ids, false);
+  for (const NodeIds& candidates : {workers.destination_node_ids, live}) {
+    holders = placement.ChooseHolders(std::move(holders), replication_factor,
+                                      row_count, candidates);
+  }
+  // A lost holder that has no replacement may still return with its copy.
+  return placement.ChooseHolders(std::move(holders), replication_factor,
+                                 row_count, current);
+}
+
+// Returns the shards, and each segment outside of them as its own group.
+std::vector<PlacementGroup> GroupSegments(const proto::Manifest& manifest) {
+  const ShardLayout layout(manifest);
+  std::vector<PlacementGroup> groups = layout.GetShards();
+  std::erase_if(groups, [](const PlacementGroup& group) {
+    return group.segments.empty();
+  });
+  for (const proto::SegmentInfo* segment : layout.GetUnshardedSegments()) {
+    groups.push_back({.segments = {segment}, .is_unsharded = true});
+  }
+  return groups;
+}
+
+bool IsLocked(const proto::Manifest& manifest, const PlacementGroup& group) {
+  return std::ranges::any_of(group.segments, [&](const auto* segment) {
+    return IsSegmentLocked(manifest, segment->segment_id());
+  });
+}
+
+bool NeedsRepair(const PlacementGroup& group, int replication_factor,
+                 const WorkerAvailability& workers) {
+  const auto& holders = group.GetAnchor().node_ids();
+  return holders.size() < replication_factor ||
+         (holders.size() > replication_factor && !group.HasExtraCopies()) ||
+         std::ranges::any_of(
+             holders,
+             [&](const NodeId& node_id) {
+               return ContainsNode(workers.lost_node_ids, node_id) ||
+                      ContainsNode(workers.draining_node_ids, node_id);
+             }) ||
+         std::ranges::any_of(
+             group.segments,
+             [&](const auto* segment) {
+               return !std::ranges::is_permutation(segment->node_ids(),
+                                                   holders);
+             });
+}
+
+// Collects the moves of one transaction.
+class MoveBatch {
+ public:
+  MoveBatch(const proto::Manifest& manifest, const WorkerAvailability& workers)
+      : replication_factor_(manifest.settings().replication_factor()),
+        workers_(workers),
+        placement_(manifest) {}
+
+  bool IsFull() const {
+    return byte_count_ >= kBatchBytesPerWorker * workers_.live_node_ids.size();
+  }
+
+  void RepairGroup(const PlacementGroup& group) {
+    for (const proto::SegmentInfo* segment : group.segments) {
+      placement_.RemoveSegment(GetHolders(*segment), segment->row_count());
+    }
+    const NodeIds shared_holders =
+        ChooseRepairedHolders(group, replication_factor_, workers_, placement_);
+    for (const proto::SegmentInfo* segment : group.segments) {
+      // While a holder of the shard is absent, a segment that it lacks keeps
+      // its copies elsewhere.
+      AddMove(*segment,
+              CanMove(*segment, shared_holders)
+                  ? shared_holders
+                  : ChooseRepairedHolders({{segment}}, replication_factor_,
+                                          workers_, placement_));
+    }
+  }
+
+  std::vector<SegmentMove> TakeMoves() { return std::move(moves_); }
+
+ private:
+  // Requires a source, responsive destinations, and no fewer live copies.
+  bool CanMove(const proto::SegmentInfo& segment,
+               const NodeIds& holders) const {
+    const NodeIds current = GetHolders(segment);
+    const NodeIds& live = workers_.live_node_ids;
+    const size_t live_count = FilterNodes(current, live, true).size();
+    return live_count > 0 &&
+           FilterNodes(FilterNodes(holders, current, false),
+                       workers_.destination_node_ids, false)
+               .empty() &&
+           FilterNodes(holders, live, true).size() >=
+               std::min(live_count, replication_factor_);
+  }
+
+  void AddMove(const proto::SegmentInfo& segment, NodeIds holders) {
+    const NodeIds current = GetHolders(segment);
+    placement_.AddSegment(holders, segment.row_count());
+    if (std::ranges::is_permutation(holders, current)) return;
+    byte_count_ += segment.file().byte_count() *
+                   FilterNodes(holders, current, false).size();
+    moves_.push_back({segment.segment_id(), std::move(holders)});
+  }
+
+  const size_t replication_factor_;
+  const WorkerAvailability& workers_;
+  Placement placement_;
+  std::vector<SegmentMove> moves_;
+  uint64_t byte_count_ = 0;
+};
+
+// Chooses the moves of one transaction that even out the rows of the workers.
+class Rebalancer {
+ public:
+  Rebalancer(const proto::Manifest& manifest, const NodeIds& workers)
+      : min_gap_(std::min<uint64_t>(kMaxToleratedRowCount,
+                                    manifest.settings().segment_rows())) {
+    for (const NodeId& node_id : workers) row_counts_[node_id] = 0;
+    for (PlacementGroup& group : GroupSegments(manifest)) {
+      const uint64_t row_count = group.CountUnmarkedRows();
+      NodeIds holders = group.GetHolders();
+      // Extra copies are temporary, so they neither count nor move.
+      const size_t copy_count = holders.size();
+      holders.resize(std::min<size_t>(
+          copy_count, manifest.settings().replication_factor()));
+      size_t worker_count = 0;
+      for (const NodeId& holder : holders) {
+        const auto entry = row_counts_.find(holder);
+        if (entry == row_counts_.end()) continue;
+        entry->second += row_count;
+        ++worker_count;
+      }
+      if (worker_count == copy_count && !IsLocked(manifest, group)) {
+        candidates_.push_back(
+            {std::move(group), std::move(holders), row_count});
+      }
+    }
+  }
+
+  // Ends at the first worker that has received a whole batch, which bounds how
+  // long a repair waits.
+  std::vector<SegmentMove> PlanMoves() {
+    std::vector<SegmentMove> moves;
+    std::map<NodeId, uint64_t> byte_counts;
+    while (!candidates_.empty()) {
+      const NodeId destination =
+          std::ranges::min_element(row_counts_, {}, [](const auto& entry) {
+            return entry.second;
+          })->first;
+      const auto best = std::ranges::max_element(
+          candidates_, {}, [&](const Candidate& candidate) {
+            return RankMove(candidate, destination);
+          });
+      if (!RankMove(*best, destination).has_value() ||
+          byte_counts[destination] >= kBatchBytesPerWorker) {
+        break;
+      }
+      NodeId& source = best->holders[FindFullestHolder(*best)];
+      row_counts_[source] -= best->row_count;
+      row_counts_[destination] += best->row_count;
+      source = destination;
+      for (const proto::SegmentInfo* segment : best->group.segments) {
+        moves.push_back({segment->segment_id(), best->holders});
+        byte_counts[destination] += segment->file().byte_count();
+      }
+      candidates_.erase(best);
+    }
+    return moves;
+  }
+
+ private:
+  struct Candidate {
+    PlacementGroup group;
+    NodeIds holders;
+    uint64_t row_count = 0;
+  };
+
+  size_t FindFullestHolder(const Candidate& candidate) const {
+    return std::ranges::max_element(
+               candidate.holders, {},
+               [&](const NodeId& id) { return row_counts_.at(id); }) -
+           candidate.holders.begin();
+  }
+
+  // Prefers the fullest source, then the largest group. Returns nullopt for a
+  // tolerated difference, and for a group of over two thirds of it, which a
+  // little growth would move back.
+  std::optional<std::pair<uint64_t, uint64_t>> RankMove(
+      const Candidate& candidate, const NodeId& destination) const {
+    const uint64_t source_row_count =
+        row_counts_.at(candidate.holders[FindFullestHolder(candidate)]);
+    const uint64_t gap = source_row_count - row_counts_.at(destination);
+    if (ContainsNode(candidate.holders, destination) ||
+        gap <= std::max(min_gap_, source_row_count / kImbalanceDivisor) ||
+        candidate.row_count == 0 || 3 * candidate.row_count > 2 * gap) {
+      return std::nullopt;
+    }
+    return std::pair(source_row_count, candidate.row_count);
+  }
+
+  const uint64_t min_gap_;
+  std::map<NodeId, uint64_t> row_counts_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace
+
+std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
+                                         const WorkerAvailability& workers) {
+  return Rebalancer(manifest, workers.destination_node_ids).PlanMoves();
+}
+
+std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
+                                     const WorkerAvailability& workers) {
+  std::vector<PlacementGroup> groups = GroupSegments(manifest);
+  std::erase_if(groups, [&](const PlacementGroup& group) {
+    return !NeedsRepair(
+               group,
+               static_cast<int>(manifest.settings().replication_factor()),
+               workers) ||
+           IsLocked(manifest, group);
+  });
+  if (groups.empty()) return {};
+  MoveBatch batch(manifest, workers);
+  for (const PlacementGroup& group : groups) {
+    if (batch.IsFull()) break;
+    batch.RepairGroup(group);
+  }
+  return batch.TakeMoves();
+}
+
+}  // namespace sivf

@@ -1,0 +1,43 @@
+// Decides which segment copies to add or drop. Performs no I/O.
+
+#pragma once
+
+#include <vector>
+
+#include "controller/policy/placement.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+struct SegmentMove {
+  friend bool operator==(const SegmentMove&, const SegmentMove&) = default;
+
+  SegmentId segment_id = 0;
+  NodeIds holders;  // After the move.
+};
+
+struct WorkerAvailability {
+  NodeIds live_node_ids;
+  // The live workers that may receive a new copy.
+  NodeIds destination_node_ids;
+  // Absent for so long that their copies no longer count.
+  NodeIds lost_node_ids;
+  // Their copies move away, and serve as sources if they are live.
+  NodeIds draining_node_ids;
+};
+
+// Returns the next batch of moves toward `replication_factor` copies of each
+// unlocked segment on nodes that are not lost. Skips a segment without a live
+// holder, and drops a lost holder only for a replacement or as a surplus. Keeps
+// the extra copies of hot shards. The segments of a shard move together, to the
+// holders of its largest one.
+std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
+                                     const WorkerAvailability& workers);
+
+// Returns the next batch of moves of whole shards or segments from the workers
+// with the most rows to those with the fewest, or none if the rows are about
+// even.
+std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
+                                         const WorkerAvailability& workers);
+
+}  // namespace sivf

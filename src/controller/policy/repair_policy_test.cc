@@ -1,0 +1,64 @@
+#include "controller/policy/repair_policy.h"
+
+#include "base/test_support.h"
+#include "controller/policy/test_manifest.h"
+
+namespace sivf {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
+                                     const NodeIds& live, const NodeIds& lost) {
+  return sivf::PlanRepairs(manifest, {live, live, lost});
+}
+
+proto::Manifest MakeManifest(uint32_t replication_factor,
+                             const NodeIds& holders) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_settings()->set_replication_factor(replication_factor);
+  AddTestSegment(manifest, 1000, holders);
+  return manifest;
+}
+
+TEST(RepairPolicyTest, ReplacesAHolderOnlyOnceItIsLost) {
+  const proto::Manifest manifest = MakeManifest(2, {"n0", "n1"});
+  EXPECT_THAT(PlanRepairs(manifest, {"n1", "n2"}, {}), IsEmpty());
+  EXPECT_THAT(PlanRepairs(manifest, {"n1", "n2"}, {"n0"}),
+              ElementsAre(SegmentMove{1, {"n1", "n2"}}));
+}
+
+TEST(RepairPolicyTest, WaitsWithoutALiveHolderOrAReplacementOrTheLock) {
+  proto::Manifest manifest = MakeManifest(2, {"n0", "n1"});
+  EXPECT_THAT(PlanRepairs(manifest, {"n2", "n3"}, {"n0", "n1"}), IsEmpty());
+  EXPECT_THAT(PlanRepairs(manifest, {"n1"}, {"n0"}), IsEmpty());
+  manifest.add_transactions()->add_segment_ids(1);
+  EXPECT_THAT(PlanRepairs(manifest, {"n1", "n2"}, {"n0"}), IsEmpty());
+}
+
+TEST(RepairPolicyTest, AddsAsManyCopiesAsThereAreWorkers) {
+  EXPECT_THAT(
+      PlanRepairs(MakeManifest(4, {"n0", "n1"}), {"n0", "n1", "n2"}, {}),
+      ElementsAre(SegmentMove{1, {"n0", "n1", "n2"}}));
+}
+
+TEST(RepairPolicyTest, DropsASurplusCopyOnlyWhileEnoughLiveOnesRemain) {
+  const proto::Manifest manifest = MakeManifest(2, {"n0", "n1", "n2"});
+  EXPECT_THAT(PlanRepairs(manifest, {"n1", "n2"}, {}),
+              ElementsAre(SegmentMove{1, {"n1", "n2"}}));
+  EXPECT_THAT(PlanRepairs(manifest, {"n2"}, {}), IsEmpty());
+}
+
+TEST(RepairPolicyTest, SpreadsABoundedBatchOverTheWorkers) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (int i = 0; i < 100; ++i) AddTestSegment(manifest, 1 << 19);  // 256 MiB.
+  const std::vector<SegmentMove> moves =
+      PlanRepairs(manifest, {"n1", "n2", "n3"}, {"n0"});
+  ASSERT_THAT(moves, SizeIs(3));
+  EXPECT_NE(moves[0].holders, moves[1].holders);
+}
+
+}  // namespace
+}  // namespace sivf

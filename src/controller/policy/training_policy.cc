@@ -1,0 +1,107 @@
+#include "controller/policy/training_policy.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "controller/policy/compaction_policy.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// With fewer rows per list, k-means fits the noise of its sample.
+constexpr uint64_t kMinRowsPerList = 40;
+
+// Below both sizes, an exact scan of the tail is cheap enough.
+constexpr uint64_t kFirstTrainingRowCount = 20'000;
+constexpr uint64_t kFirstTrainingByteCount = uint64_t{64} << 20;
+
+// All retrainings together then rewrite at most 8/7 of the final row count.
+constexpr uint64_t kRetrainingGrowthFactor = 8;
+
+// A smaller gain in lists does not justify rewriting every segment.
+constexpr uint32_t kMinListGrowthFactor = 2;
+
+// Growth alone lowers the calibrated probe count, and repeated measurements
+// differ by about a tenth. So this rise means that the rows have drifted.
+constexpr double kDriftProbeFactor = 1.5;
+// Keeps small counts from reaching that factor by noise.
+constexpr uint32_t kMinDriftProbeGain = 4;
+// A few drifted rows barely raise the probe count, although queries like them
+// find little. The model is replaced once they lack this much recall per row of
+// the collection, so the milder the drift, the more rows pay for the rewrite.
+constexpr double kMaxRecallDeficitPerRow = 0.005;
+// A query that is an outlier reads all outlier rows, so this bounds its cost.
+constexpr double kMaxOutlierShare = 0.05;
+
+uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
+  return std::min(
+      kFirstTrainingRowCount,
+      kFirstTrainingByteCount / (settings.dimension() * sizeof(float)));
+}
+
+bool HasOutgrownModel(const proto::Manifest& manifest,
+                      const proto::ModelInfo& model) {
+  const uint64_t row_count = CountUnmarkedRows(manifest);
+  return model.trained_row_count() > 0 &&
+         row_count >= GetTrainingThreshold(manifest.settings()) &&
+         row_count >= kRetrainingGrowthFactor * model.trained_row_count() &&
+         ChooseListCount(manifest.settings(), 0, row_count) >=
+             kMinListGrowthFactor * model.list_count();
+}
+
+bool HasDriftedFromModel(const proto::Manifest& manifest,
+                         const proto::ModelInfo& model) {
+  const proto::Calibration& calibration = manifest.calibration();
+  const uint32_t first_count = calibration.first_probe_count();
+  const bool has_risen =
+      calibration.probe_count() >= kDriftProbeFactor * first_count &&
+      calibration.probe_count() >= first_count + kMinDriftProbeGain;
+  // A user may rely on supplied centroids, of this model or of another.
+  return model.trained_row_count() > 0 && manifest.models_size() == 1 &&
+         manifest.settings().list_count() == 0 && first_count > 0 &&
+         CountUnmarkedRows(manifest) >=
+             GetTrainingThreshold(manifest.settings()) &&
+         (has_risen || ComputeOutlierShare(manifest) > kMaxOutlierShare ||
+          calibration.recall_deficit() >
+              kMaxRecallDeficitPerRow * calibration.row_count());
+}
+
+}  // namespace
+
+uint32_t ChooseListCount(const proto::CollectionSettings& settings,
+                         uint32_t requested_list_count, uint64_t row_count) {
+  if (requested_list_count != 0) return requested_list_count;
+  if (settings.list_count() != 0) return settings.list_count();
+  return std::max<uint64_t>(
+      1, std::min<uint64_t>(std::llround(std::sqrt(row_count)),
+                            row_count / kMinRowsPerList));
+}
+
+std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
+                                          uint64_t tail_row_count) {
+  if (!manifest.settings().auto_compaction() ||
+      FindNextJob(manifest) != nullptr) {
+    return std::nullopt;
+  }
+
+  const proto::ModelInfo* model =
+      FindModel(manifest, manifest.current_fingerprint());
+  const bool is_due =
+      model != nullptr
+          ? HasOutgrownModel(manifest, *model) ||
+                HasDriftedFromModel(manifest, *model)
+          : tail_row_count >= GetTrainingThreshold(manifest.settings());
+  if (!is_due) return std::nullopt;
+  proto::Job job;
+  job.set_kind(model != nullptr ? proto::Job::TRAIN : proto::Job::COMPACT);
+  return job;
+}
+
+const proto::Job* FindNextJob(const proto::Manifest& manifest) {
+  const auto job = std::ranges::find(manifest.jobs(), proto::Job::RUNNING,
+                                     &proto::Job::state);
+  return job == manifest.jobs().end() ? nullptr : &*job;
+}
+
+}  // namespace sivf

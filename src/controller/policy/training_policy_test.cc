@@ -1,0 +1,102 @@
+#include "controller/policy/training_policy.h"
+
+#include "base/test_support.h"
+#include "controller/policy/test_manifest.h"
+
+namespace sivf {
+namespace {
+
+proto::Manifest MakeGrownManifest(uint32_t list_count,
+                                  uint64_t trained_row_count,
+                                  uint64_t row_count) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(list_count);
+  manifest.mutable_models(0)->set_trained_row_count(trained_row_count);
+  AddTestSegment(manifest, row_count);
+  return manifest;
+}
+
+TEST(TrainingPolicyTest, ChoosesTheRequestThenTheSettingThenADefault) {
+  proto::CollectionSettings settings;
+  EXPECT_EQ(ChooseListCount(settings, 0, 1), 1);
+  EXPECT_EQ(ChooseListCount(settings, 0, 1000), 25);
+  EXPECT_EQ(ChooseListCount(settings, 0, 1'000'000), 1000);
+  settings.set_list_count(7);
+  EXPECT_EQ(ChooseListCount(settings, 0, 1000), 7);
+  EXPECT_EQ(ChooseListCount(settings, 9, 1000), 9);
+}
+
+TEST(TrainingPolicyTest, TrainsTheFirstModelAtTwentyThousandRows) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.clear_current_fingerprint();
+  EXPECT_FALSE(PlanTrainingJob(manifest, 19'999));
+  EXPECT_EQ(PlanTrainingJob(manifest, 20'000).value().kind(),
+            proto::Job::COMPACT);
+
+  manifest.mutable_settings()->set_auto_compaction(false);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 20'000));
+}
+
+TEST(TrainingPolicyTest, RetrainsAfterEightfoldGrowth) {
+  EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(141, 20'000, 159'999), 0));
+  EXPECT_EQ(PlanTrainingJob(MakeGrownManifest(141, 20'000, 160'000), 0)
+                .value()
+                .kind(),
+            proto::Job::TRAIN);
+}
+
+TEST(TrainingPolicyTest, RetrainsWhenTheCalibratedProbeCountRisesByHalf) {
+  for (const auto& [trained_row_count, probe_count, expected] :
+       {std::tuple(20'000, 30, true), {20'000, 29, false}, {0, 30, false}}) {
+    proto::Manifest manifest =
+        MakeGrownManifest(141, trained_row_count, 22'000);
+    manifest.mutable_calibration()->set_first_probe_count(20);
+    manifest.mutable_calibration()->set_probe_count(probe_count);
+    EXPECT_EQ(PlanTrainingJob(manifest, 0).has_value(), expected);
+  }
+}
+
+TEST(TrainingPolicyTest, RetrainsWhenDriftedRowsLackEnoughRecall) {
+  proto::Manifest manifest = MakeGrownManifest(316, 100'000, 100'000);
+  proto::Calibration& calibration = *manifest.mutable_calibration();
+  calibration.set_row_count(100'000);
+  calibration.set_first_probe_count(20);
+  calibration.set_probe_count(22);
+  calibration.set_recall_deficit(499);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  calibration.set_recall_deficit(501);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+}
+
+TEST(TrainingPolicyTest, RetrainsWhenFivePercentOfTheRowsAreOutliers) {
+  proto::Manifest manifest = MakeGrownManifest(316, 100'000, 100'000);
+  manifest.mutable_calibration()->set_first_probe_count(20);
+  manifest.mutable_segments(0)->set_outlier_row_count(4999);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  manifest.mutable_segments(0)->set_outlier_row_count(5001);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+}
+
+TEST(TrainingPolicyTest, KeepsSuppliedCentroids) {
+  EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(4, 0, 1'000'000), 0));
+}
+
+TEST(TrainingPolicyTest, RetrainsWithAFixedListCountOnlyToReachIt) {
+  proto::Manifest manifest = MakeGrownManifest(64, 64, 1'000'000);
+  manifest.mutable_settings()->set_list_count(64);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  manifest.mutable_settings()->set_list_count(2048);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+}
+
+TEST(TrainingPolicyTest, WaitsForARunningJobButNotForAnUpload) {
+  proto::Manifest manifest = MakeGrownManifest(141, 20'000, 160'000);
+  manifest.add_jobs()->set_state(proto::Job::UPLOADING);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+  manifest.add_jobs()->set_state(proto::Job::RUNNING);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  EXPECT_EQ(FindNextJob(manifest), &manifest.jobs(1));
+}
+
+}  // namespace
+}  // namespace sivf

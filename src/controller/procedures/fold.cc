@@ -1,0 +1,36 @@
+#include "controller/procedures/fold.h"
+
+#include <utility>
+
+#include "controller/steps/bitmap_step.h"
+#include "controller/steps/transaction.h"
+
+namespace sivf {
+namespace {
+
+// All workers fold at once. These rates per worker keep that to about a tenth
+// of a core: 10M row IDs per second, and the bitmaps of 16M rows.
+constexpr uint64_t kIdBytesPerSecond = 80'000'000;
+constexpr uint64_t kBitmapBytesPerSecond = 2'000'000;
+
+}  // namespace
+
+Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, std::move(segment_ids)));
+  const Scope& scope = transaction->GetScope();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<SegmentCopy> copies,
+      co_await BuildBitmaps(scope,
+                            {.targets = transaction->GetSegments(),
+                             .max_bytes_per_second = kIdBytesPerSecond}));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      Segments segments, co_await InstallSegments(
+                             scope, std::move(copies),
+                             {.max_bytes_per_second = kBitmapBytesPerSecond}));
+  proto::CommitTransactions edit;
+  transaction->UpdateSegments(std::move(segments), edit);
+  co_return co_await transaction->Commit(std::move(edit));
+}
+
+}  // namespace sivf

@@ -1,0 +1,124 @@
+#include "controller/procedures/merge.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "controller/policy/shards.h"
+#include "controller/procedures/shuffle.h"
+#include "controller/steps/bitmap_step.h"
+#include "controller/steps/build_step.h"
+#include "controller/steps/transaction.h"
+#include "controller/steps/worker_calls.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Replaces each group of locked segments, which has one fingerprint, and
+// commits that together with `edit`. A group within a shard stays on its
+// holders.
+Task<absl::Status> RewriteGroups(const Transaction& transaction,
+                                 std::vector<Segments> groups,
+                                 proto::CommitTransactions edit,
+                                 Pacing pacing) {
+  const Scope& scope = transaction.GetScope();
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  const auto manifest = scope.term.GetManifest();
+  const ShardLayout layout(*manifest);
+  Segments replaced;
+  std::map<std::string, std::vector<TaskInput>> inputs_by_fingerprint;
+  for (const Segments& group : groups) {
+    replaced.insert(replaced.end(), group.begin(), group.end());
+    if (CountUnmarkedRows(group) == 0) continue;
+    TaskInput& input =
+        inputs_by_fingerprint[group.front().fingerprint()].emplace_back(
+            MakeSegmentInput(group));
+    const std::optional<size_t> shard = layout.FindSegmentShard(group.front());
+    if (shard.has_value() && !edit.has_shard_map()) {
+      input.shard_node_ids = layout.GetShards()[*shard].GetHolders();
+    }
+  }
+  RemoveSegments(replaced, edit);
+  Placement placement = MakePlacementWithout(scope.term, replaced);
+  for (auto& [fingerprint, inputs] : inputs_by_fingerprint) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        Segments segments,
+        co_await BuildSegments(
+            scope,
+            {std::move(inputs), *FindModel(*manifest, fingerprint),
+             manifest->settings().segment_rows(), pacing},
+            placement));
+    transaction.AddSegments(std::move(segments), edit);
+  }
+  co_return co_await transaction.Commit(std::move(edit));
+}
+
+// Yields the locked segments with an exact `deleted_row_count`. The bitmaps
+// that are written to count the rows are never published.
+Task<absl::StatusOr<Segments>> CountDeletedRows(
+    const Transaction& transaction) {
+  const Scope& scope = transaction.GetScope();
+  const ChangeSnapshot changes =
+      scope.term.GetCollection()->GetLatestSnapshot().changes;
+  Segments segments = transaction.GetSegments();
+  BitmapPlan plan;
+  std::vector<size_t> target_indexes;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    if (changes.CountChanges(segments[i].base_index()) == 0) continue;
+    plan.targets.push_back(segments[i]);
+    target_indexes.push_back(i);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<SegmentCopy> copies,
+      co_await RetryStep(scope, [&] { return BuildBitmaps(scope, plan); }));
+  for (size_t i = 0; i < copies.size(); ++i) {
+    segments[target_indexes[i]].set_deleted_row_count(
+        copies[i].segment.deleted_row_count());
+  }
+  co_return segments;
+}
+
+}  // namespace
+
+Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups) {
+  std::vector<SegmentId> segment_ids;
+  for (const Segments& group : groups) {
+    std::ranges::copy(GetSegmentIds(group), std::back_inserter(segment_ids));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, std::move(segment_ids)));
+  // A move or fold may have changed the segments before they were locked.
+  for (Segments& group : groups) {
+    for (proto::SegmentInfo& segment : group) {
+      segment = *std::ranges::lower_bound(transaction->GetSegments(),
+                                          segment.segment_id(), {},
+                                          &proto::SegmentInfo::segment_id);
+    }
+  }
+  const Pacing pacing = std::ranges::all_of(groups, IsRoutineMerge)
+                            ? Pacing::kPaced
+                            : Pacing::kFullSpeed;
+  co_return co_await RewriteGroups(*transaction, std::move(groups), {}, pacing);
+}
+
+Task<absl::Status> MergeAllSegments(const Scope& job) {
+  job.ReportProgress("counting deleted rows");
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockForJob(job, {.segments = true}));
+  SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
+                           co_await CountDeletedRows(*transaction));
+  proto::CommitTransactions edit;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      segments, co_await ShuffleSegments(*transaction, std::move(segments),
+                                         /*is_full=*/true, edit));
+  co_return co_await RewriteGroups(
+      *transaction,
+      PlanFullCompaction(segments,
+                         job.term.GetManifest()->settings().segment_rows()),
+      std::move(edit), Pacing::kFullSpeed);
+}
+
+}  // namespace sivf

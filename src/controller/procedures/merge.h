@@ -1,0 +1,19 @@
+#pragma once
+
+#include <vector>
+
+#include "controller/policy/compaction_policy.h"
+#include "controller/term.h"
+
+namespace sivf {
+
+// Rewrites each group, which has one fingerprint, to as few segments as
+// possible without its deleted rows, in one commit. This is background work.
+Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups);
+
+// Drops all deleted rows and merges within each shard or fingerprint, in one
+// commit.
+// Changes no segment if there is nothing to gain.
+Task<absl::Status> MergeAllSegments(const Scope& job);
+
+}  // namespace sivf

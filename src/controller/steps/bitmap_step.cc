@@ -1,0 +1,92 @@
+#include "controller/steps/bitmap_step.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/steps/worker_calls.h"
+#include "metadata/task_methods.h"
+
+namespace sivf {
+namespace {
+
+proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
+                                       const std::vector<size_t>& indexes) {
+  proto::BuildBitmapsRequest request;
+  for (const size_t index : indexes) {
+    proto::BuildBitmapsRequest::Target& target = *request.add_targets();
+    *target.mutable_segment() = plan.targets[index];
+    if (plan.is_self_overriding) target.set_first_overriding_segment(index + 1);
+  }
+  request.mutable_overriding_segments()->Add(plan.overriding_segments.begin(),
+                                             plan.overriding_segments.end());
+  request.set_max_bytes_per_second(plan.max_bytes_per_second);
+  return request;
+}
+
+Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
+                                                 const BitmapPlan& plan) {
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SegmentCopy> copies,
+                           co_await BuildBitmaps(scope, plan));
+  const auto manifest = scope.term.GetManifest();
+  Placement placement(*manifest);
+  for (auto& [segment, destinations] : copies) {
+    if (destinations.empty()) continue;
+    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+    const size_t removed_count = std::erase_if(
+        destinations,
+        [&](const NodeId& id) { return !ContainsNode(workers, id); });
+    destinations = placement.ChooseHolders(
+        std::move(destinations), manifest->settings().replication_factor(),
+        segment.row_count(), workers);
+    if (removed_count > 0) {
+      placement.AddSegment({destinations.back()}, segment.row_count());
+    }
+  }
+  co_return co_await InstallSegments(scope, std::move(copies),
+                                     {.model = plan.model});
+}
+
+}  // namespace
+
+Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
+    const Scope& scope, const BitmapPlan& plan) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
+                           AssignToHolders(scope.term, plan.targets));
+  const Duration timeout =
+      EstimateTaskTimeout(scope, CountUnmarkedRows(plan.targets), 0);
+  std::vector<Task<absl::StatusOr<proto::BuildBitmapsResponse>>> tasks;
+  for (const auto& [node_id, indexes] : assignments) {
+    tasks.push_back(CallWorker(scope, node_id, kBuildBitmaps,
+                               MakeRequest(plan, indexes), timeout));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto responses,
+      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
+
+  std::vector<SegmentCopy> copies(plan.targets.size());
+  auto response = responses.begin();
+  for (const auto& [node_id, indexes] : assignments) {
+    SIVF_CHECK(std::cmp_equal(response->segments_size(), indexes.size()));
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      const proto::SegmentInfo& target = plan.targets[indexes[i]];
+      SegmentCopy& copy = copies[indexes[i]];
+      copy.segment = response->segments(i);
+      if (copy.segment.delete_bitmap().nonce() !=
+          target.delete_bitmap().nonce()) {
+        copy.destination_node_ids = GetHolders(target);
+        copy.segment.clear_node_ids();
+        copy.segment.add_node_ids(node_id);
+      }
+    }
+    ++response;
+  }
+  co_return copies;
+}
+
+Task<absl::StatusOr<Segments>> ReplaceBitmaps(const Scope& scope,
+                                              BitmapPlan plan) {
+  co_return co_await RetryStep(scope,
+                               [&] { return TryReplaceBitmaps(scope, plan); });
+}
+
+}  // namespace sivf

@@ -1,0 +1,38 @@
+// The steps that write delete bitmaps.
+
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "controller/steps/install_step.h"
+#include "controller/term.h"
+
+namespace sivf {
+
+// The rows that the bitmaps of `targets` mark: those that are not live, and
+// those whose ID is in an overriding segment.
+struct BitmapPlan {
+  Segments targets;
+  Segments overriding_segments;
+  // The targets equal the overriding segments, and only later ones override.
+  bool is_self_overriding = false;
+  // The model of the targets, if the manifest may lack it.
+  const proto::ModelInfo* model = nullptr;
+  // Per worker, of the IDs of `targets` that it reads; 0 for no limit.
+  uint64_t max_bytes_per_second = 0;
+};
+
+// Makes one attempt to write each bitmap on one holder of its segment. Yields
+// the targets in order. One whose bitmap changed has its present holders as
+// destinations; the others have none.
+Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
+    const Scope& scope, const BitmapPlan& plan);
+
+// Builds the bitmaps and syncs them on `replication_factor` workers, with
+// retries. A segment whose bitmap changes is copied away from a holder that
+// does not respond. Yields the targets in order.
+Task<absl::StatusOr<Segments>> ReplaceBitmaps(const Scope& scope,
+                                              BitmapPlan plan);
+
+}  // namespace sivf

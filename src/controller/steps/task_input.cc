@@ -1,0 +1,67 @@
+#include "controller/steps/task_input.h"
+
+#include <algorithm>
+
+namespace sivf {
+namespace {
+
+void AddLocalNode(const NodeId& node_id, TaskInput& input) {
+  if (!ContainsNode(input.local_node_ids, node_id)) {
+    input.local_node_ids.push_back(node_id);
+  }
+}
+
+}  // namespace
+
+TaskInput MakeTailInput(LogIndex max_index, uint64_t row_count) {
+  TaskInput input{.row_count = row_count};
+  input.sources.emplace_back().set_tail_max_index(max_index);
+  return input;
+}
+
+TaskInput MakeSegmentInput(const Segments& segments) {
+  TaskInput input{.row_count = CountUnmarkedRows(segments)};
+  for (const proto::SegmentInfo& segment : segments) {
+    input.sources.emplace_back().set_segment_id(segment.segment_id());
+    for (const NodeId& holder : segment.node_ids()) AddLocalNode(holder, input);
+  }
+  return input;
+}
+
+TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
+                             uint64_t row_count) {
+  TaskInput input{.row_count = row_count};
+  input.lists.emplace().set_begin(begin);
+  input.lists->set_end(end);
+  for (const proto::SegmentInfo& segment : segments) {
+    if (segment.list_begin() < end && begin < segment.list_end()) {
+      input.sources.emplace_back().set_segment_id(segment.segment_id());
+    }
+  }
+  return input;
+}
+
+std::vector<TaskInput> SplitImportParts(const ImportParts& parts,
+                                        uint64_t max_row_count) {
+  std::vector<TaskInput> inputs;
+  for (const proto::ImportPartInfo& part : parts) {
+    for (uint64_t row_begin = 0; row_begin < part.row_count();) {
+      if (inputs.empty() || inputs.back().row_count == max_row_count) {
+        inputs.emplace_back();
+      }
+      TaskInput& input = inputs.back();
+      const uint64_t row_count = std::min(part.row_count() - row_begin,
+                                          max_row_count - input.row_count);
+      auto& range = *input.sources.emplace_back().mutable_part_range();
+      *range.mutable_part() = part;
+      range.set_row_begin(row_begin);
+      row_begin += row_count;
+      range.set_row_end(row_begin);
+      input.row_count += row_count;
+      AddLocalNode(part.node_id(), input);
+    }
+  }
+  return inputs;
+}
+
+}  // namespace sivf

@@ -1,0 +1,43 @@
+// Describes the rows that worker tasks read. Performs no I/O.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "controller/policy/compaction_policy.h"
+#include "controller/policy/placement.h"
+#include "sivf/worker_task.pb.h"
+
+namespace sivf {
+
+using ImportParts = google::protobuf::RepeatedPtrField<proto::ImportPartInfo>;
+
+// The rows that one task reads.
+struct TaskInput {
+  std::vector<proto::RowSource> sources;
+  uint64_t row_count = 0;  // An upper bound on the live rows.
+  NodeIds local_node_ids;  // Nodes that store some of the sources.
+  // The holders of the shard that the rows belong to, if any. The first one
+  // that responds runs the task.
+  NodeIds shard_node_ids;
+  // If present, restricts the sources, which are segments, to these lists.
+  std::optional<proto::ListRange> lists;
+};
+
+TaskInput MakeTailInput(LogIndex max_index, uint64_t row_count);
+
+TaskInput MakeSegmentInput(const Segments& segments);
+
+// Reads the lists [begin, end) of `segments`, which have `row_count` rows
+// there.
+TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
+                             uint64_t row_count);
+
+// Cuts the rows of `parts`, in order, into inputs of exactly `max_row_count`
+// rows and a last one with the remainder.
+std::vector<TaskInput> SplitImportParts(const ImportParts& parts,
+                                        uint64_t max_row_count);
+
+}  // namespace sivf

@@ -1,0 +1,220 @@
+#include "controller/steps/transaction.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/steps/install_step.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Repeating a commit is safe, since the first copy ends the transactions, and
+// it saves the work of the procedure when the log was briefly unavailable.
+constexpr int kMaxCommitAttempts = 5;
+constexpr Duration kCommitRetryDelay = 200ms;
+
+// Only background proposals that were already in flight can take a lock first.
+constexpr int kMaxPreemptionAttempts = 8;
+
+Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
+                                         proto::BeginTransaction locks) {
+  Term::TransactionTable& table = term.GetTransactions();
+  if (job_id == 0 && table.is_preempting) {
+    co_return absl::AbortedError("a job is acquiring its locks");
+  }
+  proto::Command command;
+  *command.mutable_begin_transaction() = std::move(locks);
+  ++table.pending_begin_count;
+  const absl::StatusOr<LogIndex> id = co_await term.Propose(std::move(command));
+  --table.pending_begin_count;
+  SIVF_CO_RETURN_IF_ERROR(id.status());
+
+  const Scope scope{term, *id, job_id};
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  const auto manifest = term.GetManifest();
+  Segments segments;
+  for (SegmentId segment_id : FindTransaction(*manifest, *id)->segment_ids()) {
+    segments.push_back(*FindSegment(*manifest, segment_id));
+  }
+
+  co_return std::make_unique<Transaction>(scope, std::move(segments));
+}
+
+Task<absl::Status> AbortTransaction(Term& term, LogIndex transaction_id) {
+  proto::Command command;
+  command.mutable_abort_transaction()->set_transaction_id(transaction_id);
+  co_return (co_await term.Propose(std::move(command))).status();
+}
+
+bool IsOwnedByJob(Term& term, const proto::Transaction& transaction) {
+  const auto& job_ids = term.GetTransactions().job_ids;
+  const auto entry = job_ids.find(transaction.transaction_id());
+  return entry != job_ids.end() && entry->second != 0;
+}
+
+// A transaction without locks is a calibration, which a job invalidates.
+bool HasConflict(const proto::Transaction& transaction, JobLocks locks) {
+  if (!transaction.locks_tail()) return locks.segments;
+  return locks.tail || (locks.segments && !transaction.segment_ids().empty());
+}
+
+proto::BeginTransaction MakeLockRequest(Term& term, JobLocks locks) {
+  proto::BeginTransaction request;
+  request.set_lock_tail(locks.tail);
+  if (!locks.segments) return request;
+  const auto manifest = term.GetManifest();
+  std::vector<SegmentId> owned_ids;
+  for (const proto::Transaction& transaction : manifest->transactions()) {
+    if (!IsOwnedByJob(term, transaction)) continue;
+    owned_ids.insert(owned_ids.end(), transaction.segment_ids().begin(),
+                     transaction.segment_ids().end());
+  }
+  if (owned_ids.empty()) {
+    request.set_lock_all_segments(true);
+    return request;
+  }
+  std::ranges::sort(owned_ids);
+  for (const proto::SegmentInfo& segment : manifest->segments()) {
+    if (!std::ranges::binary_search(owned_ids, segment.segment_id())) {
+      request.add_segment_ids(segment.segment_id());
+    }
+  }
+  return request;
+}
+
+Task<TransactionResult> PreemptAndBegin(const Scope& job, JobLocks locks) {
+  const auto manifest = job.term.GetManifest();
+  for (const proto::Transaction& transaction : manifest->transactions()) {
+    if (!IsOwnedByJob(job.term, transaction) &&
+        HasConflict(transaction, locks)) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await AbortTransaction(job.term, transaction.transaction_id()));
+    }
+  }
+  co_return co_await BeginTransaction(job.term, job.job_id,
+                                      MakeLockRequest(job.term, locks));
+}
+
+void AppendWithBaseIndex(
+    Segments segments, LogIndex base_index,
+    google::protobuf::RepeatedPtrField<proto::SegmentInfo>& output) {
+  for (proto::SegmentInfo& segment : segments) {
+    segment.set_base_index(base_index);
+    output.Add(std::move(segment));
+  }
+}
+
+// Drops the largest fields that an update cannot change. A fold updates every
+// segment, and searches wait until its commit has reached their node.
+proto::Command OmitUnchangedFields(proto::Command command) {
+  for (proto::SegmentInfo& segment :
+       *command.mutable_commit_transactions()->mutable_updated_segments()) {
+    segment.clear_file();
+    segment.clear_fingerprint();
+  }
+  return command;
+}
+
+}  // namespace
+
+Transaction::Transaction(const Scope& scope, Segments segments)
+    : scope_(scope), segments_(std::move(segments)) {
+  scope_.term.GetTransactions().job_ids[GetId()] = scope_.job_id;
+}
+
+Transaction::~Transaction() {
+  scope_.term.GetTransactions().job_ids.erase(GetId());
+}
+
+void Transaction::AddSegments(Segments segments,
+                              proto::CommitTransactions& edit) const {
+  AppendWithBaseIndex(std::move(segments), GetId(),
+                      *edit.mutable_added_segments());
+}
+
+void Transaction::UpdateSegments(Segments segments,
+                                 proto::CommitTransactions& edit) const {
+  AppendWithBaseIndex(std::move(segments), GetId(),
+                      *edit.mutable_updated_segments());
+}
+
+Task<absl::Status> Transaction::Commit(proto::CommitTransactions edit) const {
+  edit.add_transaction_ids(GetId());
+  // No file of the edit is older than its job or its first transaction.
+  edit.set_confirmation_index(scope_.job_id != 0
+                                  ? scope_.job_id
+                                  : std::ranges::min(edit.transaction_ids()));
+  proto::Command command;
+  proto::CommitTransactions& commit = *command.mutable_commit_transactions();
+  commit = std::move(edit);
+  const auto needs_confirmation = [&] {
+    return scope_.term.GetManifest()->restart_index() >
+           commit.confirmation_index();
+  };
+  for (int attempt = 1;; ++attempt) {
+    SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
+    if (needs_confirmation()) {
+      commit.set_confirmation_index(scope_.term.GetManifest()->restart_index());
+      SIVF_CO_RETURN_IF_ERROR(co_await ConfirmFiles(scope_, commit));
+    }
+    const absl::Status status =
+        (co_await scope_.term.Propose(OmitUnchangedFields(command))).status();
+    const bool is_transient =
+        (absl::IsAborted(status) && needs_confirmation()) ||
+        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
+        absl::IsResourceExhausted(status);
+    if (!is_transient || attempt == kMaxCommitAttempts) co_return status;
+    co_await SleepFor(scope_.term.GetLoop(), kCommitRetryDelay);
+  }
+}
+
+Task<TransactionResult> LockSegments(Term& term,
+                                     std::vector<SegmentId> segment_ids) {
+  proto::BeginTransaction locks;
+  locks.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
+  return BeginTransaction(term, 0, std::move(locks));
+}
+
+Task<TransactionResult> LockTail(Term& term,
+                                 std::vector<SegmentId> segment_ids) {
+  proto::BeginTransaction locks;
+  locks.mutable_segment_ids()->Add(segment_ids.begin(), segment_ids.end());
+  locks.set_lock_tail(true);
+  return BeginTransaction(term, 0, std::move(locks));
+}
+
+Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks) {
+  for (int attempt = 1;; ++attempt) {
+    SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
+    job.term.GetTransactions().is_preempting = true;
+    TransactionResult result = co_await PreemptAndBegin(job, locks);
+    job.term.GetTransactions().is_preempting = false;
+    if (!absl::IsAborted(result.status()) ||
+        attempt == kMaxPreemptionAttempts) {
+      co_return result;
+    }
+  }
+}
+
+Task<absl::Status> AbortOrphanedTransactions(Term& term) {
+  const Term::TransactionTable& table = term.GetTransactions();
+  const auto manifest = term.GetManifest();
+  for (const proto::Transaction& transaction : manifest->transactions()) {
+    // A transaction is in the manifest before its proposer learns its ID.
+    if (table.pending_begin_count > 0) break;
+    if (!table.job_ids.contains(transaction.transaction_id())) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await AbortTransaction(term, transaction.transaction_id()));
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+void RemoveSegments(const Segments& segments, proto::CommitTransactions& edit) {
+  for (const proto::SegmentInfo& segment : segments) {
+    edit.add_removed_segment_ids(segment.segment_id());
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,21 @@
+// Recovery of a collection that has lost data, at the operator's risk.
+
+#pragma once
+
+#include <memory>
+
+#include "cluster/cluster_directory.h"
+#include "metadata/collection.h"
+#include "service/service.h"
+
+namespace sivf {
+
+// Restarts the collection's log if it cannot recover safely, then discards the
+// segments of which no reachable holder has an intact copy. Discards nothing if
+// a holder with an unexpired lease does not respond. Changes nothing in a
+// collection that is healthy or can repair itself.
+Task<CollectionRecovery> RecoverCollection(
+    const NodeContext& context, const ClusterDirectory& directory,
+    std::shared_ptr<Collection> collection);
+
+}  // namespace sivf

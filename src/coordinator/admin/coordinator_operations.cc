@@ -1,0 +1,67 @@
+// The Coordinator's methods for operators.
+
+#include <algorithm>
+#include <utility>
+
+#include "base/async.h"
+#include "coordinator/admin/collection_recovery.h"
+#include "coordinator/coordinator.h"
+#include "coordinator/fresh_read.h"
+#include "coordinator/search/recall_measurement.h"
+
+namespace sivf {
+namespace {
+
+constexpr Duration kDiskPollInterval = 1s;
+
+}  // namespace
+
+Service::Result<std::vector<CollectionRecovery>> Coordinator::RecoverCluster() {
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await registry_.RefreshCatalog(GetRequestDeadline()));
+  std::vector<Task<CollectionRecovery>> tasks;
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    tasks.push_back(RecoverCollection(context_, directory_, collection));
+  }
+  std::vector<CollectionRecovery> recoveries =
+      co_await WaitForAll(context_.loop, std::move(tasks));
+  std::ranges::sort(recoveries, {}, &CollectionRecovery::name);
+  co_return recoveries;
+}
+
+Service::Result<RecallResult> Coordinator::MeasureRecall(
+    std::string name, RecallRequest request) {
+  if (is_measuring_recall_) {
+    co_return absl::ResourceExhaustedError(
+        "this node is already measuring recall");
+  }
+  const MonotonicTime deadline = context_.loop.GetTime() + kMaxSearchTimeout;
+  std::shared_ptr<const ClusterView> view;
+  is_measuring_recall_ = true;
+  auto result = co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ReadFreshSnapshot(
+            fanout_, *collection, deadline, [&](const ReadScope& scope) {
+              view = directory_.GetView();
+              return MeasureSnapshotRecall(context_, *view, search_context_,
+                                           scope, request);
+            });
+      });
+  is_measuring_recall_ = false;
+  co_return result;
+}
+
+Task<> Coordinator::MonitorDiskSpace() {
+  while (true) {
+    const absl::StatusOr<uint64_t> byte_count =
+        co_await RunOn(context_.loop, context_.disk_executor, [this] {
+          return context_.file_system.GetAvailableBytes(
+              context_.data_directory);
+        });
+    available_disk_bytes_ =
+        byte_count.ok() ? std::optional(*byte_count) : std::nullopt;
+    co_await SleepFor(context_.loop, kDiskPollInterval);
+  }
+}
+
+}  // namespace sivf

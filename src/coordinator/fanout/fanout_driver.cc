@@ -1,0 +1,166 @@
+#include "coordinator/fanout/fanout_driver.h"
+
+#include <algorithm>
+#include <memory>
+#include <string>
+#include <utility>
+
+#include "base/async.h"
+#include "metadata/collection.h"
+#include "metadata/worker_methods.h"
+#include "service/service.h"
+
+namespace sivf {
+namespace {
+
+void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
+                  size_t index, FanoutMetrics& metrics) {
+  const std::optional<size_t> parent_index = attempts[index].parent_index;
+  if (!parent_index.has_value()) {
+    ++metrics.first_request_count;
+  } else if (attempts[*parent_index].state == SegmentFanout::State::kFailed) {
+    ++metrics.failover_count;
+  } else {
+    ++metrics.hedge_count;
+  }
+}
+
+// Drops the superseded responses, and names the targets without a response.
+void UpdateOutcome(const SegmentFanout& fanout, SegmentReadOutcome& outcome) {
+  for (size_t i = 0; i < outcome.requests.size(); ++i) {
+    if (fanout.GetAttempts()[i].state != SegmentFanout::State::kAccepted) {
+      outcome.requests[i].response.reset();
+    }
+  }
+  outcome.missing_targets = fanout.GetMissingTargets();
+}
+
+}  // namespace
+
+// Outlives the read, since superseded attempts still reply.
+struct FanoutDriver::Inbox {
+  struct Reply {
+    size_t attempt_index;
+    absl::StatusOr<std::string> bytes;
+  };
+
+  explicit Inbox(EventLoop& loop) : reply_arrived(loop) {}
+
+  std::vector<Reply> replies;
+  Notifier reply_arrived;
+};
+
+absl::Status MakeMissingSegmentsError(
+    const std::vector<SegmentId>& missing_segment_ids,
+    const absl::Status& last_error) {
+  const std::string message =
+      absl::StrFormat("%d segments did not answer before the deadline",
+                      missing_segment_ids.size());
+  return AttachMissingSegmentIds(
+      IsSegmentTimeout(last_error)
+          ? absl::DeadlineExceededError(message)
+          : absl::UnavailableError(
+                absl::StrFormat("%s; %s", message, last_error.message())),
+      missing_segment_ids);
+}
+
+std::vector<SegmentId> GetSegmentIds(const ReadTargets& targets) {
+  const std::vector<const proto::SegmentInfo*> segments = GetSegments(targets);
+  std::vector<SegmentId> ids(segments.size());
+  std::ranges::transform(segments, ids.begin(),
+                         &proto::SegmentInfo::segment_id);
+  return ids;
+}
+
+Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
+    const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
+    SetOperation set_operation, StragglerHandler stragglers) {
+  const MonotonicTime start_time = loop_.GetTime();
+  SegmentFanout fanout(std::move(targets), tracker_, start_time, deadline);
+  const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
+  const auto inbox = std::make_shared<Inbox>(loop_);
+  SegmentReadOutcome outcome;
+  MonotonicTime straggler_time = MonotonicTime::max();
+
+  while (!fanout.IsComplete() && loop_.GetTime() < deadline) {
+    if (loop_.GetTime() >= straggler_time) {
+      straggler_time = MonotonicTime::max();
+      UpdateOutcome(fanout, outcome);
+      stragglers.handle_partial_outcome(outcome);
+    }
+    const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
+    for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
+      proto::ReadSegmentsRequest request;
+      request.set_collection_id(scope.snapshot.collection_id);
+      request.set_snapshot_index(scope.snapshot.index);
+      for (const ReadTarget& target : attempts[i].targets) {
+        for (const proto::SegmentInfo* segment : target.group->segments) {
+          request.add_segment_ids(segment->segment_id());
+        }
+      }
+      set_operation(attempts[i].targets, request);
+      CountAttempt(attempts, i, metrics_.fanout);
+      SendRequest(attempts[i], i, request, deadline, inbox);
+      outcome.requests.push_back({attempts[i].node_id, attempts[i].targets,
+                                  attempts[i].parent_index.has_value()});
+    }
+
+    co_await inbox->reply_arrived.WaitUntil(
+        std::min({next_time, straggler_time, deadline}));
+    const MonotonicTime now = loop_.GetTime();
+    for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
+      absl::StatusOr<proto::ReadSegmentsResponse> response =
+          bytes.ok() ? ParseMessage<proto::ReadSegmentsResponse>(*bytes)
+                     : bytes.status();
+      fanout.HandleOutcome(index, response.ok(), now);
+      if (response.ok()) {
+        outcome.requests[index].response = *std::move(response);
+        if (stragglers.handle_partial_outcome && fanout.IsNearlyComplete()) {
+          straggler_time =
+              std::min(straggler_time,
+                       now + std::chrono::duration_cast<Duration>(
+                                 stragglers.delay_factor * (now - start_time)));
+        }
+        continue;
+      }
+      outcome.last_error =
+          AddContext(response.status(), "node " + attempts[index].node_id);
+      if (absl::IsNotFound(response.status())) co_return outcome.last_error;
+      // The snapshot of a long read has expired for its hedges only, so such a
+      // read continues while its first attempts do.
+      if (absl::IsOutOfRange(response.status()) && !fanout.IsComplete() &&
+          (now - start_time < Collection::kSnapshotRetention ||
+           !fanout.HasOutstandingAttempt())) {
+        ++metrics_.fanout.expired_snapshot_count;
+        co_return outcome.last_error;
+      }
+    }
+  }
+
+  UpdateOutcome(fanout, outcome);
+  co_return outcome;
+}
+
+void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
+                               size_t attempt_index,
+                               const proto::ReadSegmentsRequest& request,
+                               MonotonicTime deadline,
+                               std::shared_ptr<Inbox> inbox) {
+  tracker_.RecordRequest(attempt.node_id, attempt.work, attempt.start_time);
+  transport_.Call(
+      attempt.node_id, kReadSegments, request.SerializeAsString(), deadline,
+      [this, node_id = attempt.node_id, attempt_index, work = attempt.work,
+       start_time = attempt.start_time,
+       inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
+        const MonotonicTime now = loop_.GetTime();
+        if (bytes.ok()) {
+          tracker_.RecordResponse(node_id, work, now - start_time, now);
+        } else {
+          tracker_.RecordFailure(node_id, work, now);
+        }
+        inbox->replies.push_back({attempt_index, std::move(bytes)});
+        inbox->reply_arrived.NotifyAll();
+      });
+}
+
+}  // namespace sivf

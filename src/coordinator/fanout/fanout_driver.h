@@ -1,0 +1,107 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/node_context.h"
+#include "coordinator/fanout/segment_fanout.h"
+#include "coordinator/fanout/worker_tracker.h"
+#include "metadata/snapshot.h"
+#include "service/metrics.h"
+#include "sivf/worker.pb.h"
+
+namespace sivf {
+
+// A snapshot of one collection, pinned for one request.
+struct ReadScope {
+  Snapshot snapshot;
+  std::shared_ptr<const SegmentLayout> layout;  // Of `snapshot`.
+  MonotonicTime deadline;
+};
+
+// Each requested segment is in exactly one response or is missing.
+struct SegmentReadOutcome {
+  struct Request {
+    NodeId node_id;
+    ReadTargets targets;
+    bool is_retry = false;
+    // Absent if the worker failed, was too slow or was superseded.
+    std::optional<proto::ReadSegmentsResponse> response;
+  };
+
+  std::vector<Request> requests;
+  ReadTargets missing_targets;
+  absl::Status last_error;
+};
+
+// Returns whether segments are missing because their holders were too slow,
+// rather than because they failed.
+inline bool IsSegmentTimeout(const absl::Status& last_error) {
+  return last_error.ok() || absl::IsDeadlineExceeded(last_error);
+}
+
+// Returns the refusal of a read that lacks `missing_segment_ids`.
+absl::Status MakeMissingSegmentsError(
+    const std::vector<SegmentId>& missing_segment_ids,
+    const absl::Status& last_error);
+
+// Returns the IDs of the segments of `targets`, ascending.
+std::vector<SegmentId> GetSegmentIds(const ReadTargets& targets);
+
+// Reads segments from their holders, with hedging and failover. Use it on the
+// event loop.
+class FanoutDriver {
+ public:
+  // Sets the operation of the request for the given targets. It is called in
+  // the order of SegmentReadOutcome::requests.
+  using SetOperation =
+      absl::FunctionRef<void(const ReadTargets&, proto::ReadSegmentsRequest&)>;
+
+  // Lets a caller use the responses so far while a few workers lag behind.
+  struct StragglerHandler {
+    // Once a read is nearly complete, the others get this fraction of its
+    // duration so far to answer too.
+    double delay_factor;
+    // Called after that delay, and likewise after each later response.
+    std::function<void(const SegmentReadOutcome&)> handle_partial_outcome;
+  };
+
+  FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)
+      : loop_(context.loop), transport_(context.transport), metrics_(metrics) {}
+
+  StageTimer TimeReadIndex() { return {loop_, metrics_.stages.read_index}; }
+
+  std::shared_ptr<const SegmentLayout> GetLayout(const Snapshot& snapshot) {
+    return layouts_.GetLayout(snapshot.manifest);
+  }
+
+  ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline) {
+    return {snapshot, GetLayout(snapshot), deadline};
+  }
+
+  // Yields once all `targets` have answered, or at `deadline`. Yields
+  // OutOfRange if the read should be repeated on a newer snapshot, and NotFound
+  // if the collection was deleted.
+  Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
+      const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
+      SetOperation set_operation, StragglerHandler stragglers = {});
+
+ private:
+  struct Inbox;
+
+  void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
+                   const proto::ReadSegmentsRequest& request,
+                   MonotonicTime deadline, std::shared_ptr<Inbox> inbox);
+
+  EventLoop& loop_;
+  Transport& transport_;
+  CoordinatorMetrics& metrics_;
+  WorkerTracker tracker_;
+  SegmentLayoutCache layouts_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,184 @@
+#include "coordinator/fanout/segment_fanout.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "coordinator/fanout/fanout_driver.h"
+#include "simulation/random.h"
+
+namespace sivf {
+namespace {
+
+using State = SegmentFanout::State;
+using testing::ElementsAre;
+
+constexpr MonotonicTime kStart{1h};
+constexpr MonotonicTime kDeadline = kStart + 1s;
+constexpr MonotonicTime kHedgeTime =
+    kStart + SegmentFanout::kMessageWork + WorkerTracker::kMinHedgeDelay;
+
+class SegmentFanoutTest : public testing::Test {
+ protected:
+  // Segment i + 1 is held by the nodes named by the letters of `holders[i]`.
+  SegmentFanout StartFanout(const std::vector<std::string>& holders) {
+    ReadTargets targets;
+    for (const std::string& letters : holders) {
+      proto::SegmentInfo& segment = segments_.emplace_back();
+      segment.set_segment_id(targets.size() + 1);
+      SegmentGroup& group = groups_.emplace_back();
+      group.segments = {&segment};
+      for (const char letter : letters) group.node_ids.emplace_back(1, letter);
+      targets.push_back({&group});
+    }
+    return {targets, tracker_, kStart, kDeadline};
+  }
+
+  static std::string GetAskedNodes(const SegmentFanout& fanout) {
+    std::string letters;
+    for (const auto& attempt : fanout.GetAttempts()) letters += attempt.node_id;
+    return letters;
+  }
+
+  std::deque<proto::SegmentInfo> segments_;
+  std::deque<SegmentGroup> groups_;
+  WorkerTracker tracker_;
+};
+
+TEST_F(SegmentFanoutTest, PrefersHolderWithLessOutstandingWork) {
+  tracker_.RecordRequest("a", 5ms, kStart);
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ab", "ac"})), "bc");
+}
+
+TEST_F(SegmentFanoutTest, AvoidsSilentHolderDespiteLessOutstandingWork) {
+  tracker_.RecordRequest("a", 1ms, kStart - 1s);
+  tracker_.RecordRequest("b", 100ms, kStart);
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ab"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, SendsSmallReadToFewWorkers) {
+  EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, AvoidsSlowHolderUntilItsSamplesExpire) {
+  for (int i = 0; i < 100; ++i) {
+    for (const std::string node_id : {"a", "b", "c", "d"}) {
+      tracker_.RecordRequest(node_id, 1ms, kStart);
+      tracker_.RecordResponse(node_id, 1ms, node_id == "b" ? 30ms : 5ms,
+                              kStart);
+    }
+  }
+  EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "acd");
+  tracker_.RecordRequest("a", 8ms, kStart);
+  EXPECT_LT(tracker_.GetCost("a", kStart), tracker_.GetCost("b", kStart));
+  EXPECT_EQ(tracker_.GetCost("b", kStart + 10s), WorkerTracker::Cost());
+}
+
+TEST_F(SegmentFanoutTest, MovesLessWorkAmongFewWorkers) {
+  const auto record_response = [&](char letter, Duration latency) {
+    tracker_.RecordRequest({letter}, 1ms, kStart);
+    tracker_.RecordResponse({letter}, 1ms, latency, kStart);
+  };
+  for (const char letter : {'a', 'b', 'c'}) record_response(letter, 1ms);
+  record_response('d', 30ms);
+  EXPECT_GT(tracker_.GetHedgeAge(2ms), tracker_.GetHedgeDelay() + 20ms);
+  EXPECT_EQ(tracker_.GetCost("d", kStart + 1s), WorkerTracker::Cost());
+
+  for (const char letter : {'e', 'f', 'g', 'h'}) record_response(letter, 1ms);
+  EXPECT_EQ(tracker_.GetHedgeAge(2ms), tracker_.GetHedgeDelay() + 2ms);
+  EXPECT_GT(tracker_.GetCost("d", kStart + 1s), WorkerTracker::Cost());
+}
+
+TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleOutcome(0, /*is_success=*/false, kStart);
+  fanout.HandleTimeout(kStart);
+  ASSERT_EQ(GetAskedNodes(fanout), "ab");
+  fanout.HandleOutcome(1, /*is_success=*/true, kStart);
+  EXPECT_TRUE(fanout.IsComplete());
+}
+
+TEST_F(SegmentFanoutTest, LateResponseSupersedesItsHedges) {
+  tracker_.RecordRequest("b", 5ms, kStart);
+  tracker_.RecordRequest("c", 5ms, kStart);
+  SegmentFanout fanout = StartFanout({"ab", "ac"});
+  ASSERT_EQ(fanout.HandleTimeout(kStart), kHedgeTime);
+  fanout.HandleTimeout(kHedgeTime);
+  ASSERT_EQ(GetAskedNodes(fanout), "abc");
+
+  fanout.HandleOutcome(1, /*is_success=*/true, kHedgeTime);
+  EXPECT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(2));
+  fanout.HandleOutcome(0, /*is_success=*/true, kHedgeTime);
+  EXPECT_TRUE(fanout.IsComplete());
+  EXPECT_EQ(fanout.GetAttempts()[1].state, State::kSuperseded);
+}
+
+TEST_F(SegmentFanoutTest, HedgesOnlyOnceOtherWorkersHaveAnswered) {
+  SegmentFanout fanout = StartFanout({"aw", "bx", "cy", "dz"});
+  fanout.HandleTimeout(kHedgeTime);
+  ASSERT_EQ(GetAskedNodes(fanout), "abcd");
+  fanout.HandleOutcome(0, /*is_success=*/true, kHedgeTime);
+  fanout.HandleOutcome(1, /*is_success=*/true, kHedgeTime);
+  fanout.HandleTimeout(kHedgeTime + WorkerTracker::kMinHedgeDelay);
+  EXPECT_EQ(GetAskedNodes(fanout), "abcdyz");
+}
+
+TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
+  while (tracker_.TryChargeHedge()) {
+  }
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kHedgeTime);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  fanout.HandleTimeout(kStart + 250ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
+TEST_F(SegmentFanoutTest, OnlyResponsesToFirstAttemptsEarnHedges) {
+  while (tracker_.TryChargeHedge()) {
+  }
+  for (size_t i = 0; i < WorkerTracker::kRequestsPerHedge; ++i) {
+    EXPECT_FALSE(tracker_.TryChargeHedge());
+    SegmentFanout fanout = StartFanout({"ab"});
+    fanout.HandleTimeout(kStart + 250ms);
+    fanout.HandleOutcome(1, /*is_success=*/true, kStart + 250ms);
+    fanout.HandleOutcome(0, /*is_success=*/true, kStart + 250ms);
+  }
+  EXPECT_TRUE(tracker_.TryChargeHedge());
+  EXPECT_FALSE(tracker_.TryChargeHedge());
+}
+
+// Nodes a and b never reply; the others fail or reply at random times.
+TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
+  const std::vector<std::string> holders = {"ab", "ac", "bd",  "cd",
+                                            "ba", "ae", "abe", "cde"};
+  for (uint64_t seed = 0; seed < 5000; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    SegmentFanout fanout = StartFanout(holders);
+    const auto& attempts = fanout.GetAttempts();
+    for (MonotonicTime now = kStart; now < kDeadline; now += 2ms) {
+      const size_t index = random.GenerateIndex(attempts.size());
+      if (attempts[index].node_id > "b") {
+        fanout.HandleOutcome(
+            index, now > kStart + 100ms || random.GenerateBool(), now);
+      }
+      fanout.HandleTimeout(now);
+    }
+
+    std::vector<SegmentId> accepted_ids;
+    for (const auto& attempt : attempts) {
+      if (attempt.state != State::kAccepted) continue;
+      for (const ReadTarget& target : attempt.targets) {
+        accepted_ids.push_back(target.group->segments.front()->segment_id());
+      }
+    }
+    ASSERT_THAT(accepted_ids, testing::UnorderedElementsAre(2, 3, 4, 6, 7, 8));
+    ASSERT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(1, 5));
+  }
+}
+
+}  // namespace
+}  // namespace sivf

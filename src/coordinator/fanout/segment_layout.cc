@@ -1,0 +1,105 @@
+#include "coordinator/fanout/segment_layout.h"
+
+#include <algorithm>
+#include <numeric>
+#include <set>
+#include <utility>
+
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+std::optional<uint32_t> FindMajorityGroup(
+    const std::vector<SegmentLayout::Share>& shares) {
+  double total = 0;
+  SegmentLayout::Share largest;
+  for (const SegmentLayout::Share& share : shares) {
+    total += share.row_count;
+    if (share.row_count > largest.row_count) largest = share;
+  }
+  if (2 * largest.row_count <= total) return std::nullopt;
+  return largest.group_index;
+}
+
+}  // namespace
+
+SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
+    : manifest_(std::move(manifest)) {
+  for (const proto::SegmentInfo& segment : manifest_->segments()) {
+    has_one_fingerprint_ &=
+        segment.fingerprint() == manifest_->segments(0).fingerprint();
+    max_list_count_ =
+        std::max(max_list_count_,
+                 FindModel(*manifest_, segment.fingerprint())->list_count());
+    row_count_ += segment.row_count();
+  }
+  GroupSegments();
+  if (has_one_fingerprint_) IndexIntervals();
+}
+
+void SegmentLayout::GroupSegments() {
+  std::map<std::vector<NodeId>, SegmentGroup> groups;
+  std::set<NodeId> workers;
+  for (const proto::SegmentInfo& segment : manifest_->segments()) {
+    std::vector<NodeId> node_ids(segment.node_ids().begin(),
+                                 segment.node_ids().end());
+    std::ranges::sort(node_ids);
+    SegmentGroup& group = groups[std::move(node_ids)];
+    group.segments.push_back(&segment);
+    group.row_count += segment.row_count();
+  }
+  for (auto& [node_ids, group] : groups) {
+    workers.insert(node_ids.begin(), node_ids.end());
+    const auto& holder_ids = group.segments.front()->node_ids();
+    group.node_ids.assign(holder_ids.begin(), holder_ids.end());
+    groups_.push_back(std::move(group));
+  }
+  worker_count_ = workers.size();
+}
+
+void SegmentLayout::IndexIntervals() {
+  list_intervals_.resize(max_list_count_ + 1);
+  for (const proto::SegmentInfo& segment : manifest_->segments()) {
+    list_intervals_.at(segment.list_begin()) = 1;
+    list_intervals_.at(segment.list_end()) = 1;
+  }
+  list_intervals_.front() = 0;
+  std::partial_sum(list_intervals_.begin(), list_intervals_.end(),
+                   list_intervals_.begin());
+  shares_.resize(list_intervals_.back() + 1);
+  for (uint32_t group_index = 0; group_index < groups_.size(); ++group_index) {
+    SegmentGroup& group = groups_[group_index];
+    for (const proto::SegmentInfo* segment : group.segments) {
+      const double list_row_count =
+          static_cast<double>(segment->row_count()) /
+          (segment->list_end() - segment->list_begin());
+      const uint32_t end = FindInterval(segment->list_end());
+      for (uint32_t i = FindInterval(segment->list_begin()); i < end; ++i) {
+        if (shares_[i].empty() ||
+            shares_[i].back().group_index != group_index) {
+          shares_[i].push_back({group_index});
+          group.interval_indexes.push_back(i);
+        }
+        shares_[i].back().row_count += list_row_count;
+      }
+    }
+  }
+  std::ranges::transform(shares_, std::back_inserter(majority_groups_),
+                         FindMajorityGroup);
+}
+
+std::shared_ptr<const SegmentLayout> SegmentLayoutCache::GetLayout(
+    const std::shared_ptr<const proto::Manifest>& manifest) {
+  if (const auto found = layouts_.find(manifest.get());
+      found != layouts_.end()) {
+    return found->second;
+  }
+  // No snapshot refers to a manifest that only its layout keeps alive.
+  std::erase_if(layouts_, [](const auto& entry) {
+    return entry.second->GetManifest().use_count() == 1;
+  });
+  return layouts_[manifest.get()] = std::make_shared<SegmentLayout>(manifest);
+}
+
+}  // namespace sivf

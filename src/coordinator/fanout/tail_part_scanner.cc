@@ -1,0 +1,97 @@
+#include "coordinator/fanout/tail_part_scanner.h"
+
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "coordinator/fanout/query_chunks.h"
+#include "metadata/manifest.h"
+#include "service/service.h"
+
+namespace sivf {
+namespace {
+
+// Per query thread. A refused part is scanned by its coordinator.
+constexpr size_t kMaxScansPerThread = 16;
+
+absl::Status ValidateRequest(const proto::ScanTailRequest& request,
+                             Metric metric, MatrixView queries) {
+  if (request.k() == 0 || request.k() > kMaxK ||
+      queries.values.size() != request.max_keys_size() * queries.dimension) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("k is %d and vectors has %d components, expected 1 to "
+                        "%d and %d rows of dimension %d",
+                        request.k(), queries.values.size(), kMaxK,
+                        request.max_keys_size(), queries.dimension));
+  }
+  for (size_t query = 0; query < queries.GetRowCount(); ++query) {
+    SIVF_RETURN_IF_ERROR(ValidateVector(metric, queries.GetRow(query)));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+TailPartScanner::TailPartScanner(const NodeContext& node,
+                                 CollectionRegistry& registry)
+    : node_(node), registry_(registry) {
+  node.GetRpc().Serve(kScanTail, [this](auto request, MonotonicTime deadline) {
+    return ServeRequest(std::move(request), deadline);
+  });
+}
+
+Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ScanPart(
+    const Snapshot& snapshot, const proto::ScanTailRequest& request,
+    MonotonicTime deadline) {
+  const proto::CollectionSettings& settings = snapshot.manifest->settings();
+  const std::vector<float> values = CopyFromBytes<float>(request.vectors());
+  const MatrixView queries{values, settings.dimension()};
+  SIVF_CO_RETURN_IF_ERROR(
+      ValidateRequest(request, GetMetric(settings), queries));
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
+                           ParseMessage<proto::Filter>(request.filter()));
+  const TailSnapshot part =
+      snapshot.tail.SelectRows(request.index_begin(), request.index_end());
+
+  proto::ScanTailResponse response;
+  std::vector<TopK> results;
+  for (const double max_key : request.max_keys()) {
+    results.emplace_back(request.k(), max_key);
+    response.add_candidates();
+  }
+  const auto scan_queries = [&](size_t begin, size_t count) {
+    part.Scan(queries.GetRows(begin, count),
+              std::span(results).subspan(begin, count),
+              request.filter().empty() ? nullptr : &filter);
+    for (size_t query = begin; query < begin + count; ++query) {
+      *response.mutable_candidates(static_cast<int>(query)) =
+          ViewAsBytes(std::move(results[query]).TakeSorted());
+    }
+  };
+  ++active_scan_count_;
+  const bool is_complete = co_await RunQueryChunks(
+      node_.loop, node_.query_executor, results.size(), deadline, scan_queries);
+  --active_scan_count_;
+  if (is_complete) co_return response;
+  co_return absl::DeadlineExceededError(
+      "the deadline passed during the tail scan");
+}
+
+Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ServeRequest(
+    proto::ScanTailRequest request, MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::shared_ptr<Collection> collection,
+      co_await registry_.ResolveId(request.collection_id(), deadline));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Snapshot snapshot,
+      co_await collection->GetSnapshotAt(request.snapshot_index(), deadline));
+  if (active_scan_count_ >=
+      kMaxScansPerThread * node_.query_executor.GetConcurrency()) {
+    co_return absl::ResourceExhaustedError(
+        absl::StrFormat("node %s is overloaded: %d tail scans are in progress",
+                        node_.node_id, active_scan_count_));
+  }
+  co_return co_await ScanPart(snapshot, request, deadline);
+}
+
+}  // namespace sivf

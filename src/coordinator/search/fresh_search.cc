@@ -1,0 +1,170 @@
+#include "coordinator/search/fresh_search.h"
+
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+#include "coordinator/fresh_read.h"
+#include "coordinator/search/outlier_search.h"
+#include "coordinator/search/snapshot_search.h"
+#include "log/replicated_log.h"
+
+namespace sivf {
+namespace {
+
+// Longer than the log takes to reach a worker around a paused relay.
+constexpr Duration kEarlySnapshotAge = 100ms;
+
+bool CanSearchEarly(const Collection& collection,
+                    const SearchOptions& options) {
+  // A partial result has no time left for a repetition. Attribute records and a
+  // filter's probe count depend on the rows that disappear.
+  return collection.HasFencedEarlierProcess() &&
+         !collection.GetLatestSnapshot().manifest->segments().empty() &&
+         !options.allow_partial && !options.includes_attributes &&
+         options.compiled_filter.empty();
+}
+
+// A forced recovery may revive rows, because it discards changes.
+bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
+  return fresh.manifest->commit_index() == early.manifest->commit_index() &&
+         fresh.index / kForcedRecoveryIndexGap ==
+             early.index / kForcedRecoveryIndexGap;
+}
+
+// One attempt at the requests of a batch. All its results have the same
+// snapshot.
+class BatchAttempt {
+ public:
+  BatchAttempt(const SearchContext& context, Collection& collection,
+               SearchBatch& batch)
+      : context_(context),
+        collection_(collection),
+        batch_(batch),
+        snapshot_pinned_(context.loop) {}
+
+  // Removes the requests to which it has responded from the batch.
+  Task<absl::Status> Run(bool is_early) {
+    Spawn(
+        context_.loop,
+        PinFreshSnapshot(context_.fanout, collection_, batch_.segment_deadline),
+        [this](absl::StatusOr<Snapshot> snapshot) {
+          fresh_snapshot_ = std::move(snapshot);
+          snapshot_pinned_.NotifyAll();
+        });
+    if (!is_early) SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    const Snapshot& snapshot =
+        is_early ? collection_.GetRecentSnapshot(kEarlySnapshotAge)
+                 : GetFreshSnapshot();
+    const ReadScope scope =
+        context_.fanout.CreateScope(snapshot, batch_.segment_deadline);
+    const absl::Status status = co_await SearchListsAndOutliers(
+        context_, scope, StartQueries(), batch_.options,
+        [&](ActiveQueries queries) {
+          return CompleteQueries(scope.snapshot, std::move(queries));
+        });
+    // A refusal stands even if other queries of its request need a repetition.
+    for (size_t i = 0; i < responses_.size(); ++i) {
+      if (responses_[i].missing_count > 0 && !responses_[i].refusal.ok()) {
+        SendResponse(i);
+      }
+    }
+    std::erase_if(batch_.requests, [](const SearchBatch::Request& request) {
+      return request.respond == nullptr;
+    });
+    SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    // An error of the replaced segments says nothing about the current ones.
+    co_return CanRowsOnlyDisappear(scope.snapshot, GetFreshSnapshot())
+        ? status
+        : absl::OkStatus();
+  }
+
+ private:
+  struct PartialResponse {
+    std::vector<SearchResult> results;
+    size_t missing_count = 0;
+    absl::Status refusal;  // Of the first query that was refused.
+  };
+
+  ActiveQueries StartQueries() {
+    ActiveQueries queries;
+    queries.reserve(batch_.requests.size());
+    for (SearchBatch::Request& request : batch_.requests) {
+      const size_t query_count = request.queries.size();
+      AppendQueries(responses_.size(), request.queries, queries);
+      responses_.push_back(
+          {std::vector<SearchResult>(query_count), query_count});
+      RespondIfComplete(responses_.size() - 1);
+    }
+    return queries;
+  }
+
+  Task<absl::Status> WaitForFreshSnapshot() {
+    if (!fresh_snapshot_.has_value()) {
+      co_await snapshot_pinned_.WaitUntil(MonotonicTime::max());
+    }
+    co_return fresh_snapshot_->status();
+  }
+
+  // Requires that WaitForFreshSnapshot succeeded.
+  const Snapshot& GetFreshSnapshot() const { return **fresh_snapshot_; }
+
+  Task<absl::Status> CompleteQueries(const Snapshot& searched_snapshot,
+                                     ActiveQueries queries) {
+    SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
+    if (!CanRowsOnlyDisappear(searched_snapshot, GetFreshSnapshot())) {
+      co_return absl::OkStatus();
+    }
+    co_return co_await CompleteSearch(
+        context_, GetFreshSnapshot(), std::move(queries), batch_.options,
+        batch_.tail_deadline,
+        [this](const ActiveQuery& query, QueryOutcome outcome) {
+          PartialResponse& response = responses_[query.request_index];
+          response.refusal.Update(outcome.status());
+          if (outcome.ok()) {
+            response.results[query.query_index] = *std::move(outcome);
+          }
+          --response.missing_count;
+          RespondIfComplete(query.request_index);
+        });
+  }
+
+  void RespondIfComplete(size_t request_index) {
+    if (responses_[request_index].missing_count == 0)
+      SendResponse(request_index);
+  }
+
+  void SendResponse(size_t request_index) {
+    PartialResponse& response = responses_[request_index];
+    const auto respond =
+        std::exchange(batch_.requests[request_index].respond, nullptr);
+    if (!response.refusal.ok()) return respond(response.refusal);
+    respond(std::move(response.results));
+  }
+
+  const SearchContext& context_;
+  Collection& collection_;
+  SearchBatch& batch_;
+  std::vector<PartialResponse> responses_;  // Per request.
+  std::optional<absl::StatusOr<Snapshot>> fresh_snapshot_;
+  Notifier snapshot_pinned_;
+};
+
+}  // namespace
+
+Task<> SearchFreshSnapshot(const SearchContext& context, Collection& collection,
+                           SearchBatch batch) {
+  bool is_early = CanSearchEarly(collection, batch.options);
+  absl::Status status;
+  while (!batch.requests.empty() &&
+         (status.ok() || absl::IsOutOfRange(status))) {
+    BatchAttempt attempt(context, collection, batch);
+    status = co_await attempt.Run(std::exchange(is_early, false));
+  }
+  for (const SearchBatch::Request& request : batch.requests) {
+    request.respond(status);
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,321 @@
+#include "segment/format/segment.h"
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "kernels/code_basis.h"
+#include "segment/format/section_table.h"
+
+namespace sivf {
+namespace {
+
+// Reassigning a row compares it with every centroid, so the sample of a small
+// segment is small too.
+constexpr size_t kRowsPerSampledRow = 256;
+constexpr size_t kMaxSampleRowCount = 32;
+
+template <typename T>
+absl::StatusOr<std::vector<T>> ReadArray(const SectionTable& table,
+                                         SectionKind kind) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      table.GetUnverifiedSection(kind, sizeof(T), std::nullopt));
+  std::vector<T> values(bytes.size() / sizeof(T));
+  SIVF_RETURN_IF_ERROR(
+      table.CopySection(kind, reinterpret_cast<char*>(values.data())));
+  return values;
+}
+
+// Maps a section that has one element per row.
+template <typename T>
+absl::StatusOr<VerifiedArray<T>> MapArray(const SectionTable& table,
+                                          SectionKind kind) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view bytes,
+      table.GetUnverifiedSection(kind, sizeof(T), table.GetHeader().row_count));
+  SIVF_ASSIGN_OR_RETURN(
+      std::vector<uint32_t> checksums,
+      table.ComputeBlockChecksums(kind, kVerifiedBlockByteCount));
+  return VerifiedArray<T>(bytes, std::move(checksums));
+}
+
+// Returns the resident size of a section. The gap after it aligns the next, and
+// covers the kernels' reads past the end.
+size_t AddGap(std::string_view section) {
+  return (section.size() / kSectionAlignment + 2) * kSectionAlignment;
+}
+
+absl::Status MakeCorruptIndexError() {
+  return absl::DataLossError("segment ID index fails its checksum");
+}
+
+absl::Status VerifyModel(const SegmentHeader& header,
+                         const RoutingModel& model) {
+  const std::string_view fingerprint = ViewAsBytes(header.fingerprint);
+  if (fingerprint != model.GetFingerprint()) {
+    return absl::DataLossError(
+        absl::StrFormat("segment has fingerprint %s, expected %s", fingerprint,
+                        model.GetFingerprint()));
+  }
+  if (header.dimension != model.GetDimension()) {
+    return absl::DataLossError(
+        absl::StrFormat("segment has dimension %d, expected %d",
+                        header.dimension, model.GetDimension()));
+  }
+  if (header.is_projected != 0 &&
+      model.GetCodeBasis().GetPrincipalAxes() == nullptr) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment has projected codes, but fingerprint %s has no principal axes",
+        fingerprint));
+  }
+  return absl::OkStatus();
+}
+
+// Returns whether `lists` are ascending, non-empty and cover all rows.
+bool AreListsValid(std::span<const ListEntry> lists, size_t list_count,
+                   size_t row_count) {
+  const auto is_misordered = [](const ListEntry& left, const ListEntry& right) {
+    return left.list_id >= right.list_id || left.end >= right.end;
+  };
+  return !lists.empty() && lists.front().end > 0 &&
+         lists.back().end == row_count && lists.back().list_id < list_count &&
+         std::ranges::adjacent_find(lists, is_misordered) == lists.end();
+}
+
+}  // namespace
+
+Segment::Segment(std::shared_ptr<const RoutingModel> model,
+                 std::unique_ptr<MappedFile> mapping)
+    : dimension_(model->GetDimension()),
+      model_(std::move(model)),
+      mapping_(std::move(mapping)) {}
+
+absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
+    const File& file, std::shared_ptr<const RoutingModel> model) {
+  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<MappedFile> mapping, file.Map());
+  SIVF_ASSIGN_OR_RETURN(const SectionTable table,
+                        SectionTable::Parse(file, mapping->GetBytes()));
+  SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
+  std::shared_ptr<Segment> segment(
+      new Segment(std::move(model), std::move(mapping)));
+  segment->row_count_ = table.GetHeader().row_count;
+  SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
+  SIVF_RETURN_IF_ERROR(segment->LoadOutliers(table));
+  SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
+  return segment;
+}
+
+absl::Status Segment::LoadLists(const SectionTable& table) {
+  const SegmentHeader& header = table.GetHeader();
+  SIVF_ASSIGN_OR_RETURN(const std::vector<ListEntry> lists,
+                        ReadArray<ListEntry>(table, SectionKind::kLists));
+  if (!AreListsValid(lists, model_->GetListCount(), header.row_count)) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment list directory does not divide %d rows among %d lists",
+        header.row_count, model_->GetListCount()));
+  }
+  const uint32_t checksum =
+      ComputeCentroidChecksum(*model_, lists, header.is_projected != 0);
+  if (checksum != header.centroid_checksum) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment was encoded with centroids of checksum %08x, but those of "
+        "fingerprint %s have checksum %08x",
+        header.centroid_checksum, model_->GetFingerprint(), checksum));
+  }
+  layout_ = MakeCodeLayout(dimension_, header.is_projected != 0);
+  directory_ = ListDirectory(lists, layout_);
+  return absl::OkStatus();
+}
+
+absl::Status Segment::LoadRows(const SectionTable& table) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view records,
+      table.GetUnverifiedSection(SectionKind::kRecords,
+                                 GetRecordByteCount(dimension_), row_count_));
+  records_ = records.data();
+  SIVF_ASSIGN_OR_RETURN(row_ids_, MapArray<RowId>(table, SectionKind::kRowIds));
+  SIVF_ASSIGN_OR_RETURN(id_index_,
+                        MapArray<RowPosition>(table, SectionKind::kIdIndex));
+  return absl::OkStatus();
+}
+
+absl::Status Segment::LoadCodes(const SectionTable& table) {
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view codes,
+      table.GetUnverifiedSection(SectionKind::kCodes, sizeof(uint32_t),
+                                 directory_.GetCodeWordCount()));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string_view refinements,
+      table.GetUnverifiedSection(
+          SectionKind::kRefinements,
+          layout_.refinement_word_count * sizeof(uint32_t), GetRowCount()));
+  char* bytes =
+      resident_.emplace(kSectionAlignment + AddGap(codes) + AddGap(refinements))
+          .GetBytes()
+          .data();
+  bytes += -reinterpret_cast<uintptr_t>(bytes) % kSectionAlignment;
+  codes_ = reinterpret_cast<const uint32_t*>(bytes);
+  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kCodes, bytes));
+  bytes += AddGap(codes);
+  refinements_ = reinterpret_cast<const uint32_t*>(bytes);
+  return table.CopySection(SectionKind::kRefinements, bytes);
+}
+
+absl::Status Segment::LoadAttributes(const SectionTable& table) {
+  if (!table.HasSection(SectionKind::kAttributes)) return absl::OkStatus();
+  SIVF_ASSIGN_OR_RETURN(const std::vector<char> bytes,
+                        ReadArray<char>(table, SectionKind::kAttributes));
+  SIVF_ASSIGN_OR_RETURN(
+      attributes_, AttributeColumns::Parse(ViewAsBytes(bytes), GetRowCount()));
+  return absl::OkStatus();
+}
+
+absl::Status Segment::LoadOutliers(const SectionTable& table) {
+  if (!table.HasSection(SectionKind::kOutliers)) return absl::OkStatus();
+  SIVF_ASSIGN_OR_RETURN(outlier_positions_,
+                        ReadArray<RowPosition>(table, SectionKind::kOutliers));
+  if (!outlier_positions_.empty() && outlier_positions_.back() < row_count_ &&
+      std::ranges::adjacent_find(outlier_positions_, std::greater_equal()) ==
+          outlier_positions_.end()) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(absl::StrFormat(
+      "segment outliers are not ascending positions below %d", row_count_));
+}
+
+absl::Status Segment::VerifyAssignments() const {
+  const size_t sample_row_count =
+      std::min(kMaxSampleRowCount, GetRowCount() / kRowsPerSampledRow + 1);
+  std::vector<RowPosition> positions;
+  RowBatch sample = {.dimension = dimension_};
+  for (size_t i = 0; i < sample_row_count; ++i) {
+    positions.push_back((2 * i + 1) * GetRowCount() / (2 * sample_row_count));
+    SIVF_ASSIGN_OR_RETURN(const std::span<const float> vector,
+                          GetVector(positions.back()));
+    if (!ValidateVector(model_->GetMetric(), vector).ok()) {
+      return MakeCorruptRowError(positions.back());
+    }
+    SIVF_ASSIGN_OR_RETURN(const RowId id, GetRowId(positions.back()));
+    sample.AppendRow(id, vector);
+  }
+  const std::vector<ListId> list_ids = model_->AssignLists(sample.GetVectors());
+  for (size_t i = 0; i < sample_row_count; ++i) {
+    if (positions[i] < GetListBegin(list_ids[i]) ||
+        positions[i] >= GetListBegin(list_ids[i] + 1)) {
+      return absl::DataLossError(absl::StrFormat(
+          "segment does not store row %d in list %d, to which the centroids "
+          "of fingerprint %s assign it",
+          sample.ids[i], list_ids[i], model_->GetFingerprint()));
+    }
+  }
+  return absl::OkStatus();
+}
+
+size_t Segment::GetResidentByteCount() const {
+  return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
+         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount() +
+         ViewAsBytes(outlier_positions_).size();
+}
+
+absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
+  const std::span<const RowId> ids = row_ids_.ReadBlock(position);
+  if (ids.empty()) return MakeCorruptRowError(position);
+  return ids.front();
+}
+
+absl::Status Segment::VisitRowIds(
+    absl::FunctionRef<void(RowPosition, RowId)> visit) const {
+  for (RowPosition position = 0; position < row_count_;) {
+    const std::span<const RowId> ids = row_ids_.ReadBlock(position);
+    if (ids.empty()) return MakeCorruptRowError(position);
+    for (const RowId id : ids) visit(position++, id);
+  }
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RowId> Segment::GetSortedId(size_t index) const {
+  const std::span<const RowPosition> positions = id_index_.ReadBlock(index);
+  if (positions.empty()) return MakeCorruptIndexError();
+  return GetRowId(positions.front());
+}
+
+absl::StatusOr<std::optional<RowPosition>> Segment::FindRow(RowId id) const {
+  size_t index = 0;
+  SearchIdIndex({&id, 1}, &index);
+  return VerifySearch(id, index);
+}
+
+absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> Segment::FindRows(
+    std::span<const RowId> ids) const {
+  constexpr size_t kGroupIdCount = 32;
+  std::vector<std::pair<RowPosition, RowId>> rows;
+  std::array<size_t, kGroupIdCount> indexes{};
+  for (size_t first = 0; first < ids.size(); first += kGroupIdCount) {
+    const auto group =
+        ids.subspan(first, std::min(kGroupIdCount, ids.size() - first));
+    SearchIdIndex(group, indexes.data());
+    for (size_t i = 0; i < group.size(); ++i) {
+      SIVF_ASSIGN_OR_RETURN(const auto position,
+                            VerifySearch(group[i], indexes[i]));
+      if (position.has_value()) rows.emplace_back(*position, group[i]);
+    }
+  }
+  return rows;
+}
+
+// All binary searches advance together, without a branch on a loaded value.
+void Segment::SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const {
+  const auto get_id = [positions = id_index_.GetUnverifiedValues(),
+                       row_ids = row_ids_.GetUnverifiedValues()](size_t index) {
+    return row_ids[std::min<size_t>(positions[index], row_ids.size() - 1)];
+  };
+  std::fill_n(indexes, ids.size(), 0);
+  for (size_t candidate_count = row_count_ + 1; candidate_count > 1;) {
+    const size_t step = candidate_count / 2;
+    for (size_t i = 0; i < ids.size(); ++i) {
+      indexes[i] +=
+          __builtin_unpredictable(get_id(indexes[i] + step - 1) < ids[i]) ? step
+                                                                          : 0;
+    }
+    candidate_count -= step;
+  }
+}
+
+// The two entries between which a search ends prove its result, whatever it
+// read before.
+absl::StatusOr<std::optional<RowPosition>> Segment::VerifySearch(
+    RowId id, size_t index) const {
+  if (index < row_count_) {
+    SIVF_ASSIGN_OR_RETURN(const RowId next_id, GetSortedId(index));
+    if (next_id == id) return id_index_.GetUnverifiedValues()[index];
+    if (next_id < id) return MakeCorruptIndexError();
+  }
+  if (index > 0) {
+    SIVF_ASSIGN_OR_RETURN(const RowId previous_id, GetSortedId(index - 1));
+    if (previous_id >= id) return MakeCorruptIndexError();
+  }
+  return std::nullopt;
+}
+
+absl::StatusOr<std::span<const float>> Segment::GetVector(
+    RowPosition position) const {
+  const std::optional<Row> row = ReadRow(position);
+  if (!row.has_value() || row->id != row_ids_.GetUnverifiedValues()[position]) {
+    return MakeCorruptRowError(position);
+  }
+  return row->vector;
+}
+
+absl::Status Segment::MakeCorruptRowError(RowPosition position) {
+  return absl::DataLossError(absl::StrFormat(
+      "segment row at position %d fails its checksum", position));
+}
+
+}  // namespace sivf

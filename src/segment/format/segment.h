@@ -1,0 +1,164 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "absl/functional/function_ref.h"
+#include "attributes/columns.h"
+#include "base/file_system.h"
+#include "base/status.h"
+#include "base/types.h"
+#include "kernels/resident_buffer.h"
+#include "routing/routing_model.h"
+#include "segment/format/code_layout.h"
+#include "segment/format/list_directory.h"
+#include "segment/format/segment_format.h"
+#include "segment/format/verified_array.h"
+
+namespace sivf {
+
+class SectionTable;
+
+// An immutable file of rows with distinct IDs, grouped by the lists of one
+// routing model. Compact codes are resident; IDs and float32 rows are mapped
+// from the file and verified when read. Thread-safe.
+class Segment {
+ public:
+  struct Row {
+    RowId id = 0;
+    std::span<const float> vector;
+  };
+
+  // Verifies every section but the float32 rows, that the file carries the
+  // fingerprint of `model` and was encoded with its centroids, and that `model`
+  // assigns a sample of rows to the lists that store them. Returns DataLoss if
+  // a check fails.
+  static absl::StatusOr<std::shared_ptr<const Segment>> Open(
+      const File& file, std::shared_ptr<const RoutingModel> model);
+
+  const RoutingModel& GetModel() const { return *model_; }
+  size_t GetRowCount() const { return row_count_; }
+
+  // Returns the memory that the segment allocates; its mapping is evictable.
+  size_t GetResidentByteCount() const;
+
+  // Returns the position of the first row whose list ID is at least `list_id`,
+  // which may equal the list count.
+  RowPosition GetListBegin(ListId list_id) const {
+    return directory_.GetListBegin(list_id);
+  }
+
+  // The following return DataLoss if the bytes that they read fail their
+  // checksum.
+
+  absl::StatusOr<RowId> GetRowId(RowPosition position) const;
+
+  // Calls `visit` for each position in turn.
+  absl::Status VisitRowIds(
+      absl::FunctionRef<void(RowPosition, RowId)> visit) const;
+
+  // Returns the attributes, by position.
+  const AttributeColumns& GetAttributes() const { return attributes_; }
+
+  // Returns the ascending positions of the outliers; see routing/outliers.h.
+  const std::vector<RowPosition>& GetOutlierPositions() const {
+    return outlier_positions_;
+  }
+
+  // Takes logarithmic time.
+  absl::StatusOr<std::optional<RowPosition>> FindRow(RowId id) const;
+
+  // Returns the stored rows among `ids`, in that order. Faster than FindRow for
+  // each, because the cache misses of the searches overlap.
+  absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> FindRows(
+      std::span<const RowId> ids) const;
+
+  // Returns the stored bits, valid as long as the segment exists.
+  absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
+
+  // Starts reading the float32 rows at the positions [begin, end) from the
+  // disk.
+  void PrefetchRows(RowPosition begin, RowPosition end) const {
+    mapping_->Prefetch({GetRecord(begin), GetRecord(end)});
+  }
+
+  // Reads all float32 rows and keeps them in memory. See MappedFile::Lock.
+  absl::Status LockRows() const {
+    return mapping_->Lock({GetRecord(0), GetRecord(row_count_)});
+  }
+
+  // The following methods serve scans.
+
+  const ListDirectory& GetDirectory() const { return directory_; }
+
+  const CodeLayout& GetCodeLayout() const { return layout_; }
+
+  // Returns the words to which ListDirectory::Entry::code_offset refers.
+  const uint32_t* GetCodes() const { return codes_; }
+
+  const uint32_t* GetRefinement(RowPosition position) const {
+    return refinements_ + position * layout_.refinement_word_count;
+  }
+
+  // Returns the unverified bytes that ReadRow reads.
+  const char* GetRecord(RowPosition position) const {
+    return records_ + position * GetRecordByteCount(dimension_);
+  }
+
+  // Returns nothing if the row fails its checksum.
+  std::optional<Row> ReadRow(RowPosition position) const {
+    const UnverifiedRecord record(GetRecord(position), dimension_);
+    if (ComputeRecordChecksum(position, record.id, record.vector) !=
+        record.checksum) {
+      return std::nullopt;
+    }
+    return Row{record.id, record.vector};
+  }
+
+  // Returns the error for a row that fails its checksum.
+  static absl::Status MakeCorruptRowError(RowPosition position);
+
+ private:
+  Segment(std::shared_ptr<const RoutingModel> model,
+          std::unique_ptr<MappedFile> mapping);
+
+  absl::Status LoadRows(const SectionTable& table);
+  absl::Status LoadCodes(const SectionTable& table);
+  absl::Status LoadLists(const SectionTable& table);
+  absl::Status LoadAttributes(const SectionTable& table);
+  absl::Status LoadOutliers(const SectionTable& table);
+  absl::Status VerifyAssignments() const;
+
+  // Returns the ID at an index of the order by ID.
+  absl::StatusOr<RowId> GetSortedId(size_t index) const;
+
+  // Writes the lower bound of each ID in the order by ID, from unverified
+  // bytes.
+  void SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const;
+
+  // Proves that `index` is the lower bound of `id`, and returns its row if any.
+  absl::StatusOr<std::optional<RowPosition>> VerifySearch(RowId id,
+                                                          size_t index) const;
+
+  size_t row_count_ = 0;
+  size_t dimension_;
+  CodeLayout layout_;
+  ListDirectory directory_;
+  std::optional<ResidentBuffer> resident_;
+  // These point into `resident_`.
+  const uint32_t* codes_ = nullptr;
+  const uint32_t* refinements_ = nullptr;
+  std::shared_ptr<const RoutingModel> model_;
+  std::unique_ptr<MappedFile> mapping_;
+  // These point into `mapping_`.
+  const char* records_ = nullptr;
+  VerifiedArray<RowId> row_ids_;
+  VerifiedArray<RowPosition> id_index_;
+  AttributeColumns attributes_;
+  std::vector<RowPosition> outlier_positions_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,26 @@
+#include "segment/format/segment_format.h"
+
+#include "base/bytes.h"
+#include "base/crc32c.h"
+#include "kernels/code_basis.h"
+
+namespace sivf {
+
+uint32_t ComputeCentroidChecksum(const RoutingModel& model,
+                                 std::span<const ListEntry> lists,
+                                 bool is_projected) {
+  const MatrixView centroids = model.GetCentroids();
+  const CodeBasis& basis = model.GetCodeBasis();
+  uint32_t checksum = ComputeCrc32c(ViewAsBytes(basis.GetOrigin().vector));
+  if (is_projected) {
+    checksum = ComputeCrc32c(
+        ViewAsBytes(basis.GetPrincipalAxes()->GetAxisValues()), checksum);
+  }
+  for (const ListEntry& list : lists) {
+    checksum =
+        ComputeCrc32c(ViewAsBytes(centroids.GetRow(list.list_id)), checksum);
+  }
+  return checksum;
+}
+
+}  // namespace sivf

@@ -1,0 +1,1 @@
+sivf_add_module(service DEPENDS sivf_attributes sivf_kernels sivf_proto)

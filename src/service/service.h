@@ -1,0 +1,336 @@
+// The operations of the public API, independent of the wire protocol.
+
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "attributes/filter.h"
+#include "base/status.h"
+#include "base/task.h"
+#include "base/types.h"
+#include "kernels/matrix.h"
+#include "service/metrics.h"
+#include "sivf/cluster.pb.h"
+#include "sivf/manifest.pb.h"
+
+namespace sivf {
+
+inline constexpr size_t kMaxDimension = 4096;
+inline constexpr size_t kMaxK = 10'000;
+inline constexpr size_t kMaxRecallK = 1000;
+inline constexpr size_t kMaxRowsPerRequest = 10'000;
+inline constexpr size_t kMaxQueriesPerRequest = 1024;
+// Limits queries times k in a request that includes attributes.
+inline constexpr size_t kMaxHitsWithAttributes = 102'400;
+inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
+inline constexpr Duration kMaxSearchTimeout = 60s;
+inline constexpr size_t kMaxListCount = size_t{1} << 20;
+inline constexpr size_t kMinSegmentRows = 1000;
+inline constexpr size_t kMaxSegmentRows = 100'000'000;
+inline constexpr Duration kDefaultBackupTimeout = 2min;
+inline constexpr Duration kMaxBackupTimeout = 1h;
+
+// The vectors of a request as the client sent them, possibly of unequal sizes.
+struct RequestVectors {
+  std::vector<float> values;    // Vector after vector.
+  std::vector<uint32_t> sizes;  // The number of components of each.
+  // The request's name for a vector in error messages. "#" stands for its
+  // index, as in "rows[#].vector".
+  std::string field_name;
+  // Of upserted rows, not yet checked against the schema; see
+  // attributes/record.h.
+  std::vector<std::string> attribute_records;
+};
+
+struct SearchOptions {
+  friend auto operator<=>(const SearchOptions&, const SearchOptions&) = default;
+
+  uint32_t k = 10;
+  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+  Duration timeout = 1s;
+  bool allow_partial = false;
+  bool force_per_segment_routing = false;
+  bool is_exact = false;
+  bool includes_attributes = false;
+  // Such a search is no lasting load, so it causes no extra copies of shards.
+  bool is_calibration = false;
+  // A serialized proto::Filter, or empty. The service sets it from the
+  // request's `filter`.
+  std::string compiled_filter;
+};
+
+struct SearchRequest {
+  RequestVectors queries;
+  SearchOptions options;
+  MonotonicTime arrival_time;  // The timeout counts from here.
+  std::optional<FilterExpression> filter;
+  // The client is about to send further searches for the same batch.
+  bool has_successor = false;
+};
+
+struct Hit {
+  friend bool operator==(const Hit&, const Hit&) = default;
+
+  RowId id = 0;
+  double distance = 0;
+};
+
+struct SearchStats {
+  uint32_t probe_count = 0;
+  uint32_t routing_count = 0;
+  uint32_t segment_count = 0;
+  uint32_t worker_count = 0;
+  uint64_t scanned_row_count = 0;
+  uint64_t tail_row_count = 0;
+};
+
+struct SearchResult {
+  std::vector<Hit> hits;                       // Ordered by (distance, ID).
+  std::vector<SegmentId> missing_segment_ids;  // Empty iff complete.
+  LogIndex snapshot_version = 0;
+  bool is_routing_shared = true;
+  SearchStats stats;
+  std::vector<std::string> attribute_records;  // Per hit, if requested.
+};
+
+// Returns the segments named by the status of a refused read, if any.
+std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status);
+
+// Returns the error `status` with `segment_ids` attached.
+absl::Status AttachMissingSegmentIds(absl::Status status,
+                                     const std::vector<SegmentId>& segment_ids);
+
+// Makes retries of a write idempotent.
+struct WriteIdentity {
+  std::string session_id;
+  uint64_t sequence_number = 0;
+};
+
+struct SegmentDescription {
+  SegmentId segment_id = 0;
+  uint64_t row_count = 0;  // Live rows.
+  std::string fingerprint;
+  std::vector<NodeId> node_ids;
+  // Every row belongs to a list in [list_begin, list_end).
+  ListId list_begin = 0;
+  ListId list_end = 0;
+};
+
+struct CollectionDescription {
+  std::string name;
+  proto::CollectionSettings settings;
+  uint64_t row_count = 0;
+  uint64_t tail_row_count = 0;
+  LogIndex snapshot_version = 0;
+  std::vector<NodeId> log_node_ids;  // The leader first.
+  uint64_t max_list_row_count = 0;
+  uint32_t default_probe_count = 0;  // 0 before the first model.
+  uint32_t model_list_count = 0;     // Likewise.
+  std::vector<SegmentDescription> segments;
+};
+
+struct SettingsUpdate {
+  std::optional<bool> auto_compaction;
+  std::optional<uint32_t> replication_factor;
+  std::optional<proto::Layout> layout;
+};
+
+struct ImportOptions {
+  // The number of parts, whose indexes are 0 to part_count - 1.
+  uint32_t part_count = 0;
+  // The number of centroid parts; 0 selects the collection's model.
+  uint32_t centroid_part_count = 0;
+  uint32_t list_count = 0;    // For training; 0 selects the collection's.
+  uint32_t segment_rows = 0;  // 0 selects the collection's.
+  // Unless 0, the centroids were trained on this many rows, and automatic
+  // retraining may replace them.
+  uint64_t trained_row_count = 0;
+};
+
+struct ImportPart {
+  std::string job_id;
+  uint32_t part_index = 0;
+  bool has_centroids = false;  // If so, the IDs of `rows` are ignored.
+  RowBatch rows;
+};
+
+struct JobDescription {
+  std::string job_id;
+  std::string collection_name;
+  std::string kind;      // A proto::Job::Kind in lowercase.
+  std::string state;     // A proto::Job::State in lowercase.
+  std::string progress;  // The current step, for display.
+  absl::Status error;    // Not OK iff the state is "failed".
+};
+
+struct BackupDescription {
+  std::string job_id;
+  LogIndex snapshot_version = 0;
+  proto::CollectionSettings settings;
+  uint64_t row_count = 0;  // Of all parts.
+  // Per part, the holders of its first row; none if that is in the tail.
+  std::vector<std::vector<NodeId>> part_node_ids;
+  // Of the current model; both are 0 if there is none.
+  uint64_t centroid_part_count = 0;
+  uint64_t trained_row_count = 0;
+};
+
+struct NodeDescription {
+  proto::NodeRegistration registration;
+  bool is_live = false;
+  proto::NodeIntent::State state = proto::NodeIntent::ACTIVE;
+};
+
+// A node's state, and what all collections still assign to it.
+struct NodeAssignments {
+  proto::NodeIntent intent;
+  uint64_t segment_count = 0;
+  uint64_t log_count = 0;
+};
+
+// What the answering node knows of a collection, without contacting others.
+struct CollectionHealth {
+  std::string name;
+  std::vector<NodeId> log_node_ids;
+  uint64_t segment_count = 0;
+  uint64_t fingerprint_count = 0;
+  uint64_t under_replicated_segment_count = 0;
+  std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
+  std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
+  uint64_t tail_row_count = 0;
+  uint64_t change_count = 0;   // In the change history.
+  std::string waiting_reason;  // Empty if the node is ready for it.
+};
+
+struct ClusterDescription {
+  NodeId node_id;  // The answering node.
+  NodeId controller_node_id;
+  std::vector<NodeDescription> nodes;
+  std::vector<CollectionHealth> collections;
+  std::optional<uint64_t> available_disk_bytes;  // Of the answering node.
+};
+
+// What a forced recovery gave up in one collection.
+struct CollectionRecovery {
+  std::string name;
+  // Set if the log was restarted. Writes with a later version are lost.
+  std::optional<LogIndex> last_kept_version;
+  std::vector<proto::SegmentInfo> discarded_segments;
+  absl::Status error;  // Not OK if the recovery is incomplete.
+};
+
+struct RecallRequest {
+  RequestVectors queries;
+  uint32_t query_count = 100;  // Of stored rows, if `queries` is empty.
+  uint32_t k = 50;
+  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+};
+
+struct RecallResult {
+  uint32_t k = 0;
+  uint32_t query_count = 0;
+  uint32_t min_probe_count = 0;  // Widened queries and outliers probe more.
+  double mean_recall = 0;
+  double min_recall = 0;
+  LogIndex snapshot_version = 0;
+};
+
+// Call and await every method on the node's event loop.
+//
+// The protocol layer checks syntax and the limits above; the service checks
+// what depends on the collection. Errors have the codes InvalidArgument,
+// NotFound, AlreadyExists, ResourceExhausted, Unavailable and DeadlineExceeded.
+// After the last two a write may still take effect; after the others it does
+// not.
+class Service {
+ public:
+  template <typename T>
+  using Result = Task<absl::StatusOr<T>>;
+
+  virtual ~Service() = default;
+
+  // A replication_factor or segment_rows of 0 selects the default.
+  virtual Result<CollectionDescription> CreateCollection(
+      std::string name, proto::CollectionSettings settings) = 0;
+  virtual Result<CollectionDescription> DescribeCollection(
+      std::string name) = 0;
+  virtual Result<CollectionDescription> UpdateCollection(
+      std::string name, SettingsUpdate update) = 0;
+  virtual Task<absl::Status> DropCollection(std::string name) = 0;
+  virtual Result<std::vector<std::string>> ListCollections() = 0;
+
+  virtual Result<std::string> CreateSession(std::string name) = 0;
+  virtual Result<LogIndex> UpsertRows(
+      std::string name, std::vector<RowId> ids, RequestVectors vectors,
+      std::optional<WriteIdentity> identity) = 0;
+  virtual Result<LogIndex> DeleteRows(
+      std::string name, std::vector<RowId> ids,
+      std::optional<WriteIdentity> identity) = 0;
+
+  // Yields the rows that exist, in the order of `ids`.
+  virtual Result<RowBatch> GetRows(std::string name,
+                                   std::vector<RowId> ids) = 0;
+
+  // Yields one result per query, all of one snapshot.
+  virtual Result<std::vector<SearchResult>> Search(std::string name,
+                                                   SearchRequest request) = 0;
+
+  // These three yield a job ID. A `list_count` of 0 selects the collection's.
+  virtual Result<std::string> StartCompaction(std::string name,
+                                              bool is_full) = 0;
+  virtual Result<std::string> StartTraining(std::string name,
+                                            uint32_t list_count) = 0;
+  virtual Result<std::string> StartImport(std::string name) = 0;
+
+  // Stages a part on a worker, preferably this node. Repeating an index
+  // replaces the part. An import that receives no part for an hour fails.
+  virtual Task<absl::Status> AddImportPart(ImportPart part) = 0;
+
+  // Starts building segments from the parts. Of rows with equal IDs, the last
+  // in part order wins. Idempotent.
+  virtual Task<absl::Status> CommitImport(std::string job_id,
+                                          ImportOptions options) = 0;
+
+  // Pins a snapshot that includes every acknowledged write, until the job is
+  // cancelled or expires.
+  virtual Result<BackupDescription> StartBackup(
+      std::string name, proto::BackupOptions options) = 0;
+
+  // Yields a part of the snapshot's live rows, possibly empty, or of the
+  // centroids of its current model. Every node yields the same.
+  virtual Result<RowBatch> ReadBackupPart(std::string job_id,
+                                          uint32_t part_index,
+                                          bool has_centroids) = 0;
+
+  // Sets a node's state. A node becomes DRAINING in place of REMOVED while it
+  // has a segment or log replica, so callers repeat the call. Refuses to leave
+  // a collection too few nodes.
+  virtual Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) = 0;
+
+  // Fails the job unless it has finished. A failed job publishes nothing more.
+  virtual Task<absl::Status> CancelJob(std::string job_id) = 0;
+
+  // Yields the job once it has finished, or as it is after `max_wait`.
+  virtual Result<JobDescription> DescribeJob(std::string job_id,
+                                             Duration max_wait) = 0;
+
+  virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
+
+  // Makes every collection available again without the writes and segments that
+  // only unreachable nodes have. For an operator who accepts that loss.
+  virtual Result<std::vector<CollectionRecovery>> RecoverCluster() = 0;
+
+  // Compares searches with brute force, all on one snapshot.
+  virtual Result<RecallResult> MeasureRecall(std::string name,
+                                             RecallRequest request) = 0;
+
+  // Returns OK once this node has caught up, or else what it waits for.
+  virtual absl::Status CheckReadiness() = 0;
+
+  virtual CoordinatorMetrics GetMetrics() = 0;
+};
+
+}  // namespace sivf

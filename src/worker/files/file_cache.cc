@@ -1,0 +1,225 @@
+#include "worker/files/file_cache.h"
+
+#include <string>
+#include <tuple>
+
+#include "base/crc32c.h"
+#include "base/logging.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+template <typename T>
+std::shared_ptr<const T> FindOrNull(
+    const std::map<FileKey, std::shared_ptr<const T>>& files, FileKey key) {
+  const auto entry = files.find(key);
+  return entry == files.end() ? nullptr : entry->second;
+}
+
+absl::StatusOr<std::string> ReadVerifiedContents(
+    const File& file, const proto::FileReference& reference) {
+  std::string contents(reference.byte_count(), '\0');
+  SIVF_RETURN_IF_ERROR(file.ReadAt(0, contents));
+  SIVF_RETURN_IF_ERROR(CheckFileChecksum(reference, ComputeCrc32c(contents)));
+  return contents;
+}
+
+absl::StatusOr<std::shared_ptr<const RoutingModel>> ParseModel(
+    const File& file, const proto::ModelInfo& info) {
+  SIVF_ASSIGN_OR_RETURN(const std::string contents,
+                        ReadVerifiedContents(file, info.file()));
+  return RoutingModel::Parse(contents, info.fingerprint());
+}
+
+absl::StatusOr<std::shared_ptr<const DeleteBitmap>> ParseBitmap(
+    const File& file, const proto::SegmentInfo& info) {
+  SIVF_ASSIGN_OR_RETURN(const std::string contents,
+                        ReadVerifiedContents(file, info.delete_bitmap()));
+  SIVF_ASSIGN_OR_RETURN(DeleteBitmap bitmap,
+                        DeleteBitmap::Parse(contents, info.row_count()));
+  if (bitmap.GetDeletedCount() != info.deleted_row_count()) {
+    return absl::DataLossError(
+        absl::StrFormat("the bitmap marks %d rows, expected %d",
+                        bitmap.GetDeletedCount(), info.deleted_row_count()));
+  }
+  return std::make_shared<const DeleteBitmap>(std::move(bitmap));
+}
+
+// The whole file's checksum is too slow for a restart, so the ID bounds reveal
+// another segment's file under this name.
+absl::StatusOr<std::shared_ptr<const Segment>> OpenSegment(
+    const File& file, const proto::SegmentInfo& info,
+    std::shared_ptr<const RoutingModel> model) {
+  SIVF_ASSIGN_OR_RETURN(std::shared_ptr<const Segment> segment,
+                        Segment::Open(file, std::move(model)));
+  SIVF_ASSIGN_OR_RETURN(const auto first, segment->FindRow(info.min_row_id()));
+  SIVF_ASSIGN_OR_RETURN(const auto last, segment->FindRow(info.max_row_id()));
+  if (!first.has_value() || !last.has_value()) {
+    return absl::DataLossError(
+        absl::StrFormat("the segment lacks min_row_id %d or max_row_id %d",
+                        info.min_row_id(), info.max_row_id()));
+  }
+  return segment;
+}
+
+}  // namespace
+
+std::shared_ptr<const RoutingModel> FileCache::FindLoadedModel(
+    const Fingerprint& fingerprint) const {
+  for (const auto& [key, model] : models_) {
+    if (model->GetFingerprint() == fingerprint) return model;
+  }
+  return nullptr;
+}
+
+absl::StatusOr<LiveSegment> FileCache::GetLoadedSegment(
+    const proto::SegmentInfo& info) const {
+  LiveSegment live{&info, FindOrNull(segments_, GetFileKey(info.file()))};
+  if (info.has_delete_bitmap()) {
+    live.bitmap = FindOrNull(bitmaps_, GetFileKey(info.delete_bitmap()));
+  }
+  if (!live.segment || (info.has_delete_bitmap() && !live.bitmap)) {
+    return absl::UnavailableError(absl::StrFormat(
+        "segment %d: file %s is not loaded", info.segment_id(),
+        GetFileKey(live.segment ? info.delete_bitmap() : info.file())
+            .GetFileName()));
+  }
+  const size_t row_count = live.segment->GetRowCount();
+  if (row_count != info.row_count() ||
+      (live.bitmap && live.bitmap->GetRowCount() != row_count)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "segment %d: row_count %d does not match its file of %d rows or its "
+        "bitmap",
+        info.segment_id(), info.row_count(), row_count));
+  }
+  return live;
+}
+
+bool FileCache::IsIntact(const proto::FileReference& file) const {
+  const FileKey key = GetFileKey(file);
+  return (segments_.contains(key) || bitmaps_.contains(key) ||
+          models_.contains(key)) &&
+         !corrupt_files_.contains(key);
+}
+
+std::set<FileKey> FileCache::GetKeys() const {
+  std::set<FileKey> keys = corrupt_files_;
+  const auto insert_keys = [&](const auto& loaded_files) {
+    for (const auto& [key, contents] : loaded_files) keys.insert(key);
+  };
+  insert_keys(models_);
+  insert_keys(segments_);
+  insert_keys(bitmaps_);
+  return keys;
+}
+
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> FileCache::LoadModel(
+    const proto::ModelInfo& info, Throttle& throttle) {
+  return LoadFile<RoutingModel>(
+      models_, info.file(), transfer_.GetMemberIds(), throttle,
+      [&info](const File& file) { return ParseModel(file, info); });
+}
+
+Task<absl::Status> FileCache::LoadModelWithoutStoring(
+    const proto::ModelInfo& info, Throttle& throttle) {
+  const FileKey key = GetFileKey(info.file());
+  const FileStore::FileLock lock = co_await store_.LockFile(key);
+  if (models_.contains(key)) co_return absl::OkStatus();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string contents,
+      co_await transfer_.FetchContents(info.file(), transfer_.GetMemberIds(),
+                                       throttle));
+  SIVF_CO_ASSIGN_OR_RETURN(auto model, co_await store_.RunOnDisk([&] {
+    return RoutingModel::Parse(contents, info.fingerprint());
+  }));
+  models_[key] = std::move(model);
+  corrupt_files_.insert(key);
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegment(
+    const proto::SegmentInfo& info, const proto::Manifest& manifest,
+    Throttle& throttle) {
+  std::shared_ptr<const RoutingModel> model =
+      FindLoadedModel(info.fingerprint());
+  if (!model) {
+    const proto::ModelInfo* model_info =
+        FindModel(manifest, info.fingerprint());
+    if (model_info == nullptr) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "segment %d: model %s is neither loaded nor in the manifest",
+          info.segment_id(), info.fingerprint()));
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(model, co_await LoadModel(*model_info, throttle));
+  }
+  const std::vector<NodeId> holder_ids(info.node_ids().begin(),
+                                       info.node_ids().end());
+  const auto segment = co_await LoadFile<Segment>(
+      segments_, info.file(), holder_ids, throttle,
+      [&](const File& file) { return OpenSegment(file, info, model); });
+  SIVF_CO_RETURN_IF_ERROR(segment.status());
+  if (info.has_delete_bitmap()) {
+    const auto bitmap = co_await LoadFile<DeleteBitmap>(
+        bitmaps_, info.delete_bitmap(), holder_ids, throttle,
+        [&](const File& file) { return ParseBitmap(file, info); });
+    SIVF_CO_RETURN_IF_ERROR(bitmap.status());
+  }
+  co_return GetLoadedSegment(info);
+}
+
+void FileCache::ReportCorruption(const proto::FileReference& file,
+                                 const absl::Status& error) {
+  const FileKey key = GetFileKey(file);
+  if (!IsIntact(file)) return;
+  LogError("file %s is corrupt and will be fetched again: %s",
+           key.GetFileName(), GetMessage(error));
+  corrupt_files_.insert(key);
+  segments_.erase(key);
+}
+
+Task<absl::Status> FileCache::RemoveFile(FileKey key) {
+  corrupt_files_.erase(key);
+  auto contents = std::tuple(models_.extract(key), segments_.extract(key),
+                             bitmaps_.extract(key));
+  // Unmapping a segment takes milliseconds.
+  co_await store_.RunOnDisk([&] { contents = {}; });
+  co_return co_await store_.RemoveFile(key);
+}
+
+template <typename T>
+Task<FileCache::LoadResult<T>> FileCache::LoadFile(
+    LoadedFiles<T>& loaded_files, const proto::FileReference& file,
+    std::vector<NodeId> holder_ids, Throttle& throttle,
+    std::function<LoadResult<T>(const File&)> parse) {
+  const FileKey key = GetFileKey(file);
+  const FileStore::FileLock lock = co_await store_.LockFile(key);
+  const bool is_corrupt = corrupt_files_.contains(key);
+  if (!is_corrupt && loaded_files.contains(key)) co_return loaded_files[key];
+
+  const auto open_local_copy = [&]() -> LoadResult<T> {
+    SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened,
+                          store_.OpenFile(file));
+    return parse(*opened);
+  };
+  LoadResult<T> contents = absl::DataLossError("a read failed its checksum");
+  if (!is_corrupt) contents = co_await store_.RunOnDisk(open_local_copy);
+  if (!contents.ok()) {
+    // A copy that matches its reference would only be replaced by equal bytes.
+    if (const absl::Status local_status =
+            co_await store_.VerifyFile(file, throttle);
+        !local_status.ok()) {
+      SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
+      SIVF_CO_RETURN_IF_ERROR(AddContext(
+          co_await transfer_.FetchFile(file, std::move(holder_ids), throttle),
+          GetMessage(local_status)));
+    }
+    contents = co_await store_.RunOnDisk(open_local_copy);
+  }
+  SIVF_CO_RETURN_IF_ERROR(
+      AddContext(contents.status(), "loading file " + key.GetFileName()));
+  corrupt_files_.erase(key);
+  co_return loaded_files[key] = *std::move(contents);
+}
+
+}  // namespace sivf

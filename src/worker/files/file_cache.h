@@ -1,0 +1,85 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "routing/routing_model.h"
+#include "worker/files/file_store.h"
+#include "worker/files/file_transfer.h"
+#include "worker/live_segment.h"
+
+namespace sivf {
+
+// The verified in-memory form of one collection's models, segments and bitmaps.
+// Use it on the event loop.
+//
+// Loading opens the local copy, or fetches the file if that is missing or
+// corrupt. It does not sync the directory. Concurrent loads of one file do the
+// work once.
+class FileCache {
+ public:
+  FileCache(FileStore& store, FileTransfer& transfer)
+      : store_(store), transfer_(transfer) {}
+
+  // Returns nullptr unless a loaded model has `fingerprint`.
+  std::shared_ptr<const RoutingModel> FindLoadedModel(
+      const Fingerprint& fingerprint) const;
+
+  // Returns Unavailable unless both files are loaded. Retains `info`.
+  absl::StatusOr<LiveSegment> GetLoadedSegment(
+      const proto::SegmentInfo& info) const;
+
+  // Returns whether the file is loaded and not reported as corrupt.
+  bool IsIntact(const proto::FileReference& file) const;
+
+  std::set<FileKey> GetKeys() const;
+
+  Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> LoadModel(
+      const proto::ModelInfo& info, Throttle& throttle);
+
+  // For a disk that refuses writes: fetches the model into memory alone. It is
+  // not intact until LoadModel has stored it.
+  Task<absl::Status> LoadModelWithoutStoring(const proto::ModelInfo& info,
+                                             Throttle& throttle);
+
+  // Also loads the bitmap, and the model from `manifest` unless one with the
+  // segment's fingerprint is loaded. Retains `info`.
+  Task<absl::StatusOr<LiveSegment>> LoadSegment(const proto::SegmentInfo& info,
+                                                const proto::Manifest& manifest,
+                                                Throttle& throttle);
+
+  // Makes the next load verify the whole file. Until then a segment is not
+  // served; a model or bitmap is, because its copy in memory was verified.
+  void ReportCorruption(const proto::FileReference& file,
+                        const absl::Status& error);
+
+  // Unloads the file and removes it from the store. Requires its lock.
+  Task<absl::Status> RemoveFile(FileKey key);
+
+ private:
+  template <typename T>
+  using LoadedFiles = std::map<FileKey, std::shared_ptr<const T>>;
+  template <typename T>
+  using LoadResult = absl::StatusOr<std::shared_ptr<const T>>;
+
+  // `parse` runs on the disk executor.
+  template <typename T>
+  Task<LoadResult<T>> LoadFile(LoadedFiles<T>& loaded_files,
+                               const proto::FileReference& file,
+                               std::vector<NodeId> holder_ids,
+                               Throttle& throttle,
+                               std::function<LoadResult<T>(const File&)> parse);
+
+  FileStore& store_;
+  FileTransfer& transfer_;
+  LoadedFiles<RoutingModel> models_;
+  LoadedFiles<Segment> segments_;
+  LoadedFiles<DeleteBitmap> bitmaps_;
+  // Files whose copy on disk is corrupt or missing.
+  std::set<FileKey> corrupt_files_;
+};
+
+}  // namespace sivf

@@ -1,0 +1,211 @@
+#include "worker/files/file_store.h"
+
+#include <algorithm>
+#include <string_view>
+#include <vector>
+
+#include "base/crc32c.h"
+
+namespace sivf {
+namespace {
+
+constexpr std::string_view kTemporarySuffix = ".tmp";
+
+}  // namespace
+
+absl::Status CheckFileChecksum(const proto::FileReference& file,
+                               uint32_t checksum) {
+  if (checksum == file.checksum()) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "file %s has checksum %08x, expected %08x",
+      GetFileKey(file).GetFileName(), checksum, file.checksum()));
+}
+
+FileStore::FileStore(const NodeContext& node, Semaphore disk_slots,
+                     CollectionId collection_id)
+    : node_(node),
+      directory_(node.data_directory / "files" / std::to_string(collection_id)),
+      disk_slots_(std::move(disk_slots)),
+      sync_mutex_(node.loop, 1) {}
+
+FileKey FileStore::GenerateKey(proto::FileReference::Kind kind,
+                               LogIndex owner_id) {
+  return {node_.loop.GenerateRandomBits(), owner_id, kind};
+}
+
+Task<FileStore::FileLock> FileStore::LockFile(FileKey key) {
+  co_return co_await GetMutex(key).Acquire();
+}
+
+std::optional<FileStore::FileLock> FileStore::TryLockFile(FileKey key) {
+  return GetMutex(key).TryAcquire();
+}
+
+absl::StatusOr<std::unique_ptr<File>> FileStore::OpenFile(
+    const proto::FileReference& file) const {
+  const Path path = GetPath(GetFileKey(file));
+  SIVF_ASSIGN_OR_RETURN(
+      std::unique_ptr<File> opened,
+      node_.file_system.OpenFile(path, FileSystem::OpenMode::kRead));
+  SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, opened->GetByteCount());
+  if (byte_count != file.byte_count()) {
+    return absl::DataLossError(
+        absl::StrFormat("file %s has %d bytes, expected %d", path.string(),
+                        byte_count, file.byte_count()));
+  }
+  return opened;
+}
+
+Task<absl::Status> FileStore::WriteFile(FileKey key,
+                                        ContentWriter write_contents) {
+  if (is_removed_) co_return absl::NotFoundError("the collection was dropped");
+  const absl::Status status = co_await WriteAndRename(key, write_contents);
+  if (status.ok()) {
+    ++rename_count_;
+    verified_files_.insert(key);
+  } else {
+    // Garbage collection repeats a failed removal.
+    (co_await RemoveTemporaryFile(key)).IgnoreError();
+  }
+  co_return status;
+}
+
+Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
+    proto::FileReference::Kind kind, LogIndex owner_id,
+    const std::string& contents) {
+  const FileKey key = GenerateKey(kind, owner_id);
+  const FileLock lock = co_await LockFile(key);
+  uint32_t checksum = 0;
+  SIVF_CO_RETURN_IF_ERROR(co_await WriteFile(key, [&](File& file) {
+    return RunOnDisk([&] {
+      checksum = ComputeCrc32c(contents);
+      return file.WriteAt(0, contents);
+    });
+  }));
+  co_return key.MakeReference(contents.size(), checksum);
+}
+
+Task<absl::Status> FileStore::SyncDirectory() {
+  const uint64_t required_count = rename_count_;
+  const Semaphore::Permit lock = co_await sync_mutex_.Acquire();
+  if (synced_rename_count_ >= required_count) co_return absl::OkStatus();
+  const uint64_t covered_count = rename_count_;
+  // The process that created the directories may have crashed before it synced
+  // their parents.
+  std::vector<Path> directories = {directory_};
+  if (synced_rename_count_ == 0) {
+    directories.push_back(directory_.parent_path());
+    directories.push_back(node_.data_directory);
+  }
+  for (const Path& directory : directories) {
+    SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk(
+        [&] { return node_.file_system.SyncDirectory(directory); }));
+  }
+  synced_rename_count_ = covered_count;
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
+                                         Throttle& throttle) {
+  SIVF_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened,
+                           co_await RunOnDisk([&] { return OpenFile(file); }));
+  uint32_t checksum = 0;
+  std::string chunk;
+  for (uint64_t offset = 0; offset < file.byte_count();
+       offset += kFileChunkBytes) {
+    const uint64_t byte_count =
+        std::min(kFileChunkBytes, file.byte_count() - offset);
+    SIVF_CO_RETURN_IF_ERROR(co_await throttle.AdmitBytes(byte_count));
+    SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
+      chunk.resize(byte_count);
+      SIVF_RETURN_IF_ERROR(opened->ReadAt(offset, chunk));
+      checksum = ComputeCrc32c(chunk, checksum);
+      return absl::OkStatus();
+    }));
+  }
+  SIVF_CO_RETURN_IF_ERROR(CheckFileChecksum(file, checksum));
+  verified_files_.insert(GetFileKey(file));
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
+  DropIdleMutexes();
+  return RunOnDisk([this]() -> absl::StatusOr<Listing> {
+    Listing listing;
+    const auto names = node_.file_system.ListDirectory(directory_);
+    if (absl::IsNotFound(names.status())) return listing;
+    SIVF_RETURN_IF_ERROR(names.status());
+    for (std::string_view name : *names) {
+      const bool is_temporary = name.ends_with(kTemporarySuffix);
+      if (is_temporary) name.remove_suffix(kTemporarySuffix.size());
+      if (const std::optional<FileKey> key = FileKey::ParseFileName(name)) {
+        (is_temporary ? listing.temporary_files : listing.files).insert(*key);
+      }
+    }
+    return listing;
+  });
+}
+
+Task<absl::Status> FileStore::RemoveFile(FileKey key) {
+  verified_files_.erase(key);
+  return RunOnDisk(
+      [this, key] { return node_.file_system.RemovePath(GetPath(key)); });
+}
+
+Task<absl::Status> FileStore::RemoveTemporaryFile(FileKey key) {
+  return RunOnDisk([this, key] {
+    return node_.file_system.RemovePath(GetTemporaryPath(key));
+  });
+}
+
+Task<absl::Status> FileStore::RemoveDirectory() {
+  is_removed_ = true;
+  for (DropIdleMutexes(); !file_mutexes_.empty(); DropIdleMutexes()) {
+    co_await LockFile(file_mutexes_.begin()->first);
+  }
+  co_return co_await RunOnDisk(
+      [this] { return node_.file_system.RemovePath(directory_); });
+}
+
+Path FileStore::GetPath(FileKey key) const {
+  return directory_ / key.GetFileName();
+}
+
+Path FileStore::GetTemporaryPath(FileKey key) const {
+  return GetPath(key) += kTemporarySuffix;
+}
+
+Semaphore& FileStore::GetMutex(FileKey key) {
+  return file_mutexes_.try_emplace(key, node_.loop, 1).first->second;
+}
+
+void FileStore::DropIdleMutexes() {
+  std::erase_if(file_mutexes_,
+                [](const auto& entry) { return entry.second.IsIdle(); });
+}
+
+absl::StatusOr<std::unique_ptr<File>> FileStore::CreateTemporaryFile(
+    FileKey key) const {
+  const Path path = GetTemporaryPath(key);
+  auto file = node_.file_system.OpenFile(path, FileSystem::OpenMode::kCreate);
+  if (!absl::IsNotFound(file.status())) return file;
+  SIVF_RETURN_IF_ERROR(node_.file_system.CreateDirectories(directory_));
+  return node_.file_system.OpenFile(path, FileSystem::OpenMode::kCreate);
+}
+
+Task<absl::Status> FileStore::WriteAndRename(
+    FileKey key, const ContentWriter& write_contents) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> file,
+      co_await RunOnDisk([&] { return CreateTemporaryFile(key); }));
+  SIVF_CO_RETURN_IF_ERROR(co_await write_contents(*file));
+  co_return co_await RunOnDisk([&] {
+    // A lost part fails an import that has published nothing.
+    if (key.kind != proto::FileReference::IMPORT_PART) {
+      SIVF_RETURN_IF_ERROR(file->Sync());
+    }
+    return node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key));
+  });
+}
+
+}  // namespace sivf

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <type_traits>
+#include <utility>
+
+#include "base/async.h"
+#include "cluster/node_context.h"
+#include "worker/concurrency.h"
+#include "worker/files/file_key.h"
+
+namespace sivf {
+
+// The unit in which files are copied and verified. The loop serializes a chunk
+// in well under a millisecond.
+inline constexpr uint64_t kFileChunkBytes = uint64_t{1} << 20;
+
+// Returns DataLoss unless `checksum` is that of `file`.
+absl::Status CheckFileChecksum(const proto::FileReference& file,
+                               uint32_t checksum);
+
+// One collection's directory of immutable files. A file has its final name only
+// when it is complete. Whoever writes or removes a file holds its lock. Use it
+// on the event loop.
+class FileStore {
+ public:
+  using FileLock = Semaphore::Permit;
+  using ContentWriter = std::function<Task<absl::Status>(File&)>;
+
+  struct Listing {
+    std::set<FileKey> files;
+    std::set<FileKey> temporary_files;
+  };
+
+  // Each call on the disk executor holds a unit of `disk_slots`.
+  FileStore(const NodeContext& node, Semaphore disk_slots,
+            CollectionId collection_id);
+
+  // Calls the blocking `function` on the disk executor.
+  template <typename Function>
+  Task<std::invoke_result_t<Function>> RunOnDisk(Function function) {
+    const Semaphore::Permit slot = co_await disk_slots_.Acquire();
+    co_return co_await RunOn(node_.loop, node_.disk_executor,
+                             std::move(function));
+  }
+
+  FileKey GenerateKey(proto::FileReference::Kind kind, LogIndex owner_id);
+
+  Task<FileLock> LockFile(FileKey key);
+  std::optional<FileLock> TryLockFile(FileKey key);
+
+  // Returns DataLoss if the file has another size. Blocks; thread-safe.
+  absl::StatusOr<std::unique_ptr<File>> OpenFile(
+      const proto::FileReference& file) const;
+
+  // Passes an empty temporary file to `write_contents`, syncs it unless it is
+  // an import part, and renames it, replacing any earlier copy. After an error
+  // the earlier copy remains. Requires the lock.
+  Task<absl::Status> WriteFile(FileKey key, ContentWriter write_contents);
+
+  // Writes `contents` under a new key, as WriteFile does.
+  Task<absl::StatusOr<proto::FileReference>> CreateFile(
+      proto::FileReference::Kind kind, LogIndex owner_id,
+      const std::string& contents);
+
+  // Makes the names of all files written so far durable. Concurrent calls share
+  // the work.
+  Task<absl::Status> SyncDirectory();
+
+  // Yields DataLoss unless the whole file matches its reference.
+  Task<absl::Status> VerifyFile(const proto::FileReference& file,
+                                Throttle& throttle);
+
+  // Returns whether this process has written the file or verified all of it.
+  bool IsVerified(FileKey key) const { return verified_files_.contains(key); }
+
+  // Ignores the entries that this class cannot have created.
+  Task<absl::StatusOr<Listing>> ListFiles();
+
+  // Both require the lock.
+  Task<absl::Status> RemoveFile(FileKey key);
+  Task<absl::Status> RemoveTemporaryFile(FileKey key);
+
+  // Refuses further writes, waits for the running ones and removes all files.
+  Task<absl::Status> RemoveDirectory();
+
+ private:
+  Path GetPath(FileKey key) const;
+  Path GetTemporaryPath(FileKey key) const;
+  Semaphore& GetMutex(FileKey key);
+  void DropIdleMutexes();
+  absl::StatusOr<std::unique_ptr<File>> CreateTemporaryFile(FileKey key) const;
+  Task<absl::Status> WriteAndRename(FileKey key,
+                                    const ContentWriter& write_contents);
+
+  const NodeContext& node_;
+  const Path directory_;
+  Semaphore disk_slots_;
+  std::map<FileKey, Semaphore> file_mutexes_;
+  std::set<FileKey> verified_files_;
+  Semaphore sync_mutex_;
+  // Starts at 1, because an earlier process may have left unsynced renames.
+  uint64_t rename_count_ = 1;
+  uint64_t synced_rename_count_ = 0;
+  bool is_removed_ = false;
+};
+
+}  // namespace sivf

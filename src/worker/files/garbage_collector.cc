@@ -1,0 +1,92 @@
+#include "worker/files/garbage_collector.h"
+
+#include <optional>
+#include <ranges>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Short against the snapshot retention, for which a replaced file stays anyway.
+constexpr Duration kGarbageCollectionPeriod = 1s;
+
+void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
+                        std::set<FileKey>& files) {
+  for (const proto::ModelInfo& model : manifest.models()) {
+    files.erase(GetFileKey(model.file()));
+  }
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    // A locked segment may be in transit to this node.
+    if (IsHolder(segment, node_id) ||
+        IsSegmentLocked(manifest, segment.segment_id())) {
+      files.erase(GetFileKey(segment.file()));
+      files.erase(GetFileKey(segment.delete_bitmap()));
+    }
+  }
+}
+
+std::set<FileKey> SelectGarbage(const CollectionContext& context,
+                                std::set<FileKey> files) {
+  Collection& collection = *context.collection;
+  // Before that, the manifest may predate a file's assignment to this node.
+  if (collection.IsClosed() || !collection.GetLog().GetStatus().is_caught_up) {
+    return {};
+  }
+  const auto manifests = collection.GetRetainedManifests();
+  const Snapshot& snapshot = collection.GetLatestSnapshot();
+  std::erase_if(files, [&](const FileKey& key) {
+    return key.owner_id > snapshot.index ||
+           IsOwnerActive(*snapshot.manifest, key.owner_id);
+  });
+  for (const auto& manifest : std::views::reverse(manifests)) {
+    if (files.empty()) break;
+    EraseRequiredFiles(*manifest, context.node.node_id, files);
+  }
+  return files;
+}
+
+Task<absl::Status> CollectGarbage(CollectionContext& context) {
+  SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
+                           co_await context.store.ListFiles());
+  absl::Status status;
+  for (const FileKey& key : listing.temporary_files) {
+    if (const auto lock = context.store.TryLockFile(key)) {
+      status.Update(co_await context.store.RemoveTemporaryFile(key));
+    }
+  }
+  // Selects and locks without suspending: a task that requires one of the files
+  // later waits for its removal, then fetches it again.
+  listing.files.merge(context.cache.GetKeys());
+  std::vector<std::pair<FileKey, FileStore::FileLock>> garbage;
+  for (const FileKey& key : SelectGarbage(context, std::move(listing.files))) {
+    if (auto lock = context.store.TryLockFile(key)) {
+      garbage.emplace_back(key, *std::move(lock));
+    }
+  }
+  for (; !garbage.empty(); garbage.pop_back()) {
+    status.Update(co_await context.cache.RemoveFile(garbage.back().first));
+  }
+  co_return status;
+}
+
+}  // namespace
+
+Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context) {
+  absl::Status previous_status;
+  while (!context->collection->IsClosed()) {
+    const absl::Status status = co_await CollectGarbage(*context);
+    if (!status.ok() && previous_status.ok()) {
+      LogWarning("collection %s: garbage collection failed: %s",
+                 context->collection->GetName(), GetMessage(status));
+    }
+    previous_status = status;
+    co_await SleepFor(context->node.loop, kGarbageCollectionPeriod);
+  }
+}
+
+}  // namespace sivf

@@ -1,0 +1,172 @@
+#include "worker/files/part_file.h"
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <string_view>
+
+#include "attributes/record.h"
+#include "base/bytes.h"
+#include "base/crc32c.h"
+#include "worker/tasks/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+// The rows are followed by an AttributeEntry per row, then by their records.
+constexpr uint32_t kFormatVersionWithAttributes = 2;
+
+struct AttributeEntry {
+  uint64_t offset = 0;
+  uint32_t byte_count = 0;
+  uint32_t checksum = 0;
+};
+
+// The reader knows every field, so comparison takes the place of a checksum.
+struct Header {
+  std::array<char, 8> magic = {'S', 'I', 'V', 'F', 'P', 'A', 'R', 'T'};
+  uint32_t format_version = kFormatVersion;
+  uint32_t dimension = 0;
+  uint64_t row_count = 0;
+};
+static_assert(sizeof(Header) == 24);
+
+template <typename T>
+std::string_view ViewObjectAsBytes(const T& object) {
+  return ViewAsBytes(std::span(&object, 1));
+}
+
+uint64_t GetRecordBytes(size_t dimension) {
+  return GetRowBytes(dimension) + sizeof(uint32_t);
+}
+
+// Depends on `position`, so that a misplaced row fails too.
+uint32_t ComputeRowChecksum(std::string_view row, uint64_t position) {
+  return ComputeCrc32c(row, static_cast<uint32_t>(position));
+}
+
+void AppendAttributes(const proto::Rows& rows, std::string& contents) {
+  uint64_t offset =
+      contents.size() + (rows.ids_size() * sizeof(AttributeEntry));
+  for (int position = 0; position < rows.ids_size(); ++position) {
+    const std::string_view record =
+        GetAttributeRecord(rows.attribute_records(), position);
+    contents += ViewObjectAsBytes(
+        AttributeEntry{offset, static_cast<uint32_t>(record.size()),
+                       ComputeRowChecksum(record, position)});
+    offset += record.size();
+  }
+  for (const std::string& record : rows.attribute_records()) contents += record;
+}
+
+}  // namespace
+
+std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors) {
+  const std::span<const RowId> ids(rows.ids().data(), vectors.GetRowCount());
+  const bool has_attributes = !rows.attribute_records().empty();
+  const Header header{.format_version = has_attributes
+                                            ? kFormatVersionWithAttributes
+                                            : kFormatVersion,
+                      .dimension = static_cast<uint32_t>(vectors.dimension),
+                      .row_count = ids.size()};
+  std::string contents(ViewObjectAsBytes(header));
+  contents.reserve(sizeof(Header) +
+                   ids.size() * GetRecordBytes(vectors.dimension));
+  for (size_t position = 0; position < ids.size(); ++position) {
+    const size_t offset = contents.size();
+    contents += ViewObjectAsBytes(ids[position]);
+    contents += ViewAsBytes(vectors.GetRow(position));
+    const uint32_t checksum =
+        ComputeRowChecksum(std::string_view(contents).substr(offset), position);
+    contents += ViewObjectAsBytes(checksum);
+  }
+  if (has_attributes) AppendAttributes(rows, contents);
+  return contents;
+}
+
+absl::StatusOr<PartFile> PartFile::Open(const File& file, uint64_t row_count,
+                                        size_t dimension) {
+  Header expected{.dimension = static_cast<uint32_t>(dimension),
+                  .row_count = row_count};
+  Header actual;
+  SIVF_RETURN_IF_ERROR(
+      file.ReadAt(0, {reinterpret_cast<char*>(&actual), sizeof(actual)}));
+  const bool has_attributes =
+      actual.format_version == kFormatVersionWithAttributes;
+  if (has_attributes) expected.format_version = kFormatVersionWithAttributes;
+  if (ViewObjectAsBytes(actual) == ViewObjectAsBytes(expected)) {
+    return PartFile(
+        file, has_attributes
+                  ? sizeof(Header) + (row_count * GetRecordBytes(dimension))
+                  : 0);
+  }
+  return absl::DataLossError(absl::StrFormat(
+      "the header has version %d and %d rows of dimension %d, expected an "
+      "import part of version %d with %d rows of dimension %d",
+      actual.format_version, actual.row_count, actual.dimension,
+      expected.format_version, row_count, dimension));
+}
+
+absl::StatusOr<std::vector<std::string>> PartFile::ReadAttributeRecords(
+    IndexRange positions) const {
+  std::vector<std::string> records;
+  if (attribute_table_offset_ == 0 || positions.GetSize() == 0) return records;
+  std::string bytes(positions.GetSize() * sizeof(AttributeEntry), '\0');
+  SIVF_RETURN_IF_ERROR(file_->ReadAt(
+      attribute_table_offset_ + (positions.begin * sizeof(AttributeEntry)),
+      bytes));
+  const auto entries = CopyFromBytes<AttributeEntry>(bytes);
+  // A corrupt entry must not cause a large allocation.
+  bytes.resize(std::min(entries.back().offset + entries.back().byte_count -
+                            entries.front().offset,
+                        entries.size() * kMaxAttributeRecordBytes));
+  SIVF_RETURN_IF_ERROR(file_->ReadAt(entries.front().offset, bytes));
+  std::string_view rest = bytes;
+  for (const AttributeEntry& entry : entries) {
+    const uint64_t position = positions.begin + records.size();
+    const std::string& record =
+        records.emplace_back(rest.substr(0, entry.byte_count));
+    rest.remove_prefix(record.size());
+    const uint32_t checksum = ComputeRowChecksum(record, position);
+    if (checksum != entry.checksum) {
+      return absl::DataLossError(absl::StrFormat(
+          "the attributes of row %d have checksum %08x, expected %08x",
+          position, checksum, entry.checksum));
+    }
+  }
+  return records;
+}
+
+absl::Status PartFile::ReadRows(IndexRange positions, RowBatch& rows) const {
+  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> attribute_records,
+                        ReadAttributeRecords(positions));
+  const uint64_t row_bytes = GetRowBytes(rows.dimension);
+  const uint64_t record_bytes = GetRecordBytes(rows.dimension);
+  std::vector<float> records(positions.GetSize() * record_bytes /
+                             sizeof(float));
+  SIVF_RETURN_IF_ERROR(
+      file_->ReadAt(sizeof(Header) + positions.begin * record_bytes,
+                    {reinterpret_cast<char*>(records.data()),
+                     records.size() * sizeof(float)}));
+  const MatrixView record_view{records, record_bytes / sizeof(float)};
+  for (uint64_t index = 0; index < positions.GetSize(); ++index) {
+    const std::span<const float> record = record_view.GetRow(index);
+    const std::string_view row = ViewAsBytes(record).substr(0, row_bytes);
+    const auto stored_checksum = std::bit_cast<uint32_t>(record.back());
+    const uint32_t checksum = ComputeRowChecksum(row, positions.begin + index);
+    if (checksum != stored_checksum) {
+      return absl::DataLossError(
+          absl::StrFormat("row %d has checksum %08x, expected %08x",
+                          positions.begin + index, checksum, stored_checksum));
+    }
+    RowId id = 0;
+    std::memcpy(&id, record.data(), sizeof(id));
+    rows.AppendRow(id,
+                   record.subspan(sizeof(id) / sizeof(float), rows.dimension),
+                   GetAttributeRecord(attribute_records, index));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace sivf

@@ -1,0 +1,49 @@
+#include "worker/read/attribute_reads.h"
+
+#include <climits>
+#include <memory>
+#include <optional>
+
+#include "rpc/rpc.h"
+
+namespace sivf {
+
+Task<absl::Status> CreateRowMatchers(ReadOperation& read,
+                                     const std::string& filter_bytes) {
+  // Each few bytes of a filter cause a binary search in each segment.
+  constexpr uint64_t kWorkBytesPerFilterByte = 64;
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
+                           ParseMessage<proto::Filter>(filter_bytes));
+  TimeSlice slice(read);
+  for (LiveSegment& live : read.segments) {
+    const size_t row_count = live.segment->GetRowCount();
+    SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(
+        (filter_bytes.size() * kWorkBytesPerFilterByte) +
+        (row_count / CHAR_BIT)));
+    live.matcher = std::make_shared<const RowMatcher>(
+        filter, live.segment->GetAttributes(), row_count);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
+                                          proto::ScanResults& results) {
+  TimeSlice slice(read);
+  for (const RowId id : results.candidates().ids()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(read.segments.size() * kRowSearchBytes));
+    std::string& record = *results.add_attribute_records();
+    for (const LiveSegment& live : read.segments) {
+      const auto found = live.segment->FindRow(id);
+      if (!found.ok()) co_return read.ReportCorruption(live, found.status());
+      const std::optional<RowPosition> position = *found;
+      if (position && live.IsLive(read.snapshot.changes, *position, id)) {
+        record = live.segment->GetAttributes().GetRecord(*position);
+        break;
+      }
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf

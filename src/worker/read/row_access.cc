@@ -1,0 +1,160 @@
+#include "worker/read/row_access.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/bytes.h"
+#include "worker/peer_methods.h"
+#include "worker/tasks/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+// How long a paused holder delays the failover to the next one.
+constexpr Duration kFailoverTimeout = 5s;
+
+// The last holder may only be slow, with many reads queued for its disk.
+constexpr Duration kLastHolderTimeout = 20s;
+
+Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
+    const TaskContext& task, const proto::ReadRowsRequest& request) {
+  const proto::ImportPartInfo& part = request.part();
+  FileStore& store = task.context.store;
+  auto chunk = co_await store.RunOnDisk([&]() -> absl::StatusOr<RowChunk> {
+    SIVF_ASSIGN_OR_RETURN(const auto file, store.OpenFile(part.file()));
+    return SelectPartRows(*file, part.row_count(), task.settings.dimension(),
+                          request.selection());
+  });
+  if (absl::IsNotFound(chunk.status()) || absl::IsDataLoss(chunk.status())) {
+    co_return absl::DataLossError(absl::StrFormat(
+        "node %s lost part %d of the import; repeat the import: %s",
+        task.context.node.node_id, part.part_index(),
+        GetMessage(chunk.status())));
+  }
+  co_return chunk;
+}
+
+Task<absl::StatusOr<RowChunk>> ReadLocalRows(
+    const TaskContext& task, const proto::ReadRowsRequest& request) {
+  if (request.has_part()) co_return co_await ReadLocalPartRows(task, request);
+  CollectionContext& context = task.context;
+  const Snapshot snapshot = context.collection->GetLatestSnapshot();
+  const proto::SegmentInfo* info = &request.unpublished_segment();
+  if (!request.has_unpublished_segment()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        info, GetPublishedSegment(*snapshot.manifest, request.segment_id()));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live,
+                           context.cache.GetLoadedSegment(*info));
+  proto::RowSelection selection = request.selection();
+  if (request.has_lists()) {
+    selection.set_begin(live.segment->GetListBegin(request.lists().begin()));
+    selection.set_end(live.segment->GetListBegin(request.lists().end()));
+    selection.set_stratum_count(selection.end() - selection.begin());
+  }
+  const auto select_rows = [&] {
+    return SelectSegmentRows(live, snapshot.changes, selection);
+  };
+  auto chunk = co_await (request.is_low_priority()
+                             ? task.RunInBackground(select_rows)
+                             : context.store.RunOnDisk(select_rows));
+  if (chunk.ok() && request.has_lists()) {
+    chunk->positions = {selection.begin(), selection.end()};
+  }
+  if (absl::IsDataLoss(chunk.status())) {
+    context.cache.ReportCorruption(info->file(), chunk.status());
+    co_return absl::UnavailableError(chunk.status().message());
+  }
+  co_return chunk;
+}
+
+absl::StatusOr<RowChunk> ParseRowChunk(
+    const proto::ReadRowsResponse& response,
+    const proto::RowSelection& selection,
+    const proto::CollectionSettings& settings) {
+  const proto::Rows& rows = response.rows();
+  RowChunk chunk{
+      .row_count = response.row_count(),
+      .rows = {settings.dimension(), {rows.ids().begin(), rows.ids().end()}},
+      .list_ids = {response.list_ids().begin(), response.list_ids().end()},
+      .positions = {response.position_begin(), response.position_end()}};
+  if (chunk.row_count > selection.stratum_count() ||
+      (selection.columns() != proto::RowSelection::NONE &&
+       chunk.rows.ids.size() != chunk.row_count) ||
+      (!chunk.list_ids.empty() && chunk.list_ids.size() != chunk.row_count)) {
+    return absl::DataLossError(absl::StrFormat(
+        "the response has row_count %d, %d IDs and %d list IDs, for a "
+        "selection of %d rows",
+        chunk.row_count, chunk.rows.ids.size(), chunk.list_ids.size(),
+        selection.stratum_count()));
+  }
+  if (selection.columns() == proto::RowSelection::ALL) {
+    SIVF_ASSIGN_OR_RETURN(const MatrixView vectors,
+                          ViewValidVectors(rows, settings));
+    chunk.rows.values.assign(vectors.values.begin(), vectors.values.end());
+    chunk.rows.attribute_records.assign(rows.attribute_records().begin(),
+                                        rows.attribute_records().end());
+  }
+  return chunk;
+}
+
+Task<absl::StatusOr<RowChunk>> ReadRemoteRows(
+    const TaskContext& task, const proto::ReadRowsRequest& request,
+    const NodeId& holder_id, Duration timeout) {
+  const NodeContext& node = task.context.node;
+  const auto response = co_await node.GetRpc().Call(
+      holder_id, kReadRows, request,
+      std::min(task.deadline, node.loop.GetTime() + timeout));
+  SIVF_CO_RETURN_IF_ERROR(
+      AddContext(response.status(), "reading rows from node " + holder_id));
+  co_return co_await task.RunInBackground([&] {
+    return ParseRowChunk(*response, request.selection(), task.settings);
+  });
+}
+
+}  // namespace
+
+Task<absl::StatusOr<RowChunk>> ReadRows(const TaskContext& task,
+                                        const proto::ReadRowsRequest& request,
+                                        std::vector<NodeId> holder_ids,
+                                        std::set<NodeId>& failed_node_ids) {
+  absl::StatusOr<RowChunk> chunk;
+  if (!request.has_part() ||
+      request.part().node_id() == task.context.node.node_id) {
+    chunk = co_await ReadLocalRows(task, request);
+    if (!absl::IsUnavailable(chunk.status())) co_return chunk;
+  }
+  holder_ids = task.context.transfer.OrderPeers(std::move(holder_ids));
+  std::ranges::partition(holder_ids, [&](const NodeId& holder_id) {
+    return !failed_node_ids.contains(holder_id);
+  });
+  for (const NodeId& holder_id : holder_ids) {
+    SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+    chunk = co_await ReadRemoteRows(
+        task, request, holder_id,
+        holder_id == holder_ids.back() ? kLastHolderTimeout : kFailoverTimeout);
+    if (chunk.ok()) break;
+    failed_node_ids.insert(holder_id);
+  }
+  co_return chunk;
+}
+
+Task<absl::StatusOr<proto::ReadRowsResponse>> ServeRows(
+    const TaskContext& task, const proto::ReadRowsRequest& request) {
+  SIVF_CO_ASSIGN_OR_RETURN(const RowChunk chunk,
+                           co_await ReadLocalRows(task, request));
+  proto::ReadRowsResponse response;
+  response.set_row_count(chunk.row_count);
+  response.set_position_begin(chunk.positions.begin);
+  response.set_position_end(chunk.positions.end);
+  response.mutable_list_ids()->Add(chunk.list_ids.begin(),
+                                   chunk.list_ids.end());
+  proto::Rows& rows = *response.mutable_rows();
+  rows.mutable_ids()->Add(chunk.rows.ids.begin(), chunk.rows.ids.end());
+  rows.mutable_vectors()->assign(ViewAsBytes(chunk.rows.values));
+  rows.mutable_attribute_records()->Add(chunk.rows.attribute_records.begin(),
+                                        chunk.rows.attribute_records.end());
+  co_return response;
+}
+
+}  // namespace sivf

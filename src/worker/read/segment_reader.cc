@@ -1,0 +1,192 @@
+#include "worker/read/segment_reader.h"
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "attributes/schema.h"
+#include "base/bytes.h"
+#include "metadata/manifest.h"
+#include "worker/read/attribute_reads.h"
+#include "worker/read/row_lookup.h"
+#include "worker/read/scan_operation.h"
+#include "worker/tasks/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+// Holds two requests and responses of the maximum size.
+constexpr uint64_t kMaxBufferBytes = 4 * kMaxMessageBytes;
+
+// Charged per request, which also bounds the number of requests.
+constexpr uint64_t kRequestOverheadBytes = uint64_t{16} << 10;
+
+// A long scan shares its threads with short ones instead of delaying them, so
+// it is charged at most this fraction of the queue.
+constexpr uint64_t kMinAdmittedScanCount = 32;
+
+absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
+    const FileCache& cache, const proto::Manifest& manifest,
+    const proto::ReadSegmentsRequest& request) {
+  std::vector<LiveSegment> segments;
+  segments.reserve(
+      std::min(request.segment_ids_size(), manifest.segments_size()));
+  std::vector<SegmentId> sorted_ids(request.segment_ids().begin(),
+                                    request.segment_ids().end());
+  std::ranges::sort(sorted_ids);
+  if (const auto repeated = std::ranges::adjacent_find(sorted_ids);
+      repeated != sorted_ids.end()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("segment_ids repeats segment %d", *repeated));
+  }
+  for (const SegmentId segment_id : request.segment_ids()) {
+    const proto::SegmentInfo* info = FindSegment(manifest, segment_id);
+    if (info == nullptr) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("segment %d is not in the snapshot at index %d",
+                          segment_id, request.snapshot_index()));
+    }
+    SIVF_ASSIGN_OR_RETURN(LiveSegment segment, cache.GetLoadedSegment(*info));
+    segments.push_back(std::move(segment));
+  }
+  return segments;
+}
+
+// Runs on the query executor.
+Task<absl::StatusOr<proto::Rows>> FindLiveRows(
+    ReadOperation& read, const proto::LookUpRows& request) {
+  const RowLookup lookup(
+      {request.ids().data(), static_cast<size_t>(request.ids_size())});
+  proto::Rows rows;
+  TimeSlice slice(read);
+  for (const LiveSegment& live : read.segments) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(lookup.EstimateByteCount(live)));
+    const auto found = lookup.FindRows(live);
+    if (!found.ok()) co_return read.ReportCorruption(live, found.status());
+    for (const auto& [position, id] : *found) {
+      if (!live.IsLive(read.snapshot.changes, position, id)) continue;
+      const auto vector = live.segment->GetVector(position);
+      if (!vector.ok()) co_return read.ReportCorruption(live, vector.status());
+      SetAttributeRecord(*rows.mutable_attribute_records(), rows.ids_size(),
+                         live.segment->GetAttributes().GetRecord(position));
+      rows.add_ids(id);
+      rows.mutable_vectors()->append(ViewAsBytes(*vector));
+    }
+  }
+  co_return rows;
+}
+
+}  // namespace
+
+SegmentReader::SegmentReader(const NodeContext& node,
+                             const WorkerOptions& options)
+    : node_(node),
+      buffer_bytes_(node.loop, kMaxBufferBytes),
+      scan_bytes_(node.loop, options.max_queued_scan_bytes_per_thread *
+                                 node.query_executor.GetConcurrency()) {}
+
+Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
+    CollectionContext& context, RowCounter& row_counter,
+    const proto::ReadSegmentsRequest& request, MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit request_permit,
+      Reserve(buffer_bytes_, request.ByteSizeLong() + kRequestOverheadBytes,
+              "read buffers"));
+  ReadOperation read{node_};
+  SIVF_CO_ASSIGN_OR_RETURN(read.snapshot,
+                           co_await context.collection->GetSnapshotAt(
+                               request.snapshot_index(), deadline));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      read.segments,
+      GetRequestedSegments(context.cache, *read.snapshot.manifest, request));
+
+  read.is_expired = node_.loop.GetTime() >= deadline;
+  const EventLoop::TimerId timer_id =
+      node_.loop.StartTimer(deadline, [&read] { read.is_expired = true; });
+  proto::ReadSegmentsResponse response;
+  const absl::Status status =
+      co_await RunOperation(read, row_counter, request, response);
+  node_.loop.CancelTimer(timer_id);
+  if (const LiveSegment* corrupt_segment = read.corrupt_segment) {
+    context.cache.ReportCorruption(corrupt_segment->info->file(), status);
+  }
+  SIVF_CO_RETURN_IF_ERROR(status);
+  context.load_counter.RecordScan(read.snapshot.manifest->shard_map(),
+                                  request.scan(), response.scan());
+  co_return response;
+}
+
+Task<absl::Status> SegmentReader::RunOperation(
+    ReadOperation& read, RowCounter& row_counter,
+    const proto::ReadSegmentsRequest& request,
+    proto::ReadSegmentsResponse& response) {
+  switch (request.operation_case()) {
+    case proto::ReadSegmentsRequest::kScan:
+      co_return co_await StoreResult(Scan(read, request.scan()),
+                                     *response.mutable_scan());
+    case proto::ReadSegmentsRequest::kLookUp:
+      co_return co_await StoreResult(LookUpRows(read, request.look_up()),
+                                     *response.mutable_rows());
+    case proto::ReadSegmentsRequest::kCount:
+      co_return co_await StoreResult(row_counter.CountRows(read),
+                                     *response.mutable_counts());
+    case proto::ReadSegmentsRequest::OPERATION_NOT_SET:
+      break;
+  }
+  co_return absl::InvalidArgumentError(
+      "operation is absent, expected scan, look_up or count");
+}
+
+Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
+    ReadOperation& read, const proto::ScanQueries& request) {
+  if (request.has_filter()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
+        node_, CreateRowMatchers(read, request.filter())));
+  }
+  ScanOperation scan(read, request);
+  SIVF_CO_RETURN_IF_ERROR(scan.Prepare());
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit result_permit,
+      Reserve(buffer_bytes_, scan.GetResultBytes(), "read buffers"));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit work_permit,
+      Reserve(scan_bytes_,
+              std::min(scan.GetWorkBytes(),
+                       scan_bytes_.GetCapacity() / kMinAdmittedScanCount),
+              "queued scans"));
+  SIVF_CO_ASSIGN_OR_RETURN(proto::ScanResults results, co_await scan.Run());
+  if (request.includes_attributes()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
+        node_, AddCandidateAttributes(read, results)));
+  }
+  co_return results;
+}
+
+Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
+    ReadOperation& read, const proto::LookUpRows& request) {
+  const proto::CollectionSettings& settings =
+      read.snapshot.manifest->settings();
+  const uint64_t result_bytes =
+      request.ids_size() * (GetRowBytes(settings.dimension()) +
+                            GetMaxAttributeRecordBytes(settings.attributes()));
+  if (result_bytes >= kMaxMessageBytes) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("the rows of %d IDs exceed the limit of %d bytes",
+                        request.ids_size(), kMaxMessageBytes));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit result_permit,
+      Reserve(buffer_bytes_, result_bytes, "read buffers"));
+  co_return co_await AwaitOnQueryExecutor(node_, FindLiveRows(read, request));
+}
+
+absl::StatusOr<Semaphore::Permit> SegmentReader::Reserve(
+    Semaphore& budget, uint64_t byte_count, std::string_view purpose) const {
+  if (auto permit = budget.TryAcquire(byte_count)) return *std::move(permit);
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "node %s is overloaded: %d more bytes of %s exceed its limit of %d",
+      node_.node_id, byte_count, purpose, budget.GetCapacity()));
+}
+
+}  // namespace sivf

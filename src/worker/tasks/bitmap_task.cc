@@ -1,0 +1,237 @@
+#include <algorithm>
+#include <limits>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "worker/tasks/row_stream.h"
+#include "worker/tasks/tasks.h"
+
+namespace sivf {
+namespace {
+
+// Each batch of overriding IDs costs one pass over the targets that overlap it.
+// Its table takes about 140 MB.
+constexpr size_t kOverridingIdsPerBatch = size_t{4} << 20;
+
+struct IdRange {
+  bool Overlaps(const proto::SegmentInfo& segment) const {
+    return min_id <= segment.max_row_id() && segment.min_row_id() <= max_id;
+  }
+
+  RowId min_id = std::numeric_limits<RowId>::max();
+  RowId max_id = 0;
+};
+
+// Some of the IDs of the overriding segments.
+class OverridingIds {
+ public:
+  // Requires ascending values of `segment_index`.
+  void AddIds(std::span<const RowId> ids, uint32_t segment_index) {
+    for (const RowId id : ids) {
+      last_segment_indexes_[id] = segment_index;
+      range_ = {std::min(range_.min_id, id), std::max(range_.max_id, id)};
+    }
+  }
+
+  bool Overrides(RowId id, uint32_t first_segment_index) const {
+    const auto entry = last_segment_indexes_.find(id);
+    return entry != last_segment_indexes_.end() &&
+           entry->second >= first_segment_index;
+  }
+
+  size_t GetSize() const { return last_segment_indexes_.size(); }
+  const IdRange& GetRange() const { return range_; }
+
+ private:
+  absl::flat_hash_map<RowId, uint32_t> last_segment_indexes_;
+  IdRange range_;
+};
+
+class BitmapBuilder {
+ public:
+  BitmapBuilder(const TaskContext& task,
+                const proto::BuildBitmapsRequest& request)
+      : task_(task),
+        request_(request),
+        snapshot_(task.context.collection->GetLatestSnapshot()),
+        throttle_(task.MakeThrottle(request.max_bytes_per_second())),
+        targets_(request.targets_size()) {}
+
+  Task<absl::StatusOr<proto::BuildBitmapsResponse>> Build() {
+    EventLoop& loop = task_.context.node.loop;
+    const size_t concurrency =
+        request_.max_bytes_per_second() == 0 ? kMaxConcurrentFileCount : 1;
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await RunConcurrently(loop, targets_.size(), concurrency,
+                                 [&](int index) { return LoadTarget(index); }));
+    SIVF_CO_RETURN_IF_ERROR(co_await MarkOverriddenRows());
+    SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
+        loop, targets_.size(), concurrency, [&](size_t index) {
+          return WriteBitmap(targets_[index], *response_.mutable_segments(
+                                                  static_cast<int>(index)));
+        }));
+    if (!targets_.empty()) {
+      SIVF_CO_RETURN_IF_ERROR(co_await task_.context.store.SyncDirectory());
+    }
+    co_return std::move(response_);
+  }
+
+ private:
+  struct Target {
+    LiveSegment live;
+    uint32_t first_overriding_segment = 0;
+    DeleteBitmap dead_rows{0};
+    absl::Status status;  // Of reading its IDs.
+  };
+
+  // RunConcurrently starts the calls in order, so the response is ordered.
+  Task<absl::Status> LoadTarget(int index) {
+    const proto::SegmentInfo* info = &request_.targets(index).segment();
+    proto::SegmentInfo& result = *response_.add_segments() = *info;
+    if (info->segment_id() != 0) {
+      SIVF_CO_ASSIGN_OR_RETURN(
+          info, GetPublishedSegment(*snapshot_.manifest, info->segment_id()));
+      if (GetFileKey(info->delete_bitmap()) !=
+          GetFileKey(result.delete_bitmap())) {
+        co_return absl::AbortedError(absl::StrFormat(
+            "segment %d has another bitmap in the manifest than in the request",
+            info->segment_id()));
+      }
+    }
+    Target& target = targets_[index];
+    target.first_overriding_segment =
+        request_.targets(index).first_overriding_segment();
+    SIVF_CO_ASSIGN_OR_RETURN(target.live,
+                             co_await task_.context.cache.LoadSegment(
+                                 *info, *snapshot_.manifest, throttle_));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await throttle_.AdmitBytes(info->row_count() * sizeof(RowId)));
+    auto dead_rows = co_await task_.RunInBackground(
+        [&] { return target.live.FindDeadRows(snapshot_.changes); });
+    if (!dead_rows.ok()) {
+      co_return task_.ReportCorruption(target.live, dead_rows.status());
+    }
+    target.dead_rows = *std::move(dead_rows);
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> MarkOverriddenRows() {
+    const std::vector<uint32_t> segment_indexes =
+        co_await task_.RunInBackground([&] {
+          CollectTailIds();
+          return SelectOverridingSegments();
+        });
+    RowStream stream(task_);
+    stream.SelectOnlyIds();
+    for (const uint32_t index : segment_indexes) {
+      stream.AddUnpublishedSegment(
+          request_.overriding_segments(static_cast<int>(index)));
+    }
+    OverridingIds batch;
+    while (!stream.IsAtEnd()) {
+      SIVF_CO_ASSIGN_OR_RETURN(const auto chunks, co_await stream.ReadChunks());
+      co_await task_.RunInBackground([&] {
+        for (const RowStream::SourceChunk& chunk : chunks) {
+          batch.AddIds(chunk.rows.ids, segment_indexes[chunk.source_index]);
+        }
+        if (stream.IsAtEnd() || batch.GetSize() >= kOverridingIdsPerBatch) {
+          ApplyBatch(std::exchange(batch, {}));
+        }
+      });
+    }
+    co_return absl::OkStatus();
+  }
+
+  void CollectTailIds() {
+    if (!request_.find_hidden_tail_ids()) return;
+    snapshot_.tail.VisitRows(
+        [&](RowId id, LogIndex /*index*/, std::span<const float> /*vector*/) {
+          visible_tail_ids_.push_back(id);
+        });
+    std::ranges::sort(visible_tail_ids_);
+  }
+
+  // Returns the indexes of the segments whose ID range makes them matter. An
+  // import of new ascending IDs has none.
+  std::vector<uint32_t> SelectOverridingSegments() const {
+    std::vector<uint32_t> indexes;
+    uint32_t index = 0;
+    for (const proto::SegmentInfo& segment : request_.overriding_segments()) {
+      const IdRange range{segment.min_row_id(), segment.max_row_id()};
+      const auto tail_id =
+          std::ranges::lower_bound(visible_tail_ids_, range.min_id);
+      if ((tail_id != visible_tail_ids_.end() && *tail_id <= range.max_id) ||
+          std::ranges::any_of(targets_, [&](const Target& target) {
+            return index >= target.first_overriding_segment &&
+                   range.Overlaps(*target.live.info);
+          })) {
+        indexes.push_back(index);
+      }
+      ++index;
+    }
+    return indexes;
+  }
+
+  void ApplyBatch(const OverridingIds& batch) {
+    ParallelFor(
+        task_.context.node.background_executor, targets_.size(),
+        [&](size_t index) {
+          Target& target = targets_[index];
+          if (!batch.GetRange().Overlaps(*target.live.info)) return;
+          target.status.Update(
+              target.live.segment->VisitRowIds([&](RowPosition row, RowId id) {
+                if (batch.Overrides(id, target.first_overriding_segment)) {
+                  target.dead_rows.MarkDeleted(row);
+                }
+              }));
+        });
+    std::erase_if(visible_tail_ids_, [&](RowId id) {
+      const bool is_hidden = batch.Overrides(id, /*first_segment_index=*/0);
+      if (is_hidden) response_.add_hidden_tail_ids(id);
+      return is_hidden;
+    });
+  }
+
+  Task<absl::Status> WriteBitmap(const Target& target,
+                                 proto::SegmentInfo& result) {
+    if (!target.status.ok()) {
+      co_return task_.ReportCorruption(target.live, target.status);
+    }
+    const auto& old_bitmap = target.live.bitmap;
+    result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
+    if (result.deleted_row_count() ==
+        (old_bitmap ? old_bitmap->GetDeletedCount() : 0)) {
+      co_return absl::OkStatus();
+    }
+    SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
+    const std::string contents = target.dead_rows.Serialize();
+    SIVF_CO_ASSIGN_OR_RETURN(*result.mutable_delete_bitmap(),
+                             co_await task_.context.store.CreateFile(
+                                 proto::FileReference::DELETE_BITMAP,
+                                 task_.scope.owner_id(), contents));
+    co_return (co_await task_.context.cache.LoadSegment(
+                   result, *snapshot_.manifest, throttle_))
+        .status();
+  }
+
+  const TaskContext& task_;
+  const proto::BuildBitmapsRequest& request_;
+  const Snapshot snapshot_;
+  Throttle throttle_;
+  std::vector<Target> targets_;
+  std::vector<RowId> visible_tail_ids_;  // Ascending.
+  proto::BuildBitmapsResponse response_;
+};
+
+}  // namespace
+
+Task<absl::StatusOr<proto::BuildBitmapsResponse>> BuildBitmaps(
+    const TaskContext& task, const proto::BuildBitmapsRequest& request) {
+  BitmapBuilder builder(task, request);
+  co_return co_await builder.Build();
+}
+
+}  // namespace sivf

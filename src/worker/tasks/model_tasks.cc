@@ -1,0 +1,239 @@
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/bytes.h"
+#include "kernels/resident_buffer.h"
+#include "metadata/manifest.h"
+#include "routing/kmeans.h"
+#include "routing/list_assignment.h"
+#include "routing/outliers.h"
+#include "worker/tasks/row_stream.h"
+#include "worker/tasks/tasks.h"
+#include "worker/tasks/wire_rows.h"
+
+namespace sivf {
+namespace {
+
+// Training time is proportional to the sample rows times the lists, so models
+// with many lists get fewer rows per list.
+constexpr uint64_t kMinSampleRowsPerList = 64;
+constexpr uint64_t kMaxSampleRowsPerList = 256;
+constexpr uint64_t kPreferredSampleRowCount = uint64_t{1} << 18;
+
+// Holds 64 rows for each of 65,536 lists at dimension 128.
+constexpr uint64_t kMaxSampleBytes = uint64_t{5} << 29;
+
+// Where the sources are much larger than the sample, mini-batches of further
+// rows refine the centroids. They lower nprobe by up to 7%; see
+// journal/kmeans.md.
+constexpr uint64_t kMaxBatchCount = 12;
+constexpr uint64_t kBatchesPerSample = 4;
+constexpr uint64_t kSourceRowsPerBatchRow = 16;
+
+// Reads about `row_count` of the `source_row_count` rows of `stream`.
+Task<absl::StatusOr<RowBatch>> ReadSample(const TaskContext& task,
+                                          RowStream& stream,
+                                          uint64_t source_row_count,
+                                          uint64_t row_count, uint64_t seed) {
+  RowBatch sample{.dimension = task.settings.dimension()};
+  row_count = std::min(row_count, source_row_count);
+  if (row_count == 0) co_return sample;
+  stream.SelectSample(
+      static_cast<double>(row_count) / static_cast<double>(source_row_count),
+      seed);
+  // The margin avoids a reallocation when the sample exceeds its expectation.
+  constexpr uint64_t kMarginDivisor = 16;
+  sample.values.reserve((row_count + row_count / kMarginDivisor + 1) *
+                        sample.dimension);
+  AdviseHugePages(sample.values.data(),
+                  sample.values.capacity() * sizeof(float));
+  while (!stream.IsAtEnd()) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto chunks, co_await stream.ReadChunks());
+    co_await task.RunInBackground([&] {
+      for (const RowChunk& chunk : chunks) {
+        for (size_t row = 0; row < chunk.row_count; ++row) {
+          sample.AppendRow(chunk.rows.ids[row],
+                           chunk.rows.GetVectors().GetRow(row));
+        }
+      }
+    });
+  }
+  co_return sample;
+}
+
+// A `list_count` of 0 makes each source row a centroid.
+absl::StatusOr<uint64_t> ChooseSampleRowCount(uint64_t list_count,
+                                              uint64_t source_row_count,
+                                              size_t dimension) {
+  const uint64_t max_row_count = kMaxSampleBytes / GetRowBytes(dimension);
+  const uint64_t centroid_count = list_count == 0
+                                      ? source_row_count
+                                      : std::min(list_count, source_row_count);
+  if (centroid_count > max_row_count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the model has %d lists, expected at most %d at dimension %d",
+        centroid_count, max_row_count, dimension));
+  }
+  if (list_count == 0) return source_row_count;
+  return std::min(
+      max_row_count,
+      std::clamp(kPreferredSampleRowCount, list_count * kMinSampleRowsPerList,
+                 list_count * kMaxSampleRowsPerList));
+}
+
+// Overlaps the read of the next batch with the step on the previous one.
+Task<absl::Status> RefineOnBatches(const TaskContext& task, RowStream& stream,
+                                   uint64_t source_row_count,
+                                   uint64_t batch_row_count, uint64_t seed,
+                                   TrainedCentroids& centroids) {
+  const uint64_t batch_count =
+      std::min(kMaxBatchCount,
+               source_row_count / kSourceRowsPerBatchRow / batch_row_count);
+  const NodeContext& node = task.context.node;
+  RowBatch batch;
+  for (uint64_t index = 0; index <= batch_count; ++index) {
+    std::vector<Task<absl::StatusOr<RowBatch>>> steps;
+    steps.push_back(task.RunInBackground([&]() -> absl::StatusOr<RowBatch> {
+      const RowBatch rows = std::exchange(batch, {});  // Freed on this thread.
+      if (!rows.ids.empty()) {
+        RefineCentroids(rows.GetVectors(), node.background_executor, centroids);
+      }
+      return RowBatch();
+    }));
+    if (index < batch_count) {
+      stream.Rewind();
+      steps.push_back(ReadSample(task, stream, source_row_count,
+                                 batch_row_count, seed + 1 + index));
+    }
+    auto results = co_await WaitForAll(node.loop, std::move(steps));
+    SIVF_CO_ASSIGN_OR_RETURN(batch, std::move(results.back()));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
+    const TaskContext& task, const proto::BuildModelRequest& request,
+    RowStream& stream, uint64_t source_row_count, RowBatch sample) {
+  const Metric metric = GetMetric(task.settings);
+  if (request.list_count() == 0) {
+    co_return co_await task.RunInBackground([&] {
+      return RoutingModel::Create(metric,
+                                  std::exchange(sample, {}).GetVectors());
+    });
+  }
+  Executor& executor = task.context.node.background_executor;
+  const uint64_t batch_row_count =
+      DivideRoundingUp(sample.ids.size(), kBatchesPerSample);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      TrainedCentroids centroids, co_await task.RunInBackground([&] {
+        const RowBatch rows = std::move(sample);  // Freed on this thread.
+        return TrainCentroids(metric, rows.GetVectors(), request.list_count(),
+                              request.seed(), executor);
+      }));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RefineOnBatches(task, stream, source_row_count, batch_row_count,
+                               request.seed(), centroids));
+  co_return co_await task.RunInBackground([&] {
+    return CreateOrderedModel(
+        centroids, {request.worker_count(), request.shards_per_worker()},
+        executor);
+  });
+}
+
+// Sets no threshold if the rows for which `model` was built are absent.
+Task<absl::Status> SetOutlierThreshold(const TaskContext& task,
+                                       const proto::BuildModelRequest& request,
+                                       const RoutingModel& model,
+                                       proto::ModelInfo& info) {
+  RowStream stream(task);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint64_t row_count,
+      co_await stream.AddSources(request.list_count() == 0
+                                     ? request.indexed_sources()
+                                     : request.sources()));
+  // Another seed than those of the training, whose rows have lower scores.
+  SIVF_CO_ASSIGN_OR_RETURN(
+      RowBatch sample, co_await ReadSample(task, stream, row_count,
+                                           GetOutlierSampleRowCount(row_count),
+                                           ~request.seed()));
+  if (sample.ids.empty()) co_return absl::OkStatus();
+  info.set_outlier_threshold(co_await task.RunInBackground([&] {
+    const RowBatch rows = std::move(sample);  // Freed on this thread.
+    return ChooseOutlierThreshold(
+        model, rows.GetVectors(),
+        AssignListsInParallel(model, rows.GetVectors(),
+                              task.context.node.background_executor),
+        row_count);
+  }));
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<absl::StatusOr<proto::SampleRowsResponse>> SampleRows(
+    const TaskContext& task, const proto::SampleRowsRequest& request) {
+  // Half a message, since the sample may exceed its expected size.
+  const uint64_t max_row_count =
+      kMaxMessageBytes / 2 / GetRowBytes(task.settings.dimension());
+  if (request.row_count() > max_row_count) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("row_count is %d, expected at most %d",
+                        request.row_count(), max_row_count));
+  }
+  RowStream stream(task);
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t source_row_count,
+                           co_await stream.AddSources(request.sources()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const RowBatch sample,
+      co_await ReadSample(task, stream, source_row_count, request.row_count(),
+                          request.seed()));
+  proto::SampleRowsResponse response;
+  proto::Rows& rows = *response.mutable_rows();
+  rows.mutable_ids()->Add(sample.ids.begin(), sample.ids.end());
+  rows.mutable_vectors()->assign(ViewAsBytes(sample.values));
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
+    const TaskContext& task, const proto::BuildModelRequest& request) {
+  RowStream stream(task);
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t source_row_count,
+                           co_await stream.AddSources(request.sources()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const uint64_t sample_row_count,
+      ChooseSampleRowCount(request.list_count(), source_row_count,
+                           task.settings.dimension()));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      RowBatch sample, co_await ReadSample(task, stream, source_row_count,
+                                           sample_row_count, request.seed()));
+  proto::BuildModelResponse response;
+  if (sample.ids.empty()) co_return response;
+
+  CollectionContext& context = task.context;
+  proto::ModelInfo& info = *response.mutable_model();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::shared_ptr<const RoutingModel> model,
+      co_await CreateModel(task, request, stream, source_row_count,
+                           std::move(sample)));
+  info.set_fingerprint(model->GetFingerprint());
+  info.set_list_count(model->GetListCount());
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await SetOutlierThreshold(task, request, *model, info));
+  const std::string contents = co_await task.RunInBackground(
+      [&] { return std::exchange(model, nullptr)->Serialize(); });
+  SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+  info.set_trained_row_count(request.list_count() == 0 ? 0 : source_row_count);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *info.mutable_file(),
+      co_await context.store.CreateFile(proto::FileReference::MODEL,
+                                        task.scope.owner_id(), contents));
+  Throttle throttle = task.MakeThrottle();
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await context.cache.LoadModel(info, throttle)).status());
+  SIVF_CO_RETURN_IF_ERROR(co_await context.store.SyncDirectory());
+  co_return response;
+}
+
+}  // namespace sivf
