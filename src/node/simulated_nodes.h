@@ -32,8 +32,8 @@ class SimulatedNodes : public SimulatedCluster {
   SimulatedNodes(uint64_t seed, size_t node_count,
                  const NodeOptions& options = {})
       : SimulatedCluster(seed, node_count,
-                         [options](size_t, const NodeContext& context) {
-                           return CreateNode(context, options);
+                         [options](size_t index, const NodeContext& context) {
+                           return CreateNode(index, context, options);
                          }) {}
 
   Node& GetNode(size_t node_index) { return GetComponents<Node>(node_index); }
@@ -97,9 +97,11 @@ class SimulatedNodes : public SimulatedCluster {
   }
 
  private:
-  static std::shared_ptr<Node> CreateNode(const NodeContext& context,
+  static std::shared_ptr<Node> CreateNode(size_t node_index,
+                                          const NodeContext& context,
                                           NodeOptions options) {
     options.registration.set_node_id(context.node_id);
+    options.registration.set_rpc_address(GetAddress(node_index));
     options.registration.set_is_worker(true);
     options.registration.set_is_log_replica(true);
     options.registration.set_is_controller(true);

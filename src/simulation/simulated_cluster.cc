@@ -1,5 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
+#include <algorithm>
+
 namespace sivf {
 namespace {
 
@@ -12,11 +14,11 @@ constexpr DurationRange kClockOffset = {0s, 1000h};
 
 struct SimulatedCluster::Process {
   Process(SimulatedCluster& cluster, const NodeId& node_id,
-          FileSystem& file_system)
+          const HostName& host, FileSystem& file_system)
       : loop(cluster.CreateLoop(
             cluster.GetRandom().GenerateDuration(kClockOffset))),
-        transport(cluster.network_, loop, node_id),
-        store(cluster.store_.CreateClient(loop, node_id)),
+        transport(cluster.network_, loop, node_id, host),
+        store(cluster.store_.CreateClient(loop, host)),
         query_executor(loop, cluster.GetRandom(),
                        cluster.executor_delays_.query),
         background_executor(loop, cluster.GetRandom(),
@@ -51,8 +53,10 @@ struct SimulatedCluster::Process {
 };
 
 struct SimulatedCluster::Machine {
-  explicit Machine(uint64_t seed) : file_system(seed) {}
+  Machine(NodeId node_id, uint64_t seed)
+      : node_id(std::move(node_id)), file_system(seed) {}
 
+  const NodeId node_id;
   MemoryFileSystem file_system;
   std::unique_ptr<Process> process;  // nullptr while the node is down.
 };
@@ -72,19 +76,36 @@ NodeId SimulatedCluster::GetNodeId(size_t node_index) {
   return absl::StrFormat("n%d", node_index);
 }
 
+HostName SimulatedCluster::GetHostName(size_t node_index) {
+  return GetNodeId(node_index);
+}
+
+std::string SimulatedCluster::GetAddress(size_t node_index) {
+  return MakeRpcAddress(GetHostName(node_index));
+}
+
+const NodeId& SimulatedCluster::GetMachineNodeId(size_t node_index) const {
+  return nodes_.at(node_index)->node_id;
+}
+
 size_t SimulatedCluster::AddNode() {
-  const size_t node_index = nodes_.size();
-  nodes_.push_back(std::make_unique<Machine>(GetRandom().GenerateBits()));
+  const size_t node_index = AddMachine(GetNodeId(nodes_.size()));
   StartNode(node_index);
   return node_index;
+}
+
+size_t SimulatedCluster::AddMachine(NodeId node_id) {
+  nodes_.push_back(std::make_unique<Machine>(std::move(node_id),
+                                             GetRandom().GenerateBits()));
+  return nodes_.size() - 1;
 }
 
 void SimulatedCluster::StartNode(size_t node_index) {
   SIVF_CHECK(!IsRunning(node_index));
   Machine& node = *nodes_[node_index];
   SIVF_CHECK(node.file_system.CreateDirectories(kDataDirectory).ok());
-  node.process =
-      std::make_unique<Process>(*this, GetNodeId(node_index), node.file_system);
+  node.process = std::make_unique<Process>(
+      *this, node.node_id, GetHostName(node_index), node.file_system);
   if (start_node_) {
     node.process->components = start_node_(node_index, node.process->context);
   }
@@ -125,17 +146,30 @@ MemoryFileSystem& SimulatedCluster::GetFileSystem(size_t node_index) {
   return nodes_.at(node_index)->file_system;
 }
 
-void SimulatedCluster::IsolateNodeFromPeers(size_t node_index) {
-  const NodeId node_id = GetNodeId(node_index);
+void SimulatedCluster::CutLink(size_t first_index, size_t second_index) {
+  network_.BlockLink(GetHostName(first_index), GetHostName(second_index));
+  network_.BlockLink(GetHostName(second_index), GetHostName(first_index));
+}
+
+void SimulatedCluster::RestoreLink(size_t first_index, size_t second_index) {
+  network_.UnblockLink(GetHostName(first_index), GetHostName(second_index));
+  network_.UnblockLink(GetHostName(second_index), GetHostName(first_index));
+}
+
+void SimulatedCluster::PartitionNodes(const std::vector<size_t>& node_indexes) {
   for (size_t other_index = 0; other_index < nodes_.size(); ++other_index) {
-    network_.BlockLink(node_id, GetNodeId(other_index));
-    network_.BlockLink(GetNodeId(other_index), node_id);
+    if (std::ranges::count(node_indexes, other_index) > 0) continue;
+    for (const size_t index : node_indexes) CutLink(index, other_index);
   }
+}
+
+void SimulatedCluster::IsolateNodeFromPeers(size_t node_index) {
+  PartitionNodes({node_index});
 }
 
 void SimulatedCluster::IsolateNode(size_t node_index) {
   IsolateNodeFromPeers(node_index);
-  store_.SetReachable(GetNodeId(node_index), false);
+  store_.SetReachable(GetHostName(node_index), false);
 }
 
 void SimulatedCluster::HealPartitions() {

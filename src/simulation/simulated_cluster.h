@@ -24,6 +24,9 @@ namespace sivf {
 //   cluster.StartNode(0);
 //   EXPECT_OK(cluster.RunTask(0, cluster.GetComponents<MyNode>(0).Read()));
 //
+// A `node_index` names a machine, with its own address and disk. Machine i runs
+// node "n<i>", unless AddMachine gave it the ID of another machine's node.
+//
 // Inject faults between Run calls or from GetLoop(), not from a node's loop.
 class SimulatedCluster : public Simulator {
  public:
@@ -49,11 +52,21 @@ class SimulatedCluster : public Simulator {
                    StartFunction start_node = nullptr);
   ~SimulatedCluster();
 
+  // Returns the ID of a node that AddNode or the constructor created.
   static NodeId GetNodeId(size_t node_index);
+  static HostName GetHostName(size_t node_index);
+  static std::string GetAddress(size_t node_index);
+  // Returns the ID of the node that any machine runs.
+  const NodeId& GetMachineNodeId(size_t node_index) const;
+  // Counts the machines.
   size_t GetNodeCount() const { return nodes_.size(); }
 
   // Adds a node with an empty disk, starts it and returns its index.
   size_t AddNode();
+
+  // Adds a machine with a new address and an empty disk, whose processes have
+  // the ID `node_id`, and returns its index. StartNode starts its process.
+  size_t AddMachine(NodeId node_id);
 
   // Starts a process with a new clock offset. Requires !IsRunning(node_index).
   void StartNode(size_t node_index);
@@ -81,6 +94,13 @@ class SimulatedCluster : public Simulator {
   SimulatedNetwork& GetNetwork() { return network_; }
   SimulatedStore& GetStore() { return store_; }
   ExecutorDelays& GetExecutorDelays() { return executor_delays_; }
+
+  // Block or restore both directions of the link between two machines.
+  void CutLink(size_t first_index, size_t second_index);
+  void RestoreLink(size_t first_index, size_t second_index);
+
+  // Cuts the links between `node_indexes` and all other existing machines.
+  void PartitionNodes(const std::vector<size_t>& node_indexes);
 
   // Blocks the links between the node and all others. It keeps its lease.
   void IsolateNodeFromPeers(size_t node_index);

@@ -66,6 +66,43 @@ TEST_F(SimulatedClusterTest, OneWayPartitionLosesOnlyTheResponse) {
   EXPECT_OK(CallFromFirstNode("n1"));
 }
 
+TEST_F(SimulatedClusterTest, CutLinkSeparatesOnlyItsTwoMachines) {
+  cluster_.CutLink(1, 0);
+  EXPECT_FALSE(CallFromFirstNode("n1").ok());
+  EXPECT_EQ(GetRequestCount(1), 0);
+  EXPECT_OK(CallFromFirstNode("n2"));
+  EXPECT_OK(cluster_.RunTask(2, CallEcho(cluster_.GetContext(2), "n1", "a")));
+  cluster_.RestoreLink(0, 1);
+  EXPECT_OK(CallFromFirstNode("n1"));
+}
+
+TEST_F(SimulatedClusterTest, EachCallerReachesTheMachineWhoseAddressItKnows) {
+  const size_t duplicate = cluster_.AddMachine("n1");
+  cluster_.StartNode(duplicate);
+  EXPECT_EQ(cluster_.GetContext(duplicate).node_id, "n1");
+  cluster_.GetContext(0).transport.SetAddress(
+      "n1", SimulatedCluster::GetAddress(duplicate));
+  EXPECT_OK(CallFromFirstNode("n1"));
+  EXPECT_EQ(GetRequestCount(duplicate), 1);
+  EXPECT_EQ(GetRequestCount(1), 0);
+  for (const size_t caller : {size_t{2}, duplicate}) {
+    EXPECT_OK(cluster_.RunTask(
+        caller, CallEcho(cluster_.GetContext(caller), "n1", "a")));
+  }
+  EXPECT_EQ(GetRequestCount(duplicate), 2);
+  EXPECT_EQ(GetRequestCount(1), 1);
+}
+
+TEST_F(SimulatedClusterTest, ChangeOfAddressFailsPendingCalls) {
+  const NodeContext& context = cluster_.GetContext(0);
+  cluster_.PauseNode(1);
+  context.loop.StartTimer(context.loop.GetTime() + 10ms, [&] {
+    context.transport.SetAddress("n1", SimulatedCluster::GetAddress(3));
+  });
+  EXPECT_THAT(CallFromFirstNode("n1"),
+              IsError(StatusCode::kUnavailable, "address of node n1 changed"));
+}
+
 TEST_F(SimulatedClusterTest, PausedNodeHandlesRequestsAfterResuming) {
   cluster_.PauseNode(1);
   EXPECT_THAT(CallFromFirstNode("n1"),

@@ -10,8 +10,10 @@ Duration GetSilenceTimeout(TrafficClass traffic_class) {
 
 }  // namespace
 
-std::vector<Duration> SimulatedNetwork::DrawDelays(const NodeId& source,
-                                                   const NodeId& target) {
+std::string MakeRpcAddress(const HostName& host) { return host + ":7401"; }
+
+std::vector<Duration> SimulatedNetwork::DrawDelays(const HostName& source,
+                                                   const HostName& target) {
   // Nonzero, so that time advances during a sequence of local calls.
   if (source == target) return {1us};
   Random& random = simulator_.GetRandom();
@@ -43,8 +45,8 @@ struct SimulatedTransport::Request {
   }
 
   SimulatedNetwork& network;
-  NodeId source;
-  NodeId target;
+  HostName source;
+  HostName target;
   uint16_t method_id;
   std::string bytes;
   Duration timeout;
@@ -56,13 +58,35 @@ struct SimulatedTransport::Request {
 };
 
 SimulatedTransport::SimulatedTransport(SimulatedNetwork& network,
-                                       SimulatedEventLoop& loop, NodeId node_id)
-    : network_(network), loop_(loop), node_id_(std::move(node_id)) {
-  SIVF_CHECK(network_.transports_.emplace(node_id_, this).second);
+                                       SimulatedEventLoop& loop, NodeId node_id,
+                                       HostName host)
+    : network_(network),
+      loop_(loop),
+      node_id_(std::move(node_id)),
+      host_(std::move(host)) {
+  SIVF_CHECK(network_.transports_.emplace(host_, this).second);
 }
 
-SimulatedTransport::~SimulatedTransport() {
-  network_.transports_.erase(node_id_);
+SimulatedTransport::~SimulatedTransport() { network_.transports_.erase(host_); }
+
+const HostName& SimulatedTransport::ResolveHost(const NodeId& node_id) const {
+  if (node_id == node_id_) return host_;
+  const auto peer = peer_hosts_.find(node_id);
+  return peer == peer_hosts_.end() ? node_id : peer->second;
+}
+
+void SimulatedTransport::SetAddress(const NodeId& node_id,
+                                    const std::string& address) {
+  HostName host = address.substr(0, address.rfind(':'));
+  if (host.empty() || node_id == node_id_ || host == ResolveHost(node_id)) {
+    return;
+  }
+  peer_hosts_[node_id] = std::move(host);
+  if (const auto calls = pending_calls_.find(node_id);
+      calls != pending_calls_.end()) {
+    calls->second.FailAllCalls(absl::UnavailableError(
+        absl::StrFormat("the address of node %s changed", node_id)));
+  }
 }
 
 void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
@@ -73,8 +97,8 @@ void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
       pending_calls_.try_emplace(node_id, loop_, node_id).first->second;
   const std::shared_ptr<const Request> message(
       new Request{.network = network_,
-                  .source = node_id_,
-                  .target = node_id,
+                  .source = host_,
+                  .target = ResolveHost(node_id),
                   .method_id = method.id,
                   .bytes = std::move(request),
                   .timeout = ComputeCallTimeout(loop_.GetTime(), deadline),
@@ -82,7 +106,7 @@ void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
                   .caller_calls = &calls,
                   .call_id = calls.AddCall(deadline, std::move(callback)),
                   .silence_timeout = GetSilenceTimeout(method.traffic_class)});
-  for (const Duration delay : network_.DrawDelays(node_id_, node_id)) {
+  for (const Duration delay : network_.DrawDelays(host_, message->target)) {
     network_.simulator_.ScheduleAfter(delay,
                                       [message] { DeliverRequest(message); });
   }

@@ -14,7 +14,14 @@
 
 namespace sivf {
 
-// Applied independently to each message between different nodes.
+// Names a simulated machine. The first machine of a node has the node's ID as
+// its name.
+using HostName = std::string;
+
+// Returns the "host:port" at which the process on `host` listens.
+std::string MakeRpcAddress(const HostName& host);
+
+// Applied independently to each message between different machines.
 struct NetworkConditions {
   DurationRange delay = {50us, 500us};  // Its spread reorders messages.
   double loss_probability = 0;
@@ -32,8 +39,11 @@ class SimulatedNetwork {
   NetworkConditions& GetConditions() { return conditions_; }
 
   // Loses the messages that `source` sends to `target`, but not the reverse.
-  void BlockLink(const NodeId& source, const NodeId& target) {
+  void BlockLink(const HostName& source, const HostName& target) {
     blocked_links_.emplace(source, target);
+  }
+  void UnblockLink(const HostName& source, const HostName& target) {
+    blocked_links_.erase({source, target});
   }
   void UnblockAllLinks() { blocked_links_.clear(); }
 
@@ -41,23 +51,26 @@ class SimulatedNetwork {
   friend class SimulatedTransport;
 
   // Returns the delay of each copy of a message that arrives: 0, 1 or 2.
-  std::vector<Duration> DrawDelays(const NodeId& source, const NodeId& target);
+  std::vector<Duration> DrawDelays(const HostName& source,
+                                   const HostName& target);
 
   Simulator& simulator_;
   NetworkConditions conditions_;
-  std::set<std::pair<NodeId, NodeId>> blocked_links_;
-  std::map<NodeId, class SimulatedTransport*> transports_;
+  std::set<std::pair<HostName, HostName>> blocked_links_;
+  std::map<HostName, class SimulatedTransport*> transports_;
 };
 
-// The transport of one process. Reaches every node without SetAddress. A call
-// whose request, response or target process is lost fails with Unavailable
-// after the silence timeout of TcpTransport, unless it times out first. A
-// delayed request may reach a later process of its target.
+// The transport of one process. Like TcpTransport, it calls a node at the last
+// address that it was given, and its own node locally. Before SetAddress, it
+// calls the node's first machine. A call whose request, response or target
+// process is lost fails with Unavailable after the silence timeout of
+// TcpTransport, unless it times out first. A delayed request may reach a later
+// process on its target machine.
 class SimulatedTransport final : public Transport {
  public:
   // Terminate `loop` before destroying the transport.
   SimulatedTransport(SimulatedNetwork& network, SimulatedEventLoop& loop,
-                     NodeId node_id);
+                     NodeId node_id, HostName host);
   ~SimulatedTransport() override;
 
   void Call(const NodeId& node_id, MethodInfo method, std::string request,
@@ -65,8 +78,8 @@ class SimulatedTransport final : public Transport {
   void RegisterHandler(MethodInfo method, Handler handler) override {
     handlers_.RegisterHandler(method.id, std::move(handler));
   }
-  void SetAddress(const NodeId& /*node_id*/,
-                  const std::string& /*address*/) override {}
+  // Ignores an empty `address`. A change fails the pending calls to `node_id`.
+  void SetAddress(const NodeId& node_id, const std::string& address) override;
 
   // Discards the callbacks of the pending calls without running them.
   void DiscardPendingCalls() { pending_calls_.clear(); }
@@ -74,6 +87,7 @@ class SimulatedTransport final : public Transport {
  private:
   struct Request;
 
+  const HostName& ResolveHost(const NodeId& node_id) const;
   static void DeliverRequest(const std::shared_ptr<const Request>& request);
   static void SendResponse(const Request& request,
                            const absl::StatusOr<std::string>& response);
@@ -81,6 +95,8 @@ class SimulatedTransport final : public Transport {
   SimulatedNetwork& network_;
   SimulatedEventLoop& loop_;
   const NodeId node_id_;
+  const HostName host_;
+  std::map<NodeId, HostName> peer_hosts_;
   HandlerTable handlers_;
   std::map<NodeId, PendingCalls> pending_calls_;
 };

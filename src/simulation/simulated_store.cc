@@ -9,8 +9,8 @@ namespace sivf {
 
 class SimulatedStore::Client final : public KeyValueStore {
  public:
-  Client(SimulatedStore& store, SimulatedEventLoop& loop, NodeId node_id)
-      : store_(store), loop_(loop), node_id_(std::move(node_id)) {}
+  Client(SimulatedStore& store, SimulatedEventLoop& loop, HostName host)
+      : store_(store), loop_(loop), host_(std::move(host)) {}
 
   Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
       std::string key, MonotonicTime deadline) override {
@@ -79,13 +79,12 @@ class SimulatedStore::Client final : public KeyValueStore {
   Task<Result> SendRequest(MonotonicTime deadline, Operation operation) {
     ++store_.request_count_;
     const Promise<Result> promise(loop_);
-    auto respond = [&store = store_, node_id = node_id_,
-                    promise](Result result) {
-      SendMessage(store, node_id, [promise, result = std::move(result)] {
+    auto respond = [&store = store_, host = host_, promise](Result result) {
+      SendMessage(store, host, [promise, result = std::move(result)] {
         promise.Resolve(result);
       });
     };
-    SendMessage(store_, node_id_, [&store = store_, operation, respond] {
+    SendMessage(store_, host_, [&store = store_, operation, respond] {
       if (store.is_available_) {
         operation(store, respond);
       } else if (store.simulator_.GetRandom().GenerateBool()) {
@@ -97,9 +96,9 @@ class SimulatedStore::Client final : public KeyValueStore {
                       "the store did not respond by the deadline"));
   }
 
-  static void SendMessage(SimulatedStore& store, const NodeId& node_id,
+  static void SendMessage(SimulatedStore& store, const HostName& host,
                           Closure deliver) {
-    if (store.unreachable_node_ids_.contains(node_id)) return;
+    if (store.unreachable_hosts_.contains(host)) return;
     store.simulator_.ScheduleAfter(
         store.simulator_.GetRandom().GenerateDuration(store.latency_),
         std::move(deliver));
@@ -107,12 +106,12 @@ class SimulatedStore::Client final : public KeyValueStore {
 
   SimulatedStore& store_;
   SimulatedEventLoop& loop_;
-  const NodeId node_id_;
+  const HostName host_;
 };
 
 std::unique_ptr<KeyValueStore> SimulatedStore::CreateClient(
-    SimulatedEventLoop& loop, NodeId node_id) {
-  return std::make_unique<Client>(*this, loop, std::move(node_id));
+    SimulatedEventLoop& loop, HostName host) {
+  return std::make_unique<Client>(*this, loop, std::move(host));
 }
 
 void SimulatedStore::SetAvailable(bool is_available) {
@@ -120,11 +119,11 @@ void SimulatedStore::SetAvailable(bool is_available) {
   is_available_ = is_available;
 }
 
-void SimulatedStore::SetReachable(const NodeId& node_id, bool is_reachable) {
+void SimulatedStore::SetReachable(const HostName& host, bool is_reachable) {
   if (is_reachable) {
-    unreachable_node_ids_.erase(node_id);
+    unreachable_hosts_.erase(host);
   } else {
-    unreachable_node_ids_.insert(node_id);
+    unreachable_hosts_.insert(host);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "absl/functional/any_invocable.h"
 #include "base/async.h"
 #include "cluster/key_value_store.h"
+#include "simulation/simulated_network.h"
 #include "simulation/simulator.h"
 
 namespace sivf {
@@ -38,9 +39,9 @@ class SimulatedStore {
 
   explicit SimulatedStore(Simulator& simulator) : simulator_(simulator) {}
 
-  // Returns the client for the process of `node_id` that runs on `loop`.
+  // Returns the client for the process on `host` that runs on `loop`.
   std::unique_ptr<KeyValueStore> CreateClient(SimulatedEventLoop& loop,
-                                              NodeId node_id);
+                                              HostName host);
 
   // Sets the delay of each request and of each response.
   void SetLatency(DurationRange latency) { latency_ = latency; }
@@ -49,9 +50,9 @@ class SimulatedStore {
   // etcd, its end renews all leases.
   void SetAvailable(bool is_available);
 
-  // Loses the requests and responses of `node_id` while it is unreachable.
-  void SetReachable(const NodeId& node_id, bool is_reachable);
-  void MakeAllNodesReachable() { unreachable_node_ids_.clear(); }
+  // Loses the requests and responses of `host` while it is unreachable.
+  void SetReachable(const HostName& host, bool is_reachable);
+  void MakeAllNodesReachable() { unreachable_hosts_.clear(); }
 
   // Restoring an earlier image, or Image{}, makes the revision regress.
   const Image& GetImage() const { return image_; }
@@ -89,7 +90,7 @@ class SimulatedStore {
   std::list<Watch> watches_;
   DurationRange latency_ = {200us, 2ms};
   bool is_available_ = true;
-  std::set<NodeId> unreachable_node_ids_;
+  std::set<HostName> unreachable_hosts_;
   KeyValueStore::LeaseId last_lease_id_ = 0;
   uint64_t request_count_ = 0;
   uint64_t prefix_read_count_ = 0;
