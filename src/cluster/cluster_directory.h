@@ -13,6 +13,8 @@
 
 namespace sivf {
 
+class Catalog;
+
 struct Member {
   proto::NodeRegistration registration;
   // Whether the node's lease is unexpired. A hint for placement, never a
@@ -68,18 +70,8 @@ class ClusterDirectory {
   // it has it, and takes part in no election.
   virtual void SetControllerCandidacy(bool is_candidate) = 0;
 
-  // Adds `entry` to the catalog under a new collection_id, unless a collection
-  // has its name. Yields the entry that then has the name. GetView includes it.
-  virtual Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
-      proto::CatalogEntry entry, MonotonicTime deadline) = 0;
-
-  // Stores the state of a member. GetView includes it. Idempotent.
-  virtual Task<absl::Status> SetIntent(proto::NodeIntent intent,
-                                       MonotonicTime deadline) = 0;
-
-  // Replaces the entry by a tombstone, which frees its name. Idempotent.
-  virtual Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
-                                                   MonotonicTime deadline) = 0;
+  // Returns the interface that changes collections and node intents.
+  virtual Catalog& GetCatalog() = 0;
 };
 
 }  // namespace sivf

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "base/test_support.h"
+#include "cluster/catalog.h"
 #include "simulation/simulated_cluster.h"
 
 namespace sivf {
@@ -43,6 +44,7 @@ class DirectoryCluster : public SimulatedCluster {
     proto::CatalogEntry entry;
     entry.set_name(name);
     return GetDirectory(node_index)
+        .GetCatalog()
         .CreateCollection(entry, GetDeadline(node_index));
   }
 
@@ -54,6 +56,7 @@ class DirectoryCluster : public SimulatedCluster {
 
   absl::Status Drop(size_t node_index, CollectionId collection_id) {
     return RunTask(node_index, GetDirectory(node_index)
+                                   .GetCatalog()
                                    .MarkCollectionDropped(
                                        collection_id, GetDeadline(node_index)));
   }

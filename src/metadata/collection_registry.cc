@@ -85,8 +85,8 @@ Task<absl::Status> CollectionRegistry::DropCollection(
       (co_await collection->Propose(command, deadline)).status();
   if (collection->IsClosed()) co_return absl::OkStatus();
   if (!status.ok() && !absl::IsNotFound(status)) co_return status;
-  co_return co_await directory_.MarkCollectionDropped(collection->GetId(),
-                                                      deadline);
+  co_return co_await directory_.GetCatalog().MarkCollectionDropped(
+      collection->GetId(), deadline);
 }
 
 void CollectionRegistry::ApplyCatalog() {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
+#include "cluster/catalog.h"
 #include "cluster/cluster_directory.h"
 #include "log/replicated_log.h"
 #include "metadata/collection.h"

@@ -79,11 +79,12 @@ class WorkerTest : public testing::Test {
       entry.add_initial_log_node_ids(SimulatedCluster::GetNodeId(index));
     }
     cluster_.RunFor(1s);
-    collection_id_ = cluster_
-                         .RunTask(0, GetNode(0).directory->CreateCollection(
-                                         entry, GetDeadline(0)))
-                         .value()
-                         .collection_id();
+    collection_id_ =
+        cluster_
+            .RunTask(0, GetNode(0).directory->GetCatalog().CreateCollection(
+                            entry, GetDeadline(0)))
+            .value()
+            .collection_id();
     cluster_.RunFor(1s);
   }
 

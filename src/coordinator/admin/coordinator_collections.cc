@@ -126,7 +126,7 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
       PlanCollection(name, std::move(settings), *directory_.GetView()));
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry entry,
-      co_await directory_.CreateCollection(requested, deadline));
+      co_await directory_.GetCatalog().CreateCollection(requested, deadline));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeCollection(name));
   if (is_new) {

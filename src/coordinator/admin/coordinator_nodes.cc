@@ -74,7 +74,7 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
     assignments.intent.set_state(proto::NodeIntent::DRAINING);
   }
   SIVF_CO_RETURN_IF_ERROR(
-      co_await directory_.SetIntent(assignments.intent, deadline));
+      co_await directory_.GetCatalog().SetIntent(assignments.intent, deadline));
   co_return assignments;
 }
 

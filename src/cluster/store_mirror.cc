@@ -1,0 +1,152 @@
+#include "cluster/store_mirror.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/logging.h"
+#include "cluster/cluster_keys.h"
+
+namespace sivf {
+namespace {
+
+// A watch on a paused member of the store is silent, so it is replaced often.
+constexpr Duration kWatchTimeout = 1s;
+// Every node watches each change, so in a large cluster it waits between two
+// watches, and the next one yields the changes of that time together.
+constexpr Duration kWatchIntervalPerNode = 1ms;
+// Only a read reveals a regression of the store. It costs the store time
+// proportional to the node count, so the interval grows with that count.
+constexpr Duration kReadIntervalPerNode = 200ms;
+
+KeyValueStore::Range ApplyChanges(KeyValueStore::Range range,
+                                  KeyValueStore::Changes changes) {
+  range.revision = changes.revision;
+  for (KeyValue& change : changes.entries) {
+    auto entry =
+        std::ranges::lower_bound(range.entries, change.key, {}, &KeyValue::key);
+    if (entry != range.entries.end() && entry->key == change.key) {
+      entry = range.entries.erase(entry);
+    }
+    if (change.revision != 0) range.entries.insert(entry, std::move(change));
+  }
+  return range;
+}
+
+}  // namespace
+
+StoreMirror::StoreMirror(EventLoop& loop, KeyValueStore& store)
+    : loop_(loop), store_(store), read_completed_(loop) {}
+
+void StoreMirror::Start(std::function<void()> on_change) {
+  on_change_ = std::move(on_change);
+  Spawn(loop_, FollowStore());
+}
+
+Task<absl::Status> StoreMirror::Refresh(MonotonicTime deadline) {
+  // A read that has already started may miss the latest changes.
+  const uint64_t read_number = started_read_count_ + 1;
+  requested_read_number_ = read_number;
+  if (!is_reading_) Spawn(loop_, ReadRanges());
+  while (completed_read_number_ < read_number) {
+    if (!co_await read_completed_.WaitUntil(deadline)) {
+      co_return AddContext(last_read_status_.ok()
+                               ? absl::DeadlineExceededError("no response")
+                               : last_read_status_,
+                           "cannot read the cluster's catalog");
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+const KeyValue* StoreMirror::FindKey(const std::string& key) const {
+  const auto entry =
+      std::ranges::lower_bound(range_.entries, key, {}, &KeyValue::key);
+  return entry != range_.entries.end() && entry->key == key ? &*entry : nullptr;
+}
+
+Task<bool> StoreMirror::AttemptWrite(Write write, MonotonicTime deadline) {
+  const KeyValue* stored = FindKey(write.key);
+  const absl::StatusOr<int64_t> revision = co_await store_.CompareAndSwap(
+      std::move(write.key), stored != nullptr ? stored->revision : 0,
+      std::move(write.value), write.lease_id,
+      std::min(deadline, GetStoreDeadline()));
+  if (!revision.ok() && !absl::IsAborted(revision.status()) &&
+      loop_.GetTime() + kStoreRetryDelay < deadline) {
+    co_await SleepFor(loop_, kStoreRetryDelay);
+  }
+  co_return absl::IsAborted(revision.status());
+}
+
+Task<> StoreMirror::ReadRanges() {
+  is_reading_ = true;
+  while (completed_read_number_ < requested_read_number_) {
+    const uint64_t read_number = ++started_read_count_;
+    absl::StatusOr<KeyValueStore::Range> range = co_await store_.ReadPrefix(
+        std::string(kClusterKeyPrefix), GetStoreDeadline());
+    if (!range.ok() && last_read_status_.ok()) {
+      LogWarning("cannot read the cluster's state, retrying: %s",
+                 range.status().message());
+    }
+    last_read_status_ = range.status();
+    if (!range.ok()) {
+      co_await SleepFor(loop_, kStoreRetryDelay);
+      continue;
+    }
+    ApplyRange(*std::move(range));
+    completed_read_number_ = read_number;
+    read_completed_.NotifyAll();
+  }
+  is_reading_ = false;
+}
+
+void StoreMirror::ApplyRange(KeyValueStore::Range range) {
+  if (range.revision < range_.revision) {
+    LogError("the store lost data: its revision fell from %d to %d",
+             range_.revision, range.revision);
+  }
+  const bool is_changed =
+      range_.revision == 0 || range.entries != range_.entries;
+  range_ = std::move(range);
+  if (is_changed) on_change_();
+}
+
+int64_t StoreMirror::GetNodeCount() const {
+  const std::string prefix = MakeClusterKey(KeyKind::kMember, "");
+  return std::ranges::count_if(range_.entries, [&](const KeyValue& entry) {
+    return entry.key.starts_with(prefix);
+  });
+}
+
+Task<> StoreMirror::FollowStore() {
+  while (true) {
+    (co_await Refresh(MonotonicTime::max())).IgnoreError();
+    // The random part spreads the reads of nodes that started together.
+    const Duration interval = kReadIntervalPerNode * (GetNodeCount() + 1);
+    const MonotonicTime next_read_time =
+        loop_.GetTime() + interval / 2 +
+        Duration(loop_.GenerateRandomBits() % interval.count());
+    absl::Status status;
+    while (!absl::IsOutOfRange(status) && loop_.GetTime() < next_read_time) {
+      status = co_await ApplyNextChanges();
+      if (absl::IsDeadlineExceeded(status)) continue;
+      co_await SleepFor(loop_, (kWatchIntervalPerNode * GetNodeCount()) +
+                                   (status.ok() ? 0ms : kStoreRetryDelay));
+    }
+  }
+}
+
+Task<absl::Status> StoreMirror::ApplyNextChanges() {
+  const int64_t revision = range_.revision;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      KeyValueStore::Changes changes,
+      co_await store_.WatchPrefix(std::string(kClusterKeyPrefix), revision,
+                                  loop_.GetTime() + kWatchTimeout));
+  // The result of a read in progress may be older than `changes`.
+  if (is_reading_) co_await read_completed_.WaitUntil(GetStoreDeadline());
+  if (!is_reading_ && range_.revision == revision) {
+    ApplyRange(ApplyChanges(range_, std::move(changes)));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf
