@@ -9,23 +9,13 @@
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "base/task.h"
+#include "rpc/serialization.h"
 #include "rpc/transport.h"
 
 namespace sivf {
 
 template <typename Request, typename Response>
 struct Method : MethodInfo {};
-
-// Returns DataLoss if `bytes` are not a valid Message.
-template <typename Message>
-absl::StatusOr<Message> ParseMessage(const std::string& bytes) {
-  Message message;
-  if (!message.ParseFromString(bytes)) {
-    return absl::DataLossError(absl::StrFormat(
-        "%d bytes are not a valid %s", bytes.size(), message.GetTypeName()));
-  }
-  return message;
-}
 
 // A cheap handle to a node's transport and loop.
 class Rpc {
@@ -41,10 +31,16 @@ class Rpc {
                                       const Request& request,
                                       MonotonicTime deadline) const {
     const Promise<absl::StatusOr<std::string>> bytes(loop_);
-    transport_.Call(node_id, method, request.SerializeAsString(), deadline,
-                    [bytes](absl::StatusOr<std::string> response) {
-                      bytes.Resolve(std::move(response));
-                    });
+    absl::StatusOr<std::string> payload =
+        SerializeMessage(request, kMaxMessageBytes);
+    if (payload.ok()) {
+      transport_.Call(node_id, method, *std::move(payload), deadline,
+                      [bytes](absl::StatusOr<std::string> response) {
+                        bytes.Resolve(std::move(response));
+                      });
+    } else {
+      bytes.Resolve(std::move(payload));
+    }
     return ParseResponse<Response>(bytes);
   }
 
@@ -60,7 +56,7 @@ class Rpc {
                 [respond = std::move(call.respond)](
                     const absl::StatusOr<Response>& response) mutable {
                   if (!response.ok()) return respond(response.status());
-                  respond(response->SerializeAsString());
+                  respond(SerializeMessage(*response, kMaxMessageBytes));
                 });
         });
   }
