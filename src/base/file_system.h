@@ -39,6 +39,16 @@ class MappedFile {
   virtual absl::Status Lock(std::string_view bytes) const = 0;
 };
 
+// Changes when a file is written, truncated or replaced, but not when it is
+// renamed or the disk corrupts it.
+struct FileVersion {
+  friend bool operator==(const FileVersion&, const FileVersion&) = default;
+
+  uint64_t inode_number = 0;
+  uint64_t byte_count = 0;
+  uint64_t modification_time = 0;  // In an unspecified unit.
+};
+
 // An open file. Thread-safe.
 class File {
  public:
@@ -59,6 +69,8 @@ class File {
 
   virtual absl::StatusOr<uint64_t> GetByteCount() const = 0;
 
+  virtual absl::StatusOr<FileVersion> GetVersion() const = 0;
+
   // Maps the file for random access. Requires that it is no longer written.
   virtual absl::StatusOr<std::unique_ptr<MappedFile>> Map() const = 0;
 };
@@ -76,6 +88,9 @@ class FileSystem {
 
   virtual absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
                                                          OpenMode mode) = 0;
+
+  // Returns the version of the file that has the name `path` now.
+  virtual absl::StatusOr<FileVersion> GetFileVersion(const Path& path) = 0;
 
   // Atomically replaces `target`. Durable after SyncDirectory.
   virtual absl::Status RenameFile(const Path& source, const Path& target) = 0;

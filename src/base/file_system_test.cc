@@ -43,6 +43,21 @@ TEST_P(FileSystemTest, WritesExtendAndTruncateAFile) {
   EXPECT_EQ((*file->Map())->GetBytes(), "");
 }
 
+TEST_P(FileSystemTest, VersionRevealsTruncationReplacementAndRemoval) {
+  ASSERT_OK_AND_ASSIGN(const auto file, file_system_.OpenFile(path_, kCreate));
+  ASSERT_OK(file->WriteAt(0, "abc"));
+  ASSERT_OK_AND_ASSIGN(const FileVersion written, file->GetVersion());
+  EXPECT_EQ(file_system_.GetFileVersion(path_).value(), written);
+  ASSERT_OK(file->Truncate(1));
+  EXPECT_EQ(file_system_.GetFileVersion(path_).value().byte_count, 1);
+  ASSERT_OK(WriteFileAtomically(file_system_, path_, "abc"));
+  EXPECT_NE(file_system_.GetFileVersion(path_).value().inode_number,
+            written.inode_number);
+  ASSERT_OK(file_system_.RemovePath(path_));
+  EXPECT_THAT(file_system_.GetFileVersion(path_),
+              IsError(StatusCode::kNotFound, path_.string()));
+}
+
 TEST_P(FileSystemTest, ReportsMissingPathsAndReadOnlyFiles) {
   const auto is_not_found = IsError(StatusCode::kNotFound, path_.string());
   EXPECT_THAT(file_system_.OpenFile(path_, kRead), is_not_found);

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <chrono>
 #include <utility>
 
 #include "absl/cleanup/cleanup.h"
@@ -16,6 +17,14 @@ namespace {
 
 absl::Status MakeErrnoError(std::string_view operation, const Path& path) {
   return MakeFileError(operation, path, {errno, std::generic_category()});
+}
+
+FileVersion MakeFileVersion(const struct stat& attributes) {
+  const std::chrono::nanoseconds modification_time =
+      std::chrono::seconds(attributes.st_mtim.tv_sec) +
+      std::chrono::nanoseconds(attributes.st_mtim.tv_nsec);
+  return {attributes.st_ino, static_cast<uint64_t>(attributes.st_size),
+          static_cast<uint64_t>(modification_time.count())};
 }
 
 class PosixMappedFile final : public MappedFile {
@@ -106,11 +115,16 @@ class PosixFile final : public File {
   }
 
   absl::StatusOr<uint64_t> GetByteCount() const override {
+    SIVF_ASSIGN_OR_RETURN(const FileVersion version, GetVersion());
+    return version.byte_count;
+  }
+
+  absl::StatusOr<FileVersion> GetVersion() const override {
     struct stat attributes{};
     if (fstat(descriptor_, &attributes) != 0) {
       return MakeErrnoError("stat", path_);
     }
-    return attributes.st_size;
+    return MakeFileVersion(attributes);
   }
 
   absl::StatusOr<std::unique_ptr<MappedFile>> Map() const override {
@@ -137,6 +151,13 @@ class PosixFileSystem final : public FileSystem {
     const int descriptor = open(path.c_str(), flags, DEFFILEMODE);
     if (descriptor < 0) return MakeErrnoError("open", path);
     return std::make_unique<PosixFile>(descriptor, path);
+  }
+
+  absl::StatusOr<FileVersion> GetFileVersion(const Path& path) override {
+    struct stat attributes{};
+    if (stat(path.c_str(), &attributes) != 0)
+      return MakeErrnoError("stat", path);
+    return MakeFileVersion(attributes);
   }
 
   absl::Status RenameFile(const Path& source, const Path& target) override {

@@ -66,6 +66,13 @@ struct MemoryFileSystem::Inode {
   void ApplyChange(FileChange change) {
     change.ApplyTo(contents);
     unsynced_changes.push_back(std::move(change));
+    ++change_count;
+  }
+
+  // Numbers the inode on first use.
+  FileVersion GetVersion(uint64_t& last_number) {
+    if (number == 0) number = ++last_number;
+    return {number, contents.size(), change_count};
   }
 
   void PersistRandomChanges(Random& random) {
@@ -83,6 +90,8 @@ struct MemoryFileSystem::Inode {
   std::vector<FileChange> unsynced_changes;
   // The buffer and the byte count of each mapping.
   std::vector<std::pair<std::weak_ptr<char>, size_t>> mappings;
+  uint64_t number = 0;
+  uint64_t change_count = 0;
 };
 
 class MemoryFileSystem::MemoryFile final : public File {
@@ -143,6 +152,11 @@ class MemoryFileSystem::MemoryFile final : public File {
     return inode_->contents.size();
   }
 
+  absl::StatusOr<FileVersion> GetVersion() const override {
+    const std::lock_guard lock(owner_.mutex_);
+    return inode_->GetVersion(owner_.last_inode_number_);
+  }
+
   absl::StatusOr<std::unique_ptr<MappedFile>> Map() const override {
     const std::lock_guard lock(owner_.mutex_);
     auto mapping = std::make_unique<MemoryMappedFile>(inode_->contents);
@@ -194,6 +208,12 @@ absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::OpenFile(
   SIVF_RETURN_IF_ERROR(inode.status());
   return std::make_unique<MemoryFile>(*this, *inode, path,
                                       mode != OpenMode::kRead);
+}
+
+absl::StatusOr<FileVersion> MemoryFileSystem::GetFileVersion(const Path& path) {
+  const std::lock_guard lock(mutex_);
+  SIVF_ASSIGN_OR_RETURN(const std::shared_ptr<Inode> inode, FindFile(path));
+  return inode->GetVersion(last_inode_number_);
 }
 
 absl::Status MemoryFileSystem::RenameFile(const Path& source,
@@ -309,6 +329,7 @@ absl::Status MemoryFileSystem::CorruptByte(const Path& path, uint64_t offset) {
   }
   const auto inverted = static_cast<char>(~inode->contents[offset]);
   inode->ApplyChange({offset, {inverted}});
+  --inode->change_count;  // Corruption by the disk leaves the version.
   if (offset < inode->durable_contents.size()) {
     inode->durable_contents[offset] = inverted;
   }

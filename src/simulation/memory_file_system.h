@@ -33,6 +33,7 @@ class MemoryFileSystem final : public FileSystem {
 
   absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
                                                  OpenMode mode) override;
+  absl::StatusOr<FileVersion> GetFileVersion(const Path& path) override;
   // Requires that `source` is not a directory.
   absl::Status RenameFile(const Path& source, const Path& target) override;
   absl::Status RemovePath(const Path& path) override;
@@ -93,6 +94,7 @@ class MemoryFileSystem final : public FileSystem {
   Entries entries_;
   Entries durable_entries_;
   std::vector<DirectoryOperation> unsynced_operations_;
+  uint64_t last_inode_number_ = 0;
   bool is_disk_full_ = false;
   bool is_sync_failing_ = false;
 };

@@ -90,6 +90,9 @@ class Segment {
     return mapping_->Lock({GetRecord(0), GetRecord(row_count_)});
   }
 
+  // Returns the unverified bytes of the whole file, also after its removal.
+  std::string_view GetFileBytes() const { return mapping_->GetBytes(); }
+
   // The following methods serve scans.
 
   const ListDirectory& GetDirectory() const { return directory_; }
