@@ -22,6 +22,10 @@ absl::Status ApplyParsedCommand(CollectionState& state, LogIndex index,
   return command.ok() ? outcome : command.status();
 }
 
+Task<absl::StatusOr<LogIndex>> MakeFailedProposal(absl::Status error) {
+  co_return error;
+}
+
 bool HasUncommittedFiles(const proto::Manifest& manifest) {
   return !manifest.transactions().empty() ||
          std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
@@ -66,10 +70,14 @@ const Snapshot& Collection::GetRecentSnapshot(Duration age) const {
 
 Task<absl::StatusOr<Snapshot>> Collection::GetFreshSnapshot(
     MonotonicTime deadline) {
+  const MonotonicTime start_time = loop_.GetTime();
   SIVF_CO_ASSIGN_OR_RETURN(const LogIndex read_index,
                            co_await log_->GetReadIndex(deadline));
   SIVF_CO_RETURN_IF_ERROR(
       co_await log_->WaitUntilApplied(read_index, deadline));
+  if (!GetLatestSnapshot().manifest->is_dropped()) {
+    last_live_time_ = std::max(last_live_time_, start_time);
+  }
   co_return GetLatestSnapshot();
 }
 
@@ -107,7 +115,9 @@ Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
 
 Task<absl::StatusOr<LogIndex>> Collection::Propose(
     const proto::Command& command, MonotonicTime deadline) {
-  return log_->Append(command.SerializeAsString(), deadline);
+  absl::StatusOr<std::string> payload = SerializeMessage(command);
+  if (!payload.ok()) return MakeFailedProposal(payload.status());
+  return log_->Append(*std::move(payload), deadline);
 }
 
 Task<> Collection::FenceEarlierProcess() {

@@ -47,6 +47,10 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // call.
   Task<absl::StatusOr<Snapshot>> GetFreshSnapshot(MonotonicTime deadline);
 
+  // Returns whether a result of GetFreshSnapshot has proven that the collection
+  // was not yet dropped at `time`.
+  bool WasLiveAt(MonotonicTime time) const { return time <= last_live_time_; }
+
   // Yields the snapshot at exactly the committed `index`, or OutOfRange if this
   // node does not retain it.
   Task<absl::StatusOr<Snapshot>> GetSnapshotAt(LogIndex index,
@@ -104,6 +108,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
   SnapshotPins pins_;
   Notifier manifest_changed_;
+  MonotonicTime last_live_time_ = MonotonicTime::min();
   bool is_closed_ = false;
   bool has_fenced_earlier_process_ = false;
   std::shared_ptr<ReplicatedLog> log_;
