@@ -176,7 +176,9 @@ def test_parquet_vectors(client, name, vector_type):
         values = VECTORS[100 * index : 100 * (index + 1)]
         column = pa.FixedSizeListArray.from_arrays(values.ravel(), 4).cast(vector_type)
         write_metadata(Path(f"train-{index}-of-3.parquet"), 100 * index, emb=column)
-    import_dataset(client, name, open_dataset("."), ImportOptions(max_part_rows=16))
+    import_dataset(
+        client, name, open_dataset(sorted(Path().glob("train-*"))), ImportOptions(max_part_rows=16)
+    )
     assert_imported(client.get_collection(name))
 
 
@@ -268,7 +270,7 @@ INVALID_SHARDS = {
     "m_10.parquet: there is no column 'stock'": lambda: write_metadata(
         LAST_METADATA, 0, stock=None
     ),
-    "m_11.parquet: .* number is 11, expected 10": lambda: LAST_METADATA.rename(
+    "v_10.npy: its shard '10' .* 0 metadata files": lambda: LAST_METADATA.rename(
         "metadata/m_11.parquet"
     ),
     "there are 2 metadata files, expected 3": LAST_METADATA.unlink,

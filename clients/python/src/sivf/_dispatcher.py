@@ -176,11 +176,12 @@ def _normalize_endpoint(endpoint: str) -> str:
         has_address = url.hostname and url.port != 0 and url.username is None
     except ValueError as error:
         raise InvalidArgumentError(f"the endpoint {endpoint!r} is not a URL: {error}") from None
-    if url.scheme not in ("http", "https") or not has_address or url.path.strip("/") or url.query:
+    if url.scheme not in ("http", "https") or not has_address or url.query or url.fragment:
         raise InvalidArgumentError(
-            f"the endpoint is {endpoint!r}, expected http://HOST:PORT or https://HOST:PORT"
+            f"the endpoint is {endpoint!r}, expected http://HOST:PORT or https://HOST:PORT,"
+            " optionally with a path prefix"
         )
-    return f"{url.scheme}://{url.netloc}"
+    return f"{url.scheme}://{url.netloc}{url.path.rstrip('/')}"
 
 
 def _decode_outcome(endpoint: str, outcome: Outcome) -> Any:

@@ -9,6 +9,8 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
+from sivf._containers import convert_value
+from sivf._validation import convert_filter
 from sivf.errors import InvalidArgumentError
 from sivf.types import Attributes, Rows, SearchResult
 
@@ -26,18 +28,17 @@ def encode_json(value: object) -> bytes:
 
 
 def _convert_to_builtin(value: object) -> object:
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
-    if isinstance(value, Mapping):
-        return dict(value)
-    if isinstance(value, set | frozenset):
-        return list(value)
-    raise TypeError
+    if (converted := convert_value(value)) is value:
+        raise TypeError
+    return converted
 
 
 def encode_fields(fields: Mapping[str, object]) -> bytes:
     """Omits the fields that are None, so that the server applies its defaults."""
-    return encode_json({name: value for name, value in fields.items() if value is not None})
+    present = {name: value for name, value in fields.items() if value is not None}
+    if "filter" in present:
+        present["filter"] = convert_filter(present["filter"])
+    return encode_json(present)
 
 
 def encode_vector(vector: NDArray[np.float32]) -> str:

@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from typing import get_args
 
+from sivf._key_file import read_api_key
 from sivf._validation import make_collection_path
 from sivf.client import Client
 from sivf.errors import SivfError
@@ -30,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="sivf-import", description=DESCRIPTION)
     add = parser.add_argument
     endpoint = os.environ.get("SIVF_ENDPOINT")
-    add("files", nargs="+", metavar="FILE", help="a vector file, or a directory of them")
+    add("files", nargs="+", metavar="FILE", help="a vector file, or a directory tree of them")
     add("--endpoint", action="append", required=not endpoint, help="default: $SIVF_ENDPOINT")
     add("--collection", required=True, help="created if absent")
     add("--metadata", nargs="+", action="extend", default=[], help="row-aligned Parquet files")
@@ -45,7 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--max-part-rows", type=int, help="maximum rows per request")
     add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
     add("--ca-file", help="default: $SIVF_CA_FILE")
-    add("--api-key-file", type=argparse.FileType(), help="default: the key in $SIVF_API_KEY")
+    add("--api-key-file", type=Path, help="default: the key in $SIVF_API_KEY")
     arguments = parser.parse_args()
     arguments.endpoint = ",".join(arguments.endpoint or [endpoint or ""])
     if arguments.attributes is not None:
@@ -102,7 +103,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         state_file=arguments.state_file or Path(f"sivf-import-{arguments.collection}.json"),
         report_progress=display.show_progress,
     )
-    api_key = arguments.api_key_file and arguments.api_key_file.read()
+    api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)
     client = Client(arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file)
     with client, contextlib.closing(display):
         import_dataset(client, arguments.collection, dataset, options)

@@ -6,15 +6,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Unpack, cast
 
-import numpy as np
-from numpy.typing import ArrayLike
-
 from sivf import _encoding as encoding
 from sivf import _validation as validation
 from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, Dispatcher, Operation
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
 from sivf.types import (
-    Attributes,
+    AttributeRows,
     CollectionInfo,
     CollectionSettings,
     Ids,
@@ -22,6 +19,7 @@ from sivf.types import (
     Rows,
     SearchOptions,
     SearchResult,
+    Vectors,
 )
 
 MAX_QUERIES_PER_REQUEST = 1024
@@ -103,27 +101,29 @@ class CollectionOperations:
         return cast(CollectionInfo, (yield from self._dispatcher.call("PATCH", self._path, body)))
 
     def upsert(
-        self, ids: Ids, vectors: ArrayLike, attributes: Sequence[Attributes] | None = None
+        self, ids: Ids, vectors: Vectors, attributes: AttributeRows | None = None
     ) -> Operation[int]:
         """Inserts or replaces rows, and returns a snapshot version that contains them.
 
-        `vectors` has one row per ID, of any real dtype. Large input becomes several requests,
-        which are sent in order and are each atomic. Invalid input writes no row.
+        The arguments are paired by position, whatever their pandas index. Large input becomes
+        several requests, which are sent in order and are each atomic. Invalid input writes no row.
         """
+        validation.check_row_order(ids=ids, vectors=vectors, attributes=attributes)
         row_ids = validation.convert_ids(ids)
         matrix = validation.convert_vectors(vectors)
-        for name, values in (("vectors", matrix), ("attributes", attributes)):
+        attribute_rows = None if attributes is None else validation.convert_attributes(attributes)
+        for name, values in (("vectors", matrix), ("attributes", attribute_rows)):
             if values is not None and len(values) != len(row_ids):
                 raise InvalidArgumentError(
                     f"{name} has {len(values)} rows, expected {len(row_ids)}, one per ID"
                 )
-        batches = encoding.encode_row_batches(row_ids, matrix, attributes)
+        batches = encoding.encode_row_batches(row_ids, matrix, attribute_rows)
         first_batch = next(batches)
         if len(first_batch) < len(row_ids):
             info = yield from self.describe()
             validation.check_vectors(matrix, info["metric"])
-            if attributes is not None:
-                validation.check_attributes(attributes, info["attributes"])
+            if attribute_rows is not None:
+                validation.check_attributes(attribute_rows, info["attributes"])
         all_batches = itertools.chain([first_batch], batches)
         return (yield from self._write_batches("upsert", "rows", all_batches))
 
@@ -141,21 +141,17 @@ class CollectionOperations:
         return encoding.concatenate_rows(batches)
 
     def search(
-        self, vector: ArrayLike, k: int = 10, **options: Unpack[SearchOptions]
+        self, vector: Vectors, k: int = 10, **options: Unpack[SearchOptions]
     ) -> Operation[SearchResult]:
         """Returns the `k` rows nearest to `vector`, of shape (dimension,) or (1, dimension)."""
-        matrix = validation.convert_vectors(np.atleast_2d(vector))
-        if len(matrix) != 1:
-            raise InvalidArgumentError(
-                f"vector has shape {matrix.shape}, expected one row; use search_batch for several"
-            )
+        query = validation.convert_query(vector)
         timeout_ms = options.setdefault("timeout_ms", DEFAULT_SEARCH_TIMEOUT_MS)
-        fields = {"vector": encoding.encode_vector(matrix[0]), "k": k, **options}
+        fields = {"vector": encoding.encode_vector(query), "k": k, **options}
         response = yield from self._post("search", fields, timeout_ms / 1000)
         return encoding.decode_search_result(response)
 
     def search_batch(
-        self, vectors: ArrayLike, k: int = 10, **options: Unpack[SearchOptions]
+        self, vectors: Vectors, k: int = 10, **options: Unpack[SearchOptions]
     ) -> Operation[list[SearchResult]]:
         """Returns one result per row of `vectors`. The results of one request share a snapshot."""
         matrix = validation.convert_vectors(vectors)

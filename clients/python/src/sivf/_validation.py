@@ -4,15 +4,24 @@ Each function raises InvalidArgumentError. `first_row` is the index that message
 """
 
 import math
-import operator
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
+from sivf._containers import convert_value, list_values
 from sivf.errors import InvalidArgumentError
-from sivf.types import Attributes, AttributeType, Ids, Metric
+from sivf.types import (
+    AttributeRows,
+    Attributes,
+    AttributeType,
+    AttributeValue,
+    Ids,
+    Metric,
+    Vectors,
+)
 
 MAX_ID = 2**64 - 1
 MAX_DIMENSION = 4096
@@ -32,24 +41,104 @@ def make_collection_path(name: str) -> str:
 
 def convert_ids(ids: Ids) -> list[int]:
     """Avoids np.asarray, which converts a list with IDs on both sides of 2**63 to float64."""
-    try:
-        if isinstance(ids, bytes):
-            raise TypeError("its type is bytes")
-        integers = list(map(operator.index, ids))
-    except TypeError as error:
-        raise InvalidArgumentError(f"ids is not a sequence of integers: {error}") from None
+    integers = _list_argument("ids", ids, "integers")
+    for index, row_id in enumerate(integers):
+        if isinstance(row_id, bool) or not isinstance(row_id, int):
+            remedy = "; select the IDs with the mask" if isinstance(row_id, bool) else ""
+            raise InvalidArgumentError(
+                f"ids is not a sequence of integers: ids[{index}] is {row_id!r:.80}{remedy}"
+            )
     for row_id in (min(integers, default=0), max(integers, default=0)):
         if not 0 <= row_id <= MAX_ID:
             raise InvalidArgumentError(f"ids contains {row_id}, expected 0 to {MAX_ID}")
     return integers
 
 
-def convert_vectors(vectors: ArrayLike, first_row: int = 0) -> NDArray[np.float32]:
-    """Returns a C-contiguous matrix of finite, little-endian float32."""
+def check_row_order(**arguments: object) -> None:
+    """Refuses arguments whose elements cannot be paired by position."""
+    for name, value in arguments.items():
+        if isinstance(value, set | frozenset):
+            raise InvalidArgumentError(
+                f"{name} is a set, which has no order; expected a sequence with one element per row"
+            )
+
+
+def convert_attributes(attributes: AttributeRows) -> list[dict[str, AttributeValue]]:
+    """Returns one dict per row, without the missing values. A missing row has no attributes."""
+    rows = _list_argument("attributes", attributes, "mappings, or a table")
+    for index, row in enumerate(rows):
+        if not isinstance(row, dict | None):
+            raise InvalidArgumentError(f"attributes[{index}] is {row!r:.80}, expected a mapping")
+        rows[index] = {name: value for name, value in (row or {}).items() if value is not None}
+    return rows
+
+
+def convert_filter(condition: object) -> object:
+    """Converts the filter's values as those of attributes, so that equal values match."""
     try:
-        array = np.asarray(vectors)
-    except ValueError as error:
+        converted = convert_value(condition)
+    except TypeError as error:
+        raise InvalidArgumentError(f"filter has an invalid value: {error}") from None
+    _check_no_missing_value(converted, "filter")
+    return converted
+
+
+def _check_no_missing_value(value: object, path: str) -> None:
+    if value is None:
+        raise InvalidArgumentError(f"{path} is None, NaN or null, which no attribute equals")
+    if isinstance(value, dict):
+        for name, element in value.items():
+            _check_no_missing_value(element, f"{path}.{name}")
+    elif isinstance(value, list):
+        for index, element in enumerate(value):
+            if not isinstance(element, str | int | float):
+                _check_no_missing_value(element, f"{path}[{index}]")
+
+
+def _list_argument(name: str, container: object, expected_elements: str) -> list[Any]:
+    try:
+        return list_values(container)
+    except TypeError as error:
+        raise InvalidArgumentError(
+            f"{name} is not a sequence of {expected_elements}: {error}"
+        ) from None
+
+
+def convert_query(vector: Vectors) -> NDArray[np.float32]:
+    """Returns the vector in an argument of shape (dimension,) or (1, dimension)."""
+    matrix = convert_vectors(np.atleast_2d(_convert_to_array(vector)))
+    if len(matrix) != 1:
+        raise InvalidArgumentError(
+            f"vector has shape {matrix.shape}, expected one row; use search_batch for several"
+        )
+    return matrix.ravel()
+
+
+def _convert_to_array(vectors: Any) -> NDArray[Any]:
+    """Stacks a column of arrays, and replaces a masked component by NaN."""
+    try:
+        if isinstance(vectors, Iterator):
+            # A generator may reuse its buffer.
+            vectors = [np.array(_fill_masked(row)) for row in vectors]
+        elif isinstance(vectors, list | tuple) and np.ma.MaskedArray in map(type, vectors):
+            vectors = list(map(_fill_masked, vectors))
+        array = np.asarray(_fill_masked(vectors))
+        if array.dtype == object and array.ndim > 0:
+            array = np.asarray(list(map(_fill_masked, array.tolist())))
+    except (TypeError, ValueError) as error:
         raise InvalidArgumentError(f"the vectors do not form a matrix: {error}") from None
+    return array
+
+
+def _fill_masked(values: Any) -> Any:
+    if isinstance(values, np.ma.MaskedArray):
+        return np.where(np.ma.getmaskarray(values), np.nan, values.data)
+    return values
+
+
+def convert_vectors(vectors: Vectors, first_row: int = 0) -> NDArray[np.float32]:
+    """Returns a C-contiguous matrix of finite, little-endian float32."""
+    array = _convert_to_array(vectors)
     if array.shape == (0,):
         return np.empty((0, 0), np.float32)
     check_matrix(array.shape, array.dtype)
@@ -84,8 +173,6 @@ def check_attributes(
     attributes: Sequence[Attributes], schema: Mapping[str, AttributeType], first_row: int = 0
 ) -> None:
     for row, values in enumerate(attributes, first_row):
-        if not isinstance(values, Mapping):
-            raise InvalidArgumentError(f"attributes[{row}] is {values!r:.80}, expected a mapping")
         byte_count = 0
         for name, value in values.items():
             if name not in schema:
@@ -113,7 +200,7 @@ def check_attributes(
 
 def _measure_value(value: object, attribute_type: AttributeType) -> int | None:
     """Returns the stored size of `value` in bytes, or None if it is not of `attribute_type`."""
-    match attribute_type, value.item() if isinstance(value, np.generic) else value:
+    match attribute_type, value:
         case "keyword", str(text):
             return len(text.encode())
         case _, bool():

@@ -5,6 +5,7 @@ import os
 import time
 from collections.abc import Callable, Sequence
 from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
+from urllib.parse import urlsplit
 
 import urllib3
 
@@ -64,7 +65,7 @@ class Transport:
         try:
             response = self._pools[attempt.endpoint].urlopen(
                 attempt.method,
-                attempt.path,
+                urlsplit(attempt.endpoint).path + attempt.path,
                 attempt.body,
                 attempt.headers,
                 retries=False,

@@ -2,18 +2,30 @@
 
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from decimal import Decimal
 from pathlib import Path
-from typing import Any, Literal, SupportsIndex, TypedDict
+from typing import Any, Literal, Protocol, SupportsIndex, TypedDict
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
 Layout = Literal["list_range", "row_range"]
 AttributeType = Literal["keyword", "float", "integer", "bool"]
 AttributeValue = str | float | int | bool
-Attributes = Mapping[str, AttributeValue | np.generic]
+Attributes = Mapping[str, AttributeValue | Decimal | np.generic | None]
+
+
+class Table(Protocol):
+    """A pandas or Polars DataFrame, or an Arrow table."""
+
+    @property
+    def columns(self) -> Any: ...
+
+
 Ids = Iterable[SupportsIndex]
+Vectors = ArrayLike | Iterable[ArrayLike]
+AttributeRows = Iterable[Attributes | None] | Table
 
 
 class ClientOptions(TypedDict, total=False):

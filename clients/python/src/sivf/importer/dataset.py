@@ -10,10 +10,19 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
-from sivf._validation import MAX_ID, convert_vectors
+from sivf._validation import MAX_ID, convert_attributes, convert_vectors
 from sivf.errors import InvalidArgumentError
-from sivf.importer.parquet import ParquetFile, convert_attribute_columns, convert_id_column
+from sivf.importer.discovery import list_files, read_partitions
+from sivf.importer.parquet import (
+    ColumnSource,
+    ParquetFile,
+    PartitionColumns,
+    convert_id_column,
+    is_parquet_file,
+)
+from sivf.importer.shard_names import pair_files
 from sivf.importer.vector_files import (
     SUFFIXES,
     Hdf5Vectors,
@@ -21,7 +30,7 @@ from sivf.importer.vector_files import (
     VectorFile,
     open_vector_file,
 )
-from sivf.types import AttributeType, Metric, Rows
+from sivf.types import AttributeType, AttributeValue, Metric, Rows
 
 Paths = str | os.PathLike[str] | Sequence[str | os.PathLike[str]]
 
@@ -47,6 +56,7 @@ def report_file_errors(path: Path) -> Iterator[None]:
 class Shard:
     vectors: VectorFile
     metadata: ParquetFile | None  # The columns of IDs and attributes; may be the vector file.
+    partitions: list[PartitionColumns]
 
     @property
     def row_count(self) -> int:
@@ -56,6 +66,21 @@ class Shard:
     def paths(self) -> list[Path]:
         metadata_paths = [self.metadata.path] if self.metadata else []
         return list(dict.fromkeys([self.vectors.path, *metadata_paths]))
+
+    @property
+    def sources(self) -> list[ColumnSource]:
+        """In the order of precedence for a column that several have."""
+        vector_file = self.vectors.file if isinstance(self.vectors, ParquetVectors) else None
+        return list(dict.fromkeys(filter(None, [self.metadata, *self.partitions, vector_file])))
+
+    def find_source(self, column: str) -> ColumnSource:
+        """If no source has `column`, returns one whose methods raise an error that names it."""
+        if not self.sources:
+            raise InvalidArgumentError(
+                f"there is no column {column!r}; give Parquet files with --metadata"
+            )
+        sources = (source for source in self.sources if column in source.column_types)
+        return next(sources, self.sources[0])
 
 
 @dataclass(frozen=True)
@@ -108,31 +133,65 @@ class Dataset:
     def _read_shard(
         self, shard: Shard, first_rows: range, first_id: int, skipped_batch_count: int
     ) -> Iterator[Rows]:
-        attribute_names = list(self.attribute_types)
-        columns = [self.id_column, *attribute_names] if self.id_column else attribute_names
+        columns: dict[ColumnSource, list[str]] = {}
+        for name in self.attribute_types:
+            columns.setdefault(shard.find_source(name), []).append(name)
+        attribute_columns = {source: list(names) for source, names in columns.items()}
+        id_sources = [source for source in shard.sources if self.id_column in source.column_types]
+        for source in id_sources:
+            columns.setdefault(source, []).append(self.id_column or "")
         matrices = shard.vectors.read_batches(first_rows.step)
         matrices = itertools.islice(matrices, skipped_batch_count, None)
-        tables = shard.metadata.read_tables(columns, first_rows.step) if shard.metadata else ()
-        tables = itertools.islice(tables, skipped_batch_count, None)
+        readers = {
+            source: itertools.islice(
+                source.read_tables(names, first_rows.step), skipped_batch_count, None
+            )
+            for source, names in columns.items()
+        }
         for first_row in first_rows[skipped_batch_count:]:
             with report_file_errors(shard.vectors.path):
                 vectors = convert_vectors(next(matrices), first_row)
-            ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
-            attributes = []
-            if columns:
-                with report_file_errors(shard.paths[-1]):
-                    table = next(tables)
-                    if self.id_column:
-                        ids = convert_id_column(table, self.id_column, first_row)
-                    if attribute_names:
-                        attributes = convert_attribute_columns(table, attribute_names)
+            tables = {}
+            for source, reader in readers.items():
+                with report_file_errors(source.path):
+                    tables[source] = next(reader)
+            if self.id_column:
+                ids = _read_ids({key: tables[key] for key in id_sources}, self.id_column, first_row)
+            else:
+                ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
+            with report_file_errors(shard.paths[-1]):
+                attributes = _merge_attributes(tables, attribute_columns)
             yield Rows(ids, vectors, attributes)
         # A suspended reader would close its file in a finalizer, which ignores KeyboardInterrupt.
         with report_file_errors(shard.vectors.path):
             next(matrices, None)
-        if columns:
-            with report_file_errors(shard.paths[-1]):
-                next(tables, None)
+        for source, reader in readers.items():
+            with report_file_errors(source.path):
+                next(reader, None)
+
+
+def _read_ids(
+    tables: dict[ColumnSource, pa.Table], column: str, first_row: int
+) -> NDArray[np.uint64]:
+    """Verifies the pairing of rows if both the vector file and the metadata file have IDs."""
+    id_arrays = []
+    for source, table in tables.items():
+        with report_file_errors(source.path):
+            id_arrays.append(ids := convert_id_column(table, column, first_row))
+            if (is_unequal := ids != id_arrays[0]).any():
+                row = is_unequal.argmax()
+                raise InvalidArgumentError(
+                    f"row {first_row + row} has the ID {ids[row]}, expected {id_arrays[0][row]} as"
+                    f" in {next(iter(tables)).path}; both files must have the same row order"
+                )
+    return id_arrays[0]
+
+
+def _merge_attributes(
+    tables: dict[ColumnSource, pa.Table], columns: dict[ColumnSource, list[str]]
+) -> list[dict[str, AttributeValue]]:
+    arrays = {name: tables[source][name] for source, names in columns.items() for name in names}
+    return convert_attributes(pa.table(arrays))
 
 
 def open_dataset(
@@ -147,15 +206,21 @@ def open_dataset(
     """Reads the files' headers. Raises InvalidArgumentError if they do not fit together.
 
     Args:
-        vector_paths: Files, or directories of them, which are ordered by their names' numbers.
-        metadata_paths: One Parquet file per vector file, with the same rows in the same order.
+        vector_paths: Files, or directory trees of them, which are ordered by their names' numbers.
+            Directories named KEY=VALUE add the column KEY.
+        metadata_paths: One Parquet file per vector file, with the same shard index in its name and
+            the same rows in the same order.
         vector_column: Default: a Parquet file's only list of numbers, or HDF5's dataset `train`.
         id_column: Default: `id` in any letter case, if that column exists and `first_id` is None.
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
     """
-    metadata_files = _list_files(metadata_paths, [".parquet"])
-    vector_files = _list_files(vector_paths, SUFFIXES, excluded_files=frozenset(metadata_files))
+    vector_arguments, metadata_arguments = _list_paths(vector_paths), _list_paths(metadata_paths)
+    metadata_files = list_files(metadata_arguments, [".parquet"])
+    vector_files = list_files(vector_arguments, SUFFIXES, excluded_files=metadata_files)
+    if metadata_files:
+        is_order_explicit = (vector_files, metadata_files) == (vector_arguments, metadata_arguments)
+        metadata_files = pair_files(vector_files, metadata_files, is_order_explicit)
     shards = _open_shards(vector_files, metadata_files, vector_column)
     columns = _list_metadata_columns(shards)
     if first_id is not None:
@@ -165,15 +230,16 @@ def open_dataset(
         if not 0 <= first_id <= max_first_id:
             raise InvalidArgumentError(f"--first-id is {first_id}, expected 0 to {max_first_id}")
     elif id_column is None:
-        id_column = _find_id_column(columns)
+        id_column = _find_id_column(shards)
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
     attribute_types = _check_columns(shards, id_column, attribute_columns)
     return Dataset(shards, id_column, first_id, attribute_types)
 
 
-def _find_id_column(columns: Sequence[str]) -> str | None:
-    names = [name for name in columns if name.lower() == DEFAULT_ID_COLUMN]
+def _find_id_column(shards: list[Shard]) -> str | None:
+    columns = (name for shard in shards for source in shard.sources for name in source.column_types)
+    names = [name for name in dict.fromkeys(columns) if name.lower() == DEFAULT_ID_COLUMN]
     if len(names) > 1:
         raise InvalidArgumentError(
             f"the files have the ID columns {names}, expected one; select it with --id-column"
@@ -181,48 +247,24 @@ def _find_id_column(columns: Sequence[str]) -> str | None:
     return names[0] if names else None
 
 
-def _get_numbers(path: Path) -> list[int]:
-    return [int(digits) for digits in re.findall(r"[0-9]+", path.stem)]
-
-
-def _list_files(
-    paths: Paths, suffixes: Sequence[str], excluded_files: frozenset[Path] = frozenset()
-) -> list[Path]:
-    files = []
-    for path in map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths):
-        if not path.exists():
-            raise InvalidArgumentError(f"{path} does not exist")
-        if not path.is_dir():
-            files.append(path)
-            continue
-        # Spark and macOS put hidden files with the same extension beside the data.
-        entries = [entry for entry in path.glob("[!.]*") if entry.suffix.lower() in suffixes]
-        entries = [entry for entry in entries if entry not in excluded_files]
-        if len(found := sorted({entry.suffix.lower() for entry in entries})) != 1:
-            raise InvalidArgumentError(
-                f"{path} has files of the formats {found}, expected exactly one of {list(suffixes)}"
-            )
-        files += sorted(entries, key=lambda file: (_get_numbers(file), file.name))
-    return files
+def _list_paths(paths: Paths) -> list[Path]:
+    if isinstance(paths, set | frozenset):
+        raise InvalidArgumentError("the paths are a set, which has no order; expected a sequence")
+    return list(map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths))
 
 
 def _open_shards(
     vector_paths: list[Path], metadata_paths: list[Path], vector_column: str | None
 ) -> list[Shard]:
-    if metadata_paths and len(metadata_paths) != len(vector_paths):
-        raise InvalidArgumentError(
-            f"there are {len(metadata_paths)} metadata files, expected {len(vector_paths)}, one per"
-            " vector file"
-        )
     shards: list[Shard] = []
-    for path, metadata_path in itertools.zip_longest(vector_paths, metadata_paths):
+    partition_lists = [read_partitions(paths) for paths in (metadata_paths, vector_paths) if paths]
+    for index, path in enumerate(vector_paths):
         with report_file_errors(path):
             vectors = open_vector_file(path, vector_column)
         metadata = vectors.file if isinstance(vectors, ParquetVectors) else None
-        if metadata_path is not None:
-            with report_file_errors(metadata_path):
-                metadata = ParquetFile(metadata_path)
-                _check_pair(vectors, metadata, is_only_pair=len(vector_paths) == 1)
+        if metadata_paths:
+            with report_file_errors(metadata_paths[index]):
+                metadata = _open_metadata(metadata_paths[index], vectors)
         if vectors.shape[0] == 0:
             continue
         if shards and vectors.shape[1] != (first := shards[0].vectors).shape[1]:
@@ -230,24 +272,30 @@ def _open_shards(
                 f"{path}: the dimension is {vectors.shape[1]}, expected {first.shape[1]} as in"
                 f" {first.path}"
             )
-        shards.append(Shard(vectors, metadata))
+        partitions = [
+            PartitionColumns(path, vectors.shape[0], partition_list[index])
+            for partition_list in partition_lists
+            if partition_list[index]
+        ]
+        shards.append(Shard(vectors, metadata, partitions))
     if not shards:
         raise InvalidArgumentError(f"the {len(vector_paths)} vector files have no rows")
     return shards
 
 
-def _check_pair(vectors: VectorFile, metadata: ParquetFile, is_only_pair: bool) -> None:
-    # Shards often have equal row counts, so only their names reveal a wrong order.
-    numbers, expected = _get_numbers(metadata.path), _get_numbers(vectors.path)
-    if not is_only_pair and numbers and expected and numbers[-1] != expected[-1]:
+def _open_metadata(path: Path, vectors: VectorFile) -> ParquetFile:
+    if path.suffix.lower() != ".parquet" and not is_parquet_file(path):
         raise InvalidArgumentError(
-            f"the name's last number is {numbers[-1]}, expected {expected[-1]} as in {vectors.path}"
+            f"the format is {path.suffix or 'unknown'}, but --metadata reads only Parquet; convert"
+            " the file, for example with pandas.read_csv(FILE).to_parquet(OUTPUT)"
         )
+    metadata = ParquetFile(path)
     if metadata.row_count != vectors.shape[0]:
         raise InvalidArgumentError(
             f"the file has {metadata.row_count} rows, expected {vectors.shape[0]} as in"
             f" {vectors.path}"
         )
+    return metadata
 
 
 def _list_metadata_columns(shards: list[Shard]) -> list[str]:
@@ -255,7 +303,8 @@ def _list_metadata_columns(shards: list[Shard]) -> list[str]:
     columns = (
         name
         for shard in shards
-        for name in (shard.metadata.column_types if shard.metadata else ())
+        for source in filter(None, [shard.metadata, *shard.partitions])
+        for name in source.column_types
         if not PANDAS_INDEX_COLUMN.fullmatch(name) and name != shard.vectors.column
     )
     return list(dict.fromkeys(columns))
@@ -268,15 +317,10 @@ def _check_columns(
     types: dict[str, AttributeType] = {}
     for shard in shards if id_column or attribute_columns else ():
         with report_file_errors(shard.paths[-1]):
-            if shard.metadata is None:
-                raise InvalidArgumentError(
-                    f"there is no column {id_column or attribute_columns[0]!r}; give Parquet files"
-                    " with --metadata"
-                )
             if id_column:
-                shard.metadata.check_id_column(id_column)
+                shard.find_source(id_column).check_id_column(id_column)
             for name in attribute_columns:
-                actual = shard.metadata.get_attribute_type(name)
+                actual = shard.find_source(name).get_attribute_type(name)
                 if actual is None or actual == (expected := types.setdefault(name, actual)):
                     continue
                 if {actual, expected} != {"integer", "float"}:

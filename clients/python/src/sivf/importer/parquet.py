@@ -1,8 +1,7 @@
 """Reads vectors, IDs and attributes from Parquet columns."""
 
-import math
+import abc
 from collections.abc import Iterator, Sequence
-from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -13,61 +12,34 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
-from sivf.types import AttributeType, AttributeValue
+from sivf.types import AttributeType
 
 # Without a buffer, Arrow reads each column of a row group into memory at once.
 READ_BUFFER_BYTES = 1 << 20
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
+PARQUET_MAGIC = b"PAR1"
+
+Partition = dict[str, Any]  # An Arrow scalar per key.
 
 
-class ParquetFile:
-    """Keeps no file open, so that a dataset may have any number of shards."""
+class ColumnSource(abc.ABC):
+    """Columns that have one value per row of a shard."""
 
-    def __init__(self, path: Path) -> None:
-        self.path = path
-        with pq.ParquetFile(path) as file:
-            self.row_count: int = file.metadata.num_rows
-            self.column_types: dict[str, pa.DataType] = {
-                field.name: field.type for field in file.schema_arrow
-            }
-            self._range_columns = _read_range_columns(file.schema_arrow)
-        self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
+    path: Path
+    row_count: int
+    column_types: dict[str, pa.DataType]
+
+    @abc.abstractmethod
+    def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
+        """Yields tables of exactly `row_count` rows, except the last."""
 
     def get_column_type(self, name: str) -> pa.DataType:
         if name not in self.column_types:
             raise InvalidArgumentError(
                 f"there is no column {name!r}, only {list(self.column_types)}"
             )
-        values = self._range_columns.get(name)
-        if values is not None and len(values) != self.row_count:
-            raise InvalidArgumentError(
-                f"the pandas index {name!r} has {len(values)} values, expected {self.row_count};"
-                " save it as a column, or omit it with --attributes and --first-id"
-            )
         column_type = self.column_types[name]
         return column_type.value_type if isinstance(column_type, pa.DictionaryType) else column_type
-
-    def find_vector_column(self, name: str | None) -> str:
-        """Returns `name` after checking its type, or by default the only list of numbers."""
-        candidates = self.column_types if name is None else {name: self.get_column_type(name)}
-        names = [
-            candidate
-            for candidate, column_type in candidates.items()
-            if isinstance(column_type, LIST_TYPES) and _is_number(column_type.value_type)
-        ]
-        if len(names) != 1:
-            columns = ", ".join(f"{name!r} ({value})" for name, value in candidates.items())
-            raise InvalidArgumentError(
-                f"{len(names)} of the columns {columns} are lists of numbers, expected 1; select"
-                " it with --vector-column"
-            )
-        return names[0]
-
-    def read_dimension(self, vector_column: str) -> int:
-        """Returns the length of the first vector, or 0 if there is none."""
-        for table in self.read_tables([vector_column], 1):
-            return len(table[vector_column][0].as_py() or ())
-        return 0
 
     def get_attribute_type(self, name: str) -> AttributeType | None:
         """Returns None for Arrow's null type, which pandas gives a column without values."""
@@ -95,8 +67,65 @@ class ParquetFile:
                 " strings"
             )
 
+
+class PartitionColumns(ColumnSource):
+    """The constant columns in the names of a file's directories."""
+
+    def __init__(self, path: Path, row_count: int, partition: Partition) -> None:
+        self.path = path
+        self.row_count = row_count
+        self.column_types = {name: value.type for name, value in partition.items()}
+        self._partition = partition
+
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
-        """Yields tables of exactly `row_count` rows, except the last, across row groups."""
+        for begin in range(0, self.row_count, row_count):
+            size = min(row_count, self.row_count - begin)
+            yield pa.table({name: pa.repeat(self._partition[name], size) for name in columns})
+
+
+class ParquetFile(ColumnSource):
+    """Keeps no file open, so that a dataset may have any number of shards."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        with pq.ParquetFile(path) as file:
+            self.row_count = file.metadata.num_rows
+            self.column_types = {field.name: field.type for field in file.schema_arrow}
+            self._range_columns = _read_range_columns(file.schema_arrow)
+        self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
+
+    def get_column_type(self, name: str) -> pa.DataType:
+        values = self._range_columns.get(name)
+        if values is not None and len(values) != self.row_count:
+            raise InvalidArgumentError(
+                f"the pandas index {name!r} has {len(values)} values, expected {self.row_count};"
+                " save it as a column, or omit it with --attributes and --first-id"
+            )
+        return super().get_column_type(name)
+
+    def find_vector_column(self, name: str | None) -> str:
+        """Returns `name` after checking its type, or by default the only list of numbers."""
+        candidates = self.column_types if name is None else {name: self.get_column_type(name)}
+        names = [
+            candidate
+            for candidate, column_type in candidates.items()
+            if isinstance(column_type, LIST_TYPES) and _is_number(column_type.value_type)
+        ]
+        if len(names) != 1:
+            columns = ", ".join(f"{name!r} ({value})" for name, value in candidates.items())
+            raise InvalidArgumentError(
+                f"{len(names)} of the columns {columns} are lists of numbers, expected 1; select"
+                " it with --vector-column"
+            )
+        return names[0]
+
+    def read_dimension(self, vector_column: str) -> int:
+        """Returns the length of the first vector, or 0 if there is none."""
+        for table in self.read_tables([vector_column], 1):
+            return len(table[vector_column][0].as_py() or ())
+        return 0
+
+    def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
         names = dict.fromkeys(columns)
         stored_names = [name for name in names if name not in self._range_columns]
         for index, table in enumerate(self._read_stored_tables(stored_names, row_count)):
@@ -128,6 +157,14 @@ class ParquetFile:
                 yield pa.Table.from_batches(pending)
 
 
+def is_parquet_file(path: Path) -> bool:
+    """Hive writes Parquet files without an extension, and other tools use .pq or .parquet.gzip."""
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return file.read(len(PARQUET_MAGIC)) == PARQUET_MAGIC
+
+
 def convert_vector_column(
     table: pa.Table, name: str, dimension: int, first_row: int
 ) -> NDArray[Any]:
@@ -152,20 +189,6 @@ def convert_id_column(table: pa.Table, name: str, first_row: int) -> NDArray[np.
         ) from None
 
 
-def convert_attribute_columns(
-    table: pa.Table, names: Sequence[str]
-) -> list[dict[str, AttributeValue]]:
-    """Omits null and NaN, which both stand for a missing value in pandas."""
-    return [
-        {
-            name: _convert_decimal(value) if isinstance(value, Decimal) else value
-            for name, value in row.items()
-            if not (value is None or (isinstance(value, float) and math.isnan(value)))
-        }
-        for row in table.select(list(names)).to_pylist()
-    ]
-
-
 def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
     """Returns the named pandas RangeIndex, if any, which exists only in the schema's metadata."""
     return {
@@ -175,11 +198,6 @@ def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
         and isinstance(index["name"], str)
         and index["name"] not in schema.names
     }
-
-
-def _convert_decimal(value: Decimal) -> int | float:
-    """The exponent is 0 for all values of a column with scale 0, and for no others."""
-    return int(value) if value.as_tuple().exponent == 0 else float(value)
 
 
 def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:

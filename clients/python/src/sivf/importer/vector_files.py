@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from sivf._validation import check_matrix
 from sivf.errors import InvalidArgumentError
-from sivf.importer.parquet import ParquetFile, convert_vector_column
+from sivf.importer.parquet import ParquetFile, convert_vector_column, is_parquet_file
 
 SUFFIXES = (".npy", ".parquet", ".hdf5", ".h5")
 
@@ -33,6 +33,8 @@ def open_vector_file(path: Path, vector_column: str | None) -> VectorFile:
             return ParquetVectors(path, vector_column)
         case ".hdf5" | ".h5":
             return Hdf5Vectors(path, vector_column or "train")
+    if is_parquet_file(path):
+        return ParquetVectors(path, vector_column)
     raise InvalidArgumentError(f"the extension is {path.suffix!r}, expected one of {SUFFIXES}")
 
 

@@ -1,0 +1,128 @@
+"""Reads the containers of NumPy, pandas, Polars and Arrow by position, as built-in values.
+
+The module imports none of the optional libraries: a value can have one of their types only if the
+caller has imported it. Each function raises TypeError for a value that it cannot convert.
+"""
+
+import math
+import sys
+from collections.abc import Iterable, Mapping
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+
+_EXACT_TYPES = frozenset({str, int, bool, type(None)})
+_TEXT_TYPES = (str, bytes, bytearray, memoryview)
+
+
+def convert_value(value: Any) -> Any:
+    """Returns `value` in the types of JSON, with None for NaN, NA, NaT, null and masked values.
+
+    Returns a scalar of an unknown type unchanged.
+    """
+    if type(value) in _EXACT_TYPES:
+        return value
+    if isinstance(value, float | np.floating | Decimal):
+        return _convert_real_number(value)
+    if isinstance(value, Mapping):
+        return {name: convert_value(element) for name, element in value.items()}
+    if _is_missing(value):
+        return None
+    if isinstance(value, np.datetime64 | np.timedelta64):
+        # `item` would return an integer, a date or a datetime, depending on the unit.
+        raise TypeError(f"{value!r} is a time, expected a number or a string")
+    if isinstance(value, np.void) and value.dtype.names:
+        return {name: convert_value(value[name]) for name in value.dtype.names}
+    if _has_type(value, "pyarrow", "Scalar"):
+        return list_values(sys.modules["pyarrow"].repeat(value, 1))[0]
+    if getattr(value, "ndim", None) == 0:
+        return convert_value(value[()] if isinstance(value, np.ndarray) else value.item())
+    if isinstance(value, Iterable) and not isinstance(value, _TEXT_TYPES):
+        return list_values(value)
+    return value
+
+
+def list_values(container: Any) -> list[Any]:
+    """Returns the converted elements in positional order. A table's are one dict per row."""
+    if (columns := _split_columns(container)) is not None:
+        names = [name for name, _ in columns]
+        if len(set(names)) < len(names):
+            raise TypeError(f"its column names {names} are not unique")
+        rows: list[dict[str, Any]] = [{} for _ in range(len(container))]
+        for name, column in columns:
+            for row, value in zip(rows, list_values(column), strict=True):
+                row[name] = value
+        return rows
+    # Each element is converted before the next is requested, since a generator may reuse one.
+    return list(map(convert_value, _get_elements(container)))
+
+
+def _get_elements(container: Any) -> Any:
+    """Returns an iterable whose elements have the precision of the container's."""
+    if isinstance(container, (*_TEXT_TYPES, Mapping)):
+        raise TypeError(f"its type is {type(container).__name__}")
+    if isinstance(container, np.ndarray):
+        return container.tolist() if container.dtype.kind in "iub" else container
+    for method_name in ("to_pylist", "to_list", "tolist"):
+        if hasattr(container, method_name):
+            values = getattr(container, method_name)()
+            break
+    else:
+        return container
+    # These methods keep 64-bit integers exact beside nulls, but widen float16 and float32.
+    if any(isinstance(value, float) for value in values):
+        array = np.asarray(container)
+        if array.dtype in (np.float16, np.float32):
+            return array
+    return values
+
+
+def _split_columns(table: Any) -> list[tuple[Any, Any]] | None:
+    """Returns the names and columns of a table or a column of structs, and otherwise None."""
+    if isinstance(table, np.ndarray) and table.dtype.names:
+        return [(name, table[name]) for name in table.dtype.names]
+    if _has_type(table, "pandas", "DataFrame"):
+        return list(table.items())
+    if _has_type(table, "pandas", "Series") and _has_type(table.dtype, "pandas", "ArrowDtype"):
+        return _split_columns(sys.modules["pyarrow"].array(table))
+    if _has_type(table, "polars", "Series") and _has_type(table.dtype, "polars", "Struct"):
+        return _split_columns(table.struct.unnest())
+    if _has_type(table, "polars", "DataFrame"):
+        return list(table.to_dict().items())
+    if _has_type(table, "pyarrow", "Table", "RecordBatch"):
+        return list(zip(table.column_names, table.columns, strict=True))
+    if _has_type(getattr(table, "type", None), "pyarrow", "StructType"):
+        return list(zip((field.name for field in table.type), table.flatten(), strict=True))
+    return None
+
+
+def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | float | None:
+    """Converts a float16 or float32 to the decimal that it prints as: 4.1, not 4.0999999."""
+    if math.isnan(number):
+        return None
+    if math.isinf(number):
+        raise TypeError(f"{number} is not finite")
+    if isinstance(number, Decimal) and abs(number) < 2**64 and number == int(number):
+        return int(number)
+    if not isinstance(number, np.float16 | np.float32):
+        return float(number)
+    text = np.format_float_scientific(number, unique=True)
+    digit_count = sum(map(str.isdigit, text.partition("e")[0]))
+    # An integer such as 2**30 is exact, whereas its shortest decimal would replace digits by zeros.
+    is_exact = float(number).is_integer() and digit_count > np.finfo(number.dtype).precision
+    return float(number if is_exact else text)
+
+
+def _is_missing(value: object) -> bool:
+    if isinstance(value, np.datetime64 | np.timedelta64):
+        return bool(np.isnat(value))
+    pandas = sys.modules.get("pandas")
+    return value is np.ma.masked or (
+        pandas is not None and (value is pandas.NA or value is pandas.NaT)
+    )
+
+
+def _has_type(value: object, module_name: str, *type_names: str) -> bool:
+    module = sys.modules.get(module_name)
+    return any(isinstance(value, getattr(module, name, ())) for name in type_names)

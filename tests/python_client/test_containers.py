@@ -1,0 +1,194 @@
+"""The containers of NumPy, pandas, Polars and Arrow as arguments of the client."""
+
+import subprocess
+import sys
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import sivf
+
+SCHEMA = {"category": "keyword", "price": "float", "stock": "integer", "active": "bool"}
+IDS = [2**63 + 1, 0, 1]
+VECTORS = [[1.0, 2.0], [3.0, 4.0], [5.0, 6.0]]
+ATTRIBUTES = [
+    {"category": "boots", "price": 4.1, "stock": 2**53 + 1},
+    {"price": 19.46, "active": False},
+    {"category": "", "stock": 0, "active": True},
+]
+TABLE = pa.Table.from_pylist(
+    ATTRIBUTES,
+    pa.schema({"category": "string", "price": "float32", "stock": "int64", "active": "bool"}),
+)
+ID_ARRAY = pa.array(IDS, pa.uint64())
+VECTOR_ARRAY = pa.array(VECTORS, pa.list_(pa.float32()))
+NULLABLE_DTYPES = {"category": "string", "price": "Float32", "stock": "Int64", "active": "boolean"}
+
+
+def make_frame(index) -> pd.DataFrame:
+    columns = {name: pd.array(TABLE[name].to_pylist(), NULLABLE_DTYPES[name]) for name in SCHEMA}
+    columns |= {"id": np.array(IDS, np.uint64), "payload": ATTRIBUTES}
+    return pd.DataFrame({**columns, "embedding": list(np.array(VECTORS))}, index=index)
+
+
+def select_columns(frame: pd.DataFrame, attributes) -> tuple:
+    return frame.id, frame.embedding, frame[attributes]
+
+
+def make_masked_records() -> np.ma.MaskedArray:
+    rows = [tuple(row.get(name, 0) for name in SCHEMA) for row in ATTRIBUTES]
+    mask = [tuple(name not in row for name in SCHEMA) for row in ATTRIBUTES]
+    dtype = list(zip(SCHEMA, ["U8", ">f4", "i8", "?"], strict=True))
+    return np.ma.array(rows, dtype, mask=mask)
+
+
+def generate_in_one_buffer(buffer, rows):
+    for row in rows:
+        buffer.clear()
+        buffer.update(row) if isinstance(buffer, dict) else buffer.extend(row)
+        yield buffer
+
+
+MISSING_VALUES = [{"active": pd.NA}, {"category": pd.NaT, "stock": np.nan}, {"price": None}]
+ARGUMENTS = {
+    "sorted_series": lambda: select_columns(make_frame([2, 0, 1]), "payload"),
+    "filtered_series": lambda: select_columns(make_frame([7, 7, 30]), "payload"),
+    "nullable_frame": lambda: select_columns(make_frame([2, 0, 1]), list(SCHEMA)),
+    "categorical_frame": lambda: (
+        pd.Index(IDS, "uint64"),
+        pd.DataFrame(VECTORS, ["c", "a", "b"], dtype="Float32"),
+        make_frame(None)[list(SCHEMA)].astype({"price": "float32"}).astype("category"),
+    ),
+    "arrow_backed_frame": lambda: (
+        pd.Series(IDS, dtype="UInt64"),
+        VECTOR_ARRAY.to_pandas(types_mapper=pd.ArrowDtype),
+        TABLE.to_pandas(types_mapper=pd.ArrowDtype),
+    ),
+    "polars_frame": lambda: (pl.Series(ID_ARRAY), pl.Series(VECTORS), pl.DataFrame(TABLE)),
+    "polars_struct": lambda: (
+        IDS,
+        pl.Series(VECTORS, dtype=pl.Array(pl.Float32, 2)),
+        pl.DataFrame(TABLE).to_struct(),
+    ),
+    "arrow_table": lambda: (pa.chunked_array([ID_ARRAY[:1], ID_ARRAY[1:]]), VECTOR_ARRAY, TABLE),
+    "arrow_struct": lambda: (
+        ID_ARRAY,
+        pa.array([[0, 0], *VECTORS], pa.list_(pa.float32(), 2))[1:],
+        TABLE.to_struct_array(),
+    ),
+    "arrow_scalars": lambda: (list(ID_ARRAY), VECTORS, list(TABLE.to_struct_array())),
+    "masked_records": lambda: (np.ma.array(IDS, "u8"), np.ma.array(VECTORS), make_masked_records()),
+    "generators": lambda: (
+        dict.fromkeys(IDS).keys(),
+        generate_in_one_buffer([], VECTORS),
+        generate_in_one_buffer({}, ATTRIBUTES),
+    ),
+    "missing_values": lambda: (IDS, VECTORS, list(map(dict.__or__, ATTRIBUTES, MISSING_VALUES))),
+}
+
+
+def test_containers_are_paired_by_position(connect, shared_cluster, name):
+    products = connect(shared_cluster.get_endpoints()).create_collection(name, 2, attributes=SCHEMA)
+    for case, make_arguments in ARGUMENTS.items():
+        products.upsert(*make_arguments())
+
+        rows = products.get(make_arguments()[0])
+        actual = (rows.ids.tolist(), rows.vectors.tolist(), rows.attributes)
+        assert actual == (IDS, VECTORS, ATTRIBUTES), case
+        results = products.search_batch(make_arguments()[1], k=1, timeout_ms=60_000)
+        assert [result.ids[0] for result in results] == IDS, case
+        products.delete(make_arguments()[0])
+        assert products.describe()["row_count"] == 0, case
+
+
+INVALID_IDS = {
+    "mask": pd.Series([False, True]),
+    "nullable_mask": pd.Series([False, True], dtype="boolean"),
+    "numpy_mask": np.array([False, True]),
+    "polars_mask": pl.Series([False, True]),
+    "arrow_mask": pa.array([False, True]),
+    "boolean_among_integers": [0, True],
+    "floats": pd.Series([0.0, 1.0]),
+    "null": pd.Series([0, None], dtype="Int64"),
+    "masked": np.ma.array([0, 1], mask=[False, True]),
+    "times": np.array([0, 1], "datetime64[ns]"),
+    "durations": np.array([0, 1], "timedelta64[ns]"),
+    "string": "01",
+    "bytes": b"\0\1",
+    "bytearray": bytearray(b"\0\1"),
+    "dict": {0: False, 1: True},
+    "frame_with_integer_labels": pd.DataFrame([[8, 9]]),
+    "matrix": np.array([[0], [1]]),
+    "scalar": 1,
+}
+
+
+def test_values_that_are_not_ids_are_refused_by_every_call(connect, shared_cluster, name):
+    products = connect(shared_cluster.get_endpoints()).create_collection(name, 2)
+    products.upsert([0, 1], VECTORS[:2])
+    for case, ids in INVALID_IDS.items():
+        for call in (products.delete, products.get, lambda ids: products.upsert(ids, VECTORS[1:])):
+            with pytest.raises(sivf.InvalidArgumentError, match="not a sequence of integers"):
+                call(ids)
+        assert products.get([0, 1]).vectors.tolist() == VECTORS[:2], case
+    products.delete({0, 1})
+    assert products.describe()["row_count"] == 0
+
+
+def test_arguments_without_a_position_or_a_value_are_refused(client, name):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    masked = np.ma.masked_equal(VECTORS, 4)
+    for arguments, message in [
+        ((set(IDS), VECTORS), "ids is a set"),
+        ((IDS, set(map(tuple, VECTORS))), "vectors is a set"),
+        ((IDS, dict(enumerate(VECTORS))), "dtype object"),
+        ((IDS, masked), "component 1 of row 1 is nan"),
+        ((IDS, list(masked)), "component 1 of row 1 is nan"),
+        ((IDS, pa.array([[1, 2], [3, None], [5, 6]])), "component 1 of row 1 is nan"),
+        ((IDS, pl.Series([[1, 2], None, [5, 6]])), "do not form a matrix"),
+        ((IDS, VECTORS, dict(enumerate(ATTRIBUTES))), "its type is dict"),
+        ((IDS, VECTORS, pd.Series([1.5, 2.5, 3.5])), r"attributes\[0\] is 1.5"),
+        ((IDS, VECTORS, pd.DataFrame(VECTORS, columns=["price"] * 2)), "are not unique"),
+        ((IDS, VECTORS, [{"price": np.inf}] * 3), "inf is not finite"),
+        ((IDS, VECTORS, [{"stock": np.datetime64(1, "ns")}] * 3), "is a time"),
+    ]:
+        with pytest.raises(sivf.InvalidArgumentError, match=message):
+            products.upsert(*arguments)
+    assert products.describe()["row_count"] == 0
+    with pytest.raises(sivf.InvalidArgumentError, match="component 1 of row 0 is nan"):
+        products.search(masked[1])
+    with pytest.raises(sivf.InvalidArgumentError, match=r"filter.not.in\[1\] is None, NaN"):
+        products.search([1, 2], filter={"not": {"field": "price", "in": pd.Series([1, None])}})
+
+
+@pytest.mark.parametrize("make_number", [np.float32, np.float16, Decimal])
+def test_narrow_number_matches_the_decimal_that_it_prints_as(client, name, make_number):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    prices = pd.Series([make_number(text) for text in ("4.0", "4.1", "4.2")])
+    products.upsert([0, 1, 2], VECTORS, pd.DataFrame({"price": prices}))
+    for condition, expected_ids in [
+        ({"eq": 4.1}, [1]),
+        ({"gte": 4.1}, [1, 2]),
+        ({"lt": 4.1}, [0]),
+        ({"lte": make_number("4.1")}, [0, 1]),
+        ({"in": prices[1:]}, [1, 2]),
+    ]:
+        result = products.search([0, 0], filter={"field": "price", **condition})
+        assert result.ids.tolist() == expected_ids, condition
+
+
+def test_large_float32_integer_keeps_its_digits(client, name):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    products.upsert([0], VECTORS[:1], [{"stock": np.float32(2**30), "price": np.float32(3e10)}])
+    assert products.get([0]).attributes == [{"stock": 2**30, "price": 3e10}]
+
+
+def test_client_imports_no_optional_library():
+    program = "import sys, sivf, sivf.aio; print({'pandas', 'polars', 'pyarrow'} & {*sys.modules})"
+    directory = Path(sivf.__file__).parents[1]
+    assert subprocess.check_output([sys.executable, "-c", program], cwd=directory) == b"set()\n"

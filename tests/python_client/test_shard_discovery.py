@@ -1,0 +1,170 @@
+"""How the importer finds shards, pairs them with metadata and reads their partitions."""
+
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import sivf
+from sivf.importer import import_dataset, open_dataset
+
+SHARD_COUNT = 12
+UUID = "3f2a9c1e-77b0-4d15-9a02-5c81e6d4f309"
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_shard(path: str, row_id: int, **columns) -> str:
+    """Writes one row, whose vector equals its ID."""
+    Path(path).parent.mkdir(parents=True, exist_ok=True)
+    if path.endswith(".npy"):
+        np.save(path, [[row_id]])
+    else:
+        pq.write_table(pa.table({"id": [row_id], **columns}), path)
+    return path
+
+
+def read_rows(*arguments, **options) -> dict[int, tuple]:
+    batches = [rows for _, _, rows in open_dataset(*arguments, **options).read_batches(2)]
+    return {
+        int(row_id): (rows.vectors[index, 0], *rows.attributes[index : index + 1])
+        for rows in batches
+        for index, row_id in enumerate(rows.ids)
+    }
+
+
+@pytest.mark.parametrize(
+    "vector_pattern", ["img_emb_{0}", "vit_l14_{0:03}_768d", "train-{0:05}-of-00012"]
+)
+@pytest.mark.parametrize(
+    "metadata_pattern",
+    [
+        "train-{0:05}-of-00012",
+        "train-{0:05}-of-00012-{1:016x}",
+        f"part-{{0:05}}-{UUID}-c000.snappy",
+        f"part-{{0:05}}-{{2:08x}}{UUID[8:]}.c000.zstd",
+        f"part-{{0:05}}-tid-4711-{UUID}-{{2}}-1-c000",
+        "{0:05}",
+        "metadata_{0}",
+        "{0}/data",
+    ],
+)
+def test_shards_are_paired_by_index_in_any_order(vector_pattern, metadata_pattern):
+    vector_paths, metadata_paths = [], []
+    for index in range(SHARD_COUNT):
+        digest = 0x9E3779B97F4A7C15 * (index + 1) % 2**64
+        stem = metadata_pattern.format(index, digest, digest >> 32)
+        vector_paths.append(write_shard(f"v/{vector_pattern.format(index)}.npy", index))
+        metadata_paths.append(write_shard(f"m/{stem}.parquet", index))
+    expected = {index: (index,) for index in range(SHARD_COUNT)}
+    assert read_rows("v", "m") == expected
+    assert read_rows(sorted(vector_paths), metadata_paths[::-1]) == expected
+
+
+def write_pairs(vector_stems: list[str], metadata_stems: list[str]) -> tuple[list[str], list[str]]:
+    return (
+        [write_shard(f"v/{stem}.npy", index) for index, stem in enumerate(vector_stems)],
+        [write_shard(f"m/{stem}.parquet", index) for index, stem in enumerate(metadata_stems)],
+    )
+
+
+def test_words_distinguish_shards_with_equal_indexes():
+    vector_paths, metadata_paths = write_pairs(
+        ["emb_test_0", "emb_train_0", "emb_train_1"],
+        ["test-00000-of-00001", "train-00000-of-00002", "train-00001-of-00002"],
+    )
+    assert read_rows(vector_paths, metadata_paths[::-1]) == {0: (0,), 1: (1,), 2: (2,)}
+
+
+def test_unrelated_names_are_paired_only_in_an_explicit_order():
+    assert read_rows(*write_pairs(["shoes", "bags"], ["first", "second"])) == {0: (0,), 1: (1,)}
+    with pytest.raises(sivf.InvalidArgumentError, match=r"bags\.npy: .* 0 metadata files"):
+        open_dataset("v", "m")
+
+
+@pytest.mark.parametrize(
+    ("vector_stems", "metadata_stems", "message"),
+    [
+        (["e_0", "e_1"], ["m_1", "m_2"], "shard '0' is in the names of 1 vector files and 0"),
+        (["en_0", "de_1"], ["de_0", "en_1"], "shard 'en 0'"),
+        (["shoes", "bags"], ["bags", "hats"], "shard 'shoes'"),
+        (["img_emb_0"], ["train-00001-of-00002"], "shard index is 1, expected 0"),
+    ],
+)
+def test_names_that_contradict_the_pairing_are_refused(vector_stems, metadata_stems, message):
+    with pytest.raises(sivf.InvalidArgumentError, match=message):
+        open_dataset(*write_pairs(vector_stems, metadata_stems))
+
+
+def test_ids_in_the_vector_file_are_used_and_verified():
+    write_shard("vectors.parquet", 7, embedding=[[7.0]])
+    pq.write_table(pa.table({"stock": [3]}), "metadata.parquet")
+    assert read_rows("vectors.parquet", "metadata.parquet") == {7: (7, {"stock": 3})}
+    write_shard("metadata.parquet", 8)
+    with pytest.raises(sivf.InvalidArgumentError, match="row 0 has the ID 7, expected 8"):
+        read_rows("vectors.parquet", "metadata.parquet")
+
+
+def test_hive_partitions_and_float32_columns_are_searchable(client, name):
+    frame = pd.DataFrame({"id": range(4), "language": ["en", "de", "a/b ü", None]})
+    frame["year"] = [2024, 2025, 2025, 2**40]
+    frame["rating"] = np.float32([4.0, 4.1, 4.2, np.nan])
+    frame["weight"] = np.float16([0.1, 0.2, 0.3, 0.4])
+    frame["embedding"] = [[float(index)] for index in range(4)]
+    frame.to_parquet("data", partition_cols=["language", "year"])
+
+    import_dataset(client, name, open_dataset("data"))
+
+    articles = client.get_collection(name)
+    for condition, expected_ids in [
+        ({"field": "language", "in": ["de", "a/b ü"]}, [1, 2]),
+        ({"field": "year", "gt": 2024}, [1, 2, 3]),
+        ({"field": "rating", "eq": 4.1}, [1]),
+        ({"field": "rating", "gte": 4.1}, [1, 2]),
+        ({"field": "weight", "eq": 0.3}, [2]),
+    ]:
+        assert articles.search([0], filter=condition).ids.tolist() == expected_ids, condition
+    assert articles.get([3]).attributes == [{"year": 2**40, "weight": 0.4}]
+
+
+def test_every_parquet_file_below_a_directory_is_read(caplog):
+    names = ["zip=007/a.parquet", "zip=10/000000_0", "_b.parquet", "more.parquet/c.pq"]
+    paths = [f"run=1/data/{name}" for name in names]
+    for index, path in enumerate(paths):
+        write_shard(path, index, embedding=[[index]])
+    write_shard("run=1/data/_temporary/0/d.parquet", 9, embedding=[[9]])
+    Path("run=1/data/notes.txt").touch()
+    expected = {0: (0, {"zip": "007"}), 1: (1, {"zip": "10"}), 2: (2, {}), 3: (3, {})}
+
+    assert read_rows("run=1/data") == read_rows(paths) == expected
+    assert "run=1/data/notes.txt" in caplog.text
+    assert read_rows("run=1/data/zip=007") == {0: expected[0]}
+
+
+def test_partitions_of_npy_shards_are_columns():
+    write_shard("v/language=de/0.npy", 0)
+    write_shard("v/language=en/0.npy", 1)
+    assert read_rows("v") == {0: (0, {"language": "de"}), 1: (1, {"language": "en"})}
+
+
+@pytest.mark.parametrize(
+    ("file_name", "message"),
+    [("1.fvecs", r"formats \['.fvecs', '.npy'\]"), ("_delta_log", "may contain deleted rows")],
+)
+def test_directory_that_cannot_be_read_completely_is_refused(file_name, message):
+    write_shard("v/0.npy", 0)
+    Path("v", file_name).touch()
+    with pytest.raises(sivf.InvalidArgumentError, match=message):
+        open_dataset("v")
+
+
+def test_csv_metadata_is_refused_for_its_format():
+    Path("metadata.csv").write_text("id\n0\n")
+    with pytest.raises(sivf.InvalidArgumentError, match=r"format is \.csv, but --metadata reads"):
+        open_dataset(write_shard("vectors.npy", 0), "metadata.csv")
