@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/credentials_command.h"
 #include "cli/etcd_command.h"
+#include "cli/generate_command.h"
 #include "cli/import_command.h"
 #include "cli/node_command.h"
 #include "cli/ready_command.h"
@@ -86,6 +87,7 @@ int main(int argc, char** argv) {
   sivf::AddRestoreCommand(app);
   sivf::AddNodeCommand(app);
   sivf::AddBenchCommand(app);
+  sivf::AddGenerateCommand(app);
 
   try {
     app.parse(argc, argv);
