@@ -1,95 +1,172 @@
-"""Measures recall@50 at the default nprobe on a local cluster, for each dataset and metric.
+"""The recall suite: measures default searches on a local cluster against brute force.
 
-Run with PYTHONPATH=tests. A dataset NAME consists of NAME-base.npy and NAME-queries.npy.
+Run with PYTHONPATH=tests, after scripts/build. Prints a Markdown table, and exits with status 1
+if a case misses the target. A case is named DATASET/METRIC/QUERIES[/FILTER]/k=K.
+
+Comparisons:
+  constant   the least explicit nprobe that reaches the target, and its share of scanned rows
+  all-lists  the recall over all lists, which only quantization lowers
+  reported   the recall that POST /recall reports for the collection without given queries
 """
 
 import argparse
+import dataclasses
+import math
+import re
+import sys
 import tempfile
-import time
-from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 
-import numpy as np
+from support import cluster
+from support.client import BRUTE_FORCE, Client, Collection
+from support.recall_datasets import DatasetOptions
+from support.recall_measurement import Measurement, RecallMeter
+from support.recall_scenarios import SCENARIOS, Case, LoadedScenario, Scenario
 
-from support import datasets
-from support.client import Collection
-from support.cluster import Cluster
-from support.workload import import_vectors
-
-QUERY_COUNT = 1000
-DIMENSION = 128
-SCHEDULING_DELAY_S = 1  # The controller starts background work within this time.
-
-
-def load_datasets(
-    row_count: int, directory: Path | None
-) -> Iterator[tuple[str, np.ndarray, np.ndarray]]:
-    """Yields each dataset's name, rows and queries."""
-    for name, (generate_rows, generate_queries) in datasets.DISTRIBUTIONS.items():
-        rows = generate_rows(row_count, DIMENSION, 1)
-        yield name, rows, generate_queries(QUERY_COUNT, DIMENSION, 2)
-    for path in sorted(directory.glob("*-base.npy")) if directory else []:
-        name = path.name.removesuffix("-base.npy")
-        yield name, np.load(path), np.load(path.with_name(f"{name}-queries.npy"))[:QUERY_COUNT]
+TARGET_RECALL = 0.95
+NPROBE_TOLERANCE = 1.1  # The ratio to which the best constant nprobe is determined.
+MAX_REPORTED_K = 1000  # The limit of POST /recall.
+COLUMNS = ["Case", "Recall", "Scanned rows", "Share", "nprobe"]
+COMPARISON_COLUMNS = {
+    "constant": ["Constant nprobe", "Its share"],
+    "all-lists": ["All lists"],
+    "reported": ["Reported"],
+}
 
 
-def generate_far_queries(rows: np.ndarray) -> np.ndarray:
-    """Returns isotropic queries, three times as far from the mean as a typical row."""
-    noise = np.random.default_rng(3).standard_normal((QUERY_COUNT, rows.shape[1]))
-    sample = rows[:10_000].astype(np.float64)
-    return np.asarray(sample.mean(axis=0) + 3 * np.sqrt(sample.var(axis=0).mean()) * noise, "f4")
+def find_constant_nprobe(meter: RecallMeter, guess: int, list_count: int) -> Measurement | None:
+    """Returns the measurement of the least nprobe that reaches the target, if any does."""
+    failing_nprobe, passing_nprobe, best = 0, math.inf, None
+    nprobe = min(guess, list_count)
+    while True:
+        measurement = meter.measure_recall(nprobe=nprobe)
+        if measurement.recall >= TARGET_RECALL:
+            passing_nprobe, best = nprobe, dataclasses.replace(measurement, nprobe=nprobe)
+        else:
+            failing_nprobe = nprobe
+        resolution_limit = max(failing_nprobe + 1, failing_nprobe * NPROBE_TOLERANCE)
+        if failing_nprobe == list_count or passing_nprobe <= resolution_limit:
+            return best
+        if best is None:
+            nprobe = min(list_count, nprobe * (2 if measurement.recall > 0.85 else 4))
+        elif failing_nprobe == 0:
+            nprobe //= 2
+        else:
+            nprobe = round(math.sqrt(failing_nprobe * passing_nprobe))
 
 
-def print_recall(
-    name: str, collection: Collection, metric: str, rows: np.ndarray, queries: np.ndarray
-) -> None:
-    recall, scanned_share = datasets.measure_recall(collection, metric, rows, queries)
-    far_recall, _ = datasets.measure_recall(collection, metric, rows, generate_far_queries(rows))
-    description = collection.describe()
-    print(
-        f"| {name} | {metric} | {description['default_nprobe']} of "
-        f"{description['model_list_count']} | {scanned_share:.1%} | {recall:.3f} "
-        f"| {far_recall:.3f} |",
-        flush=True,
+def measure_comparison(
+    name: str, collection: Collection, case: Case, meter: RecallMeter, default: Measurement
+) -> list[str]:
+    """Returns the cells of COMPARISON_COLUMNS[name]."""
+    if name == "all-lists":
+        return [f"{meter.measure_recall(nprobe=BRUTE_FORCE['nprobe']).recall:.4f}"]
+    if name == "reported":
+        return [f"{collection.post('recall', k=min(case.k, MAX_REPORTED_K))['mean_recall']:.3f}"]
+    list_count = collection.describe()["model_list_count"]
+    best = find_constant_nprobe(meter, round(default.nprobe), list_count)
+    if best is None:
+        return ["none", ""]
+    return [f"{best.nprobe:.0f} of {list_count}", f"{best.scanned_share:.1%}"]
+
+
+def run_scenario(
+    arguments: argparse.Namespace, client: Client, scenario: Scenario
+) -> list[tuple[list[str], bool]]:
+    """Returns for each case its cells, and whether it reached the target."""
+    options = DatasetOptions(
+        arguments.rows,
+        arguments.queries,
+        arguments.seed,
+        arguments.embedding_dimension,
+        arguments.real_directory,
     )
+    collection = Collection(client, str(scenario).replace("/", "-"))
+    try:
+        loaded = LoadedScenario(scenario, options, collection, arguments.cache_directory)
+    except FileNotFoundError as error:
+        print(f"Skipping {scenario}: {error}", file=sys.stderr)
+        return []
+    results = []
+    for case in scenario.cases:
+        meter = loaded.create_meter(case)
+        default = meter.measure_recall()
+        is_reached = default.recall >= TARGET_RECALL
+        recall = f"{default.recall:.3f} ± {default.standard_error:.3f}"
+        cells = [f"{scenario}/{case}", recall if is_reached else f"**{recall}**"]
+        cells += [f"{default.scanned_row_count:,.0f}", f"{default.scanned_share:.1%}"]
+        cells += [f"{default.nprobe:.1f}"]
+        for name in arguments.compare:
+            cells += measure_comparison(name, collection, case, meter, default)
+        results.append((cells, is_reached))
+    client.call("DELETE", collection.path)
+    return results
 
 
-def measure_drift(collection: Collection, metric: str, rows: np.ndarray) -> None:
-    """Adds rows of another distribution. Queries follow the mixture, or only the new rows."""
-    queries = datasets.generate_drifted(QUERY_COUNT, DIMENSION, 2)
-    old_queries = datasets.generate_clustered(QUERY_COUNT, DIMENSION, 2)
-    initial_count = len(rows)
-    for seed, share in enumerate((0.003, 0.01, 0.03, 0.1, 0.5), start=3):
-        row_count = int(initial_count * (1 + share)) - len(rows)
-        drifted_rows = datasets.generate_drifted(row_count, DIMENSION, seed)
-        datasets.insert_and_compact(collection, len(rows), drifted_rows)
-        rows = np.concatenate([rows, drifted_rows])
-        time.sleep(SCHEDULING_DELAY_S)
-        collection.post("compact")  # Waits for a retraining, because jobs run in order.
-        old_count = round(QUERY_COUNT / (1 + share))
-        mixture = np.concatenate([old_queries[:old_count], queries[old_count:]])
-        print_recall(f"{share:.1%} drifted, mixture", collection, metric, rows, mixture)
-        print_recall(f"{share:.1%} drifted, new rows", collection, metric, rows, queries)
+def select_scenarios(pattern: str, k_values: list[int] | None) -> list[Scenario]:
+    selected = []
+    for scenario in SCENARIOS.values():
+        cases = scenario.cases
+        if k_values is not None:
+            variants = (dataclasses.replace(case, k=k) for case in cases for k in k_values)
+            cases = list(dict.fromkeys(variants))
+        if cases := [case for case in cases if re.search(pattern, f"{scenario}/{case}")]:
+            selected.append(dataclasses.replace(scenario, cases=cases))
+    return selected
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("pattern", nargs="?", default="", help="regular expression of the cases")
+    parser.add_argument("--list", action="store_true", help="only print the names of the cases")
+    parser.add_argument("--binary", type=Path, default=cluster.BINARY)
+    parser.add_argument("--real-directory", type=Path, help="written by make_embeddings.py")
+    parser.add_argument("--cache-directory", type=Path, default=Path(".cache/recall"))
+    parser.add_argument("--compare", nargs="*", choices=COMPARISON_COLUMNS, default=["constant"])
+    parser.add_argument("-k", type=int, nargs="+", help="replaces the k of every case")
     parser.add_argument("--rows", type=int, default=100_000, help="of each synthetic dataset")
-    parser.add_argument("--dataset-directory", type=Path)
-    arguments = parser.parse_args()
-    print(
-        "| Dataset | Metric | nprobe | Rows scanned | Recall | Far queries |\n" + "|---" * 6 + "|"
-    )
-    with tempfile.TemporaryDirectory() as directory, Cluster(Path(directory)) as cluster:
-        for name, rows, queries in load_datasets(arguments.rows, arguments.dataset_directory):
-            for metric in ("l2", "cosine", "dot"):
-                collection = cluster.get_collection(f"{name}-{metric}")
-                import_vectors(collection, rows, "--metric", metric)
-                print_recall(name, collection, metric, rows, queries)
-                if name == "clustered":
-                    measure_drift(collection, metric, rows)
-                collection.client.call("DELETE", collection.path)
+    parser.add_argument("--queries", type=int, default=500, help="per case; fewer for a large k")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--embedding-dimension", type=int, default=768)
+    parser.add_argument("--jobs", type=int, default=4, help="concurrent collections")
+    return parser.parse_args()
+
+
+def print_row(cells: list[str]) -> None:
+    print(f"| {' | '.join(cells)} |", flush=True)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    scenarios = select_scenarios(arguments.pattern, arguments.k)
+    if arguments.list:
+        print("\n".join(f"{scenario}/{case}" for scenario in scenarios for case in scenario.cases))
+        return 0
+    cluster.BINARY = arguments.binary.absolute()
+    arguments.cache_directory.mkdir(parents=True, exist_ok=True)
+    columns = COLUMNS + [
+        column for name in arguments.compare for column in COMPARISON_COLUMNS[name]
+    ]
+    print_row(columns)
+    print_row(["---"] * len(columns))
+    outcomes = []
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        cluster.Cluster(Path(directory)) as local_cluster,
+        ProcessPoolExecutor(arguments.jobs) as executor,
+    ):
+        run = partial(run_scenario, arguments, local_cluster.get_client())
+        for results in executor.map(run, scenarios):
+            for cells, is_reached in results:
+                print_row(cells)
+                outcomes.append(is_reached)
+    print(f"\n{sum(outcomes)} of {len(outcomes)} cases reached a recall of {TARGET_RECALL}.")
+    return 0 if outcomes and all(outcomes) else 1
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -4,7 +4,8 @@ from collections.abc import Callable
 
 import numpy as np
 
-from support.client import Collection, get_hit_ids
+from support.client import Collection
+from support.recall_measurement import BruteForce, RecallMeter
 
 RESULT_COUNT = 50
 LATENT_DIMENSION = 12
@@ -69,25 +70,7 @@ def insert_and_compact(collection: Collection, first_id: int, rows: np.ndarray) 
 def measure_recall(
     collection: Collection, metric: str, rows: np.ndarray, queries: np.ndarray
 ) -> tuple[float, float]:
-    """Returns recall@50 at the default settings, and the share of `rows` that a search scans.
-
-    Row i has the ID i. A hit counts if no more than 49 rows are nearer, so equal rows are
-    interchangeable.
-    """
-    results = collection.search_batch(queries, k=RESULT_COUNT)
-    rows, queries = rows.astype(np.float64), queries.astype(np.float64)
-    if metric == "cosine":
-        rows, queries = (x / np.linalg.norm(x, axis=1, keepdims=True) for x in (rows, queries))
-    # Neither centering nor omitting the query's own terms changes a ranking.
-    center = np.median(rows[:1000], axis=0)
-    rows -= center
-    if metric == "dot":
-        scores = -queries @ rows.T
-    else:
-        scores = np.square(rows).sum(axis=1) - 2 * (queries - center) @ rows.T
-    limits = np.partition(scores, RESULT_COUNT - 1, axis=1)[:, RESULT_COUNT - 1 : RESULT_COUNT]
-    hit_scores = np.take_along_axis(scores, np.array(list(map(get_hit_ids, results))), axis=1)
-    # The matrix product may round equal rows differently.
-    recall = np.mean(hit_scores <= limits + 1e-13 * np.abs(limits))
-    scanned_count = np.mean([result["stats"]["scanned_row_count"] for result in results])
-    return float(recall), float(scanned_count / len(rows))
+    """Returns recall@50 at the default settings, and the share of `rows` that a search scans."""
+    meter = RecallMeter(collection, BruteForce(metric, rows), queries, RESULT_COUNT)
+    measurement = meter.measure_recall()
+    return measurement.recall, measurement.scanned_share
