@@ -93,9 +93,10 @@ Task<absl::Status> SegmentMerger::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const MonotonicTime now = term.GetLoop().GetTime();
   const size_t worker_count = term.GetNodes().GetLiveWorkers().size();
-  const bool needs_shuffle = manifest->settings().auto_compaction() &&
-                             FindNextJob(*manifest) == nullptr &&
-                             NeedsShuffle(*manifest, worker_count);
+  const bool needs_shuffle =
+      manifest->settings().auto_compaction() &&
+      FindNextJob(*manifest) == nullptr &&
+      NeedsShuffle(*manifest, worker_count, GetTail(term).GetRowCount());
   if (!needs_shuffle || !shuffle_time_.has_value()) {
     shuffle_time_ = now + kShuffleDelay;
   } else if (now >= *shuffle_time_) {

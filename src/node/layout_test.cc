@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/policy/compaction_policy.h"
+#include "controller/policy/shard_policy.h"
 #include "controller/policy/shards.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
@@ -70,6 +71,38 @@ TEST(LayoutTest, FullCompactionMakesBalancedShardsAndIsIdempotent) {
   EXPECT_LE(collection.GetManifest().last_segment_id(),
             manifest.last_segment_id() + 4);
   EXPECT_EQ(CountUnmarkedRows(collection.GetManifest()), kRowCount - 501);
+}
+
+TEST(LayoutTest, KeepsShardsWhoseRowsWaitInTheTail) {
+  MaintainedCollection collection({});
+  ImportTestRows(collection);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  const ListBoundaries expected =
+      ShardLayout(collection.GetManifest()).GetBoundaries();
+
+  // Nine tenths of the rows are replaced after the job has locked the tail.
+  collection.UpsertRows(0, 1);
+  const auto job_id =
+      collection.Call(&Service::StartCompaction, kName, /*is_full=*/true);
+  ASSERT_TRUE(collection.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return std::ranges::any_of(manifest.transactions(),
+                                   &proto::Transaction::locks_tail);
+      },
+      1min));
+  collection.UpsertRows(0, kRowCount * 9 / 10);
+  ASSERT_OK(collection.WaitForJob(job_id));
+  const Snapshot snapshot = collection.GetCollection().GetLatestSnapshot();
+  ASSERT_EQ(snapshot.tail.GetRowCount(), kRowCount * 9 / 10);
+  EXPECT_EQ(ShardLayout(*snapshot.manifest).GetBoundaries(), expected);
+  EXPECT_FALSE(NeedsShuffle(*snapshot.manifest, /*worker_count=*/4,
+                            snapshot.tail.GetRowCount()));
+  collection.VerifyRows();
+
+  // Deleted rows do not return, so the shards dissolve.
+  collection.DeleteRows(0, kRowCount * 9 / 10);
+  ASSERT_OK(collection.Compact(/*is_full=*/true));
+  EXPECT_TRUE(ShardLayout(collection.GetManifest()).GetShards().empty());
 }
 
 TEST(LayoutTest, RowRangeSettingPreventsTheShuffleUntilItChanges) {

@@ -58,8 +58,6 @@ MAX_CLIENTS_PER_NODE = 10
 # An unacknowledged delete explains every later absence of its group. Deletes without a session,
 # which cannot be retried, are confined to these groups, so that all others are checked strictly.
 SESSIONLESS_DELETE_GROUPS = range(GROUP_COUNT // 8)
-# However far flushes lag behind writes to these groups, the other rows still fill three shards.
-LAYOUT_PRESERVING_GROUPS = range(GROUP_COUNT // 4)
 # More rows than one segment holds.
 IMPORT_GROUP_COUNT = 80
 IMPORT_PART_COUNT = 2
@@ -100,7 +98,6 @@ class Recorder:
         self._pool = ThreadPoolExecutor(MAX_CLIENTS_PER_NODE * self._node_count)
         self._futures = []
         self._replayable_writes: deque[tuple[Call, dict]] = deque(maxlen=1000)
-        self._written_groups = LAYOUT_PRESERVING_GROUPS
         self._last_write = (0, [0])
         self._search = (0.0, {})
         # The latest call of each operation that each node answered with the given status.
@@ -120,15 +117,14 @@ class Recorder:
                 raise RuntimeError(f"the first import failed: {call.response}")
 
     def start_load(self) -> None:
-        """Starts reads, and writes that preserve the collection's layout."""
+        """Starts the reads and writes."""
         for node_index in range(self._node_count):
             for function in (self._run_writer, self._run_reader, self._run_probe):
                 self._start_client(function, node_index)
         self._start_client(self._run_replayer)
 
     def start_jobs(self) -> None:
-        """Adds the jobs of JOB_CYCLE and writes to all groups. Both can change the layout."""
-        self._written_groups = range(GROUP_COUNT)
+        """Adds the jobs of JOB_CYCLE to the load. They change the layout and the fingerprints."""
         self._start_client(self._run_jobs)
 
     def stop_load(self) -> None:
@@ -205,7 +201,7 @@ class Recorder:
         write_id = next(self._write_ids)
         operation = generator.choices(["upsert", "delete", "invalid_upsert"], [70, 25, 5])[0]
         is_confined = operation == "delete" and session_id is None
-        candidates = SESSIONLESS_DELETE_GROUPS if is_confined else self._written_groups
+        candidates = SESSIONLESS_DELETE_GROUPS if is_confined else range(GROUP_COUNT)
         groups = generator.sample(candidates, generator.randint(1, 2))
         if operation == "delete":
             body = {"ids": get_row_ids(groups)}

@@ -116,18 +116,22 @@ size_t ChooseShardCount(const proto::CollectionSettings& settings,
 }
 
 ListBoundaries DivideIntoShards(const ListSizes& sizes, ListBoundaries current,
-                                size_t shard_count) {
+                                size_t shard_count,
+                                uint64_t pending_row_count) {
   if (shard_count == 0) return {};
   ListBoundaries boundaries = std::move(current);
   if (boundaries.empty()) {
     boundaries = sizes.DivideEvenly(0, sizes.GetListCount(), shard_count);
   }
   const uint64_t mean_row_count = std::max<uint64_t>(
-      1, sizes.CountRows(0, sizes.GetListCount()) / shard_count);
+      1, (sizes.CountRows(0, sizes.GetListCount()) + pending_row_count) /
+             shard_count);
   const uint64_t max_row_count = kMaxShardSizeFactor * mean_row_count;
   SplitLargeRanges(sizes, max_row_count, mean_row_count, boundaries);
-  JoinSmallRanges(sizes, mean_row_count / kMinShardSizeDivisor, max_row_count,
-                  boundaries);
+  const uint64_t min_row_count = mean_row_count / kMinShardSizeDivisor;
+  JoinSmallRanges(sizes,
+                  min_row_count - std::min(min_row_count, pending_row_count),
+                  max_row_count, boundaries);
   if (boundaries.size() == 2) return {};
   return boundaries;
 }
@@ -163,7 +167,8 @@ std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
   return holders;
 }
 
-bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count) {
+bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count,
+                  uint64_t tail_row_count) {
   const ShardLayout layout(manifest);
   uint64_t unsharded_row_count = 0;
   for (const proto::SegmentInfo* segment : layout.GetUnshardedSegments()) {
@@ -176,13 +181,18 @@ bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count) {
   for (const PlacementGroup& shard : layout.GetShards()) {
     row_count += shard_row_counts.emplace_back(shard.CountUnmarkedRows());
   }
+  if (shard_row_counts.empty()) {
+    return ChooseShardCount(manifest, row_count, worker_count) > 1;
+  }
+  // An upsert moves its row from a shard to the tail until the next flush.
+  row_count += tail_row_count;
   const size_t shard_count =
       ChooseShardCount(manifest, row_count, worker_count);
-  if (shard_row_counts.empty()) return shard_count > 1;
   const auto [min_size, max_size] = std::ranges::minmax(shard_row_counts);
   return unsharded_row_count > 0 ||
          max_size * shard_count > kMaxShardSizeFactor * row_count ||
-         min_size * shard_count * kMinShardSizeDivisor < row_count;
+         (min_size + tail_row_count) * shard_count * kMinShardSizeDivisor <
+             row_count;
 }
 
 }  // namespace sivf

@@ -46,8 +46,13 @@ size_t ChooseShardCount(const proto::CollectionSettings& settings,
 // Returns boundaries for about `shard_count` shards, or none if fewer than two
 // result. Keeps those of `current` except around shards that are far from the
 // mean size. Its result as `current` yields the same result.
+//
+// `pending_row_count` rows, such as the tail's, are missing from `sizes` and
+// may belong to any list. A boundary changes only if it would wherever they
+// belong.
 ListBoundaries DivideIntoShards(const ListSizes& sizes, ListBoundaries current,
-                                size_t shard_count);
+                                size_t shard_count,
+                                uint64_t pending_row_count = 0);
 
 // Divides [begin, end) into few ranges of nearly equal rows. A range exceeds
 // `segment_rows` only if one list holds all its rows.
@@ -62,7 +67,9 @@ std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
                                  size_t replication_factor);
 
 // Returns whether segments of the current model are outside of the shards that
-// they should be in, or a shard is far from the mean size.
-bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count);
+// they should be in, or a shard is far from the mean size in whichever shards
+// the tail's rows end up. Without shards, `tail_row_count` has no effect.
+bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count,
+                  uint64_t tail_row_count = 0);
 
 }  // namespace sivf

@@ -40,6 +40,15 @@ TEST(ShardPolicyTest, KeepsBoundariesExceptAroundUnevenShards) {
               ElementsAre(0, 3, 7, 10, 20, 30, 40, 60));
 }
 
+TEST(ShardPolicyTest, KeepsShardsThatThePendingRowsMayRefill) {
+  std::vector<uint64_t> row_counts(60, 10);
+  const ListBoundaries even = DivideIntoShards(ListSizes(row_counts), {}, 6);
+  std::fill_n(row_counts.begin(), 50, 0);
+  const ListSizes sizes(row_counts);
+  EXPECT_EQ(DivideIntoShards(sizes, even, 6, /*pending_row_count=*/500), even);
+  EXPECT_NE(DivideIntoShards(sizes, even, 6, /*pending_row_count=*/0), even);
+}
+
 TEST(ShardPolicyTest, HasNoShardsIfOneListHoldsAllRows) {
   std::vector<uint64_t> row_counts(100);
   row_counts[40] = 1'000'000;

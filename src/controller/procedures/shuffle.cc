@@ -14,6 +14,9 @@
 namespace sivf {
 namespace {
 
+// Spans a change of the log's leader.
+constexpr Duration kSnapshotTimeout = 10s;
+
 Task<absl::StatusOr<ListSizes>> TryCountListRows(
     const Scope& scope, const Segments& segments,
     const proto::ModelInfo& model) {
@@ -46,6 +49,29 @@ Task<absl::StatusOr<ListSizes>> CountLiveListRows(
     const proto::ModelInfo& model) {
   co_return co_await RetryStep(
       scope, [&] { return TryCountListRows(scope, segments, model); });
+}
+
+// Yields the number of rows that the existing shards will receive besides those
+// of `segments`: the tail's, and those flushed since `segments` were locked.
+// The snapshot is at least as recent as any that a worker has counted rows in.
+Task<absl::StatusOr<uint64_t>> CountPendingRows(const Scope& scope,
+                                                const Segments& segments) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Snapshot snapshot,
+      co_await scope.term.GetCollection()->GetFreshSnapshot(
+          scope.term.GetLoop().GetTime() + kSnapshotTimeout));
+  const proto::Manifest& manifest = *snapshot.manifest;
+  if (ShardLayout(manifest).GetShards().empty()) co_return 0;
+  std::vector<SegmentId> counted_ids = GetSegmentIds(segments);
+  std::ranges::sort(counted_ids);
+  uint64_t row_count = snapshot.tail.GetRowCount();
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    if (segment.fingerprint() == manifest.current_fingerprint() &&
+        !std::ranges::binary_search(counted_ids, segment.segment_id())) {
+      row_count += CountUnmarkedRows(segment);
+    }
+  }
+  co_return row_count;
 }
 
 // Returns the number of segments that a rewrite of [begin, end) produces.
@@ -182,8 +208,11 @@ Task<absl::StatusOr<Segments>> ShuffleSegments(
         .push_back(segment);
   }
   proto::ShardMap& map = *edit.mutable_shard_map();
-  if (ChooseShardCount(*manifest, CountUnmarkedRows(current), worker_count) ==
-      0) {
+  SIVF_CO_ASSIGN_OR_RETURN(uint64_t pending_row_count,
+                           co_await CountPendingRows(scope, current));
+  if (ChooseShardCount(*manifest,
+                       CountUnmarkedRows(current) + pending_row_count,
+                       worker_count) == 0) {
     co_return segments;
   }
 
@@ -193,11 +222,16 @@ Task<absl::StatusOr<Segments>> ShuffleSegments(
       co_await CountLiveListRows(
           scope, current,
           *FindModel(*manifest, manifest->current_fingerprint())));
+  SIVF_CO_ASSIGN_OR_RETURN(pending_row_count,
+                           co_await CountPendingRows(scope, current));
   const ListBoundaries previous = ShardLayout(*manifest).GetBoundaries();
   const ListBoundaries boundaries = DivideIntoShards(
       sizes, previous,
-      ChooseShardCount(*manifest, sizes.CountRows(0, sizes.GetListCount()),
-                       worker_count));
+      ChooseShardCount(
+          *manifest,
+          sizes.CountRows(0, sizes.GetListCount()) + pending_row_count,
+          worker_count),
+      pending_row_count);
   if (boundaries.empty()) co_return segments;
   map.set_fingerprint(manifest->current_fingerprint());
   map.mutable_boundaries()->Add(boundaries.begin(), boundaries.end());
