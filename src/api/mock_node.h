@@ -25,6 +25,8 @@ class MockService : public Service {
   MOCK_METHOD(Result<CollectionDescription>, UpdateCollection,
               (std::string, SettingsUpdate), (override));
   MOCK_METHOD(Task<absl::Status>, DropCollection, (std::string), (override));
+  MOCK_METHOD(Task<absl::Status>, DropSessionCollection,
+              (std::string, std::string), (override));
   MOCK_METHOD(Result<std::vector<std::string>>, ListCollections, (),
               (override));
   MOCK_METHOD(Result<std::string>, CreateSession, (std::string), (override));

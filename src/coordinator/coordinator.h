@@ -35,7 +35,7 @@ struct CoordinatorOptions {
 
 // Implements the public API on any node. Holds no state that another node
 // lacks. The methods are defined by topic, in
-// coordinator_{collections,rows,jobs,backups,operations}.cc.
+// coordinator_{collections,incarnations,rows,jobs,backups,operations}.cc.
 class Coordinator final : public Service {
  public:
   // Returns OK if the node has loaded its files of the collection.
@@ -52,6 +52,8 @@ class Coordinator final : public Service {
   Result<CollectionDescription> UpdateCollection(
       std::string name, SettingsUpdate update) override;
   Task<absl::Status> DropCollection(std::string name) override;
+  Task<absl::Status> DropSessionCollection(std::string name,
+                                           std::string session_id) override;
   Result<std::vector<std::string>> ListCollections() override;
   absl::StatusOr<ClusterDescription> DescribeCluster() override;
   absl::Status CheckReadiness() override;
@@ -111,12 +113,16 @@ class Coordinator final : public Service {
     return context_.loop.GetTime() + kRequestTimeout;
   }
 
-  // Yields `call(collection)`, a Task<absl::StatusOr<T>>. Resolves `name` again
-  // if the call fails on a collection that turns out to be deleted, since this
-  // node's catalog may lag.
+  enum class CallKind : uint8_t { kRead, kWrite };
+
+  // Yields `call(collection)`, a Task<absl::StatusOr<T>>, for one incarnation
+  // of `name`. Since this node's catalog may lag, it resolves `name` again if
+  // the call fails on a deleted collection and CheckRebinding permits that.
   template <typename Call>
   std::invoke_result_t<Call, const CollectionPointer&> CallWithCollection(
-      const std::string& name, MonotonicTime deadline, Call call) {
+      const std::string& name, MonotonicTime deadline, Call call,
+      CallKind kind = CallKind::kRead) {
+    const MonotonicTime start_time = context_.loop.GetTime();
     while (true) {
       SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
                                co_await registry_.ResolveName(name, deadline));
@@ -125,8 +131,21 @@ class Coordinator final : public Service {
           !co_await IsDeleted(*collection, result.status(), deadline)) {
         co_return result;
       }
+      SIVF_CO_RETURN_IF_ERROR(
+          CheckRebinding(*collection, kind, start_time, result.status()));
     }
   }
+
+  // Returns OK if a call that failed with `error` on the `deleted` collection
+  // has had no effect and may have been sent after the drop. Otherwise the call
+  // belongs to that collection, and this returns its final status.
+  static absl::Status CheckRebinding(const Collection& deleted, CallKind kind,
+                                     MonotonicTime start_time,
+                                     const absl::Status& error);
+
+  // Describes a collection that this request has changed. Every error is
+  // Unavailable, because a 4xx status promises that nothing was applied.
+  Result<CollectionDescription> DescribeChangedCollection(std::string name);
 
   // Yields whether `collection`, on which a call failed with `error`, is
   // deleted.

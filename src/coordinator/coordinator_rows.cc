@@ -8,6 +8,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -28,7 +29,7 @@ absl::StatusOr<std::string> EncodeWrite(
       *command.mutable_write_rows()->mutable_upsert_attribute_records()));
   *command.mutable_write_rows()->mutable_upsert_vectors() =
       ViewAsBytes(vectors.values);
-  return command.SerializeAsString();
+  return SerializeMessage(command);
 }
 
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
@@ -70,7 +71,7 @@ Task<SearchBatcher::Results> CheckAndSearch(
     SIVF_CO_ASSIGN_OR_RETURN(
         const proto::Filter filter,
         CompileFilter(settings.attributes(), *request.filter));
-    options.compiled_filter = filter.SerializeAsString();
+    SIVF_CO_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
   }
   co_return co_await batcher.Search(std::move(collection), queries, options,
                                     deadline, request.has_successor);
@@ -93,10 +94,12 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
   command.mutable_write_rows()->mutable_upsert_ids()->Add(ids.begin(),
                                                           ids.end());
   auto result = co_await CallWithCollection(
-      name, deadline, [&](const CollectionPointer& collection) {
+      name, deadline,
+      [&](const CollectionPointer& collection) {
         return ProposeWrite(context_, *collection, command, vectors, identity,
                             deadline);
-      });
+      },
+      CallKind::kWrite);
   metrics_.upserts.Record(result.status(), ids.size(),
                           context_.loop.GetTime() - start_time);
   co_return result;
@@ -112,10 +115,12 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
                                                           ids.end());
   const RequestVectors no_vectors;
   auto result = co_await CallWithCollection(
-      name, deadline, [&](const CollectionPointer& collection) {
+      name, deadline,
+      [&](const CollectionPointer& collection) {
         return ProposeWrite(context_, *collection, command, no_vectors,
                             identity, deadline);
-      });
+      },
+      CallKind::kWrite);
   metrics_.deletes.Record(result.status(), ids.size(),
                           context_.loop.GetTime() - start_time);
   co_return result;

@@ -260,6 +260,10 @@ class Service {
   virtual Result<CollectionDescription> UpdateCollection(
       std::string name, SettingsUpdate update) = 0;
   virtual Task<absl::Status> DropCollection(std::string name) = 0;
+  // Yields NotFound unless `name` still names the collection of `session_id`,
+  // so a delayed or repeated call never drops a later collection.
+  virtual Task<absl::Status> DropSessionCollection(std::string name,
+                                                   std::string session_id) = 0;
   virtual Result<std::vector<std::string>> ListCollections() = 0;
 
   virtual Result<std::string> CreateSession(std::string name) = 0;

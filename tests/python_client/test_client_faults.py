@@ -58,6 +58,28 @@ def test_invalid_session_is_replaced_only_if_no_attempt_can_have_applied(proxy, 
     assert products.describe()["row_count"] == 0
 
 
+def test_batches_of_one_call_do_not_continue_in_a_recreated_collection(proxy, client, name):
+    def recreate_after_first_batch(method: str, path: str) -> bool:
+        if path.endswith("/upsert") and len(proxy.get_bodies("/upsert")) == 1:
+            client.drop_collection(name)
+            client.create_collection(name, 1)
+        return False
+
+    products = sivf.Client(proxy.endpoint).create_collection(name, 1)
+    proxy.drops_response = recreate_after_first_batch
+    with pytest.raises(sivf.InvalidArgumentError, match="session") as raised:
+        products.upsert(range(10_001), np.ones((10_001, 1)))
+    assert raised.value.written_row_count == 10_000
+    assert products.describe()["row_count"] == 0
+
+
+def test_retried_drop_spares_a_recreated_collection(proxy, client, name):
+    client.create_collection(name, 1)
+    proxy.drop_next_response(name, lambda: client.create_collection(name, 1).upsert([1], [[1]]))
+    sivf.Client(proxy.endpoint).drop_collection(name)
+    assert client.get_collection(name).describe()["row_count"] == 1
+
+
 def test_drop_succeeds_after_a_lost_response(proxy, client, name):
     client.create_collection(name, 1)
     proxy.drop_next_response(name)

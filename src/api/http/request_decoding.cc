@@ -162,23 +162,26 @@ JsonField MakeReplicationFactorField(std::optional<uint32_t>& factor) {
           MakeIntegerDecoder(factor, kMinReplicationFactor, kMaxUint32)};
 }
 
+JsonField MakeSessionIdField(std::optional<std::string>& session_id) {
+  const auto decode = [&session_id](std::string_view text) {
+    SIVF_RETURN_IF_ERROR(CheckSessionId(text));
+    session_id = text;
+    return absl::OkStatus();
+  };
+  return {"session_id", {.expected_type = "a string", .decode_string = decode}};
+}
+
 // Decodes a body that consists of `payload` and an optional write identity.
 absl::Status DecodeWrite(std::string_view body, JsonField payload,
                          std::optional<WriteIdentity>& identity) {
   std::optional<std::string> session_id;
   std::optional<uint64_t> sequence_number;
-  const auto decode_session_id = [&session_id](std::string_view text) {
-    SIVF_RETURN_IF_ERROR(CheckSessionId(text));
-    session_id = text;
-    return absl::OkStatus();
-  };
   SIVF_RETURN_IF_ERROR(DecodeObject(
-      body,
-      {std::move(payload),
-       {"session_id",
-        {.expected_type = "a string", .decode_string = decode_session_id}},
-       {"sequence_number",
-        MakeUint64Decoder([&](uint64_t value) { sequence_number = value; })}}));
+      body, {std::move(payload),
+             MakeSessionIdField(session_id),
+             {"sequence_number", MakeUint64Decoder([&](uint64_t value) {
+                sequence_number = value;
+              })}}));
   if (session_id.has_value() && sequence_number.has_value()) {
     identity = {*std::move(session_id), *sequence_number};
   } else if (session_id.has_value() || sequence_number.has_value()) {
@@ -405,6 +408,13 @@ absl::Status DecodeRecoverRequest(std::string_view body) {
   return absl::InvalidArgumentError(
       "accept_data_loss is false or absent, expected true, because recovery "
       "may discard acknowledged writes");
+}
+
+absl::StatusOr<std::optional<std::string>> DecodeDropRequest(
+    std::string_view body) {
+  std::optional<std::string> session_id;
+  SIVF_RETURN_IF_ERROR(DecodeObject(body, {MakeSessionIdField(session_id)}));
+  return session_id;
 }
 
 absl::Status DecodeEmptyRequest(std::string_view body) {

@@ -56,4 +56,8 @@ absl::Status DecodeRecoverRequest(std::string_view body);
 // For the calls without parameters.
 absl::Status DecodeEmptyRequest(std::string_view body);
 
+// Returns the `session_id`, if any.
+absl::StatusOr<std::optional<std::string>> DecodeDropRequest(
+    std::string_view body);
+
 }  // namespace sivf

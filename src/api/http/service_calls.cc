@@ -228,9 +228,12 @@ BoundCall BindUpdateCollection(CallArguments arguments) {
 
 BoundCall BindDropCollection(CallArguments arguments) {
   // A body that names rows was meant for POST /delete.
-  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
-  return MakeStatusCall([name = arguments.name](Service& service) {
-    return service.DropCollection(name);
+  SIVF_ASSIGN_OR_RETURN(const std::optional<std::string> session_id,
+                        DecodeDropRequest(arguments.body));
+  return MakeStatusCall([name = arguments.name, session_id](Service& service) {
+    return session_id.has_value()
+               ? service.DropSessionCollection(name, *session_id)
+               : service.DropCollection(name);
   });
 }
 

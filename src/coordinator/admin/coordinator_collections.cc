@@ -128,15 +128,19 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
       const proto::CatalogEntry entry,
       co_await directory_.GetCatalog().CreateCollection(requested, deadline));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
-                           co_await DescribeCollection(name));
+                           co_await DescribeChangedCollection(name));
   if (is_new) {
     // A replica that has not yet joined a new log counts as a lost disk, so one
     // real loss would stop the log. Two replicas suffice to serve the log.
-    SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
-                             co_await registry_.ResolveName(name, deadline));
-    (co_await collection->GetLog().WaitUntilReplicasRecover(
-         std::min(deadline, context_.loop.GetTime() + kNewReplicaTimeout)))
-        .IgnoreError();
+    const auto collection =
+        co_await registry_.ResolveId(entry.collection_id(), deadline);
+    if (collection.ok()) {
+      (co_await (*collection)
+           ->GetLog()
+           .WaitUntilReplicasRecover(std::min(
+               deadline, context_.loop.GetTime() + kNewReplicaTimeout)))
+          .IgnoreError();
+    }
   }
 
   using google::protobuf::util::MessageDifferencer;
@@ -187,7 +191,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
     settings.set_replication_factor(*update.replication_factor);
   }
   SIVF_CO_RETURN_IF_ERROR((co_await CreateEntryHandle(name, command)).status());
-  co_return co_await DescribeCollection(name);
+  co_return co_await DescribeChangedCollection(name);
 }
 
 Task<absl::Status> Coordinator::DropCollection(std::string name) {
@@ -278,13 +282,14 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     std::string name, proto::Command command) {
   const MonotonicTime deadline = GetRequestDeadline();
   EntryHandle handle;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      handle.index,
-      co_await CallWithCollection(
-          name, deadline, [&](const CollectionPointer& collection) {
-            handle.collection_id = collection->GetId();
-            return collection->Propose(command, deadline);
-          }));
+  SIVF_CO_ASSIGN_OR_RETURN(handle.index,
+                           co_await CallWithCollection(
+                               name, deadline,
+                               [&](const CollectionPointer& collection) {
+                                 handle.collection_id = collection->GetId();
+                                 return collection->Propose(command, deadline);
+                               },
+                               CallKind::kWrite));
   co_return handle.Format();
 }
 

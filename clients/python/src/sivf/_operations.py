@@ -46,8 +46,12 @@ class ClusterOperations:
 
     def drop_collection(self, name: str) -> Operation[None]:
         """Deletes a collection and its rows. Raises NotFoundError if it does not exist."""
+        path = validation.make_collection_path(name)
+        # The session keeps a delayed or repeated attempt from dropping a recreated collection.
+        session = yield from self.dispatcher.call("POST", f"{path}/sessions", b"{}")
+        body = encoding.encode_fields({"session_id": session["session_id"]})
         try:
-            yield from self.dispatcher.call("DELETE", validation.make_collection_path(name))
+            yield from self.dispatcher.call("DELETE", path, body)
         except NotFoundError as error:
             if not error.outcome_unknown:
                 raise
@@ -189,10 +193,16 @@ class CollectionOperations:
     def _write_batches(
         self, action: str, field_name: str, batches: Iterable[Sequence[object]]
     ) -> Operation[int]:
+        """Writes all batches in one session, and so to one incarnation of the collection."""
         written_row_count = 0
+        session = None
         try:
             for batch in batches:
-                response = yield from self._write(action, {field_name: batch})
+                fields = {field_name: batch}
+                if session is None:
+                    session, response = yield from self._write_first_batch(action, fields)
+                else:
+                    response = yield from self._write_in_session(session, action, fields)
                 written_row_count += len(batch)
         except SivfError as error:
             error.written_row_count = written_row_count
@@ -201,18 +211,20 @@ class CollectionOperations:
             raise
         return int(response["snapshot_version"])
 
-    def _write(self, action: str, fields: Mapping[str, object]) -> Operation[Any]:
+    def _write_first_batch(
+        self, action: str, fields: Mapping[str, object]
+    ) -> Operation[tuple[_Session, Any]]:
         session = self._session
         if session is not None and session.process_id == os.getpid():
             try:
-                return (yield from self._write_in_session(session, action, fields))
+                return session, (yield from self._write_in_session(session, action, fields))
             except InvalidArgumentError as error:
                 # A new session cannot deduplicate an attempt that may have been applied.
                 if error.outcome_unknown or not str(error).endswith(INVALID_SESSION_SUFFIX):
                     raise
         response = yield from self._post("sessions", {})
         self._session = session = _Session(response["session_id"])
-        return (yield from self._write_in_session(session, action, fields))
+        return session, (yield from self._write_in_session(session, action, fields))
 
     def _write_in_session(
         self, session: _Session, action: str, fields: Mapping[str, object]
