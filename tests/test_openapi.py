@@ -120,7 +120,7 @@ def test_server_serves_the_document_and_it_is_valid(cluster):
 
 
 def test_document_lists_exactly_the_routes_of_the_source():
-    source = (SOURCE_DIRECTORY / "routes.cc").read_text()
+    source = (SOURCE_DIRECTORY / "http/routes.cc").read_text()
     assert set(re.findall(r'\{"([A-Z]+)",\s*"(/[^"]*)"', source)) == OPERATIONS.keys()
 
 
