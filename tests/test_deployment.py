@@ -22,13 +22,36 @@ PORTS_PER_HOST = 10
 ETCD_PORT_OFFSET = 2
 
 
+def list_child_pids(pid: int) -> list[int]:
+    return [int(text) for text in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
 class Deployment:
     def __init__(self, directory: Path, first_port: int) -> None:
         self.directory = directory
         self.ports = [first_port + PORTS_PER_HOST * index for index in HOST_INDEXES]
-        self.hosts = [f"127.0.0.1:{port}" for port in self.ports]
-        self.command = [DEPLOY, "--sivf", BINARY, "--data-dir", directory, *self.hosts]
-        self.command += ["--listen-host", "127.0.0.1"]
+        self.options: list[str | Path] = ["--listen-host", "127.0.0.1"]
+
+    @property
+    def hosts(self) -> list[str]:
+        return [f"127.0.0.1:{port}" for port in self.ports]
+
+    @property
+    def command(self) -> list[str | Path]:
+        return [DEPLOY, "--sivf", BINARY, "--data-dir", self.directory, *self.hosts, *self.options]
+
+    def move_hosts(self, *indexes: int) -> None:
+        for index in indexes:
+            self.ports[index] += PORTS_PER_HOST // 2
+
+    def get_client(self, index: int) -> Client:
+        return Client(f"http://{self.hosts[index]}")
+
+    def create_collection(self, name: str = "items") -> Collection:
+        collection = Collection(self.get_client(0), name)
+        collection.create(2)
+        collection.upsert([7], [[1.0, 2.0]])
+        return collection
 
     def start_hosts(self, *indexes: int, timeout_s: int = 120) -> list[int]:
         """Returns the exit codes of `scripts/deploy --run`."""
@@ -38,26 +61,49 @@ class Deployment:
         ]
         return [run.wait() for run in runs]
 
-    def kill_hosts(self, *indexes: int) -> None:
-        paths = [path for index in indexes for path in self.directory.glob(f"*{index}.pid")]
+    def kill_hosts(self, *indexes: int, prefix: str = "*") -> None:
+        """Kills the processes whose names start with `prefix`."""
+        paths = [path for i in indexes for path in self.directory.glob(f"{prefix}{i}.pid")]
         pids = [int(path.read_text()) for path in paths]
         for pid in filter(is_running, pids):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                pids += map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split())
+                pids += list_child_pids(pid)
                 os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(map(is_running, pids)), f"hosts {indexes} exit")
         for path in paths:
             path.unlink()
 
-    def replace_first_host(self) -> None:
-        self.kill_hosts(0)
-        for name in ("etcd0", "n0"):
+    def remove_directories(self, *names: str) -> None:
+        for name in names:
             shutil.rmtree(self.directory / name)
-        assert self.start_hosts(0) == [0]
-        self.wait_for_log_line("etcd0", "starts under a new identity")
+
+    def replace_host(self, index: int) -> None:
+        self.kill_hosts(index)
+        self.remove_directories(f"etcd{index}", f"n{index}")
+        assert self.start_hosts(index) == [0]
+        self.wait_for_log_line(f"etcd{index}", "starts under a new identity")
+
+    def copy_member_directory(self, index: int) -> Path:
+        directory = self.directory / f"etcd{index}"
+        ignore = shutil.ignore_patterns("*.tmp")
+        return shutil.copytree(directory / "member", directory / "older", ignore=ignore)
+
+    def get_etcd_client(self, index: int) -> Client:
+        return Client(f"http://127.0.0.1:{self.ports[index] + ETCD_PORT_OFFSET}", timeout_s=2)
+
+    def list_voter_ports(self, index: int) -> list[int]:
+        """Returns the HTTP ports of the hosts whose members vote according to member `index`."""
+        members = self.get_etcd_client(index).call("POST", "/v3/cluster/member/list", {})["members"]
+        urls = [member["peerURLs"][0] for member in members if not member.get("isLearner")]
+        return sorted(int(url.rpartition(":")[2]) - ETCD_PORT_OFFSET - 1 for url in urls)
+
+    def exclude_last_host(self) -> None:
+        self.kill_hosts(2)
+        for index in (0, 1):
+            self.wait_for_log_line(f"etcd{index}", "records that etcd2 is excluded")
 
     def call_etcd(self, index: int, verb: str, **fields: bytes) -> dict:
-        client = Client(f"http://127.0.0.1:{self.ports[index] + ETCD_PORT_OFFSET}", timeout_s=2)
+        client = self.get_etcd_client(index)
         body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
 
         def try_call() -> dict | None:
@@ -105,21 +151,19 @@ def test_requires_credentials_or_consent_beyond_loopback():
 def test_secure_deployment_replaces_a_machine(stopped_deployment):
     deployment, credentials = stopped_deployment, stopped_deployment.directory / "credentials"
     run_sivf("credentials", "--output-dir", credentials, "127.0.0.1")
-    deployment.command += ["--credentials-dir", credentials]
+    deployment.options += ["--credentials-dir", credentials]
     assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
     client = create_secure_client(f"https://{deployment.hosts[0]}", credentials)
     collection = Collection(client, "items")
     collection.create(2)
     collection.upsert([7], [[1.0, 2.0]])
-    deployment.replace_first_host()
+    deployment.replace_host(0)
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
 
 
 def test_keeps_rows_when_a_machine_is_replaced_and_all_restart(deployment):
-    collection = Collection(Client(f"http://{deployment.hosts[0]}"), "items")
-    collection.create(2)
-    collection.upsert([7], [[1.0, 2.0]])
-    deployment.replace_first_host()
+    collection = deployment.create_collection()
+    deployment.replace_host(0)
     deployment.assert_key_on_all_members(b"old")
 
     deployment.kill_hosts(*HOST_INDEXES)
@@ -127,12 +171,112 @@ def test_keeps_rows_when_a_machine_is_replaced_and_all_restart(deployment):
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
 
 
+def test_member_votes_whenever_its_wiped_machine_becomes_ready(deployment):
+    collection = deployment.create_collection()
+    for index in HOST_INDEXES * 2:
+        deployment.replace_host(index)
+        assert deployment.list_voter_ports(index) == deployment.ports
+    deployment.assert_key_on_all_members(b"old")
+    assert collection.get_rows([7]) == {7: [1.0, 2.0]}
+
+
+def test_readiness_follows_the_local_member_but_not_an_outage_of_etcd(deployment):
+    collection = deployment.create_collection()
+    clients = [deployment.get_client(index) for index in HOST_INDEXES]
+    deployment.kill_hosts(0, prefix="etcd")
+    wait_until(lambda: not clients[0].is_ready(), "n0 is not ready")
+    assert "etcd member" in clients[0].send("GET", "/readyz").body["error"]["message"]
+    assert collection.get_rows([7]) == {7: [1.0, 2.0]}
+    assert deployment.start_hosts(0) == [0]
+
+    deployment.kill_hosts(*HOST_INDEXES, prefix="etcd")
+    deployment.wait_for_log_line("n0", "cannot read the cluster's state")
+    assert [client.is_ready() for client in clients] == [True] * 3
+
+
+def test_member_at_a_new_address_replaces_its_predecessor(deployment):
+    deployment.kill_hosts(2)
+    deployment.remove_directories("etcd2", "n2")
+    deployment.move_hosts(2)
+    assert deployment.start_hosts(2) == [0]
+    assert deployment.list_voter_ports(2) == deployment.ports
+    # The other two still have the former address in --members.
+    deployment.replace_host(0)
+    assert deployment.list_voter_ports(0) == deployment.ports
+    deployment.assert_key_on_all_members(b"old")
+
+
+@pytest.mark.parametrize("restarted_indexes", [(0,), (0, 1)])
+def test_two_members_restart_without_the_excluded_one(deployment, restarted_indexes):
+    deployment.exclude_last_host()
+    deployment.call_etcd(0, "put", key=b"new")
+    deployment.kill_hosts(*restarted_indexes)
+    assert set(deployment.start_hosts(*restarted_indexes)) == {0}
+    assert deployment.start_hosts(2) == [0]
+    assert deployment.list_voter_ports(2) == deployment.ports
+    deployment.assert_key_on_all_members(b"new")
+
+
+def test_older_disk_with_a_revoked_exclusion_waits_for_the_third_member(deployment):
+    deployment.exclude_last_host()
+    older_copy = deployment.copy_member_directory(0)
+    assert deployment.start_hosts(2) == [0]
+    deployment.kill_hosts(1)
+    deployment.call_etcd(0, "put", key=b"new")
+    deployment.kill_hosts(0, 2)
+    deployment.remove_directories("etcd0/member")
+    older_copy.rename(older_copy.with_name("member"))
+
+    assert deployment.start_hosts(0, 1, timeout_s=2) == [1, 1]
+    deployment.wait_for_log_line("etcd0", "waits for `sivf etcd` of etcd2")
+    assert deployment.start_hosts(2) == [0]
+    deployment.assert_key_on_all_members(b"new")
+
+
+def test_keeps_the_last_write_when_a_disk_is_lost_during_an_exclusion(deployment):
+    deployment.exclude_last_host()
+    deployment.call_etcd(0, "put", key=b"new")
+    deployment.kill_hosts(0)
+    deployment.remove_directories("etcd0")
+    assert deployment.start_hosts(0, 2) == [0, 0]
+    deployment.assert_key_on_all_members(b"new")
+
+
+def test_all_hosts_restart_at_new_addresses_and_then_with_tls(deployment):
+    deployment.create_collection()
+    deployment.call_etcd(0, "put", key=b"new")
+    deployment.kill_hosts(*HOST_INDEXES)
+    deployment.move_hosts(*HOST_INDEXES)
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    assert deployment.list_voter_ports(0) == deployment.ports
+    deployment.assert_key_on_all_members(b"new")
+
+    deployment.kill_hosts(*HOST_INDEXES)
+    credentials = deployment.directory / "credentials"
+    run_sivf("credentials", "--output-dir", credentials, "127.0.0.1")
+    deployment.options += ["--credentials-dir", credentials]
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    client = create_secure_client(f"https://{deployment.hosts[0]}", credentials)
+    assert Collection(client, "items").get_rows([7]) == {7: [1.0, 2.0]}
+
+
+def test_etcd_inherits_no_proxy_variable(stopped_deployment, monkeypatch):
+    # Go uses no proxy for loopback addresses, so only the environment shows the difference.
+    names = ["HTTP_PROXY", "HTTPS_PROXY", "http_proxy", "https_proxy", "ALL_PROXY"]
+    for name in names:
+        monkeypatch.setenv(name, f"http://127.0.0.1:{stopped_deployment.ports[0] + 9}")
+    assert stopped_deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    stopped_deployment.wait_for_log_line("etcd0", "serves at")
+    (child_pid,) = list_child_pids(int((stopped_deployment.directory / "etcd0.pid").read_text()))
+    variables = Path(f"/proc/{child_pid}/environ").read_text().split("\0")
+    assert {variable.partition("=")[0] for variable in variables}.isdisjoint(names)
+
+
 @pytest.mark.parametrize("damage", ["empty", "older", "corrupt"])
 def test_damaged_and_lagging_members_wait_for_the_one_with_the_write(deployment, damage):
     member_directory = deployment.directory / "etcd0/member"
-    older_copy = deployment.directory / "etcd0/older"
     deployment.kill_hosts(1)
-    shutil.copytree(member_directory, older_copy, ignore=shutil.ignore_patterns("*.tmp"))
+    older_copy = deployment.copy_member_directory(0)
     deployment.call_etcd(0, "put", key=b"new")
     deployment.kill_hosts(0, 2)
     if damage == "corrupt":
@@ -149,12 +293,8 @@ def test_damaged_and_lagging_members_wait_for_the_one_with_the_write(deployment,
 
 
 def test_continues_with_one_log_only_with_consent(deployment):
-    # Forcing a new cluster keeps only the entries whose commit a later record has persisted.
-    for _ in range(2):
-        deployment.call_etcd(0, "put", key=b"later")
     deployment.kill_hosts(*HOST_INDEXES)
-    for name in ("etcd1", "etcd2"):
-        shutil.rmtree(deployment.directory / name)
+    deployment.remove_directories("etcd1", "etcd2")
     assert deployment.start_hosts(*HOST_INDEXES, timeout_s=2) == [1, 1, 1]
     deployment.wait_for_log_line("etcd1", "restart etcd0 with --accept-data-loss")
 

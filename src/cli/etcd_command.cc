@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "cli/command.h"
+#include "launcher/etcd_state_exchange.h"
 #include "launcher/etcd_supervisor.h"
 
 namespace sivf {

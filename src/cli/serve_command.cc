@@ -55,6 +55,10 @@ void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
                   "Client URLs of the etcd members")
       ->required()
       ->delimiter(',');
+  command.add_option(
+      "--local-etcd-endpoint", server.local_etcd_endpoint,
+      "Client URL of this machine's etcd member, for which /readyz waits, or "
+      "'none'. By default it is found in --etcd-endpoints");
   command.add_option("--http-address", server.http_address,
                      "host:port of the public API");
   command.add_option("--rpc-address", server.rpc_address,

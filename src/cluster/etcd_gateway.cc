@@ -146,6 +146,11 @@ Task<absl::StatusOr<EtcdGateway::Response>> EtcdGateway::SendWithHedging(
   co_return Response{std::move(body), attempt_count > 1};
 }
 
+json::value MakeQuorumRead() {
+  // A read is linearizable by default, and any key does.
+  return json::object{{"key", "AA=="}};
+}
+
 std::string_view GetJsonString(const json::value& message,
                                std::string_view pointer) {
   const json::string* text = FindJsonValue(message, pointer).if_string();

@@ -60,6 +60,10 @@ class EtcdGateway {
   size_t preferred_index_ = 0;
 };
 
+// Returns a request for "/v3/kv/range" that only a caught-up voter of a cluster
+// with a quorum answers.
+boost::json::value MakeQuorumRead();
+
 // Accessors for the gateway's JSON, which omits every default value. `pointer`
 // is a JSON pointer such as "/header/revision".
 std::string_view GetJsonString(const boost::json::value& message,

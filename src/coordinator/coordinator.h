@@ -31,6 +31,8 @@ struct CoordinatorOptions {
   // The probed lists, of about 20 bytes each, that this node's searches may
   // hold beyond those that admission counts. Workers route the other queries.
   uint64_t max_extra_list_count = uint64_t{1} << 24;
+  // A further condition of readiness; see LocalEtcdMonitor.
+  std::function<absl::Status()> check_local_etcd = absl::OkStatus;
 };
 
 // Implements the public API on any node. Holds no state that another node
@@ -177,6 +179,7 @@ class Coordinator final : public Service {
   CollectionRegistry& registry_;
   SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
+  const std::function<absl::Status()> check_local_etcd_;
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   TailFanout tail_fanout_;

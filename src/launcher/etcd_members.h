@@ -14,6 +14,8 @@
 
 namespace sivf {
 
+inline constexpr uint16_t kEtcdPeerPortOffset = 1;
+
 struct EtcdMember {
   // Returns the client address with `offset` added to its port.
   NetworkAddress GetAddress(uint16_t offset) const;
@@ -45,25 +47,15 @@ struct EtcdProcessOptions {
 };
 
 // Returns the command line of member `index`. `configuration` lists the members
-// that the cluster has, which matters only to a member without a log.
+// that the cluster has, by default `members`, which matters only to a member
+// without a log.
 std::vector<std::string> BuildEtcdArguments(
     const EtcdMembers& members, size_t index, const EtcdProcessOptions& options,
-    EtcdStartMode mode, const EtcdMemberIndexes& configuration = {0, 1, 2});
+    EtcdStartMode mode, const std::vector<EtcdMember>& configuration = {});
 
 // Removes a stopped member's data, but not `data_directory`, which may be a
 // mount point.
 absl::Status RemoveEtcdData(const Path& data_directory);
-
-// Returns whether one of the members `indexes` answers a linearizable read.
-// Blocks for up to 2 s.
-bool HasEtcdQuorum(const EtcdMembers& members,
-                   const EtcdMemberIndexes& indexes);
-
-// Removes the stopped member `index` from the configuration and adds it again,
-// because its directory may lack votes and entries that the others rely on.
-// Returns the new configuration. Blocks.
-absl::StatusOr<EtcdMemberIndexes> AssignNewEtcdIdentity(
-    const EtcdMembers& members, size_t index);
 
 // Returns the indexes of all members but `index`.
 EtcdMemberIndexes ListOtherEtcdMembers(size_t index);

@@ -4,10 +4,47 @@
 #include <functional>
 #include <utility>
 
-namespace sivf {
+#include "absl/algorithm/container.h"
 
-EtcdRecoveryPlan PlanEtcdRecovery(const EtcdMemberStates& states) {
+namespace sivf {
+namespace {
+
+// Returns the unreachable members, except one that both others exclude. One of
+// those two is undamaged, so its record is true.
+EtcdMemberIndexes ListAwaitedMembers(const EtcdMemberStates& states) {
+  EtcdMemberIndexes indexes;
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    const size_t record_count =
+        std::ranges::count_if(states, [&](const EtcdMemberState& state) {
+          return absl::c_linear_search(state.excluded_indexes, index);
+        });
+    if (!states[index].is_reachable && record_count < kEtcdQuorumSize) {
+      indexes.push_back(index);
+    }
+  }
+  return indexes;
+}
+
+// Treats excluded members as having no log. A member that has joined since its
+// exclusion has a later log than the record's holder, whose disk is then older.
+void ApplyExclusions(EtcdMemberStates& states) {
+  for (EtcdMemberState& holder : states) {
+    if (std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
+          return states[index].position > holder.position;
+        })) {
+      holder.excluded_indexes.clear();
+    }
+    for (const size_t index : holder.excluded_indexes) states[index] = {};
+  }
+}
+
+}  // namespace
+
+EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
   using Action = EtcdRecoveryPlan::Action;
+  const EtcdMemberIndexes awaited = ListAwaitedMembers(states);
+  if (!awaited.empty()) return {Action::kAwaitStates, awaited};
+  ApplyExclusions(states);
   EtcdMemberIndexes running;
   EtcdMemberIndexes stopped;
   EtcdMemberIndexes with_log;
@@ -18,11 +55,19 @@ EtcdRecoveryPlan PlanEtcdRecovery(const EtcdMemberStates& states) {
   if (running.size() >= kEtcdQuorumSize) return {Action::kAwaitQuorum, running};
   if (with_log.empty()) return {Action::kBootstrap, stopped};
   if (with_log.size() < kEtcdQuorumSize) {
-    return {Action::kAwaitConsent, with_log};
+    // With fewer than three voters, each write is in the log of every voter.
+    return {states[with_log.front()].excluded_indexes.empty()
+                ? Action::kAwaitConsent
+                : Action::kContinueAlone,
+            with_log};
   }
   const auto get_position = [&](size_t index) {
     return states[index].position;
   };
+  if (std::ranges::any_of(states, &EtcdMemberState::has_moved)) {
+    return {Action::kContinueAlone,
+            {std::ranges::max(with_log, {}, get_position)}};
+  }
   std::ranges::sort(stopped, std::greater(), [&](size_t index) {
     return std::pair(get_position(index), kEtcdMemberCount - index);
   });

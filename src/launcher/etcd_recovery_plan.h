@@ -1,6 +1,7 @@
 // Decides which stopped members of etcd may start, so that no acknowledged
 // write is lost as long as at most one directory is empty, older or corrupt.
-// journal/etcd-member-recovery.md has the argument.
+// journal/etcd-member-recovery.md and journal/etcd-member-exclusion.md have the
+// argument.
 
 #pragma once
 
@@ -20,10 +21,13 @@ inline constexpr size_t kEtcdQuorumSize = (kEtcdMemberCount / 2) + 1;
 using EtcdMemberIndexes = std::vector<size_t>;
 
 struct EtcdMemberState {
-  bool is_running = false;  // Includes a paused process.
-  // Absent if the member has no usable log. The value matters only while it is
-  // stopped.
-  std::optional<RaftPosition> position;
+  bool is_running = false;               // Includes a paused process.
+  std::optional<RaftPosition> position;  // Absent without a usable log.
+  // The members that its record excludes; see proto::EtcdMembershipRecord.
+  EtcdMemberIndexes excluded_indexes;
+  // Whether its address differs from that in etcd's configuration.
+  bool has_moved = false;
+  bool is_reachable = true;  // Otherwise the other fields are unknown.
 };
 
 using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;
@@ -39,6 +43,11 @@ struct EtcdRecoveryPlan {
     // Only the one member in `member_indexes` has a log, which may lack
     // acknowledged writes.
     kAwaitConsent,
+    // The one member in `member_indexes` has every acknowledged write, and no
+    // quorum can form. It continues as the only member.
+    kContinueAlone,
+    // The unreachable `member_indexes` may have the most recent log.
+    kAwaitStates,
   };
 
   bool operator==(const EtcdRecoveryPlan&) const = default;
@@ -49,6 +58,6 @@ struct EtcdRecoveryPlan {
 
 // Restarts no more members than a quorum needs, and those with the most recent
 // logs, so that every possible leader has the best log.
-EtcdRecoveryPlan PlanEtcdRecovery(const EtcdMemberStates& states);
+EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states);
 
 }  // namespace sivf

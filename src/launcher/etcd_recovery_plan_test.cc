@@ -2,16 +2,24 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace sivf {
 namespace {
 
 using Action = EtcdRecoveryPlan::Action;
 
-constexpr EtcdMemberState kEmpty;
-constexpr EtcdMemberState kBootstrapping = {.is_running = true};
-constexpr EtcdMemberState kRunning = {true, RaftPosition{2, 5}};
-constexpr EtcdMemberState kOlder = {false, RaftPosition{2, 9}};
-constexpr EtcdMemberState kNewer = {false, RaftPosition{3, 7}};
+const EtcdMemberState kEmpty;
+const EtcdMemberState kBootstrapping = {.is_running = true};
+const EtcdMemberState kRunning = {true, RaftPosition{2, 5}};
+const EtcdMemberState kOlder = {false, RaftPosition{2, 9}};
+const EtcdMemberState kNewer = {false, RaftPosition{3, 7}};
+const EtcdMemberState kUnreachable = {.is_reachable = false};
+
+EtcdMemberState AddExclusion(EtcdMemberState state, EtcdMemberIndexes indexes) {
+  state.excluded_indexes = std::move(indexes);
+  return state;
+}
 
 void ExpectPlan(const EtcdMemberStates& states, Action action,
                 const EtcdMemberIndexes& member_indexes) {
@@ -36,6 +44,40 @@ TEST(EtcdRecoveryPlanTest, NeverRestartsAQuorumWithoutTheMostRecentLog) {
 
 TEST(EtcdRecoveryPlanTest, RestartsNoMemberWhileTwoRun) {
   ExpectPlan({kRunning, kNewer, kRunning}, Action::kAwaitQuorum, {0, 2});
+}
+
+TEST(EtcdRecoveryPlanTest,
+     IgnoresAnUnreachableMemberOnlyIfBothOthersExcludeIt) {
+  const EtcdMemberState holder = AddExclusion(kNewer, {2});
+  ExpectPlan({holder, holder, kUnreachable}, Action::kRestart, {0, 1});
+  ExpectPlan({AddExclusion(kRunning, {2}), holder, kUnreachable},
+             Action::kRestart, {1});
+  ExpectPlan({holder, kNewer, kUnreachable}, Action::kAwaitStates, {2});
+  ExpectPlan({holder, kEmpty, kUnreachable}, Action::kAwaitStates, {2});
+  ExpectPlan({holder, kUnreachable, kOlder}, Action::kAwaitStates, {1});
+}
+
+TEST(EtcdRecoveryPlanTest, NeverRestartsAnExcludedMemberWithItsLog) {
+  const EtcdMemberState holder = AddExclusion(kNewer, {2});
+  const EtcdMemberState oldest = {false, RaftPosition{2, 1}};
+  ExpectPlan({holder, oldest, kOlder}, Action::kRestart, {0, 1});
+  ExpectPlan({holder, kEmpty, kOlder}, Action::kContinueAlone, {0});
+  ExpectPlan({kNewer, AddExclusion(kNewer, {0, 2}), kOlder},
+             Action::kContinueAlone, {1});
+}
+
+TEST(EtcdRecoveryPlanTest, IgnoresTheRevokedExclusionOnAnOlderDisk) {
+  const EtcdMemberState holder = AddExclusion(kOlder, {2});
+  ExpectPlan({holder, kOlder, kNewer}, Action::kRestart, {2, 0});
+  ExpectPlan({holder, kEmpty, kNewer}, Action::kRestart, {2, 0});
+}
+
+TEST(EtcdRecoveryPlanTest, ContinuesWithTheMostRecentLogAfterAMove) {
+  EtcdMemberState moved = kOlder;
+  moved.has_moved = true;
+  ExpectPlan({moved, kNewer, moved}, Action::kContinueAlone, {1});
+  ExpectPlan({moved, kEmpty, kEmpty}, Action::kAwaitConsent, {0});
+  ExpectPlan({moved, kNewer, kUnreachable}, Action::kAwaitStates, {2});
 }
 
 }  // namespace

@@ -1,34 +1,35 @@
 #include "launcher/etcd_supervisor.h"
 
-#include <future>
+#include <algorithm>
+#include <chrono>
 #include <memory>
-#include <mutex>
-#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
 
 #include "absl/algorithm/container.h"
-#include "absl/cleanup/cleanup.h"
 #include "absl/strings/str_join.h"
 #include "base/logging.h"
+#include "launcher/etcd_configuration.h"
+#include "launcher/etcd_membership_keeper.h"
+#include "launcher/etcd_state_exchange.h"
 #include "launcher/process.h"
 #include "launcher/process_table.h"
-#include "rpc/rpc.h"
 #include "rpc/tcp_socket.h"
-#include "rpc/tcp_transport.h"
-#include "sivf/launcher.pb.h"
 
 namespace sivf {
 namespace {
 
 using Action = EtcdRecoveryPlan::Action;
 
-constexpr Method<proto::EtcdStateRequest, proto::EtcdState> kGetState{{1}};
-constexpr Duration kCallTimeout = 1s;
 constexpr Duration kRetryDelay = 100ms;
 // The child of a killed supervisor releases its ports a moment later.
 constexpr Duration kPortTimeout = 5s;
+constexpr Duration kMaintenanceInterval = 500ms;
+// A voter that does not serve for this long, while the others do, is replaced.
+constexpr Duration kIsolationTimeout = 10s;
+
+MonotonicTime GetTime() { return std::chrono::steady_clock::now(); }
 
 class EtcdSupervisor {
  public:
@@ -45,19 +46,8 @@ class EtcdSupervisor {
         options_.process.data_directory));
     SIVF_RETURN_IF_ERROR(WaitForFreePorts());
     SIVF_ASSIGN_OR_RETURN(
-        transport_, TcpTransport::Listen(
-                        loop_, members_[index_].name,
-                        GetListenAddress(kEtcdSupervisorPortOffset).ToString(),
-                        {.tls = tls}));
-    for (const EtcdMember& member : members_) {
-      transport_->SetAddress(
-          member.name, member.GetAddress(kEtcdSupervisorPortOffset).ToString());
-    }
-    Rpc(loop_, *transport_).Serve(kGetState, [this](auto /*request*/, auto) {
-      return ReportState();
-    });
-    const std::jthread state_server([this] { loop_.Run(); });
-    const absl::Cleanup stopper = [this] { loop_.Stop(); };
+        exchange_,
+        EtcdStateExchange::Start(members_[index_], options_.process, tls));
     while (true) {
       SIVF_RETURN_IF_ERROR(RunMemberIfSafe());
       std::this_thread::sleep_for(kRetryDelay);
@@ -81,158 +71,218 @@ class EtcdSupervisor {
 
   // Otherwise the member's exit would pass for a corrupt directory.
   absl::Status WaitForFreePorts() {
+    boost::asio::io_context io_context;
     absl::Status status;
     const auto are_free = [&] {
-      status = ListenTcp(loop_.GetIoContext(), GetListenAddress(0)).status();
-      status.Update(
-          ListenTcp(loop_.GetIoContext(), GetListenAddress(1)).status());
+      status = ListenTcp(io_context, GetListenAddress(0)).status();
+      status.Update(ListenTcp(io_context, GetListenAddress(kEtcdPeerPortOffset))
+                        .status());
       return status.ok();
     };
-    PollUntil(are_free, loop_.GetTime() + kPortTimeout);
+    PollUntil(are_free, GetTime() + kPortTimeout);
     return status;
   }
 
-  Task<absl::StatusOr<proto::EtcdState>> ReportState() {
-    const std::scoped_lock lock(mutex_);
-    // A bootstrapping or joining member acquires a log while it runs.
-    if (!state_.position.has_value()) {
-      state_.position = ReadLastEtcdPosition(GetPosixFileSystem(),
-                                             options_.process.data_directory);
+  EtcdMemberState ParseState(const proto::EtcdState& message) const {
+    EtcdMemberState state{.is_running = message.is_running(),
+                          .has_moved = message.has_moved()};
+    if (message.has_position()) {
+      state.position = {message.position().term(), message.position().index()};
     }
-    proto::EtcdState state;
-    state.set_is_running(state_.is_running);
-    state.set_has_refused_log(state_.position.has_value() && !is_log_usable_);
-    if (state_.position.has_value() && is_log_usable_) {
-      state.mutable_position()->set_term(state_.position->term);
-      state.mutable_position()->set_index(state_.position->index);
+    for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+      if (absl::c_linear_search(message.excluded_names(),
+                                members_[index].name)) {
+        state.excluded_indexes.push_back(index);
+      }
     }
-    co_return state;
+    return state;
   }
 
-  void SetState(bool is_running, bool is_log_usable) {
-    const std::scoped_lock lock(mutex_);
-    state_ = {.is_running = is_running};
-    is_log_usable_ = is_log_usable;
-  }
-
-  absl::StatusOr<proto::EtcdState> RequestState(size_t index) {
-    std::promise<absl::StatusOr<proto::EtcdState>> response;
-    auto future = response.get_future();
-    loop_.Post([&] {
-      Spawn(loop_,
-            Rpc(loop_, *transport_)
-                .Call(members_[index].name, kGetState, {},
-                      loop_.GetTime() + kCallTimeout),
-            [response = std::move(response)](auto state) mutable {
-              response.set_value(std::move(state));
-            });
-    });
-    return future.get();
-  }
-
-  // Returns Unavailable if a member is unreachable, whose log may be the only
-  // one with an acknowledged write, or if a new cluster would erase a log.
-  absl::StatusOr<EtcdMemberStates> CollectStates() {
+  // Returns Unavailable if a new cluster would erase a log.
+  absl::StatusOr<EtcdRecoveryPlan> PlanRecovery() {
     EtcdMemberStates states;
     bool has_refused_log = false;
     for (size_t index = 0; index < kEtcdMemberCount; ++index) {
-      const absl::StatusOr<proto::EtcdState> state = RequestState(index);
-      if (!state.ok() && accepts_data_loss_) continue;
-      if (!state.ok()) {
-        return absl::UnavailableError(absl::StrFormat(
-            "`sivf etcd` of %s at %s, whose log may be the most recent; if it "
-            "is lost, start it with an empty directory, or pass "
-            "--accept-data-loss to the other members",
-            members_[index].name,
-            members_[index].GetAddress(kEtcdSupervisorPortOffset).ToString()));
-      }
-      has_refused_log |= state->has_refused_log();
-      states[index].is_running = state->is_running();
-      if (state->has_position()) {
-        states[index].position = {state->position().term(),
-                                  state->position().index()};
+      const absl::StatusOr<proto::EtcdState> state =
+          exchange_->RequestState(members_[index], /*omits_position=*/false);
+      if (state.ok()) {
+        has_refused_log |= state->has_refused_log();
+        states[index] = ParseState(*state);
+      } else {
+        states[index].is_reachable = accepts_data_loss_;
       }
     }
-    if (has_refused_log && !accepts_data_loss_ &&
-        PlanEtcdRecovery(states).action == Action::kBootstrap) {
+    EtcdRecoveryPlan plan = PlanEtcdRecovery(states);
+    if (accepts_data_loss_) {
+      if (plan.action == Action::kAwaitConsent && IsSelected(plan)) {
+        plan.action = Action::kContinueAlone;
+      }
+    } else if (has_refused_log && plan.action == Action::kBootstrap) {
       return absl::UnavailableError(
           "an operator, since every member with a log has exited; remove the "
           "cause and restart `sivf etcd`, or pass --accept-data-loss to start "
           "an empty cluster");
     }
-    return states;
+    return plan;
+  }
+
+  bool IsSelected(const EtcdRecoveryPlan& plan) const {
+    return absl::c_linear_search(plan.member_indexes, index_);
+  }
+
+  std::string DescribeWait(const EtcdRecoveryPlan& plan) const {
+    const std::string names = absl::StrJoin(
+        plan.member_indexes, " and ", [&](std::string* text, size_t index) {
+          *text += members_[index].name;
+        });
+    if (plan.action == Action::kAwaitStates) {
+      const EtcdMember& member = members_[plan.member_indexes.front()];
+      return absl::StrFormat(
+          "`sivf etcd` of %s at %s, whose log may be the most recent; if it "
+          "is lost, start it with an empty directory, or pass "
+          "--accept-data-loss to the other members",
+          member.name, member.GetAddress(kEtcdSupervisorPortOffset).ToString());
+    }
+    if (plan.action != Action::kAwaitConsent)
+      return names + " to form a quorum";
+    return absl::StrFormat(
+        "a second usable log, since only %s has one; restore a "
+        "directory and restart its member, or "
+        "restart %s with --accept-data-loss",
+        names, names);
   }
 
   absl::Status RunMemberIfSafe() {
     if (HasEtcdQuorum(members_, ListOtherEtcdMembers(index_))) return Rejoin();
-    const absl::StatusOr<EtcdMemberStates> states = CollectStates();
-    if (!states.ok()) return ReportWait(GetMessage(states.status()));
-    const auto [action, indexes] = PlanEtcdRecovery(*states);
-    const bool is_selected = absl::c_linear_search(indexes, index_);
-    if (action == Action::kBootstrap) {
-      SIVF_RETURN_IF_ERROR(RemoveEtcdData(options_.process.data_directory));
+    const absl::StatusOr<EtcdRecoveryPlan> plan = PlanRecovery();
+    if (!plan.ok()) return ReportWait(GetMessage(plan.status()));
+    if (plan->action == Action::kBootstrap) {
+      SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
       return RunMember("in a new cluster", EtcdStartMode::kBootstrap);
     }
-    if (action == Action::kRestart && is_selected) {
+    if (plan->action == Action::kRestart && IsSelected(*plan)) {
       return RunMember("with its log", EtcdStartMode::kJoin);
     }
-    if (action == Action::kAwaitConsent && is_selected && accepts_data_loss_) {
-      return RunMember("as the only member, which may lose writes",
-                       EtcdStartMode::kForceNewCluster);
+    if (plan->action == Action::kContinueAlone && IsSelected(*plan)) {
+      return ContinueAlone();
     }
-    const std::string names =
-        absl::StrJoin(indexes, " and ", [&](std::string* text, size_t index) {
-          *text += members_[index].name;
-        });
-    if (action != Action::kAwaitConsent) {
-      return ReportWait(names + " to form a quorum");
+    return ReportWait(DescribeWait(*plan));
+  }
+
+  absl::Status ContinueAlone() {
+    // The record keeps the others from starting with their logs.
+    proto::EtcdMembershipRecord record;
+    for (const size_t other : ListOtherEtcdMembers(index_)) {
+      record.add_excluded_names(members_[other].name);
     }
-    return ReportWait(
-        absl::StrFormat("a second usable log, since only %s has one; restore a "
-                        "directory and restart its member, or "
-                        "restart %s with --accept-data-loss",
-                        names, names));
+    SIVF_RETURN_IF_ERROR(CommitWholeEtcdLog(GetPosixFileSystem(),
+                                            options_.process.data_directory));
+    SIVF_RETURN_IF_ERROR(exchange_->SaveRecord(record));
+    return RunMember("as the only member, and the others join it",
+                     EtcdStartMode::kForceNewCluster);
   }
 
   absl::Status Rejoin() {
-    const absl::StatusOr<EtcdMemberIndexes> configuration =
-        AssignNewEtcdIdentity(members_, index_);
+    const absl::StatusOr<EtcdConfiguration> configuration =
+        AssignNewEtcdIdentity(members_, index_, /*is_learner=*/true);
     if (!configuration.ok()) {
       return ReportWait(absl::StrFormat("a new identity: %s",
                                         configuration.status().message()));
     }
-    SetState(/*is_running=*/true, /*is_log_usable=*/false);
-    SIVF_RETURN_IF_ERROR(RemoveEtcdData(options_.process.data_directory));
+    SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
+    proto::EtcdMembershipRecord record;
+    record.set_is_learner(true);
+    SIVF_RETURN_IF_ERROR(exchange_->SaveRecord(record));
     return RunMember("under a new identity", EtcdStartMode::kJoin,
                      *configuration);
   }
 
-  // Returns once the member has exited.
+  // Returns once the member has exited. It joins `joined_configuration` as a
+  // learner, unless that is empty.
   absl::Status RunMember(std::string_view description, EtcdStartMode mode,
-                         const EtcdMemberIndexes& configuration = {0, 1, 2}) {
-    const std::string& name = members_[index_].name;
-    LogInfo("%s starts %s", name, description);
+                         const EtcdConfiguration& joined_configuration = {}) {
+    const EtcdMember& member = members_[index_];
+    LogInfo("%s starts %s", member.name, description);
     waiting_reason_.clear();
-    SetState(/*is_running=*/true, /*is_log_usable=*/true);
+    exchange_->SetProcessState(/*is_running=*/true, /*is_log_usable=*/true);
     SIVF_ASSIGN_OR_RETURN(
         const ChildProcess child,
         ChildProcess::Start(BuildEtcdArguments(
-            members_, index_, options_.process, mode, configuration)));
-    bool has_served = false;
-    while (!has_served && !child.HasExited()) {
-      has_served = HasEtcdQuorum(members_, {index_});
-      if (!has_served) std::this_thread::sleep_for(kRetryDelay);
+            members_, index_, options_.process, mode,
+            {joined_configuration.begin(), joined_configuration.end()})));
+    EtcdMembershipKeeper keeper(members_, index_, *exchange_);
+    if (!joined_configuration.empty()) {
+      WaitForPromotion(child, keeper, joined_configuration);
     }
-    if (has_served) {
-      LogInfo("%s serves at %s", name, members_[index_].GetClientUrl());
-      accepts_data_loss_ = false;
-    }
+    const bool has_served = SuperviseVoter(child, keeper, mode);
     const bool was_killed = child.WaitForExit();
-    LogWarning("%s exited", name);
+    LogWarning("%s exited", member.name);
     // A member that refuses to serve has a corrupt directory or a former
     // identity.
-    SetState(/*is_running=*/false, /*is_log_usable=*/has_served || was_killed);
+    exchange_->SetProcessState(/*is_running=*/false,
+                               /*is_log_usable=*/has_served || was_killed);
     return absl::OkStatus();
+  }
+
+  // Returns once the learner is a voter or has exited.
+  void WaitForPromotion(const ChildProcess& child, EtcdMembershipKeeper& keeper,
+                        const EtcdConfiguration& configuration) {
+    const MonotonicTime report_time = GetTime() + kIsolationTimeout;
+    while (!child.HasExited()) {
+      const absl::Status status = keeper.PromoteLearner(configuration);
+      // A promotion that failed may have been applied.
+      if (SyncEtcdConfiguration(members_[index_]).ok()) {
+        ReportError(exchange_->SaveRecord({}));
+        return;
+      }
+      if (GetTime() >= report_time) {
+        ReportError(AddContext(status, "cannot promote the learner"));
+        // The configuration may have changed since the learner joined it.
+        if (absl::IsNotFound(status)) child.Kill();
+      }
+      if (!status.ok()) std::this_thread::sleep_for(kRetryDelay);
+    }
+  }
+
+  // Returns, once the member has exited, whether it ever served.
+  bool SuperviseVoter(const ChildProcess& child, EtcdMembershipKeeper& keeper,
+                      EtcdStartMode mode) {
+    const EtcdMember& member = members_[index_];
+    bool has_served = false;
+    MonotonicTime isolation_deadline = MonotonicTime::max();
+    while (!child.HasExited()) {
+      if (IsEtcdServing(member)) {
+        if (!std::exchange(has_served, true)) {
+          LogInfo("%s serves at %s", member.name, member.GetClientUrl());
+        }
+        accepts_data_loss_ = false;
+        isolation_deadline = MonotonicTime::max();
+        ReportError(keeper.MaintainMembership());
+        PollUntil([&] { return child.HasExited(); },
+                  GetTime() + kMaintenanceInterval);
+        continue;
+      }
+      if (HasEtcdQuorum(members_, ListOtherEtcdMembers(index_))) {
+        if (GetTime() >= isolation_deadline) child.Kill();
+        isolation_deadline =
+            std::min(isolation_deadline, GetTime() + kIsolationTimeout);
+      } else if (has_served || mode != EtcdStartMode::kForceNewCluster) {
+        isolation_deadline = MonotonicTime::max();
+        const absl::StatusOr<EtcdRecoveryPlan> plan = PlanRecovery();
+        if (plan.ok() && plan->action == Action::kContinueAlone &&
+            IsSelected(*plan)) {
+          child.Kill();
+        }
+      }
+      std::this_thread::sleep_for(kRetryDelay);
+    }
+    return has_served;
+  }
+
+  void ReportError(const absl::Status& status) {
+    if (status.ok() || status == last_error_) return;
+    last_error_ = status;
+    LogWarning("%s: %s", members_[index_].name, status.message());
   }
 
   absl::Status ReportWait(std::string_view reason) {
@@ -248,14 +298,8 @@ class EtcdSupervisor {
   const size_t index_;
   bool accepts_data_loss_;
   std::string waiting_reason_;
-
-  // Has its own thread, so that peers get answers during blocking calls.
-  AsioEventLoop loop_;
-  std::unique_ptr<Transport> transport_;
-
-  std::mutex mutex_;  // Guards the following.
-  EtcdMemberState state_;
-  bool is_log_usable_ = true;
+  absl::Status last_error_;
+  std::unique_ptr<EtcdStateExchange> exchange_;
 };
 
 }  // namespace

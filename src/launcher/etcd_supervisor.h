@@ -1,15 +1,11 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 
 #include "base/status.h"
 #include "launcher/etcd_members.h"
 
 namespace sivf {
-
-// A supervisor reports its member's state on the client port plus this offset.
-inline constexpr uint16_t kEtcdSupervisorPortOffset = 2;
 
 struct EtcdSupervisorOptions {
   EtcdMembers members;

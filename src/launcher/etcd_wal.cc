@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
@@ -13,21 +14,78 @@ namespace {
 
 // The record types of etcd's package wal.
 constexpr int64_t kEntryRecord = 2;
+constexpr int64_t kHardStateRecord = 3;
 constexpr int64_t kChecksumRecord = 4;
 constexpr int64_t kSnapshotRecord = 5;
 
 // A frame is a 64-bit word with the record's length in its low 56 bits, the
-// record, and padding to a multiple of 8 bytes. A zero word ends the file.
+// record, and padding to a multiple of 8 bytes. The top byte of a padded frame
+// has its high bit set and the padding's length. A zero word ends the file.
 constexpr size_t kWordBytes = sizeof(uint64_t);
-constexpr uint64_t kLengthMask = (uint64_t{1} << 56) - 1;
+constexpr int kLengthBitCount = 56;
+constexpr uint64_t kLengthMask = (uint64_t{1} << kLengthBitCount) - 1;
+constexpr uint64_t kPaddingFlag = 0x80;
 
 // The term of the entries that a member writes before any election.
 constexpr uint64_t kBootstrapTerm = 1;
 
+uint64_t AddPadding(uint64_t length) {
+  return (length + kWordBytes - 1) & ~(kWordBytes - 1);
+}
+
 class WalScanner {
  public:
+  // Scans the files up to the first damaged record.
+  WalScanner(FileSystem& file_system, const Path& data_directory) {
+    const Path directory = data_directory / "member" / "wal";
+    std::vector<std::string> names =
+        file_system.ListDirectory(directory).value_or(
+            std::vector<std::string>());
+    std::erase_if(names,
+                  [](const auto& name) { return !name.ends_with(".wal"); });
+    for (const std::string& name : names) {
+      const auto file =
+          file_system.OpenFile(directory / name, FileSystem::OpenMode::kRead);
+      if (!file.ok()) break;
+      const auto mapping = (*file)->Map();
+      if (!mapping.ok()) break;
+      if (name == names.back()) last_path_ = directory / name;
+      if (!ScanFile((*mapping)->GetBytes())) break;
+    }
+  }
+
+  RaftPosition GetPosition() const { return position_; }
+
+  // Appends a record that commits every scanned entry.
+  absl::Status AppendCommitRecord(FileSystem& file_system) const {
+    // etcd refuses a log with damage before its last file.
+    if (last_path_.empty()) return absl::OkStatus();
+    proto::EtcdWalHardState state = hard_state_;
+    state.set_term(std::max(state.term(), position_.term));
+    state.set_commit(position_.index);
+    proto::EtcdWalRecord record;
+    record.set_type(kHardStateRecord);
+    record.set_data(state.SerializeAsString());
+    record.set_checksum(ComputeCrc32c(record.data(), checksum_));
+    std::string body = record.SerializeAsString();
+    uint64_t word = body.size();
+    const uint64_t padding = AddPadding(word) - word;
+    if (padding != 0) word |= (kPaddingFlag | padding) << kLengthBitCount;
+    body.append(padding, '\0');
+
+    SIVF_ASSIGN_OR_RETURN(
+        const auto file,
+        file_system.OpenFile(last_path_, FileSystem::OpenMode::kReadWrite));
+    SIVF_RETURN_IF_ERROR(file->Truncate(end_offset_));
+    SIVF_RETURN_IF_ERROR(file->WriteAt(
+        end_offset_, std::string(ViewAsBytes(std::vector{word})) + body));
+    return file->Sync();
+  }
+
+ private:
   // Returns false at a damaged record.
   bool ScanFile(std::string_view bytes) {
+    end_offset_ = 0;
     while (bytes.size() >= kWordBytes) {
       const uint64_t length =
           CopyFromBytes<uint64_t>(bytes.substr(0, kWordBytes))[0] & kLengthMask;
@@ -36,26 +94,26 @@ class WalScanner {
       const auto record = ParseMessage<proto::EtcdWalRecord>(
           std::string(bytes.substr(0, length)));
       if (!record.ok() || !ApplyRecord(*record)) return false;
-      const uint64_t padded = (length + kWordBytes - 1) & ~(kWordBytes - 1);
-      bytes.remove_prefix(std::min<uint64_t>(padded, bytes.size()));
+      end_offset_ += kWordBytes + AddPadding(length);
+      bytes.remove_prefix(std::min<uint64_t>(AddPadding(length), bytes.size()));
     }
     return true;
   }
 
-  RaftPosition GetPosition() const { return position_; }
-
- private:
   bool ApplyRecord(const proto::EtcdWalRecord& record) {
     // Each file starts with the checksum of all earlier records.
-    checksum_ = record.type() == kChecksumRecord
-                    ? record.checksum()
-                    : ComputeCrc32c(record.data(), checksum_);
-    if (checksum_ != record.checksum()) return false;
+    const uint32_t checksum = record.type() == kChecksumRecord
+                                  ? record.checksum()
+                                  : ComputeCrc32c(record.data(), checksum_);
+    if (checksum != record.checksum()) return false;
+    checksum_ = checksum;
     if (record.type() == kEntryRecord) {
       // An entry replaces the earlier ones from its index on.
       proto::EtcdWalEntry entry;
       if (!entry.ParseFromString(record.data())) return false;
       position_ = {entry.term(), entry.index()};
+    } else if (record.type() == kHardStateRecord) {
+      return hard_state_.ParseFromString(record.data());
     } else if (record.type() == kSnapshotRecord) {
       proto::EtcdWalSnapshot snapshot;
       if (!snapshot.ParseFromString(record.data())) return false;
@@ -66,26 +124,24 @@ class WalScanner {
 
   uint32_t checksum_ = 0;
   RaftPosition position_;
+  proto::EtcdWalHardState hard_state_;
+  Path last_path_;           // Of the last file, if the scan reached it.
+  uint64_t end_offset_ = 0;  // Of the intact records in the file scanned last.
 };
 
 }  // namespace
 
 std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
                                                  const Path& data_directory) {
-  const Path directory = data_directory / "member" / "wal";
-  const auto names = file_system.ListDirectory(directory);
-  if (!names.ok()) return std::nullopt;
-  WalScanner scanner;
-  for (const std::string& name : *names) {
-    if (!name.ends_with(".wal")) continue;
-    const auto file =
-        file_system.OpenFile(directory / name, FileSystem::OpenMode::kRead);
-    if (!file.ok()) break;
-    const auto mapping = (*file)->Map();
-    if (!mapping.ok() || !scanner.ScanFile((*mapping)->GetBytes())) break;
-  }
+  const WalScanner scanner(file_system, data_directory);
   if (scanner.GetPosition().term <= kBootstrapTerm) return std::nullopt;
   return scanner.GetPosition();
+}
+
+absl::Status CommitWholeEtcdLog(FileSystem& file_system,
+                                const Path& data_directory) {
+  return WalScanner(file_system, data_directory)
+      .AppendCommitRecord(file_system);
 }
 
 }  // namespace sivf

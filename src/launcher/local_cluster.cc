@@ -144,6 +144,8 @@ std::vector<std::string> BuildServeArguments(const Path& executable,
   add_option("--http-address", table.GetAddress(index, PortOffset::kHttp));
   add_option("--rpc-address", table.GetAddress(index, PortOffset::kRpc));
   add_option("--etcd-endpoints", absl::StrJoin(etcd_urls, ","));
+  // All members share the machine, and StartLocalEtcd waits for them.
+  add_option("--local-etcd-endpoint", "none");
   add_option("--threads", std::to_string(thread_count));
   if (security.HasCredentials()) {
     add_option("--credentials-dir", security.credentials_directory);

@@ -6,7 +6,7 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_join.h"
 #include "base/logging.h"
-#include "launcher/etcd_members.h"
+#include "launcher/etcd_configuration.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/http_client.h"
 
@@ -108,6 +108,10 @@ class EtcdStarter {
     }
     const EtcdMemberIndexes& founders = keeps_data ? survivors : all;
     for (const size_t index : founders) {
+      if (keeps_data) {
+        SIVF_RETURN_IF_ERROR(CommitWholeEtcdLog(
+            GetPosixFileSystem(), table_.GetDataDirectory(kEtcd, index)));
+      }
       SIVF_RETURN_IF_ERROR(
           StartMember(index, keeps_data ? EtcdStartMode::kForceNewCluster
                                         : EtcdStartMode::kBootstrap));
@@ -137,16 +141,19 @@ class EtcdStarter {
   absl::Status ReplaceMember(size_t index) {
     absl::Status status;
     for (int attempt = 0; attempt < kMaxJoinAttemptCount; ++attempt) {
-      absl::StatusOr<EtcdMemberIndexes> configuration;
+      absl::StatusOr<EtcdConfiguration> configuration;
       const auto assign_identity = [&] {
-        return (configuration = AssignNewEtcdIdentity(members_, index)).ok();
+        configuration =
+            AssignNewEtcdIdentity(members_, index, /*is_learner=*/false);
+        return configuration.ok();
       };
       PollUntil(assign_identity, options_.deadline);
       SIVF_RETURN_IF_ERROR(AddContext(
           configuration.status(), "cannot replace " + members_[index].name));
       SIVF_RETURN_IF_ERROR(RemoveData(index));
       SIVF_RETURN_IF_ERROR(
-          StartMember(index, EtcdStartMode::kJoin, *configuration));
+          StartMember(index, EtcdStartMode::kJoin,
+                      {configuration->begin(), configuration->end()}));
       status = WaitUntilServing({index});
       if (!absl::IsFailedPrecondition(status)) break;
     }
@@ -181,7 +188,7 @@ class EtcdStarter {
   }
 
   absl::Status StartMember(size_t index, EtcdStartMode mode,
-                           const EtcdMemberIndexes& configuration = {0, 1, 2}) {
+                           const std::vector<EtcdMember>& configuration = {}) {
     const EtcdProcessOptions process = {
         options_.executable, table_.GetDataDirectory(kEtcd, index),
         kLoopbackHost, kElectionTimeout, options_.security};

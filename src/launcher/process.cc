@@ -14,6 +14,7 @@
 #include <optional>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
 
 namespace sivf {
@@ -63,11 +64,15 @@ std::optional<ProcessAttributes> ReadProcessAttributes(pid_t pid) {
       state, boot_id.substr(0, boot_id.find('\n')) + "/" + fields[kStartTime]};
 }
 
-// etcd refuses to start if such a variable repeats one of its flags.
-std::vector<char*> GetEnvironmentWithoutEtcdVariables() {
+// etcd refuses to start if an ETCD_ variable repeats one of its flags, and
+// sends the traffic to its peers and to itself through a proxy if one is set.
+std::vector<char*> GetChildEnvironment() {
   std::vector<char*> variables;
   for (char** variable = environ; *variable != nullptr; ++variable) {
-    if (!std::string_view(*variable).starts_with("ETCD_")) {
+    const std::string_view text = *variable;
+    const std::string name =
+        absl::AsciiStrToLower(std::string(text.substr(0, text.find('='))));
+    if (!text.starts_with("ETCD_") && !name.ends_with("_proxy")) {
       variables.push_back(*variable);
     }
   }
@@ -113,7 +118,7 @@ absl::StatusOr<ProcessIdentity> StartDetachedProcess(
   pid_t pid = 0;
   if (const int error =
           posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(),
-                      GetEnvironmentWithoutEtcdVariables().data());
+                      GetChildEnvironment().data());
       error != 0) {
     return MakeFileError("start", arguments[0],
                          {error, std::generic_category()});
@@ -142,7 +147,7 @@ absl::Status KillProcess(const ProcessIdentity& process) {
 absl::StatusOr<ChildProcess> ChildProcess::Start(
     std::vector<std::string> arguments) {
   const std::vector<char*> pointers = GetArgumentPointers(arguments);
-  const std::vector<char*> environment = GetEnvironmentWithoutEtcdVariables();
+  const std::vector<char*> environment = GetChildEnvironment();
   const pid_t parent_pid = getpid();
   // posix_spawn cannot set the signal for the parent's death.
   const pid_t pid = access(pointers[0], X_OK) == 0 ? fork() : -1;
@@ -164,6 +169,8 @@ bool ChildProcess::HasExited() const {
   return waitid(P_PID, pid_, &info, WEXITED | WNOHANG | WNOWAIT) != 0 ||
          info.si_pid != 0;
 }
+
+void ChildProcess::Kill() const { kill(pid_, SIGKILL); }
 
 bool ChildProcess::WaitForExit() const {
   int status = 0;

@@ -26,8 +26,8 @@ enum class ProcessState : uint8_t {
 };
 
 // Starts the program `arguments[0]` in a new session. It appends its output to
-// `log_file`, and inherits no file descriptor, signal disposition or ETCD_
-// environment variable.
+// `log_file`, and inherits no file descriptor, signal disposition, proxy
+// variable or ETCD_ variable.
 absl::StatusOr<ProcessIdentity> StartDetachedProcess(
     std::vector<std::string> arguments, const Path& log_file);
 
@@ -40,10 +40,13 @@ absl::Status KillProcess(const ProcessIdentity& process);
 // thread that started it exits.
 class ChildProcess {
  public:
-  // Starts the program `arguments[0]` without ETCD_ environment variables.
+  // Starts the program `arguments[0]` without proxy or ETCD_ variables.
   static absl::StatusOr<ChildProcess> Start(std::vector<std::string> arguments);
 
   bool HasExited() const;
+
+  // Sends SIGKILL. Requires that WaitForExit has not been called.
+  void Kill() const;
 
   // Returns whether SIGKILL or SIGTERM ended the process. Call it once.
   bool WaitForExit() const;

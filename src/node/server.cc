@@ -16,6 +16,7 @@
 #include "base/logging.h"
 #include "base/thread_pool.h"
 #include "cluster/etcd_store.h"
+#include "cluster/local_etcd_monitor.h"
 #include "kernels/instruction_set.h"
 #include "node/node_security.h"
 #include "rpc/asio_event_loop.h"
@@ -88,6 +89,16 @@ absl::StatusOr<std::string> GetAdvertisedAddress(
   return address.ToString();
 }
 
+absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
+    const ServerOptions& options, const std::string& http_address) {
+  if (options.local_etcd_endpoint == "none") return std::vector<std::string>();
+  if (!options.local_etcd_endpoint.empty())
+    return std::vector{options.local_etcd_endpoint};
+  SIVF_ASSIGN_OR_RETURN(const NetworkAddress address,
+                        ParseNetworkAddress(http_address));
+  return FindLocalEtcdUrls(options.etcd_endpoints, address);
+}
+
 }  // namespace
 
 absl::Status RunServer(ServerOptions options) {
@@ -117,9 +128,17 @@ absl::Status RunServer(ServerOptions options) {
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
                         TcpTransport::Listen(loop, node_id, options.rpc_address,
                                              {.tls = security.cluster_tls}));
+  const ClusterEndpoints etcd = {options.etcd_endpoints,
+                                 {security.cluster_tls.client}};
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
-                        CreateEtcdStore(loop, {options.etcd_endpoints,
-                                               {security.cluster_tls.client}}));
+                        CreateEtcdStore(loop, etcd));
+  SIVF_ASSIGN_OR_RETURN(const auto local_etcd_urls,
+                        GetLocalEtcdUrls(options, http_address));
+  SIVF_ASSIGN_OR_RETURN(const auto local_etcd,
+                        LocalEtcdMonitor::Start(loop, etcd, local_etcd_urls));
+  options.node.coordinator.check_local_etcd = [&] {
+    return local_etcd->CheckMembers();
+  };
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);

@@ -20,6 +20,8 @@ struct ServerOptions {
   // The host at which others reach this node. Empty selects those above.
   std::string advertised_host;
   std::vector<std::string> etcd_endpoints;
+  // The member on this machine, or "none". Empty selects FindLocalEtcdUrls.
+  std::string local_etcd_endpoint;
   SecurityOptions security;
   TlsFiles api_tls_files;   // If set, replaces the node's for the public API.
   size_t thread_count = 1;  // Of each pool that computes.

@@ -96,6 +96,7 @@ Coordinator::Coordinator(const NodeContext& context,
       registry_(registry),
       snapshot_rows_(snapshot_rows),
       check_files_(std::move(check_files)),
+      check_local_etcd_(std::move(options.check_local_etcd)),
       fanout_(context, metrics_),
       tail_fanout_(context, directory, registry, metrics_.fanout,
                    options.min_tail_part_bytes),
@@ -251,7 +252,7 @@ absl::Status Coordinator::CheckReadiness() {
         AddContext(CheckCollectionReadiness(*collection),
                    absl::StrFormat("collection '%s'", collection->GetName())));
   }
-  return absl::OkStatus();
+  return check_local_etcd_();
 }
 
 absl::Status Coordinator::CheckCollectionReadiness(

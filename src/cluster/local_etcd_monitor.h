@@ -1,0 +1,57 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "base/task.h"
+#include "cluster/etcd_gateway.h"
+#include "rpc/network_address.h"
+
+namespace sivf {
+
+// Returns the URLs in `etcd_urls` whose host is this machine: it equals that of
+// the node's advertised `http_address`, or resolves to an address of a local
+// interface. Among several, returns only the one whose port follows the node's
+// two, if that exists, since the hosts of a deployment may share one address.
+// Blocks while it resolves names.
+std::vector<std::string> FindLocalEtcdUrls(
+    const std::vector<std::string>& etcd_urls,
+    const NetworkAddress& http_address);
+
+// Tells whether the members of etcd on this machine count in its quorum, so
+// that another machine may be taken down. Use it on the loop, which it must
+// outlive.
+class LocalEtcdMonitor {
+ public:
+  // `local_urls` may be empty.
+  static absl::StatusOr<std::unique_ptr<LocalEtcdMonitor>> Start(
+      AsioEventLoop& loop, const ClusterEndpoints& endpoints,
+      const std::vector<std::string>& local_urls);
+
+  // Returns Unavailable until each local member has answered a linearizable
+  // read, which only a caught-up voter does, and later while it fails to
+  // although another member answers. An outage of all of etcd changes nothing,
+  // because the nodes keep serving through it.
+  absl::Status CheckMembers() const;
+
+ private:
+  struct LocalMember {
+    std::string url;
+    EtcdGateway gateway;
+    bool is_voter = false;
+  };
+
+  LocalEtcdMonitor(EventLoop& loop, EtcdGateway all_members)
+      : loop_(loop), all_members_(std::move(all_members)) {}
+
+  Task<bool> IsServing(EtcdGateway& gateway);
+  Task<> MonitorMember(LocalMember& member);
+
+  EventLoop& loop_;
+  EtcdGateway all_members_;
+  std::vector<LocalMember> local_members_;
+};
+
+}  // namespace sivf

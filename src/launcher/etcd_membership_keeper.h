@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <string>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "launcher/etcd_configuration.h"
+#include "launcher/etcd_state_exchange.h"
+
+namespace sivf {
+
+// The duties of a supervisor while its member runs: it keeps the member's
+// record equal to etcd's configuration, and excludes a machine that is down.
+// journal/etcd-member-exclusion.md has the argument. The methods block.
+class EtcdMembershipKeeper {
+ public:
+  EtcdMembershipKeeper(const EtcdMembers& members, size_t index,
+                       EtcdStateExchange& exchange)
+      : members_(members), member_(members[index]), exchange_(exchange) {}
+
+  // Requires that the member has just answered a linearizable read, so that its
+  // configuration is current and it holds every write of an excluded member.
+  absl::Status MaintainMembership();
+
+  // Promotes the member, which joined `configuration` as a learner, once every
+  // voter has synced that it is no longer excluded, and it has caught up.
+  absl::Status PromoteLearner(const EtcdConfiguration& configuration);
+
+ private:
+  absl::Status RecordConfiguration(const EtcdConfiguration& configuration);
+  absl::Status ExcludeUnreachableMember(const EtcdConfiguration& peers);
+
+  const EtcdMembers& members_;
+  const EtcdMember& member_;
+  EtcdStateExchange& exchange_;
+  // By member ID, since when each call to its supervisor has failed.
+  std::map<std::string, MonotonicTime> failure_start_times_;
+};
+
+}  // namespace sivf
