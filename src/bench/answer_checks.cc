@@ -42,7 +42,8 @@ absl::Status CheckCountAndOrder(const std::vector<AnswerHit>& hits) {
       hit->distance, hit[-1].id, hit[-1].distance);
 }
 
-absl::Status VerifyHit(const Catalog& catalog, const WriteHistory& history,
+absl::Status VerifyHit(const SyntheticDataset& dataset,
+                       const WriteHistory& history,
                        std::span<const float> query, const AnswerHit& hit,
                        RequestInterval interval) {
   std::optional<double> expected;
@@ -52,7 +53,7 @@ absl::Status VerifyHit(const Catalog& catalog, const WriteHistory& history,
       continue;
     }
     expected = ComputeDistance(Metric::kL2, query,
-                               catalog.GenerateRow(version.GetCatalogId()));
+                               dataset.GenerateRow(version.GetDatasetId()));
     if (std::abs(hit.distance - *expected) <= kRelativeTolerance * *expected) {
       return absl::OkStatus();
     }
@@ -69,9 +70,9 @@ absl::Status VerifyHit(const Catalog& catalog, const WriteHistory& history,
 
 }  // namespace
 
-absl::Status CheckAnswer(const Catalog& catalog, const WriteHistory& history,
-                         const Query& query, const Answer& answer,
-                         RequestInterval interval) {
+absl::Status CheckAnswer(const SyntheticDataset& dataset,
+                         const WriteHistory& history, const Query& query,
+                         const Answer& answer, RequestInterval interval) {
   SIVF_RETURN_IF_ERROR(CheckCountAndOrder(answer.hits));
   if (answer.snapshot_version < query.min_snapshot_version) {
     return ReportWrongAnswer(
@@ -81,7 +82,7 @@ absl::Status CheckAnswer(const Catalog& catalog, const WriteHistory& history,
   if (query.verifies_hits) {
     for (const AnswerHit& hit : answer.hits) {
       SIVF_RETURN_IF_ERROR(
-          VerifyHit(catalog, history, query.vector, hit, interval));
+          VerifyHit(dataset, history, query.vector, hit, interval));
     }
   }
   const std::optional<RowVersion>& row = query.probed_row;

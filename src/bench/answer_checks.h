@@ -4,9 +4,9 @@
 #pragma once
 
 #include "base/status.h"
-#include "bench/catalog.h"
 #include "bench/messages.h"
 #include "bench/query_source.h"
+#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
 
 namespace sivf {
@@ -16,9 +16,9 @@ namespace sivf {
 // - has a snapshot that includes the writes acknowledged before it;
 // - if `query.verifies_hits`, has only rows that may exist, at their distances;
 // - has the probed row, if that certainly exists.
-absl::Status CheckAnswer(const Catalog& catalog, const WriteHistory& history,
-                         const Query& query, const Answer& answer,
-                         RequestInterval interval);
+absl::Status CheckAnswer(const SyntheticDataset& dataset,
+                         const WriteHistory& history, const Query& query,
+                         const Answer& answer, RequestInterval interval);
 
 // Checks that `exact` omits no nearer hit of `approximate`, if both are of one
 // snapshot. Requires answers to one query.

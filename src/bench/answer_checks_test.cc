@@ -1,6 +1,7 @@
 #include "bench/answer_checks.h"
 
 #include "base/test_support.h"
+#include "bench/catalog.h"
 #include "bench/test_support.h"
 
 namespace sivf {
@@ -29,7 +30,7 @@ class AnswerChecksTest : public testing::Test {
   }
 
   Query CreateProbe(RowVersion row) const {
-    return {.vector = catalog_.GenerateRow(row.GetCatalogId()),
+    return {.vector = catalog_.GenerateRow(row.GetDatasetId()),
             .verifies_hits = true,
             .probed_row = row};
   }
@@ -43,7 +44,7 @@ class AnswerChecksTest : public testing::Test {
     return Check(query, collection_.Search(query.vector));
   }
 
-  const Catalog catalog_{/*dimension=*/16, /*seed=*/1};
+  const CatalogDataset catalog_{/*dimension=*/16, /*seed=*/1};
   WriteHistory history_{WritePlan(kRowCount), {}};
   ModelCollection collection_{catalog_, kRowCount};
   Query query_ = CreateProbe({.id = 7});

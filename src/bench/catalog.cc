@@ -47,7 +47,7 @@ std::vector<float> ComputeSpectrum() {
 
 }  // namespace
 
-Catalog::Catalog(size_t dimension, uint64_t seed)
+CatalogDataset::CatalogDataset(size_t dimension, uint64_t seed)
     : SyntheticDataset(dimension), seed_(seed), spectrum_(ComputeSpectrum()) {
   for (size_t category = 0; category < kCategoryCount; ++category) {
     const RandomSequence center(seed, RandomStream::kCatalogCenter, category);
@@ -73,7 +73,7 @@ Catalog::Catalog(size_t dimension, uint64_t seed)
   }
 }
 
-[[gnu::always_inline]] inline void Catalog::ComputeRowInline(
+[[gnu::always_inline]] inline void CatalogDataset::ComputeRowInline(
     RowId id, std::span<float> output) const {
   const double rank =
       RandomSequence(seed_, RandomStream::kCatalogCategory, id).GetUniform();
@@ -104,11 +104,11 @@ Catalog::Catalog(size_t dimension, uint64_t seed)
   AddNoiseInline(seed_, id, output);
 }
 
-void Catalog::ComputeRow(RowId id, std::span<float> output) const {
+void CatalogDataset::ComputeRow(RowId id, std::span<float> output) const {
   RunVectorized([&] { ComputeRowInline(id, output); });
 }
 
-void Catalog::AddNoise(uint64_t key, std::span<float> vector) const {
+void CatalogDataset::AddNoise(uint64_t key, std::span<float> vector) const {
   AddNoiseInline(seed_, key, vector);
 }
 

@@ -14,12 +14,12 @@ namespace sivf {
 // Models product embeddings: 4,096 overlapping categories of skewed size in a
 // 32-dimension latent space with a decaying spectrum, mapped through a random
 // nonlinear layer, plus full-rank noise.
-class Catalog final : public SyntheticDataset {
+class CatalogDataset final : public SyntheticDataset {
  public:
   static constexpr size_t kDefaultDimension = 128;
 
   // Requires dimension >= 1.
-  Catalog(size_t dimension, uint64_t seed);
+  CatalogDataset(size_t dimension, uint64_t seed);
 
   // The noise has a standard deviation of 0.06 per component.
   void AddNoise(uint64_t key, std::span<float> vector) const override;

@@ -10,18 +10,22 @@ constexpr uint64_t kBlockSize = WritePlan::kBlockSize;
 // Each block adds seven rows and deletes two.
 constexpr uint64_t kRowGrowthPerBlock = 5;
 
-// An insert is the only trace that a write leaves for certain. The writes end
-// where this many blocks have none, which is more than a run skips.
-constexpr uint64_t kScanBlockCount = 4 * kMaxProcessCount;
+// A run assumes that an earlier one had up to this many processes, or as many
+// as itself.
+constexpr uint64_t kMinAssumedProcessCount = 64;
 
-// Yields the existing rows that the scanned blocks from `first_block` insert.
+// An insert is the only trace that a write leaves for certain. The writes end
+// where this many blocks per process have none, which is more than a run skips.
+constexpr uint64_t kScanBlocksPerProcess = 4;
+
+// Yields the existing ones among the rows that the last write of each of
+// `block_count` blocks inserts.
 Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
     ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,
-    uint64_t first_block) {
+    uint64_t first_block, uint64_t block_count) {
   std::vector<RowId> ids;
-  for (uint64_t i = 0; i < kScanBlockCount * kBlockSize; ++i) {
-    const PlannedWrite write = plan.GetWrite((first_block * kBlockSize) + i);
-    if (write.kind == WriteKind::kInsert) ids.push_back(write.id);
+  for (uint64_t i = 1; i <= block_count; ++i) {
+    ids.push_back(plan.GetWrite(((first_block + i) * kBlockSize) - 1).id);
   }
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string response,
@@ -31,9 +35,18 @@ Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
 
 }  // namespace
 
+absl::StatusOr<RowBatch> DatasetReader::ReadRows(uint64_t begin,
+                                                 size_t count) const {
+  RowBatch rows = dataset_.GenerateRows(begin, count);
+  if (truth_ != nullptr) truth_->OfferRows(rows);
+  return rows;
+}
+
 Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
     ClusterAccess cluster, const RequestFactory& requests, WritePlan plan,
-    size_t dimension) {
+    size_t dimension, uint64_t process_count) {
+  process_count = std::max(process_count, kMinAssumedProcessCount);
+  const uint64_t scan_block_count = kScanBlocksPerProcess * process_count;
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string collection,
       co_await cluster.CallUntimed(requests.CreateDescribeRequest()));
@@ -44,7 +57,7 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
   // Each process may have sent the deletes of a block, and not its inserts.
   const uint64_t loaded_row_count = plan.GetLoadedRowCount();
   if (actual_dimension != dimension ||
-      row_count + (2 * kMaxProcessCount) < loaded_row_count) {
+      row_count + (2 * process_count) < loaded_row_count) {
     co_return absl::FailedPreconditionError(absl::StrFormat(
         "the collection has %d rows of dimension %d, expected at least %d of "
         "dimension %d",
@@ -60,7 +73,8 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
     SIVF_CO_ASSIGN_OR_RETURN(
         const std::vector<RowId> ids,
         co_await FindInsertedIds(cluster, requests, plan,
-                                 block + (step * kScanBlockCount)));
+                                 block + (step * scan_block_count),
+                                 scan_block_count));
     if (ids.empty() && step == 0) break;
     step = ids.empty() ? step / 2 : (2 * step) + 1;
     if (ids.empty()) continue;
@@ -68,24 +82,24 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
   }
   if (block == estimated_block && row_count == loaded_row_count) co_return 0;
   // Each process may have started one more block.
-  co_return block + kMaxProcessCount;
+  co_return block + process_count;
 }
 
 Task<absl::Status> BuildTailBacklog(ClusterAccess cluster,
                                     const RequestFactory& requests,
-                                    const Catalog& catalog, WritePlan plan,
-                                    uint64_t row_count) {
+                                    const SyntheticDataset& dataset,
+                                    WritePlan plan, uint64_t row_count) {
   constexpr size_t kRequestComponentCount = size_t{1} << 19;
   SIVF_CO_ASSIGN_OR_RETURN(
       uint64_t block, co_await FindFirstUnwrittenBlock(cluster, requests, plan,
-                                                       catalog.GetDimension()));
+                                                       dataset.GetDimension()));
   SIVF_CO_RETURN_IF_ERROR(
       (co_await cluster.CallUntimed(requests.CreateDisableCompactionRequest()))
           .status());
   for (uint64_t added_count = 0; added_count < row_count;) {
     const size_t request_row_count =
         std::min(row_count - added_count,
-                 kRequestComponentCount / catalog.GetDimension());
+                 kRequestComponentCount / dataset.GetDimension());
     std::vector<RowId> deleted_ids;
     std::vector<RowId> upserted_ids;
     for (; upserted_ids.size() < request_row_count; ++block) {
@@ -97,7 +111,7 @@ Task<absl::Status> BuildTailBacklog(ClusterAccess cluster,
     }
     // The upsert goes first, since a later run finds its start by the inserts.
     for (const HttpRequest& request :
-         {requests.CreateBulkUpsertRequest(catalog, upserted_ids),
+         {requests.CreateBulkUpsertRequest(dataset, upserted_ids),
           requests.CreateBulkDeleteRequest(deleted_ids)}) {
       SIVF_CO_RETURN_IF_ERROR((co_await cluster.CallUntimed(request)).status());
     }

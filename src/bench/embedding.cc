@@ -37,7 +37,7 @@ constexpr uint64_t kMaxGroupExponent = 32;
 constexpr size_t kMaxAmplitude = 128;
 constexpr double kQueryNoiseNorm = 0.1;
 
-constexpr size_t kBlockSize = Embedding::kBlockSize;
+constexpr size_t kBlockSize = EmbeddingDataset::kBlockSize;
 constexpr size_t kTermCount =
     2 + (kConceptWeights.size() * kLevelWeights.size());
 
@@ -165,7 +165,7 @@ std::vector<uint32_t> DrawPermutation(RandomSequence sequence, size_t size) {
 
 }  // namespace
 
-Embedding::Embedding(size_t dimension, uint64_t seed)
+EmbeddingDataset::EmbeddingDataset(size_t dimension, uint64_t seed)
     : SyntheticDataset(dimension), seed_(seed) {
   SIVF_CHECK(IsSupportedDimension(dimension));
   const auto get_sequence = [seed](uint64_t key) {
@@ -182,7 +182,7 @@ Embedding::Embedding(size_t dimension, uint64_t seed)
   }
 }
 
-void Embedding::ComputeRow(RowId id, std::span<float> output) const {
+void EmbeddingDataset::ComputeRow(RowId id, std::span<float> output) const {
   const SignTerms terms = DrawSignTerms(seed_, id);
   RunVectorized([&, output] {
     alignas(64) std::array<int32_t, kMaxDimension> first_round;
@@ -213,7 +213,7 @@ void Embedding::ComputeRow(RowId id, std::span<float> output) const {
   });
 }
 
-void Embedding::AddNoise(uint64_t key, std::span<float> vector) const {
+void EmbeddingDataset::AddNoise(uint64_t key, std::span<float> vector) const {
   const RandomSequence sequence(seed_, RandomStream::kEmbeddingQueryNoise, key);
   std::vector<float> noise(vector.size());
   RunVectorized([&] {

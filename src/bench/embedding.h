@@ -18,7 +18,7 @@ namespace sivf {
 // two rounds of Hadamard transforms, normalized, and rounded to float16. A
 // tenth of the rows share their concepts with a group of near duplicates, whose
 // sizes follow Zipf's law.
-class Embedding final : public SyntheticDataset {
+class EmbeddingDataset final : public SyntheticDataset {
  public:
   static constexpr size_t kDefaultDimension = 768;
   static constexpr size_t kMaxDimension = 4096;
@@ -31,7 +31,7 @@ class Embedding final : public SyntheticDataset {
   }
 
   // Requires IsSupportedDimension(dimension).
-  Embedding(size_t dimension, uint64_t seed);
+  EmbeddingDataset(size_t dimension, uint64_t seed);
 
   // The noise has a random direction and the norm 0.1.
   void AddNoise(uint64_t key, std::span<float> vector) const override;

@@ -24,7 +24,7 @@ struct ReferenceRows {
 // Computed by an independent NumPy implementation of the dataset.
 constexpr std::array<ReferenceRows, 4> kReferenceRows = {{
     {768, 1, 0, "7df2ac1a4e958724"},
-    {768, 1, Embedding::kFirstQueryId, "c0206a136cc57e4e"},
+    {768, 1, EmbeddingDataset::kFirstQueryId, "c0206a136cc57e4e"},
     {64, 7, 2'999'999'000, "f7e54d00d67b5f00"},
     {4096, 2, 12'345, "1af70f958dec98a5"},
 }};
@@ -32,7 +32,7 @@ constexpr std::array<ReferenceRows, 4> kReferenceRows = {{
 TEST(EmbeddingTest, MatchesReferenceBitsOnEveryInstructionSet) {
   RunOnEachInstructionSet([] {
     for (const ReferenceRows& expected : kReferenceRows) {
-      const RowBatch rows = Embedding(expected.dimension, expected.seed)
+      const RowBatch rows = EmbeddingDataset(expected.dimension, expected.seed)
                                 .GenerateRows(expected.first_id, 1000);
       EXPECT_THAT(ComputeSha256(ViewAsBytes(rows.values)),
                   testing::StartsWith(expected.sha256_prefix))
@@ -42,7 +42,7 @@ TEST(EmbeddingTest, MatchesReferenceBitsOnEveryInstructionSet) {
 }
 
 TEST(EmbeddingTest, NoiseHasNormOneTenthAndDependsOnKey) {
-  const Embedding embedding(/*dimension=*/768, /*seed=*/1);
+  const EmbeddingDataset embedding(/*dimension=*/768, /*seed=*/1);
   const std::vector<float> row = embedding.GenerateRow(0);
   std::vector<float> first = row;
   std::vector<float> second = row;

@@ -28,7 +28,7 @@ class QueryComparer {
       : cluster_(cluster),
         workload_(workload),
         mix_(mix),
-        source_(workload.catalog, workload.history,
+        source_(workload.dataset, workload.history,
                 cluster.loop.GenerateRandomBits()),
         wrong_answers_(wrong_answers) {}
 
@@ -74,7 +74,7 @@ class QueryComparer {
     interval.end = cluster_.loop.GetTime();
     SIVF_CO_ASSIGN_OR_RETURN(Answer answer, ParseAnswer(body));
     answer.hits.resize(std::min(answer.hits.size(), max_hit_count));
-    wrong_answers_.Record(CheckAnswer(workload_.catalog, workload_.history,
+    wrong_answers_.Record(CheckAnswer(workload_.dataset, workload_.history,
                                       query, answer, interval));
     co_return answer;
   }

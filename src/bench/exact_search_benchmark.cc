@@ -32,8 +32,8 @@ constexpr size_t kMinFilteredChunkRows = 4096;
 // The median distance of the 50th neighbor among 300M catalog rows.
 constexpr double kSegmentThreshold = 12.7;
 
-const Catalog& GetCatalog() {
-  static const Catalog catalog(kDimension, /*seed=*/1);
+const CatalogDataset& GetCatalog() {
+  static const CatalogDataset catalog(kDimension, /*seed=*/1);
   return catalog;
 }
 
@@ -87,7 +87,7 @@ void MeasureBatches(benchmark::State& state,
                     absl::FunctionRef<void(MatrixView)> search,
                     bool is_cold = false) {
   static const RowBatch queries =
-      GetCatalog().GenerateRows(Catalog::kFirstQueryId, kQueryCount);
+      GetCatalog().GenerateRows(CatalogDataset::kFirstQueryId, kQueryCount);
   const auto batch_size = static_cast<size_t>(state.range(1));
   const auto instruction_set = static_cast<InstructionSet>(state.range(2));
   const InstructionSet best_set = GetSupportedInstructionSets().back();

@@ -1,4 +1,4 @@
-// The true nearest rows of the truth queries, and recall against them.
+// The truth during a run with writes, and recall against it.
 
 #pragma once
 
@@ -6,32 +6,12 @@
 #include <vector>
 
 #include "base/executor.h"
-#include "base/file_system.h"
-#include "base/status.h"
-#include "bench/catalog.h"
 #include "bench/messages.h"
+#include "bench/synthetic_dataset.h"
+#include "bench/truth_ids.h"
 #include "bench/write_history.h"
 
 namespace sivf {
-
-// Twice kHitCount, so that enough neighbors outlast the deletes.
-inline constexpr size_t kTruthDepth = 100;
-
-// For each truth query, the IDs of its kTruthDepth nearest loaded rows.
-using TruthIds = std::vector<uint32_t>;
-
-// Searches the rows [0, row_count) by brute force. Requires at least
-// kTruthDepth rows.
-TruthIds ComputeTruthIds(const Catalog& catalog, uint64_t row_count,
-                         Executor& executor);
-
-// An .ibin file holds the query count, the depth and then the IDs, all as
-// little-endian uint32. Reading returns InvalidArgument for another shape or
-// for an ID of `row_count` or more.
-absl::StatusOr<TruthIds> ReadTruthFile(FileSystem& file_system,
-                                       const Path& path, uint64_t row_count);
-absl::Status WriteTruthFile(FileSystem& file_system, const Path& path,
-                            const TruthIds& ids);
 
 struct RecallCount {
   void Merge(const RecallCount& other) {
@@ -61,8 +41,8 @@ struct TruthSample {
 // The truth at any moment of a run with writes. Not thread-safe.
 class GroundTruth {
  public:
-  // Retains `catalog` and `history`.
-  GroundTruth(const Catalog& catalog, const WriteHistory& history,
+  // Retains `dataset` and `history`.
+  GroundTruth(const SyntheticDataset& dataset, const WriteHistory& history,
               const TruthIds& ids);
 
   // Compares the queries with the vectors written since the last call.
@@ -79,7 +59,7 @@ class GroundTruth {
     RowVersion version;
   };
 
-  const Catalog& catalog_;
+  const SyntheticDataset& dataset_;
   const WriteHistory& history_;
   // Per query and by distance, all row versions up to the distance of the last.
   std::vector<std::vector<Neighbor>> neighbors_;

@@ -2,6 +2,7 @@
 
 #include "base/test_support.h"
 #include "base/thread_pool.h"
+#include "bench/catalog.h"
 #include "bench/query_source.h"
 #include "bench/test_support.h"
 #include "simulation/memory_file_system.h"
@@ -19,7 +20,7 @@ class GroundTruthTest : public testing::Test {
  protected:
   Answer SearchTruthQuery(size_t index, size_t k = kHitCount) const {
     return collection_.Search(
-        catalog_.GenerateRow(Catalog::kFirstQueryId + index), k);
+        catalog_.GenerateRow(CatalogDataset::kFirstQueryId + index), k);
   }
 
   void ApplyWrites(int count) {
@@ -30,7 +31,7 @@ class GroundTruthTest : public testing::Test {
     }
   }
 
-  const Catalog catalog_{/*dimension=*/16, /*seed=*/2};
+  const CatalogDataset catalog_{/*dimension=*/16, /*seed=*/2};
   ThreadPool pool_{"test", 2};
   ModelCollection collection_{catalog_, kRowCount};
   WriteHistory history_{WritePlan(kRowCount), {}};

@@ -37,7 +37,7 @@ LoadDriver::LoadDriver(ClusterAccess cluster, Workload workload,
       client_(cluster.client),
       workload_(workload),
       protocol_(protocol),
-      queries_(workload.catalog, workload.history, loop_.GenerateRandomBits()),
+      queries_(workload.dataset, workload.history, loop_.GenerateRandomBits()),
       random_(loop_.GenerateRandomBits()),
       drained_(loop_) {}
 
@@ -154,7 +154,7 @@ void LoadDriver::CheckSearch(const Query& query, const Answer& answer,
                              RequestInterval interval) {
   if (answer.is_partial) return;
   measurements_.wrong_answers.Record(CheckAnswer(
-      workload_.catalog, workload_.history, query, answer, interval));
+      workload_.dataset, workload_.history, query, answer, interval));
   if (query.verifies_hits) ++measurements_.verified_answer_count;
   if (query.probed_row.has_value()) ++measurements_.probed_row_count;
   if (query.truth_index.has_value()) {
@@ -195,7 +195,7 @@ Task<absl::StatusOr<LogIndex>> LoadDriver::CallWrite(PlannedWrite write,
   const auto call = [&](auto create_request) {
     return client_.Call(
         (workload_.requests.*create_request)(
-            workload_.catalog, write, *session_id_, ++last_sequence_number_),
+            workload_.dataset, write, *session_id_, ++last_sequence_number_),
         deadline, Hedging::kEnabled);
   };
   if (protocol_ == ClientProtocol::kHttp) {

@@ -7,6 +7,7 @@
 #include "absl/strings/escaping.h"
 #include "base/bytes.h"
 #include "base/test_support.h"
+#include "bench/catalog.h"
 #include "bench/collection_setup.h"
 #include "bench/exact_comparison.h"
 #include "bench/test_support.h"
@@ -39,7 +40,7 @@ std::vector<float> DecodeVector(const json::value& text) {
 // within its 2 to 10 ms, so that concurrent requests are reordered.
 class FakeCluster final : public HttpClient {
  public:
-  FakeCluster(Simulator& simulator, const Catalog& catalog,
+  FakeCluster(Simulator& simulator, const CatalogDataset& catalog,
               const Defect& defect)
       : simulator_(simulator),
         defect_(defect),
@@ -170,7 +171,7 @@ class LoadDriverTest : public testing::Test {
   }
 
   Simulator simulator_{/*seed=*/1};
-  const Catalog catalog_{kDimension, /*seed=*/1};
+  const CatalogDataset catalog_{kDimension, /*seed=*/1};
   const RequestFactory requests_{"catalog"};
   Defect defect_ = Defect::kNone;
   BalancedClient client_ = CreateClient();

@@ -84,7 +84,7 @@ struct LoadGenerator::ThreadState {
 absl::StatusOr<LoadGenerator> LoadGenerator::Create(
     const ClusterEndpoints& endpoints, Workload workload,
     const GeneratorSettings& settings) {
-  LoadGenerator generator(settings, workload.catalog.GetDimension());
+  LoadGenerator generator(settings, workload.dataset.GetDimension());
   const Duration linger = ChooseLinger(settings, endpoints.urls.size());
   for (size_t i = 0; i < 1 + settings.max_search_thread_count; ++i) {
     ThreadState& thread =

@@ -34,14 +34,15 @@ std::string EncodeVector(std::span<const float> vector) {
   return absl::Base64Escape({bytes.data(), bytes.size()});
 }
 
-std::vector<float> GenerateWrittenVector(const Catalog& catalog, RowId id) {
-  return catalog.GenerateRow(
-      RowVersion{.id = id, .is_written = true}.GetCatalogId());
+std::vector<float> GenerateWrittenVector(const SyntheticDataset& dataset,
+                                         RowId id) {
+  return dataset.GenerateRow(
+      RowVersion{.id = id, .is_written = true}.GetDatasetId());
 }
 
-std::string EncodeWrittenRow(const Catalog& catalog, RowId id) {
+std::string EncodeWrittenRow(const SyntheticDataset& dataset, RowId id) {
   return absl::StrFormat(R"({"id":%d,"vector":"%s"})", id,
-                         EncodeVector(GenerateWrittenVector(catalog, id)));
+                         EncodeVector(GenerateWrittenVector(dataset, id)));
 }
 
 // Throws, as Boost.JSON's accessors do, unless `value` is an integer.
@@ -115,7 +116,7 @@ HttpRequest RequestFactory::CreateExactSearchRequest(
                                 EncodeVector(query)));
 }
 
-HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
+HttpRequest RequestFactory::CreateWriteRequest(const SyntheticDataset& dataset,
                                                PlannedWrite write,
                                                std::string_view session_id,
                                                uint64_t sequence_number) const {
@@ -128,7 +129,7 @@ HttpRequest RequestFactory::CreateWriteRequest(const Catalog& catalog,
   }
   return CreatePostRequest(
       "upsert", absl::StrFormat(R"({%s,"rows":[%s]})", identity,
-                                EncodeWrittenRow(catalog, write.id)));
+                                EncodeWrittenRow(dataset, write.id)));
 }
 
 HttpRequest RequestFactory::CreateBulkDeleteRequest(
@@ -137,10 +138,10 @@ HttpRequest RequestFactory::CreateBulkDeleteRequest(
 }
 
 HttpRequest RequestFactory::CreateBulkUpsertRequest(
-    const Catalog& catalog, std::span<const RowId> ids) const {
+    const SyntheticDataset& dataset, std::span<const RowId> ids) const {
   const std::string rows =
       absl::StrJoin(ids, ",", [&](std::string* text, RowId id) {
-        *text += EncodeWrittenRow(catalog, id);
+        *text += EncodeWrittenRow(dataset, id);
       });
   return CreatePostRequest("upsert", absl::StrFormat(R"({"rows":[%s]})", rows));
 }
@@ -162,8 +163,8 @@ v1::StreamRequest RequestFactory::CreateSearchMessage(
 }
 
 v1::StreamRequest RequestFactory::CreateWriteMessage(
-    const Catalog& catalog, PlannedWrite write, std::string_view session_id,
-    uint64_t sequence_number) const {
+    const SyntheticDataset& dataset, PlannedWrite write,
+    std::string_view session_id, uint64_t sequence_number) const {
   const auto set_common_fields = [&](auto* message) {
     message->set_collection(collection_name_);
     message->mutable_identity()->set_session_id(std::string(session_id));
@@ -178,7 +179,7 @@ v1::StreamRequest RequestFactory::CreateWriteMessage(
   set_common_fields(request.mutable_upsert());
   v1::Row& row = *request.mutable_upsert()->add_rows();
   row.set_id(write.id);
-  const std::vector<float> vector = GenerateWrittenVector(catalog, write.id);
+  const std::vector<float> vector = GenerateWrittenVector(dataset, write.id);
   row.mutable_vector()->Add(vector.begin(), vector.end());
   return request;
 }

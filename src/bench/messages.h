@@ -10,7 +10,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
-#include "bench/catalog.h"
+#include "bench/synthetic_dataset.h"
 #include "bench/write_plan.h"
 #include "rpc/http_client.h"
 #include "sivf/v1/vector_search.pb.h"
@@ -59,20 +59,21 @@ class RequestFactory {
   // Asks for brute force over all lists.
   HttpRequest CreateExactSearchRequest(std::span<const float> query) const;
 
-  HttpRequest CreateWriteRequest(const Catalog& catalog, PlannedWrite write,
+  HttpRequest CreateWriteRequest(const SyntheticDataset& dataset,
+                                 PlannedWrite write,
                                  std::string_view session_id,
                                  uint64_t sequence_number) const;
 
   // These need no session, because no ID is written twice.
   HttpRequest CreateBulkDeleteRequest(std::span<const RowId> ids) const;
-  HttpRequest CreateBulkUpsertRequest(const Catalog& catalog,
+  HttpRequest CreateBulkUpsertRequest(const SyntheticDataset& dataset,
                                       std::span<const RowId> ids) const;
 
   HttpRequest CreateDisableCompactionRequest() const;
 
   // A search and a write for the gRPC stream.
   v1::StreamRequest CreateSearchMessage(std::span<const float> query) const;
-  v1::StreamRequest CreateWriteMessage(const Catalog& catalog,
+  v1::StreamRequest CreateWriteMessage(const SyntheticDataset& dataset,
                                        PlannedWrite write,
                                        std::string_view session_id,
                                        uint64_t sequence_number) const;

@@ -8,6 +8,7 @@
 #include <random>
 
 #include "api/mock_node.h"
+#include "bench/catalog.h"
 #include "bench/messages.h"
 #include "client/balanced_client.h"
 #include "grpc/test_socket.h"
@@ -69,7 +70,7 @@ void MeasureSearches(benchmark::State& state, auto search_all) {
 }
 
 std::vector<float> GenerateQuery() {
-  return Catalog(/*dimension=*/128, /*seed=*/1).GenerateRow(0);
+  return CatalogDataset(/*dimension=*/128, /*seed=*/1).GenerateRow(0);
 }
 
 void MeasureBalancedClient(benchmark::State& state, auto create_request) {

@@ -4,7 +4,8 @@ namespace sivf {
 namespace {
 
 // The three kinds of unstored rows have disjoint IDs.
-constexpr RowId kFirstAnchorId = Catalog::kFirstQueryId + kTruthQueryCount;
+constexpr RowId kFirstAnchorId =
+    SyntheticDataset::kFirstQueryId + kTruthQueryCount;
 constexpr size_t kAnchorCount = 100'000;
 constexpr RowId kFirstUniformId = kFirstAnchorId + kAnchorCount;
 constexpr uint64_t kUniformIdCount = uint64_t{1} << 60;
@@ -25,9 +26,9 @@ std::string_view GetMixName(QueryMix mix) {
   return mix == QueryMix::kUniform ? "uniform" : "zipf";
 }
 
-QuerySource::QuerySource(const Catalog& catalog, const WriteHistory& history,
-                         uint64_t random_seed)
-    : catalog_(catalog),
+QuerySource::QuerySource(const SyntheticDataset& dataset,
+                         const WriteHistory& history, uint64_t random_seed)
+    : dataset_(dataset),
       history_(history),
       random_(random_seed),
       // The weight function receives the midpoints 1, 2, 3, ...
@@ -41,12 +42,12 @@ Query QuerySource::DrawMixQuery(QueryMix mix) {
   if (mix == QueryMix::kUniform ||
       (is_crowd && random_() % 100 >= kCrowdPercent)) {
     query.vector =
-        catalog_.GenerateRow(kFirstUniformId + (random_() % kUniformIdCount));
+        dataset_.GenerateRow(kFirstUniformId + (random_() % kUniformIdCount));
   } else {
     const RowId rank =
         is_crowd ? random_() % kCrowdAnchorCount : anchor_ranks_(random_);
-    query.vector = catalog_.GenerateRow(kFirstAnchorId + rank);
-    catalog_.AddNoise(random_(), query.vector);
+    query.vector = dataset_.GenerateRow(kFirstAnchorId + rank);
+    dataset_.AddNoise(random_(), query.vector);
   }
   return query;
 }
@@ -57,11 +58,11 @@ Query QuerySource::DrawLoadQuery(QueryMix mix) {
   Query query = {.verifies_hits = true};
   if (percentile == 0) {
     query.truth_index = next_truth_index_++ % kTruthQueryCount;
-    query.vector =
-        catalog_.GenerateRow(Catalog::kFirstQueryId + *query.truth_index);
+    query.vector = dataset_.GenerateRow(SyntheticDataset::kFirstQueryId +
+                                        *query.truth_index);
   } else if (percentile == 1) {
     query.probed_row = DrawProbedRow(progress);
-    query.vector = catalog_.GenerateRow(query.probed_row->GetCatalogId());
+    query.vector = dataset_.GenerateRow(query.probed_row->GetDatasetId());
   } else {
     query = DrawMixQuery(mix);
     query.verifies_hits = percentile >= 100 - kVerifiedPercent;

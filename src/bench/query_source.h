@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "bench/catalog.h"
+#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
 
 namespace sivf {
@@ -20,7 +20,7 @@ enum class QueryMix : uint8_t {
 // Returns "uniform", "zipf" or "crowd".
 std::string_view GetMixName(QueryMix mix);
 
-// The truth queries are the first rows from Catalog::kFirstQueryId.
+// The truth queries are the first rows from SyntheticDataset::kFirstQueryId.
 inline constexpr size_t kTruthQueryCount = 1000;
 
 // A query vector and what is needed to check its answer.
@@ -40,7 +40,7 @@ struct Query {
 class QuerySource {
  public:
   // Retains both references.
-  QuerySource(const Catalog& catalog, const WriteHistory& history,
+  QuerySource(const SyntheticDataset& dataset, const WriteHistory& history,
               uint64_t random_seed);
 
   // Returns a query of `mix` whose hits are verified.
@@ -54,7 +54,7 @@ class QuerySource {
   RowVersion DrawProbedRow(const WriteHistory::Progress& progress);
   RowVersion DrawStoredRow();
 
-  const Catalog& catalog_;
+  const SyntheticDataset& dataset_;
   const WriteHistory& history_;
   std::mt19937_64 random_;
   std::discrete_distribution<uint32_t> anchor_ranks_;

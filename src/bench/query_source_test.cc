@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "bench/catalog.h"
 #include "kernels/distance.h"
 
 namespace sivf {
@@ -13,8 +14,8 @@ class QuerySourceTest : public testing::Test {
  protected:
   // Returns how many of 20,000 queries of `mix` are near the anchor `rank`.
   int CountAnchorQueries(QueryMix mix, RowId rank) {
-    const std::vector<float> anchor =
-        catalog_.GenerateRow(Catalog::kFirstQueryId + kTruthQueryCount + rank);
+    const std::vector<float> anchor = catalog_.GenerateRow(
+        CatalogDataset::kFirstQueryId + kTruthQueryCount + rank);
     int near_count = 0;
     for (int i = 0; i < 20'000; ++i) {
       // The noise adds about 128 * 0.06^2 = 0.46.
@@ -24,7 +25,7 @@ class QuerySourceTest : public testing::Test {
     return near_count;
   }
 
-  const Catalog catalog_{/*dimension=*/128, /*seed=*/1};
+  const CatalogDataset catalog_{/*dimension=*/128, /*seed=*/1};
   const WriteHistory history_{WritePlan(1000), {}};
   QuerySource source_{catalog_, history_, /*random_seed=*/1};
 };

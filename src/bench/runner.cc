@@ -14,6 +14,7 @@
 #include "bench/ground_truth.h"
 #include "bench/load_generator.h"
 #include "bench/rate_search.h"
+#include "bench/truth_cache.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -49,28 +50,32 @@ absl::Status ValidateProcessSettings(const BenchmarkSettings& settings) {
   return absl::OkStatus();
 }
 
-absl::StatusOr<TruthIds> ObtainTruthIds(const BenchmarkSettings& settings,
-                                        const Catalog& catalog,
+TruthCache OpenTruthCache(const BenchmarkSettings& settings,
+                          const SyntheticDataset& dataset) {
+  return {GetPosixFileSystem(), settings.truth_cache_directory,
+          settings.dataset, dataset, settings.row_count};
+}
+
+// Does nothing without a cache directory.
+absl::Status CacheTruthShare(const BenchmarkSettings& settings,
+                             const SyntheticDataset& dataset,
+                             const TruthIds& ids, const ImportShare& share) {
+  if (settings.truth_cache_directory.empty()) return absl::OkStatus();
+  return OpenTruthCache(settings, dataset)
+      .WriteShare(ids, share.process_index, share.process_count);
+}
+
+// Returns no IDs if the truth must be computed.
+absl::StatusOr<TruthIds> ReadKnownTruth(const BenchmarkSettings& settings,
+                                        const SyntheticDataset& dataset,
                                         Executor& executor) {
-  FileSystem& file_system = GetPosixFileSystem();
   if (!settings.truth_file.empty()) {
-    return ReadTruthFile(file_system, settings.truth_file, settings.row_count);
+    return ReadTruthFile(GetPosixFileSystem(), settings.truth_file,
+                         settings.row_count);
   }
-  const bool has_cache = !settings.truth_cache_directory.empty();
-  const Path cache_path =
-      settings.truth_cache_directory /
-      absl::StrFormat("catalog-%dd-%drows-seed%d.ibin", settings.dimension,
-                      settings.row_count, settings.seed);
-  if (has_cache) {
-    auto cached = ReadTruthFile(file_system, cache_path, settings.row_count);
-    if (!absl::IsNotFound(cached.status())) return cached;
-  }
-  const MonotonicTime start = Clock::now();
-  TruthIds ids = ComputeTruthIds(catalog, settings.row_count, executor);
-  ReportStep(settings, "computed the truth", start);
-  if (has_cache) {
-    SIVF_RETURN_IF_ERROR(WriteTruthFile(file_system, cache_path, ids));
-  }
+  if (settings.truth_cache_directory.empty()) return TruthIds();
+  auto ids = OpenTruthCache(settings, dataset).ReadTruth(executor);
+  if (absl::IsNotFound(ids.status())) return TruthIds();
   return ids;
 }
 
@@ -83,12 +88,16 @@ ImportSettings MakeImportSettings(const BenchmarkSettings& settings) {
           .report_progress = settings.report_import_progress};
 }
 
-// Only the first process of a shared load compacts.
-absl::Status LoadCollection(const ClusterEndpoints& endpoints,
-                            const BenchmarkSettings& settings,
-                            const Catalog& catalog,
-                            const std::optional<ImportShare>& share) {
-  const CatalogReader rows(catalog, settings.row_count);
+// Returns the truth of the loaded rows if `computes_truth`, and caches it. Only
+// the first process of a shared load compacts.
+absl::StatusOr<TruthIds> LoadCollection(const ClusterEndpoints& endpoints,
+                                        const BenchmarkSettings& settings,
+                                        const SyntheticDataset& dataset,
+                                        const std::optional<ImportShare>& share,
+                                        bool computes_truth) {
+  TruthCollector truth(dataset);
+  const DatasetReader rows(dataset, settings.row_count,
+                           computes_truth ? &truth : nullptr);
   ImportSettings import_settings = MakeImportSettings(settings);
   import_settings.share = share;
   MonotonicTime start = Clock::now();
@@ -97,11 +106,39 @@ absl::Status LoadCollection(const ClusterEndpoints& endpoints,
                  "loading the rows (--skip-load reuses loaded ones)"));
   ReportStep(settings, absl::StrFormat("loaded %d rows", settings.row_count),
              start);
-  if (share.has_value() && share->process_index != 0) return absl::OkStatus();
+  TruthIds truth_ids;
+  if (computes_truth) {
+    truth_ids = truth.TakeIds(settings.row_count);
+    SIVF_RETURN_IF_ERROR(CacheTruthShare(settings, dataset, truth_ids,
+                                         share.value_or(ImportShare())));
+  }
+  if (share.has_value() && share->process_index != 0) return truth_ids;
   start = Clock::now();
   SIVF_RETURN_IF_ERROR(CompactImportedRows(endpoints, rows, import_settings));
   ReportStep(settings, "compacted the rows", start);
-  return absl::OkStatus();
+  return truth_ids;
+}
+
+// Loads the collection unless the settings skip that, and returns the truth.
+absl::StatusOr<TruthIds> PrepareCollection(const ClusterEndpoints& endpoints,
+                                           const BenchmarkSettings& settings,
+                                           const SyntheticDataset& dataset,
+                                           Executor& executor) {
+  SIVF_ASSIGN_OR_RETURN(TruthIds ids,
+                        ReadKnownTruth(settings, dataset, executor));
+  if (!settings.skips_load) {
+    SIVF_ASSIGN_OR_RETURN(
+        TruthIds computed_ids,
+        LoadCollection(endpoints, settings, dataset, std::nullopt,
+                       /*computes_truth=*/ids.empty()));
+    return ids.empty() ? computed_ids : ids;
+  }
+  if (!ids.empty()) return ids;
+  const MonotonicTime start = Clock::now();
+  ids = ComputeTruthIds(dataset, settings.row_count, executor);
+  ReportStep(settings, "computed the truth", start);
+  SIVF_RETURN_IF_ERROR(CacheTruthShare(settings, dataset, ids, ImportShare()));
+  return ids;
 }
 
 // Measures the mixes on a loaded collection.
@@ -192,19 +229,23 @@ absl::Status AddExactComparisons(const BenchmarkSettings& settings,
 
 absl::StatusOr<std::string> StartSharedLoad(const ClusterEndpoints& endpoints,
                                             const BenchmarkSettings& settings) {
-  const Catalog catalog(settings.dimension, settings.seed);
-  return StartSharedImport(endpoints,
-                           CatalogReader(catalog, settings.row_count),
-                           MakeImportSettings(settings));
+  SIVF_ASSIGN_OR_RETURN(const auto dataset, CreateDataset(settings.dataset));
+  return StartSharedImport(
+      endpoints, DatasetReader(*dataset, settings.row_count, /*truth=*/nullptr),
+      MakeImportSettings(settings));
 }
 
 absl::Status LoadShare(const ClusterEndpoints& endpoints,
                        const BenchmarkSettings& settings,
                        const std::string& job_id) {
   SIVF_RETURN_IF_ERROR(ValidateProcessIndex(settings));
+  SIVF_ASSIGN_OR_RETURN(const auto dataset, CreateDataset(settings.dataset));
   return LoadCollection(
-      endpoints, settings, Catalog(settings.dimension, settings.seed),
-      ImportShare{job_id, settings.process_index, settings.process_count});
+             endpoints, settings, *dataset,
+             ImportShare{job_id, settings.process_index,
+                         settings.process_count},
+             /*computes_truth=*/!settings.truth_cache_directory.empty())
+      .status();
 }
 
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
@@ -214,31 +255,27 @@ absl::StatusOr<std::vector<MixResult>> RunBenchmark(
   SIVF_ASSIGN_OR_RETURN(auto node_clients, CreateNodeClients(loop, endpoints));
   BalancedClient client(loop, std::move(node_clients));
   SIVF_RETURN_IF_ERROR(ValidateCollectionName(settings.collection_name));
-  const Catalog catalog(settings.dimension, settings.seed);
+  SIVF_ASSIGN_OR_RETURN(const auto dataset, CreateDataset(settings.dataset));
   ThreadPool pool("truth", GetAvailableCoreCount());
   SIVF_ASSIGN_OR_RETURN(const TruthIds truth_ids,
-                        ObtainTruthIds(settings, catalog, pool));
-  if (!settings.skips_load) {
-    SIVF_RETURN_IF_ERROR(
-        LoadCollection(endpoints, settings, catalog, std::nullopt));
-  }
+                        PrepareCollection(endpoints, settings, *dataset, pool));
 
   const RequestFactory requests(settings.collection_name);
   const WritePlan plan(settings.row_count);
   if (settings.backlog_row_count > 0) {
     const MonotonicTime start = Clock::now();
     SIVF_RETURN_IF_ERROR(loop.RunTask(BuildTailBacklog(
-        {loop, client}, requests, catalog, plan, settings.backlog_row_count)));
+        {loop, client}, requests, *dataset, plan, settings.backlog_row_count)));
     ReportStep(settings, "built the backlog", start);
   }
-  SIVF_ASSIGN_OR_RETURN(
-      const uint64_t first_block,
-      loop.RunTask(FindFirstUnwrittenBlock({loop, client}, requests, plan,
-                                           settings.dimension)));
+  SIVF_ASSIGN_OR_RETURN(const uint64_t first_block,
+                        loop.RunTask(FindFirstUnwrittenBlock(
+                            {loop, client}, requests, plan,
+                            dataset->GetDimension(), settings.process_count)));
   WriteHistory history(
       plan, {first_block, settings.process_index, settings.process_count});
-  const Workload workload = {catalog, requests, history};
-  GroundTruth truth(catalog, history, truth_ids);
+  const Workload workload = {*dataset, requests, history};
+  GroundTruth truth(*dataset, history, truth_ids);
   SIVF_ASSIGN_OR_RETURN(
       LoadGenerator generator,
       LoadGenerator::Create(endpoints, workload, settings.generator));

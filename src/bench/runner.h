@@ -13,22 +13,23 @@
 #include "bench/load_generator.h"
 #include "bench/query_source.h"
 #include "bench/report.h"
+#include "bench/synthetic_dataset.h"
 #include "rpc/endpoint.h"
 
 namespace sivf {
 
 struct BenchmarkSettings {
-  std::string collection_name = "catalog";
+  std::string collection_name;
 
+  DatasetSettings dataset;
   uint64_t row_count = 1'000'000;
-  size_t dimension = 128;
-  uint64_t seed = 1;
   bool skips_load = false;
   uint64_t backlog_row_count = 0;  // See BuildTailBacklog.
   uint32_t list_count = 0;         // 0 selects the server's default.
   uint32_t segment_rows = 0;       // Likewise.
 
-  // Without a file, the truth is computed, and cached if a directory is given.
+  // Without a file, the truth is computed, during the load if there is one. A
+  // directory caches it, and receives the truth of a share from LoadShare.
   Path truth_file;
   Path truth_cache_directory;
 

@@ -36,22 +36,23 @@ absl::StatusOr<std::unique_ptr<const SyntheticDataset>> CreateDataset(
     return settings.dimension == 0 ? default_dimension : settings.dimension;
   };
   if (settings.name == "catalog") {
-    return std::make_unique<Catalog>(get_dimension(Catalog::kDefaultDimension),
-                                     settings.seed);
+    return std::make_unique<CatalogDataset>(
+        get_dimension(CatalogDataset::kDefaultDimension), settings.seed);
   }
   if (settings.name != "embedding") {
     return absl::InvalidArgumentError(
         absl::StrFormat("the dataset is %s, expected catalog or embedding",
                         QuoteText(settings.name)));
   }
-  const size_t dimension = get_dimension(Embedding::kDefaultDimension);
-  if (!Embedding::IsSupportedDimension(dimension)) {
+  const size_t dimension = get_dimension(EmbeddingDataset::kDefaultDimension);
+  if (!EmbeddingDataset::IsSupportedDimension(dimension)) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the dimension of the dataset embedding is %d, expected a multiple of "
         "%d up to %d",
-        dimension, Embedding::kBlockSize, Embedding::kMaxDimension));
+        dimension, EmbeddingDataset::kBlockSize,
+        EmbeddingDataset::kMaxDimension));
   }
-  return std::make_unique<Embedding>(dimension, settings.seed);
+  return std::make_unique<EmbeddingDataset>(dimension, settings.seed);
 }
 
 }  // namespace sivf

@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "bench/catalog.h"
 #include "bench/messages.h"
+#include "bench/synthetic_dataset.h"
 #include "bench/write_plan.h"
 #include "kernels/test_support.h"
 
@@ -15,10 +15,10 @@ namespace sivf {
 
 class ModelCollection {
  public:
-  ModelCollection(const Catalog& catalog, uint64_t row_count)
-      : catalog_(catalog) {
+  ModelCollection(const SyntheticDataset& dataset, uint64_t row_count)
+      : dataset_(dataset) {
     for (RowId id = 0; id < row_count; ++id) {
-      rows_[id] = catalog.GenerateRow(id);
+      rows_[id] = dataset.GenerateRow(id);
     }
   }
 
@@ -29,12 +29,12 @@ class ModelCollection {
       rows_.erase(write.id);
     } else {
       const RowVersion version = {.id = write.id, .is_written = true};
-      rows_[write.id] = catalog_.GenerateRow(version.GetCatalogId());
+      rows_[write.id] = dataset_.GenerateRow(version.GetDatasetId());
     }
   }
 
   Answer Search(std::span<const float> query, size_t k = kHitCount) const {
-    RowBatch batch = {.dimension = catalog_.GetDimension()};
+    RowBatch batch = {.dimension = dataset_.GetDimension()};
     for (const auto& [id, vector] : rows_) batch.AppendRow(id, vector);
     Answer answer;
     for (const Candidate& row :
@@ -45,7 +45,7 @@ class ModelCollection {
   }
 
  private:
-  const Catalog& catalog_;
+  const SyntheticDataset& dataset_;
   std::map<RowId, std::vector<float>> rows_;
 };
 

@@ -6,8 +6,8 @@
 #include "base/event_loop.h"
 #include "base/status.h"
 #include "base/task.h"
-#include "bench/catalog.h"
 #include "bench/messages.h"
+#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
 #include "client/balanced_client.h"
 
@@ -18,7 +18,7 @@ enum class ClientProtocol : bool { kGrpc, kHttp };
 
 // What all load threads share.
 struct Workload {
-  const Catalog& catalog;
+  const SyntheticDataset& dataset;
   const RequestFactory& requests;
   WriteHistory& history;
 };

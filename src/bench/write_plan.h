@@ -16,8 +16,8 @@ struct PlannedWrite {
 
 // One of the at most two vectors that an ID ever has.
 struct RowVersion {
-  // Returns the ID of the catalog row that supplies the vector.
-  RowId GetCatalogId() const { return is_written ? id + (RowId{1} << 61) : id; }
+  // Returns the ID of the dataset row that supplies the vector.
+  RowId GetDatasetId() const { return is_written ? id + (RowId{1} << 61) : id; }
 
   RowId id = 0;
   bool is_written = false;  // False for the loaded vector.

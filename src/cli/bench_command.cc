@@ -9,6 +9,7 @@
 #include "base/thread_pool.h"
 #include "bench/collection_setup.h"
 #include "bench/runner.h"
+#include "cli/generate_command.h"
 #include "cli/terminal.h"
 #include "service/service.h"
 
@@ -45,22 +46,20 @@ CLI::Option* AddSetting(CLI::App& command, const std::string& name,
       max, description);
 }
 
-void AddDatasetOptions(CLI::App& command, BenchmarkSettings& settings) {
+void AddCollectionOptions(CLI::App& command, BenchmarkSettings& settings) {
+  AddDatasetOptions(command, settings.dataset);
   command.add_option("--collection", settings.collection_name,
-                     "Collection name (default: catalog)");
+                     "Collection name (default: that of the dataset)");
   AddSetting(command, "--rows", settings.row_count, kMinRowCount,
              WritePlan::kMaxLoadedRowCount, "Number of rows");
-  AddSetting(command, "--dimension", settings.dimension, 1, kMaxDimension,
-             "Components per row");
-  AddSetting(command, "--seed", settings.seed, 0,
-             std::numeric_limits<uint64_t>::max(), "Seed of the dataset");
   AddSetting(command, "--list-count", settings.list_count, 1, kMaxListCount,
              "Number of lists to train");
   AddSetting(command, "--segment-rows", settings.segment_rows, kMinSegmentRows,
              kMaxSegmentRows, "Maximum rows per segment");
-  command.add_flag("--skip-load", settings.skips_load,
-                   "Use the rows that a run with the same --rows, --dimension "
-                   "and --seed loaded");
+  command.add_flag(
+      "--skip-load", settings.skips_load,
+      "Use the rows that a run with the same --dataset, --rows, --dimension "
+      "and --seed loaded");
   AddSetting(command, "--backlog-rows", settings.backlog_row_count, 1,
              WritePlan::kMaxLoadedRowCount,
              "Turn off auto_compaction and add this many rows to the tail "
@@ -71,7 +70,8 @@ void AddDatasetOptions(CLI::App& command, BenchmarkSettings& settings) {
   truth->type_name("FILE");
   command
       .add_option("--truth-cache", settings.truth_cache_directory,
-                  "Keep computed true neighbors in this directory")
+                  "Keep computed true neighbors in this directory; with "
+                  "--load-job, those of the share")
       ->type_name("DIRECTORY")
       ->excludes(truth);
 }
@@ -143,6 +143,8 @@ void AddSharedLoadOptions(CLI::App& command, BenchArguments& arguments) {
 
 absl::Status RunBench(const BenchArguments& arguments) {
   BenchmarkSettings settings = arguments.settings;
+  if (settings.collection_name.empty())
+    settings.collection_name = settings.dataset.name;
   for (const QueryMix mix :
        {QueryMix::kUniform, QueryMix::kZipf, QueryMix::kCrowd}) {
     if (arguments.mix_name == GetMixName(mix)) settings.mixes = {mix};
@@ -188,7 +190,7 @@ void AddBenchCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "bench", "Load a synthetic dataset, then measure and check searches");
   AddClientOptions(command, arguments->client);
-  AddDatasetOptions(command, arguments->settings);
+  AddCollectionOptions(command, arguments->settings);
   AddLoadOptions(command, *arguments);
   AddGeneratorOptions(command, arguments->settings.generator);
   AddProcessOptions(command, arguments->settings);

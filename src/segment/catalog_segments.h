@@ -44,7 +44,7 @@ class CatalogSegments {
   }
 
   RowBatch GenerateQueries(size_t count) const {
-    return catalog_.GenerateRows(Catalog::kFirstQueryId, count);
+    return catalog_.GenerateRows(CatalogDataset::kFirstQueryId, count);
   }
 
  private:
@@ -94,7 +94,7 @@ class CatalogSegments {
     WriteFile(directory / "model", model->Serialize());
   }
 
-  const Catalog catalog_;
+  const CatalogDataset catalog_;
   const std::shared_ptr<const RoutingModel> model_;
   const SegmentSet segments_;
 };

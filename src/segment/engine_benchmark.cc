@@ -65,7 +65,8 @@ void ForEachRowRange(size_t row_count,
 }
 
 void GenerateRows(Arguments arguments) {
-  const Catalog catalog(std::stoul(arguments[0]), std::stoul(arguments[1]));
+  const CatalogDataset catalog(std::stoul(arguments[0]),
+                               std::stoul(arguments[1]));
   const RowId first_id = std::stoul(arguments[2]);
   const auto file = OpenFile(arguments[4], FileSystem::OpenMode::kCreate);
   ForEachRowRange(std::stoul(arguments[3]), [&](size_t begin, size_t count) {

@@ -181,9 +181,10 @@ TEST(SegmentScanTest, MergeChangesOnlyKeysAndNoExactCandidate) {
 
 // Of the 3 segments, only the first has divided lists.
 TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
-  const Catalog catalog(/*dimension=*/96, /*seed=*/3);
+  const CatalogDataset catalog(/*dimension=*/96, /*seed=*/3);
   const RowBatch rows = catalog.GenerateRows(0, 20600);
-  const RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 200);
+  const RowBatch queries =
+      catalog.GenerateRows(CatalogDataset::kFirstQueryId, 200);
   for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
     const ModelPointer model = MakeModel(metric, rows, 4);
     auto segments = BuildSegments(model, catalog.GenerateRows(0, 20000), 1);
@@ -208,7 +209,7 @@ TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
 // One call meets both layouts, both kinds of origin, and short and long lists.
 TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
   constexpr size_t kDimension = 128;
-  const Catalog catalog(kDimension, /*seed=*/3);
+  const CatalogDataset catalog(kDimension, /*seed=*/3);
   const RowBatch clustered = catalog.GenerateRows(0, 12000);
   const RowBatch isotropic =
       GenerateBatch(Distribution::kNormal, 1000, kDimension, 1);
@@ -220,7 +221,7 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
   for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
     const ModelPointer model = MakeModel(metric, clustered, 64);
     RowBatch rows = {.dimension = kDimension};
-    RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 60);
+    RowBatch queries = catalog.GenerateRows(CatalogDataset::kFirstQueryId, 60);
     std::vector<SegmentPointer> segments;
     for (RowBatch part : {clustered, isotropic, near_centroids}) {
       for (size_t i = 0; i < part.ids.size(); ++i) {
@@ -247,7 +248,7 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
 
 // Such a query differs from its neighbors mostly along the principal axes.
 TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
-  const Catalog catalog(/*dimension=*/128, /*seed=*/3);
+  const CatalogDataset catalog(/*dimension=*/128, /*seed=*/3);
   const RowBatch rows = catalog.GenerateRows(0, 12000);
   const auto segments =
       BuildSegments(MakeModel(Metric::kL2, rows, 64), rows, 1);
@@ -255,7 +256,7 @@ TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
   const auto origin =
       segments.front()->GetModel().GetCodeBasis().GetOrigin().vector;
   for (const float factor : {2, 4, 10}) {
-    RowBatch queries = catalog.GenerateRows(Catalog::kFirstQueryId, 40);
+    RowBatch queries = catalog.GenerateRows(CatalogDataset::kFirstQueryId, 40);
     for (size_t i = 0; i < queries.values.size(); ++i) {
       queries.values[i] =
           std::lerp(origin[i % origin.size()], queries.values[i], factor);
