@@ -193,6 +193,11 @@ std::vector<ListId> RoutingModel::SelectLists(MatrixView queries,
                                                     RowOrder::kApproximate);
 }
 
+std::vector<ListId> RoutingModel::RankLists(MatrixView queries,
+                                            size_t probe_count) const {
+  return contents_->selection_index.FindNearestRows(queries, probe_count);
+}
+
 std::vector<ListId> RoutingModel::AssignLists(MatrixView rows) const {
   const ExactIndex& index = contents_->assignment_index
                                 ? *contents_->assignment_index

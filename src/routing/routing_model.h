@@ -58,6 +58,9 @@ class RoutingModel {
   // [1, GetListCount()].
   std::vector<ListId> SelectLists(MatrixView queries, size_t probe_count) const;
 
+  // The same in exact order, which takes longer.
+  std::vector<ListId> RankLists(MatrixView queries, size_t probe_count) const;
+
   // Returns the list that stores each row. Under kL2 and kCosine it equals
   // SelectLists(rows, 1); under kDot it is the first by (L2 distance, list ID).
   std::vector<ListId> AssignLists(MatrixView rows) const;

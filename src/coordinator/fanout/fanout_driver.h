@@ -76,7 +76,7 @@ class FanoutDriver {
   StageTimer TimeReadIndex() { return {loop_, metrics_.stages.read_index}; }
 
   std::shared_ptr<const SegmentLayout> GetLayout(const Snapshot& snapshot) {
-    return layouts_.GetLayout(snapshot.manifest);
+    return layouts_.GetLayout(snapshot.collection_id, snapshot.manifest);
   }
 
   ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline) {

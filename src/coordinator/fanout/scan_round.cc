@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <chrono>
 #include <numeric>
+#include <optional>
 #include <utility>
 
-#include "base/async.h"
 #include "base/bytes.h"
 #include "metadata/candidate_encoding.h"
 
@@ -18,23 +18,28 @@ using Picoseconds = std::chrono::duration<double, std::pico>;
 constexpr Picoseconds kQuantizedComponentTime{12};
 constexpr Picoseconds kExactComponentTime{200};
 
+bool HasRoutedLists(SearchStep step) {
+  return step == SearchStep::kScanSeedLists || step == SearchStep::kScanLists;
+}
+
 // Returns the number of rows that the round reads from each group.
 std::vector<double> EstimateGroupRowCounts(const ScanRound& round,
-                                           const ActiveQueries& queries) {
-  const SegmentLayout& layout = *round.scope.layout;
+                                           std::span<QueryPlan* const> plans) {
+  const SegmentLayout& layout = round.setup.layout;
   std::vector<double> row_counts(layout.GetGroups().size());
-  if (round.fingerprint.empty()) {
-    const double probed_fraction = static_cast<double>(queries.size()) *
-                                   queries.front().result.stats.probe_count /
-                                   layout.GetMaxListCount();
+  if (!HasRoutedLists(round.step)) {
+    double list_count = 0;
+    for (const QueryPlan* plan : plans)
+      list_count += plan->GetRange().GetSize();
     for (size_t i = 0; i < row_counts.size(); ++i) {
-      row_counts[i] = probed_fraction * layout.GetGroups()[i].row_count;
+      row_counts[i] = list_count / layout.GetMaxListCount() *
+                      static_cast<double>(layout.GetGroups()[i].row_count);
     }
     return row_counts;
   }
   std::vector<uint32_t> probe_counts(layout.GetIntervalCount());
-  for (const ActiveQuery& query : queries) {
-    for (const ProbedList& list : query.lists) {
+  for (const QueryPlan* plan : plans) {
+    for (const ProbedList& list : plan->GetLists()) {
       ++probe_counts[list.interval_index];
     }
   }
@@ -49,12 +54,13 @@ std::vector<double> EstimateGroupRowCounts(const ScanRound& round,
 
 // Omits the groups that are known to hold none of the probed lists.
 ReadTargets SelectTargets(const ScanRound& round,
-                          const ActiveQueries& queries) {
-  const SegmentLayout& layout = *round.scope.layout;
+                          std::span<QueryPlan* const> plans) {
+  const SegmentLayout& layout = round.setup.layout;
   const Picoseconds row_time =
-      (round.options.is_exact ? kExactComponentTime : kQuantizedComponentTime) *
-      layout.GetManifest()->settings().dimension();
-  const std::vector<double> row_counts = EstimateGroupRowCounts(round, queries);
+      (round.setup.options.is_exact ? kExactComponentTime
+                                    : kQuantizedComponentTime) *
+      round.scope.snapshot.manifest->settings().dimension();
+  const std::vector<double> row_counts = EstimateGroupRowCounts(round, plans);
   ReadTargets targets;
   for (size_t i = 0; i < row_counts.size(); ++i) {
     if (row_counts[i] == 0) continue;
@@ -90,11 +96,9 @@ bool IsWellFormed(const proto::ScanResults& results, size_t query_count) {
 // begin at `first_candidate`.
 void RecordResults(const proto::ScanResults& results,
                    std::span<const Candidate> all_candidates, int position,
-                   size_t first_candidate, ActiveQuery& query) {
-  SegmentMatches& matches = query.matches;
-  matches.probed_row_count += results.scanned_row_counts(position);
-  query.result.stats.scanned_row_count += results.scanned_row_counts(position);
-  query.result.stats.routing_count += results.routing_count();
+                   size_t first_candidate, SegmentMatches& matches) {
+  matches.scanned_row_count += results.scanned_row_counts(position);
+  matches.routing_count += results.routing_count();
   const auto candidates = all_candidates.subspan(
       first_candidate, results.candidate_counts(position));
   matches.candidates.insert(matches.candidates.end(), candidates.begin(),
@@ -107,68 +111,85 @@ void RecordResults(const proto::ScanResults& results,
   }
 }
 
+// Sends one count if it describes all `ranges`.
+void SetProbeRanges(std::span<const ProbeRange> ranges,
+                    proto::ScanQueries& scan) {
+  const ProbeRange first{0, ranges.front().end};
+  if (std::ranges::count(ranges, first) == std::ssize(ranges)) {
+    return scan.set_probe_count(first.end);
+  }
+  for (const ProbeRange& range : ranges) {
+    scan.add_probe_begins(range.begin);
+    scan.add_probe_ends(range.end);
+  }
+}
+
 // Maps the queries of one round to its requests, and the responses back.
 class RoundQueries {
  public:
-  RoundQueries(const ScanRound& round, ActiveQueries queries)
-      : round_(round),
-        probe_count_(queries.front().result.stats.probe_count),
-        queries_(std::move(queries)),
-        is_taken_(queries_.size()) {
-    max_keys_.reserve(queries_.size());
-    for (ActiveQuery& query : queries_) {
-      max_keys_.push_back(query.matches.KeepLowest(round.options.k));
+  RoundQueries(const ScanRound& round, std::span<QueryPlan* const> plans)
+      : round_(round), has_lists_(HasRoutedLists(round.step)) {
+    queries_.reserve(plans.size());
+    for (QueryPlan* plan : plans) {
+      queries_.push_back({plan, plan->ComputeMaxKey()});
     }
   }
 
   // Call it in the order of SegmentReadOutcome::requests.
   void FillRequest(const ReadTargets& targets, proto::ScanQueries& scan);
 
-  // Removes and returns the queries that lack no segment in `outcome`, and with
-  // `is_final` all others too.
-  absl::StatusOr<ActiveQueries> TakeQueries(const SegmentReadOutcome& outcome,
-                                            bool is_final);
+  // Ends the step of the plans that lack no segment in `outcome`, and with
+  // `is_final` of all others too. Appends those plans to `finished`.
+  absl::Status FinishQueries(const SegmentReadOutcome& outcome, bool is_final,
+                             std::vector<QueryPlan*>& finished);
 
  private:
-  bool IsRoutingShared() const { return !round_.fingerprint.empty(); }
+  struct Query {
+    QueryPlan* plan = nullptr;  // Null once its step has ended.
+    double max_key = 0;
+  };
+
+  // Per query; present for those whose step ends.
+  using RoundMatches = std::vector<std::optional<SegmentMatches>>;
+
+  absl::Status CollectMatches(const SegmentReadOutcome& outcome,
+                              RoundMatches& matches) const;
   void RecordMissingSegments(const SegmentReadOutcome& outcome,
-                             ActiveQuery& query) const;
+                             const QueryPlan& plan,
+                             SegmentMatches& matches) const;
 
   const ScanRound& round_;
-  const uint32_t probe_count_;
-  ActiveQueries queries_;
-  // Per query.
-  std::vector<double> max_keys_;
-  std::vector<uint8_t> is_taken_;
+  const bool has_lists_;
+  std::vector<Query> queries_;
   // Per request, indexes into `queries_`.
   std::vector<std::vector<uint32_t>> request_queries_;
 };
 
 void RoundQueries::FillRequest(const ReadTargets& targets,
                                proto::ScanQueries& scan) {
-  const SearchOptions& options = round_.options;
-  scan.set_k(options.k);
+  const SearchOptions& options = round_.setup.options;
+  scan.set_k(round_.setup.GetCandidateCount());
   scan.set_is_exact(options.is_exact);
-  scan.set_probe_count(probe_count_);
   scan.set_disable_memoization(options.force_per_segment_routing);
-  scan.set_fingerprint(round_.fingerprint);
-  scan.set_scans_outliers(round_.scans_outliers);
+  if (has_lists_) scan.set_fingerprint(round_.setup.model->GetFingerprint());
+  scan.set_scans_outliers(round_.step == SearchStep::kScanOutliers);
   scan.set_includes_attributes(options.includes_attributes);
   scan.set_is_calibration(options.is_calibration);
   if (!options.compiled_filter.empty())
     scan.set_filter(options.compiled_filter);
 
   const std::vector<uint8_t> is_interval_held =
-      MarkIntervals(*round_.scope.layout, targets);
+      MarkIntervals(round_.setup.layout, targets);
   std::vector<uint32_t>& indexes = request_queries_.emplace_back();
   indexes.reserve(queries_.size());
   std::vector<ListId> list_ids;
   size_t list_count = 0;
   for (uint32_t index = 0; index < queries_.size(); ++index) {
-    // A retry concerns only segments that were missing at every TakeQueries.
-    if (is_taken_[index] != 0) continue;
-    if (IsRoutingShared()) {
-      const std::vector<ProbedList>& lists = queries_[index].lists;
+    // A retry concerns only segments that were missing at every FinishQueries.
+    if (queries_[index].plan == nullptr) continue;
+    if (has_lists_) {
+      const std::span<const ProbedList> lists =
+          queries_[index].plan->GetLists();
       const size_t begin = list_count;
       list_ids.resize(std::max(list_ids.size(), begin + lists.size()));
       // Branch-free, since the outcome is unpredictable.
@@ -179,41 +200,55 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
       if (list_count == begin) continue;
       scan.add_list_counts(list_count - begin);
     }
-    scan.add_max_keys(max_keys_[index]);
+    scan.add_max_keys(queries_[index].max_key);
     indexes.push_back(index);
   }
   list_ids.resize(list_count);
   *scan.mutable_list_ids() = ViewAsBytes(list_ids);
   std::string& vectors = *scan.mutable_vectors();
+  std::vector<ProbeRange> ranges;
+  ranges.reserve(indexes.size());
   for (const uint32_t index : indexes) {
-    const std::string_view bytes = ViewAsBytes(queries_[index].input->vector);
+    const QueryPlan& plan = *queries_[index].plan;
+    const std::string_view bytes = ViewAsBytes(plan.GetInput().vector);
     vectors.reserve(indexes.size() * bytes.size());
     vectors += bytes;
+    ranges.push_back(plan.GetRange());
   }
+  if (!ranges.empty()) SetProbeRanges(ranges, scan);
 }
 
-absl::StatusOr<ActiveQueries> RoundQueries::TakeQueries(
-    const SegmentReadOutcome& outcome, bool is_final) {
+absl::Status RoundQueries::FinishQueries(const SegmentReadOutcome& outcome,
+                                         bool is_final,
+                                         std::vector<QueryPlan*>& finished) {
   const std::vector<uint8_t> is_interval_missing =
-      MarkIntervals(*round_.scope.layout, outcome.missing_targets);
+      MarkIntervals(round_.setup.layout, outcome.missing_targets);
   const auto is_missing = [&](const ProbedList& list) {
     return is_interval_missing[list.interval_index] != 0;
   };
-  ActiveQueries taken;
-  taken.reserve(std::ranges::count(is_taken_, 0));
-  std::vector<ActiveQuery*> taken_by_index(queries_.size());
+  RoundMatches matches(queries_.size());
   for (size_t index = 0; index < queries_.size(); ++index) {
-    if (is_taken_[index] != 0) continue;
-    ActiveQuery& query = queries_[index];
-    if (!outcome.missing_targets.empty() &&
-        (!IsRoutingShared() || std::ranges::any_of(query.lists, is_missing))) {
-      if (!is_final) continue;
-      RecordMissingSegments(outcome, query);
-    }
-    is_taken_[index] = 1;
-    taken_by_index[index] = &taken.emplace_back(std::move(query));
+    const QueryPlan* plan = queries_[index].plan;
+    if (plan == nullptr) continue;
+    const bool lacks_segments =
+        !outcome.missing_targets.empty() &&
+        (!has_lists_ || std::ranges::any_of(plan->GetLists(), is_missing));
+    if (lacks_segments && !is_final) continue;
+    SegmentMatches& query_matches = matches[index].emplace();
+    if (lacks_segments) RecordMissingSegments(outcome, *plan, query_matches);
   }
+  SIVF_RETURN_IF_ERROR(CollectMatches(outcome, matches));
+  for (size_t index = 0; std::optional<SegmentMatches> & scanned : matches) {
+    QueryPlan*& plan = queries_[index++].plan;
+    if (!scanned.has_value()) continue;
+    plan->RecordScan(*std::move(scanned));
+    finished.push_back(std::exchange(plan, nullptr));
+  }
+  return absl::OkStatus();
+}
 
+absl::Status RoundQueries::CollectMatches(const SegmentReadOutcome& outcome,
+                                          RoundMatches& matches) const {
   for (size_t i = 0; i < outcome.requests.size(); ++i) {
     const SegmentReadOutcome::Request& request = outcome.requests[i];
     const proto::ScanResults* results =
@@ -229,69 +264,63 @@ absl::StatusOr<ActiveQueries> RoundQueries::TakeQueries(
     }
     size_t first_candidate = 0;
     for (int position = 0; const uint32_t index : request_queries_[i]) {
-      ActiveQuery* query = taken_by_index[index];
-      if (query != nullptr && !request.is_retry &&
-          std::ranges::count(query->asked_node_ids, request.node_id) == 0) {
-        query->asked_node_ids.push_back(request.node_id);
+      std::optional<SegmentMatches>& query_matches = matches[index];
+      // The first requests of a round go to distinct nodes.
+      if (query_matches.has_value() && !request.is_retry) {
+        query_matches->asked_node_ids.push_back(request.node_id);
       }
       if (results == nullptr) continue;
-      if (query != nullptr) {
-        RecordResults(*results, candidates, position, first_candidate, *query);
+      if (query_matches.has_value()) {
+        RecordResults(*results, candidates, position, first_candidate,
+                      *query_matches);
       }
       first_candidate += results->candidate_counts(position++);
     }
   }
-  return taken;
+  return absl::OkStatus();
 }
 
 void RoundQueries::RecordMissingSegments(const SegmentReadOutcome& outcome,
-                                         ActiveQuery& query) const {
-  query.matches.last_error = outcome.last_error;
+                                         const QueryPlan& plan,
+                                         SegmentMatches& matches) const {
+  matches.last_error = outcome.last_error;
   for (const proto::SegmentInfo* segment :
        GetSegments(outcome.missing_targets)) {
-    if (!IsRoutingShared() ||
-        std::ranges::any_of(query.lists, [&](const ProbedList& list) {
+    if (!has_lists_ ||
+        std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
           return segment->list_begin() <= list.list_id &&
                  list.list_id < segment->list_end();
         })) {
-      query.matches.missing_segment_ids.push_back(segment->segment_id());
+      matches.missing_segment_ids.push_back(segment->segment_id());
     }
   }
 }
 
 }  // namespace
 
-Task<absl::Status> RunScanRound(ScanRound round, ActiveQueries queries,
-                                SearchStage next_stage) {
-  EventLoop& loop = round.context.loop;
-  const MonotonicTime start_time = loop.GetTime();
-  ReadTargets targets = SelectTargets(round, queries);
-  RoundQueries round_queries(round, std::move(queries));
-  TaskGroup stages(loop);
+Task<absl::Status> RunScanRound(const ScanRound& round,
+                                std::vector<QueryPlan*> plans,
+                                std::vector<QueryPlan*>& finished,
+                                absl::FunctionRef<void()> handle_early_finish) {
+  const StageTimer timer(round.context.loop, round.durations);
+  ReadTargets targets = SelectTargets(round, plans);
+  RoundQueries queries(round, plans);
   absl::Status status;
-  const auto pass_on = [&](const SegmentReadOutcome& outcome, bool is_final) {
-    absl::StatusOr<ActiveQueries> taken =
-        round_queries.TakeQueries(outcome, is_final);
-    status.Update(taken.status());
-    if (taken.ok() && !taken->empty()) {
-      stages.Start(next_stage(*std::move(taken)));
-    }
-  };
-  absl::StatusOr<SegmentReadOutcome> outcome =
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const SegmentReadOutcome outcome,
       co_await round.context.fanout.ReadSegments(
           round.scope, std::move(targets), round.deadline,
           [&](const ReadTargets& held, proto::ReadSegmentsRequest& request) {
-            round_queries.FillRequest(held, *request.mutable_scan());
+            queries.FillRequest(held, *request.mutable_scan());
           },
           {round.straggler_delay_factor,
            [&](const SegmentReadOutcome& partial_outcome) {
-             pass_on(partial_outcome, /*is_final=*/false);
-           }});
-  round.durations.Record(loop.GetTime() - start_time);
-  status.Update(outcome.status());
-  if (outcome.ok()) pass_on(std::exchange(*outcome, {}), /*is_final=*/true);
-  status.Update(co_await stages.Join());
-  co_return status;
+             status.Update(queries.FinishQueries(partial_outcome,
+                                                 /*is_final=*/false, finished));
+             if (!finished.empty()) handle_early_finish();
+           }}));
+  SIVF_CO_RETURN_IF_ERROR(status);
+  co_return queries.FinishQueries(outcome, /*is_final=*/true, finished);
 }
 
 }  // namespace sivf

@@ -3,12 +3,12 @@
 
 #pragma once
 
-#include <cstdint>
-#include <string>
+#include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/search/active_query.h"
+#include "coordinator/search/query_plan.h"
 #include "coordinator/search/search_context.h"
 
 namespace sivf {
@@ -16,22 +16,21 @@ namespace sivf {
 struct ScanRound {
   const SearchContext& context;
   const ReadScope& scope;
-  const SearchOptions& options;
-  // Of the model that selected the lists; empty if workers route.
-  const std::string& fingerprint;
+  const SearchSetup& setup;
+  SearchStep step;
   MonotonicTime deadline;
   // See FanoutDriver::StragglerHandler.
   double straggler_delay_factor = 0;
   DurationHistogram& durations;
-  bool scans_outliers = false;  // Requires an empty `fingerprint`.
 };
 
-// Scans each query's `lists` for rows that can beat its candidates, adds them
-// and any missing segments to its matches, and passes it to `next_stage`.
-// Queries that do not need a straggling worker proceed without it. Yields when
-// all stages have ended, with the first error. Requires at least one query, and
-// equal probe counts.
-Task<absl::Status> RunScanRound(ScanRound round, ActiveQueries queries,
-                                SearchStage next_stage);
+// Runs the round's scan step for `plans`, whose probe ranges may differ, and
+// appends each plan to `finished` after its QueryPlan::RecordScan. Calls
+// `handle_early_finish` whenever `finished` has plans that could proceed while
+// the others wait for a straggling worker. Requires at least one plan.
+Task<absl::Status> RunScanRound(const ScanRound& round,
+                                std::vector<QueryPlan*> plans,
+                                std::vector<QueryPlan*>& finished,
+                                absl::FunctionRef<void()> handle_early_finish);
 
 }  // namespace sivf

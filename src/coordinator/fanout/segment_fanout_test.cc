@@ -92,6 +92,22 @@ TEST_F(SegmentFanoutTest, MovesLessWorkAmongFewWorkers) {
   EXPECT_GT(tracker_.GetCost("d", kStart + 1s), WorkerTracker::Cost());
 }
 
+TEST_F(SegmentFanoutTest, DoesNotCountWorkersThatLeftTheCluster) {
+  const auto get_extra_hedge_age = [&](std::string_view letters,
+                                       MonotonicTime now) {
+    for (const char letter : letters) {
+      tracker_.RecordRequest({letter}, 1ms, now);
+      tracker_.RecordResponse({letter}, 1ms, 1ms, now);
+    }
+    return tracker_.GetHedgeAge(2ms) - tracker_.GetHedgeDelay() - 2ms;
+  };
+  constexpr Duration kIdleTime = WorkerTracker::kMaxIdleTime;
+  EXPECT_EQ(get_extra_hedge_age("abcdefgh", kStart), 0ms);
+  EXPECT_EQ(get_extra_hedge_age("abcdefgh", kStart + (kIdleTime / 2)), 0ms);
+  EXPECT_EQ(get_extra_hedge_age("abc", kStart + kIdleTime), 0ms);
+  EXPECT_EQ(get_extra_hedge_age("abc", kStart + (2 * kIdleTime)), 32ms);
+}
+
 TEST_F(SegmentFanoutTest, FailsOverAtOnce) {
   SegmentFanout fanout = StartFanout({"ab"});
   fanout.HandleOutcome(0, /*is_success=*/false, kStart);

@@ -34,6 +34,7 @@ SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
                  FindModel(*manifest_, segment.fingerprint())->list_count());
     row_count_ += segment.row_count();
   }
+  outlier_share_ = ComputeOutlierShare(*manifest_);
   GroupSegments();
   if (has_one_fingerprint_) IndexIntervals();
 }
@@ -90,16 +91,23 @@ void SegmentLayout::IndexIntervals() {
 }
 
 std::shared_ptr<const SegmentLayout> SegmentLayoutCache::GetLayout(
+    CollectionId collection_id,
     const std::shared_ptr<const proto::Manifest>& manifest) {
-  if (const auto found = layouts_.find(manifest.get());
-      found != layouts_.end()) {
-    return found->second;
+  const std::pair key(collection_id, manifest->commit_index());
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    found->second.last_manifest = manifest;
+    return found->second.layout;
   }
   // No snapshot refers to a manifest that only its layout keeps alive.
-  std::erase_if(layouts_, [](const auto& entry) {
-    return entry.second->GetManifest().use_count() == 1;
+  std::erase_if(entries_, [](const auto& key_and_entry) {
+    const auto& [layout, last_manifest] = key_and_entry.second;
+    return last_manifest.use_count() == 0 ||
+           (last_manifest.use_count() == 1 &&
+            layout->RetainsManifest(last_manifest.lock().get()));
   });
-  return layouts_[manifest.get()] = std::make_shared<SegmentLayout>(manifest);
+  const auto layout = std::make_shared<SegmentLayout>(manifest);
+  entries_[key] = {layout, manifest};
+  return layout;
 }
 
 }  // namespace sivf

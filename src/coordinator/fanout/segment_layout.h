@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/types.h"
@@ -21,7 +22,7 @@ struct SegmentGroup {
   std::vector<uint32_t> interval_indexes;  // Where it may have rows.
 };
 
-// An index from lists to the groups of one manifest. The list ranges of all
+// An index from lists to the groups of one commit. The list ranges of all
 // segments divide the list IDs into intervals, whose lists have equal groups.
 // Immutable and thread-safe.
 class SegmentLayout {
@@ -34,13 +35,14 @@ class SegmentLayout {
 
   explicit SegmentLayout(std::shared_ptr<const proto::Manifest> manifest);
 
-  const std::shared_ptr<const proto::Manifest>& GetManifest() const {
-    return manifest_;
+  bool RetainsManifest(const proto::Manifest* manifest) const {
+    return manifest_.get() == manifest;
   }
   const std::vector<SegmentGroup>& GetGroups() const { return groups_; }
   bool HasOneFingerprint() const { return has_one_fingerprint_; }
   uint32_t GetMaxListCount() const { return max_list_count_; }
   uint64_t GetRowCount() const { return row_count_; }
+  double GetOutlierShare() const { return outlier_share_; }
   size_t GetWorkerCount() const { return worker_count_; }
 
   // The following are meaningful only if HasOneFingerprint.
@@ -67,6 +69,7 @@ class SegmentLayout {
   bool has_one_fingerprint_ = true;
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
+  double outlier_share_ = 0;
   size_t worker_count_ = 0;
   // By list ID, up to and including the list count.
   std::vector<uint32_t> list_intervals_;
@@ -74,15 +77,23 @@ class SegmentLayout {
   std::vector<std::optional<uint32_t>> majority_groups_;
 };
 
-// Keeps the layout of each manifest that is still in use. Not thread-safe.
+// Keeps the layout of each commit that is still in use. The other edits of a
+// manifest, such as the parts of an import, do not change its layout. Not
+// thread-safe.
 class SegmentLayoutCache {
  public:
   std::shared_ptr<const SegmentLayout> GetLayout(
+      CollectionId collection_id,
       const std::shared_ptr<const proto::Manifest>& manifest);
 
  private:
-  std::map<const proto::Manifest*, std::shared_ptr<const SegmentLayout>>
-      layouts_;
+  struct Entry {
+    std::shared_ptr<const SegmentLayout> layout;
+    std::weak_ptr<const proto::Manifest> last_manifest;  // That requested it.
+  };
+
+  // By collection and Manifest.commit_index.
+  std::map<std::pair<CollectionId, LogIndex>, Entry> entries_;
 };
 
 }  // namespace sivf

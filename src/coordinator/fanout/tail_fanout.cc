@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "base/bytes.h"
-#include "coordinator/search/segment_search.h"
 
 namespace sivf {
 namespace {
@@ -62,48 +61,45 @@ void SelectPart(const TailParts::Part& part, proto::ScanTailRequest& request) {
 
 proto::ScanTailRequest MakeRequest(const Snapshot& snapshot,
                                    const SearchOptions& options,
-                                   ActiveQueries& queries) {
+                                   std::span<QueryPlan* const> plans) {
   proto::ScanTailRequest request;
   request.set_collection_id(snapshot.collection_id);
   request.set_snapshot_index(snapshot.index);
   request.set_k(options.k);
   *request.mutable_vectors() =
-      ViewAsBytes(GatherVectors(GetInputs(queries)).values);
+      ViewAsBytes(GatherVectors(GetInputs(plans)).values);
   request.set_filter(options.compiled_filter);
   // A query that loses more than its spare candidates is repeated anyway.
-  for (ActiveQuery& query : queries) {
-    request.add_max_keys(
-        query.matches.KeepLowest(options.k + kSpareCandidateCount));
-  }
+  for (QueryPlan* plan : plans) request.add_max_keys(plan->ComputeMaxKey());
   return request;
 }
 
-void SetTailCandidates(const TailParts& scan, ActiveQueries& queries) {
-  for (int index = 0; ActiveQuery & query : queries) {
-    std::vector<Candidate>& candidates = query.tail_candidates.emplace();
+TailFanout::QueryCandidates CollectCandidates(const TailParts& scan,
+                                              int query_count) {
+  TailFanout::QueryCandidates candidates(query_count);
+  for (int index = 0; index < query_count; ++index) {
     for (const TailParts::Part& part : scan.parts) {
       std::ranges::copy(
           CopyFromBytes<Candidate>(part.response->candidates(index)),
-          std::back_inserter(candidates));
+          std::back_inserter(candidates[index]));
     }
-    ++index;
   }
+  return candidates;
 }
 
 }  // namespace
 
-Task<absl::Status> TailFanout::ScanBacklog(const Snapshot& snapshot,
-                                           const SearchOptions& options,
-                                           ActiveQueries& queries,
-                                           MonotonicTime deadline) {
+Task<absl::StatusOr<TailFanout::QueryCandidates>> TailFanout::ScanBacklog(
+    const Snapshot& snapshot, const SearchOptions& options,
+    std::span<QueryPlan* const> plans, MonotonicTime deadline) {
   const std::vector<NodeId> peers = SelectPeers(snapshot);
-  const size_t max_candidate_count = peers.size() * queries.size() * options.k;
+  const size_t max_candidate_count = peers.size() * plans.size() * options.k;
   if (max_candidate_count == 0 || max_candidate_count > kMaxCandidateCount) {
-    co_return absl::OkStatus();
+    co_return QueryCandidates();
   }
   EventLoop& loop = node_.loop;
   const MonotonicTime start_time = loop.GetTime();
-  proto::ScanTailRequest request = MakeRequest(snapshot, options, queries);
+  proto::ScanTailRequest request = MakeRequest(snapshot, options, plans);
   const auto scan =
       std::make_shared<TailParts>(loop, snapshot, peers.size() + 1);
   for (size_t i = 0; i < peers.size(); ++i) {
@@ -138,8 +134,7 @@ Task<absl::Status> TailFanout::ScanBacklog(const Snapshot& snapshot,
                                                  (loop.GetTime() - start_time)),
                               (deadline - start_time) / 2));
   }
-  SetTailCandidates(*scan, queries);
-  co_return absl::OkStatus();
+  co_return CollectCandidates(*scan, request.max_keys_size());
 }
 
 std::vector<NodeId> TailFanout::SelectPeers(const Snapshot& snapshot) {

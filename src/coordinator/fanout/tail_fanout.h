@@ -1,10 +1,11 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "cluster/cluster_directory.h"
 #include "coordinator/fanout/tail_part_scanner.h"
-#include "coordinator/search/active_query.h"
+#include "coordinator/search/query_plan.h"
 #include "service/metrics.h"
 
 namespace sivf {
@@ -13,6 +14,8 @@ namespace sivf {
 // of it. See journal/tail-backlog.md. Use it on the event loop.
 class TailFanout {
  public:
+  using QueryCandidates = std::vector<std::vector<Candidate>>;
+
   // A part has at least `min_part_bytes` of vectors.
   TailFanout(const NodeContext& node, const ClusterDirectory& directory,
              CollectionRegistry& registry, FanoutMetrics& metrics,
@@ -23,12 +26,12 @@ class TailFanout {
         min_part_bytes_(min_part_bytes),
         scanner_(node, registry) {}
 
-  // Sets `tail_candidates` of all `queries`, or of none if dividing the scan
-  // would not shorten it. This node scans the parts of failed and slow workers.
-  Task<absl::Status> ScanBacklog(const Snapshot& snapshot,
-                                 const SearchOptions& options,
-                                 ActiveQueries& queries,
-                                 MonotonicTime deadline);
+  // Yields for each plan the tail rows that can be in its result, or an empty
+  // vector if dividing the scan would not shorten it. This node scans the parts
+  // of failed and slow workers.
+  Task<absl::StatusOr<QueryCandidates>> ScanBacklog(
+      const Snapshot& snapshot, const SearchOptions& options,
+      std::span<QueryPlan* const> plans, MonotonicTime deadline);
 
  private:
   // Returns the other nodes that should scan one part each.

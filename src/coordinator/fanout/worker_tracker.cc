@@ -57,6 +57,7 @@ WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
 
 void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
                                   MonotonicTime now) {
+  RemoveIdleWorkers(now);
   WorkerState& worker = workers_[node_id];
   if (worker.outstanding_work == Duration::zero()) {
     worker.last_activity_time = now;
@@ -110,6 +111,17 @@ bool WorkerTracker::HasFewWorkers() const {
 
 Duration WorkerTracker::GetExcessLifetime() const {
   return HasFewWorkers() ? kFewWorkersExcessLifetime : kExcessLifetime;
+}
+
+void WorkerTracker::RemoveIdleWorkers(MonotonicTime now) {
+  if (now < next_removal_time_) return;
+  next_removal_time_ = now + kMaxIdleTime;
+  absl::erase_if(workers_, [&](const auto& entry) {
+    const WorkerState& worker = entry.second;
+    return worker.outstanding_work == Duration::zero() &&
+           now >= worker.penalty_end_time &&
+           now - worker.last_activity_time >= kMaxIdleTime;
+  });
 }
 
 void WorkerTracker::AddHedgeCredit() {

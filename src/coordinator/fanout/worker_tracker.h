@@ -22,6 +22,9 @@ class WorkerTracker {
   static constexpr Duration kMaxHedgeDelay = 30ms;
   // How long a failure counts against a worker.
   static constexpr Duration kPenaltyDuration = 1s;
+  // A worker without a request for this long is forgotten, since it may have
+  // left the cluster.
+  static constexpr Duration kMaxIdleTime = 10s;
   // Hedges are limited to one per this many requests, after an initial burst.
   static constexpr size_t kRequestsPerHedge = 20;
   static constexpr size_t kMaxHedgeBurst = 200;
@@ -62,8 +65,10 @@ class WorkerTracker {
   bool HasFewWorkers() const;
 
   Duration GetExcessLifetime() const;
+  void RemoveIdleWorkers(MonotonicTime now);
 
   absl::flat_hash_map<NodeId, WorkerState> workers_;
+  MonotonicTime next_removal_time_ = MonotonicTime::min();
   Duration mean_overhead_{};
   Duration mean_deviation_{};
   size_t hedge_credit_ = kMaxHedgeBurst * kRequestsPerHedge;

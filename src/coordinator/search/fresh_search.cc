@@ -6,8 +6,7 @@
 
 #include "base/async.h"
 #include "coordinator/fresh_read.h"
-#include "coordinator/search/outlier_search.h"
-#include "coordinator/search/snapshot_search.h"
+#include "coordinator/search/search_executor.h"
 #include "log/replicated_log.h"
 
 namespace sivf {
@@ -59,11 +58,15 @@ class BatchAttempt {
                  : GetFreshSnapshot();
     const ReadScope scope =
         context_.fanout.CreateScope(snapshot, batch_.segment_deadline);
-    const absl::Status status = co_await SearchListsAndOutliers(
-        context_, scope, StartQueries(), batch_.options,
-        [&](ActiveQueries queries) {
-          return CompleteQueries(scope.snapshot, std::move(queries));
-        });
+    const SearchJob job{
+        .context = context_,
+        .scope = scope,
+        .options = batch_.options,
+        .tail_deadline = batch_.tail_deadline,
+        .wait_for_result_snapshot =
+            [&] { return WaitForResultSnapshot(scope.snapshot); },
+        .deliver = std::bind_front(&BatchAttempt::RecordOutcome, this)};
+    const absl::Status status = co_await RunSearch(job, CollectInputs());
     // A refusal stands even if other queries of its request need a repetition.
     for (size_t i = 0; i < responses_.size(); ++i) {
       if (responses_[i].missing_count > 0 && !responses_[i].refusal.ok()) {
@@ -87,17 +90,24 @@ class BatchAttempt {
     absl::Status refusal;  // Of the first query that was refused.
   };
 
-  ActiveQueries StartQueries() {
-    ActiveQueries queries;
-    queries.reserve(batch_.requests.size());
+  struct QueryOrigin {
+    size_t request_index = 0;
+    size_t query_index = 0;  // In its request.
+  };
+
+  std::vector<QueryInput*> CollectInputs() {
+    std::vector<QueryInput*> inputs;
     for (SearchBatch::Request& request : batch_.requests) {
       const size_t query_count = request.queries.size();
-      AppendQueries(responses_.size(), request.queries, queries);
+      for (size_t index = 0; index < query_count; ++index) {
+        inputs.push_back(&request.queries[index]);
+        origins_.push_back({responses_.size(), index});
+      }
       responses_.push_back(
           {std::vector<SearchResult>(query_count), query_count});
       RespondIfComplete(responses_.size() - 1);
     }
-    return queries;
+    return inputs;
   }
 
   Task<absl::Status> WaitForFreshSnapshot() {
@@ -110,24 +120,21 @@ class BatchAttempt {
   // Requires that WaitForFreshSnapshot succeeded.
   const Snapshot& GetFreshSnapshot() const { return **fresh_snapshot_; }
 
-  Task<absl::Status> CompleteQueries(const Snapshot& searched_snapshot,
-                                     ActiveQueries queries) {
+  Task<absl::StatusOr<const Snapshot*>> WaitForResultSnapshot(
+      const Snapshot& searched_snapshot) {
     SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
-    if (!CanRowsOnlyDisappear(searched_snapshot, GetFreshSnapshot())) {
-      co_return absl::OkStatus();
-    }
-    co_return co_await CompleteSearch(
-        context_, GetFreshSnapshot(), std::move(queries), batch_.options,
-        batch_.tail_deadline,
-        [this](const ActiveQuery& query, QueryOutcome outcome) {
-          PartialResponse& response = responses_[query.request_index];
-          response.refusal.Update(outcome.status());
-          if (outcome.ok()) {
-            response.results[query.query_index] = *std::move(outcome);
-          }
-          --response.missing_count;
-          RespondIfComplete(query.request_index);
-        });
+    co_return CanRowsOnlyDisappear(searched_snapshot, GetFreshSnapshot())
+        ? &GetFreshSnapshot()
+        : nullptr;
+  }
+
+  void RecordOutcome(size_t input_index, QueryOutcome outcome) {
+    const auto [request_index, query_index] = origins_[input_index];
+    PartialResponse& response = responses_[request_index];
+    response.refusal.Update(outcome.status());
+    if (outcome.ok()) response.results[query_index] = *std::move(outcome);
+    --response.missing_count;
+    RespondIfComplete(request_index);
   }
 
   void RespondIfComplete(size_t request_index) {
@@ -147,6 +154,7 @@ class BatchAttempt {
   Collection& collection_;
   SearchBatch& batch_;
   std::vector<PartialResponse> responses_;  // Per request.
+  std::vector<QueryOrigin> origins_;        // Per input of the search.
   std::optional<absl::StatusOr<Snapshot>> fresh_snapshot_;
   Notifier snapshot_pinned_;
 };

@@ -5,7 +5,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
-#include "coordinator/search/active_query.h"
+#include "coordinator/search/query_input.h"
 #include "coordinator/search/search_context.h"
 #include "metadata/collection.h"
 #include "service/service.h"

@@ -3,20 +3,33 @@
 
 #pragma once
 
-#include "base/status.h"
-#include "base/task.h"
-#include "coordinator/search/active_query.h"
-#include "coordinator/search/search_context.h"
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "coordinator/search/query_input.h"
+#include "routing/routing_model.h"
 
 namespace sivf {
 
-// Same contract as SearchSegments. With the default probe count, a query that
-// is an outlier of the current model is then searched again with 4 times the
-// lists, and also compared with the outlier rows of all lists.
-Task<absl::Status> SearchListsAndOutliers(const SearchContext& context,
-                                          const ReadScope& scope,
-                                          ActiveQueries queries,
-                                          const SearchOptions& options,
-                                          SearchStage next_stage);
+// A query that is an outlier of the current model probes more lists, and is
+// also compared with the outlier rows of all lists. Immutable and thread-safe.
+struct OutlierSearch {
+  // Returns false if the ranking of `query` proves that it is no outlier.
+  bool MayBeOutlier(const QueryInput& query) const;
+
+  // Ranks the centroids, so do not call it on the event loop.
+  bool IsOutlier(std::span<const float> vector) const;
+
+  // Returns the probe count of an outlier, which may exceed the list count.
+  uint32_t GetWidenedProbeCount() const;
+
+  bool ScansOutlierRows() const;
+
+  std::shared_ptr<const RoutingModel> model;
+  double threshold = 0;
+  double outlier_share = 0;  // Of the stored rows.
+  uint32_t default_probe_count = 0;
+};
 
 }  // namespace sivf

@@ -10,7 +10,7 @@
 #include "base/async.h"
 #include "base/bytes.h"
 #include "coordinator/request_checks.h"
-#include "coordinator/search/snapshot_search.h"
+#include "coordinator/search/search_executor.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {

@@ -47,8 +47,9 @@ size_t CountAdmittedHits(size_t query_count, uint32_t k, uint32_t probe_count) {
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline, bool has_successor) {
+  const Snapshot& snapshot = collection->GetLatestSnapshot();
   const uint32_t probe_count = GetInitialProbeCount(
-      *context_.fanout.GetLayout(collection->GetLatestSnapshot()), options);
+      *snapshot.manifest, *context_.fanout.GetLayout(snapshot), options);
   const size_t hit_count =
       CountAdmittedHits(queries.GetRowCount(), options.k, probe_count);
   const Key key{collection->GetId(), options};

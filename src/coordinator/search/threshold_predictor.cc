@@ -10,7 +10,6 @@ namespace sivf {
 namespace {
 
 constexpr size_t kMaxSampleCount = 2048;
-constexpr size_t kMaxPredictorCount = 64;
 constexpr size_t kOffsetCount = size_t{1} << 16;
 constexpr double kLearningRate = 0.3;
 
@@ -142,12 +141,16 @@ void ThresholdPredictor::FitModel() {
 std::shared_ptr<ThresholdPredictor> ThresholdPredictorCache::GetPredictor(
     CollectionId collection_id, Metric metric, uint32_t k,
     uint32_t probe_count) {
-  if (predictors_.size() > kMaxPredictorCount) predictors_.clear();
-  auto& predictor = predictors_[{collection_id, k, probe_count}];
-  if (predictor == nullptr) {
-    predictor = std::make_shared<ThresholdPredictor>(metric);
+  Entry& entry = entries_[{collection_id, k, probe_count}];
+  entry.last_use = ++use_count_;
+  if (entry.predictor == nullptr) {
+    entry.predictor = std::make_shared<ThresholdPredictor>(metric);
   }
-  return predictor;
+  if (entries_.size() > kMaxPredictorCount) {
+    entries_.erase(std::ranges::min_element(
+        entries_, {}, [](const auto& other) { return other.second.last_use; }));
+  }
+  return entry.predictor;
 }
 
 }  // namespace sivf

@@ -78,17 +78,23 @@ class ThresholdPredictor {
   std::vector<float> list_offsets_;
 };
 
-// Keeps a bounded number of predictors. Not thread-safe.
+// Keeps the most recently used predictors. Not thread-safe.
 class ThresholdPredictorCache {
  public:
+  static constexpr size_t kMaxPredictorCount = 64;
+
   std::shared_ptr<ThresholdPredictor> GetPredictor(CollectionId collection_id,
                                                    Metric metric, uint32_t k,
                                                    uint32_t probe_count);
 
  private:
-  std::map<std::tuple<CollectionId, uint32_t, uint32_t>,
-           std::shared_ptr<ThresholdPredictor>>
-      predictors_;
+  struct Entry {
+    std::shared_ptr<ThresholdPredictor> predictor;
+    uint64_t last_use = 0;  // The value of `use_count_`.
+  };
+
+  std::map<std::tuple<CollectionId, uint32_t, uint32_t>, Entry> entries_;
+  uint64_t use_count_ = 0;
 };
 
 }  // namespace sivf

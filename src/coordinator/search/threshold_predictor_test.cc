@@ -91,5 +91,21 @@ TEST(ThresholdPredictorTest, IgnoresDistancesOfZero) {
   EXPECT_TRUE(std::isinf(predictor.PredictMaxKey({{1, 1, 1, 0}})));
 }
 
+TEST(ThresholdPredictorCacheTest, EvictsOnlyTheLeastRecentlyUsedPredictor) {
+  ThresholdPredictorCache cache;
+  const auto get_predictor = [&](uint32_t k) {
+    return cache.GetPredictor(/*collection_id=*/1, Metric::kL2, k,
+                              /*probe_count=*/8);
+  };
+  const auto frequent = get_predictor(1);
+  const auto rare = get_predictor(2);
+  for (uint32_t k = 3; k < 3 * ThresholdPredictorCache::kMaxPredictorCount;
+       ++k) {
+    get_predictor(k);
+    ASSERT_EQ(get_predictor(1), frequent) << "k=" << k;
+  }
+  EXPECT_NE(get_predictor(2), rare);
+}
+
 }  // namespace
 }  // namespace sivf

@@ -13,6 +13,7 @@
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
 #include "worker/read/outlier_scan.h"
+#include "worker/read/probe_ranges.h"
 #include "worker/tasks/wire_rows.h"
 
 namespace sivf {
@@ -121,6 +122,9 @@ ScanOperation::ScanOperation(ReadOperation& read,
 
 absl::Status ScanOperation::Prepare() {
   SIVF_RETURN_IF_ERROR(ValidateSizes());
+  SIVF_ASSIGN_OR_RETURN(probe_ranges_,
+                        DecodeProbeRanges(request_, query_count_));
+  mean_probe_count_ = GetMeanProbeCount(probe_ranges_);
   if (IsRoutingShared()) SIVF_RETURN_IF_ERROR(ValidateSharedRouting());
   GroupSegments();
   for (const LiveSegment& segment : read_.segments) {
@@ -165,10 +169,8 @@ absl::Status ScanOperation::ValidateSizes() const {
         "vectors has %d bytes, expected a positive multiple of %d",
         request_.vectors().size(), vector_bytes));
   }
-  if (request_.k() == 0 || request_.probe_count() == 0) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "k is %d and probe_count is %d, expected both to be positive",
-        request_.k(), request_.probe_count()));
+  if (request_.k() == 0) {
+    return absl::InvalidArgumentError("k is 0, expected a positive value");
   }
   if (GetResultBytes() >= kMaxMessageBytes) {
     return absl::InvalidArgumentError(absl::StrFormat(
@@ -233,7 +235,7 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
   const uint64_t list_count = model.GetListCount();
   const uint64_t probe_count = std::clamp<uint64_t>(
       IsRoutingShared() ? DivideRoundingUp(list_offsets_.back(), query_count_)
-                        : request_.probe_count(),
+                        : mean_probe_count_,
       1, list_count);
   uint64_t row_count = 0;
   for (size_t index = segments.begin; index < segments.end; ++index) {
@@ -250,7 +252,7 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
       segments.GetSize() * kListLookupBytes;
   // Queries for all lists share the lookups and reads of a narrow filter.
   const uint64_t sharing_query_count =
-      request_.probe_count() >= list_count &&
+      mean_probe_count_ >= list_count &&
               std::ranges::all_of(members, ReadsMatchesDirectly)
           ? std::min(query_count_, kMaxSharingQueryCount)
           : 1;
@@ -359,21 +361,20 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
     }
     co_return absl::OkStatus();
   }
-  std::vector<ListId> routed_list_ids;
+  std::vector<std::vector<ListId>> routed_list_ids;
   if (!IsRoutingShared()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await slice.BeginStep(group.routing_bytes * scans.size()));
-    routed_list_ids = group.model->SelectLists(
-        queries_.GetRows(queries.begin, scans.size()), group.probe_count);
+    routed_list_ids = SelectListRanges(
+        *group.model, queries_.GetRows(queries.begin, scans.size()),
+        std::span(probe_ranges_).subspan(queries.begin, scans.size()));
   }
   std::vector<std::span<const ListId>> query_lists;
   query_lists.reserve(scans.size());
   for (size_t query = 0; query < scans.size(); ++query) {
-    query_lists.push_back(
-        IsRoutingShared()
-            ? GetSharedListIds(queries.begin + query)
-            : std::span(routed_list_ids)
-                  .subspan(query * group.probe_count, group.probe_count));
+    query_lists.push_back(IsRoutingShared()
+                              ? GetSharedListIds(queries.begin + query)
+                              : routed_list_ids[query]);
   }
   // In the order of IDs, the queries reach a common list in the same step.
   std::vector<std::vector<ListId>> sorted_lists(

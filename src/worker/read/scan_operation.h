@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "kernels/top_k.h"
+#include "routing/probe_range.h"
 #include "segment/scan/segment_scan.h"
 #include "sivf/worker.pb.h"
 #include "worker/index_range.h"
@@ -38,7 +39,7 @@ class ScanOperation {
   struct Group {
     IndexRange segments;
     const RoutingModel* model = nullptr;
-    size_t probe_count = 0;      // The mean, with shared routing.
+    size_t probe_count = 0;      // The mean of the queries.
     uint64_t scan_bytes = 0;     // Per query.
     uint64_t routing_bytes = 0;  // Per query.
   };
@@ -74,6 +75,8 @@ class ScanOperation {
   const size_t query_count_;
   // Where each query's shared list IDs begin, then their total.
   std::vector<size_t> list_offsets_;
+  std::vector<ProbeRange> probe_ranges_;  // Per query.
+  uint64_t mean_probe_count_ = 0;
   std::vector<const Segment*> segments_;  // Parallel to `read_.segments`.
   std::vector<const RowMatcher*>
       matchers_;  // The same; empty without a filter.

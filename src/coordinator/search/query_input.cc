@@ -1,0 +1,23 @@
+#include "coordinator/search/query_input.h"
+
+namespace sivf {
+
+std::vector<QueryInput> CreateQueryInputs(MatrixView vectors) {
+  std::vector<QueryInput> inputs(vectors.GetRowCount());
+  for (size_t index = 0; index < inputs.size(); ++index) {
+    const std::span<const float> vector = vectors.GetRow(index);
+    inputs[index].vector.assign(vector.begin(), vector.end());
+  }
+  return inputs;
+}
+
+RowBatch GatherVectors(std::span<QueryInput* const> inputs) {
+  RowBatch rows{inputs.front()->vector.size()};
+  rows.values.reserve(inputs.size() * rows.dimension);
+  for (const QueryInput* input : inputs) {
+    rows.AppendRow(rows.ids.size(), input->vector);
+  }
+  return rows;
+}
+
+}  // namespace sivf

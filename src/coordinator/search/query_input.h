@@ -1,0 +1,30 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "coordinator/search/threshold_predictor.h"
+#include "kernels/matrix.h"
+#include "routing/probe_range.h"
+#include "routing/routing_model.h"
+
+namespace sivf {
+
+// A query vector and its latest ranking, which outlasts a repeated search.
+struct QueryInput {
+  std::vector<float> vector;
+  std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
+  ProbeRange range;
+  std::vector<ListId> list_ids;  // Those of `range`, roughly nearest first.
+  // Present if the ranking was computed for a ThresholdPredictor.
+  std::optional<QueryPosition> position;
+};
+
+std::vector<QueryInput> CreateQueryInputs(MatrixView vectors);
+
+// Copies the vectors into a matrix. Requires at least one input.
+RowBatch GatherVectors(std::span<QueryInput* const> inputs);
+
+}  // namespace sivf

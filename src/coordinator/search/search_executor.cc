@@ -1,0 +1,224 @@
+#include "coordinator/search/search_executor.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "attributes/schema.h"
+#include "base/async.h"
+#include "coordinator/fanout/query_chunks.h"
+#include "coordinator/fanout/scan_round.h"
+#include "coordinator/search/query_plan.h"
+#include "coordinator/search/query_routing.h"
+
+namespace sivf {
+namespace {
+
+// Queries are divided among fan-outs so that no message is larger than this.
+constexpr size_t kMaxFanoutBytes = size_t{16} << 20;
+
+// The seed round may use this fraction of the remaining time, so that the other
+// workers are asked even if a group does not answer.
+constexpr int kSeedTimeDivisor = 4;
+
+// Queries that leave a seed round early cost another fan-out, and those that
+// leave the main round only another pass over the tail. See
+// journal/straggler-splitting.md.
+constexpr double kSeedStragglerDelayFactor = 0.5;
+constexpr double kMainStragglerDelayFactor = 0.15;
+// A filtered search tends to widen, and each part of a divided batch then reads
+// the same rows. See journal/filters.md.
+constexpr double kFilteredStragglerDelayFactor = 2;
+
+using Plans = std::vector<QueryPlan*>;
+
+// Removes and returns the plans whose next step is `step`, by probe count.
+Plans TakePlans(Plans& plans, SearchStep step) {
+  Plans taken;
+  std::erase_if(plans, [&](QueryPlan* plan) {
+    if (plan->GetNextStep() != step) return false;
+    taken.push_back(plan);
+    return true;
+  });
+  // Adjacent queries with similar counts share rankings and reads.
+  std::ranges::sort(taken, {}, [](const QueryPlan* plan) {
+    return std::pair(plan->GetProbeCount(), plan);
+  });
+  return taken;
+}
+
+class SearchExecutor {
+ public:
+  SearchExecutor(const SearchJob& job, const SearchSetup& setup,
+                 std::span<QueryInput* const> inputs)
+      : job_(job),
+        context_(job.context),
+        setup_(setup),
+        plans_(setup, inputs) {}
+
+  Task<absl::Status> Run() { return RunPlans(plans_.GetPointers()); }
+
+ private:
+  // Runs all remaining steps of `plans`, the earliest step first. The plans
+  // stay together to share messages, except where `branches` continues some.
+  Task<absl::Status> RunPlans(Plans plans) {
+    TaskGroup branches(context_.loop);
+    absl::Status status;
+    while (status.ok()) {
+      if (Plans done = TakePlans(plans, SearchStep::kMergeTail);
+          !done.empty()) {
+        branches.Start(FinishPlans(std::move(done)));
+      }
+      if (plans.empty()) break;
+      LimitMessageSize(plans, branches);
+      const SearchStep step =
+          std::ranges::min(plans, {}, &QueryPlan::GetNextStep)->GetNextStep();
+      Plans members = TakePlans(plans, step);
+      if (step == SearchStep::kTestOutlier) {
+        co_await TestOutliers(members);
+        plans.insert(plans.end(), members.begin(), members.end());
+      } else if (step == SearchStep::kRoute) {
+        status = co_await RouteQueries(context_, job_.scope, setup_, members,
+                                       list_permits_);
+        plans.insert(plans.end(), members.begin(), members.end());
+      } else {
+        status = co_await RunScanRound(
+            ConfigureRound(step), std::move(members), plans,
+            [&] { branches.Start(RunPlans(std::exchange(plans, {}))); });
+      }
+    }
+    status.Update(co_await branches.Join());
+    co_return status;
+  }
+
+  // Moves plans to branches until each fan-out is within kMaxFanoutBytes.
+  void LimitMessageSize(Plans& plans, TaskGroup& branches) {
+    const proto::CollectionSettings& settings =
+        job_.scope.snapshot.manifest->settings();
+    const size_t record_bytes =
+        job_.options.includes_attributes
+            ? GetMaxAttributeRecordBytes(settings.attributes())
+            : 0;
+    const size_t fixed_bytes =
+        (setup_.GetCandidateCount() * (sizeof(Candidate) + record_bytes)) +
+        (settings.dimension() * sizeof(float));
+    auto first = plans.begin();
+    size_t byte_count = 0;
+    for (auto plan = plans.begin(); plan != plans.end(); ++plan) {
+      const size_t query_bytes =
+          fixed_bytes + ((*plan)->GetRange().GetSize() * sizeof(ListId));
+      if (plan != first && byte_count + query_bytes > kMaxFanoutBytes) {
+        branches.Start(RunPlans({std::exchange(first, plan), plan}));
+        byte_count = 0;
+      }
+      byte_count += query_bytes;
+    }
+    plans.erase(plans.begin(), first);
+  }
+
+  ScanRound ConfigureRound(SearchStep step) const {
+    SearchStageMetrics& stages = context_.metrics.stages;
+    ScanRound round{
+        .context = context_,
+        .scope = job_.scope,
+        .setup = setup_,
+        .step = step,
+        .deadline = job_.scope.deadline,
+        .straggler_delay_factor = setup_.filtered_probing.has_value()
+                                      ? kFilteredStragglerDelayFactor
+                                      : kMainStragglerDelayFactor,
+        .durations = step == SearchStep::kScanSeedLists  ? stages.seed_round
+                     : step == SearchStep::kScanOutliers ? stages.outlier_round
+                                                         : stages.main_round};
+    if (step == SearchStep::kScanSeedLists) {
+      const MonotonicTime now = context_.loop.GetTime();
+      round.deadline = now + ((round.deadline - now) / kSeedTimeDivisor);
+      round.straggler_delay_factor = kSeedStragglerDelayFactor;
+    }
+    return round;
+  }
+
+  Task<> TestOutliers(const Plans& plans) {
+    std::vector<uint8_t> is_outlier(plans.size());
+    co_await RunQueryChunks(
+        context_.loop, context_.executor, plans.size(), MonotonicTime::max(),
+        [&](size_t begin, size_t count) {
+          for (size_t i = begin; i < begin + count; ++i) {
+            is_outlier[i] =
+                setup_.outliers.value().IsOutlier(plans[i]->GetInput().vector)
+                    ? 1
+                    : 0;
+          }
+        });
+    for (size_t i = 0; i < plans.size(); ++i) {
+      plans[i]->RecordOutlierTest(is_outlier[i] != 0);
+    }
+  }
+
+  void RecordMatchCount(const Plans& plans) {
+    if (!setup_.filtered_probing.has_value()) return;
+    for (QueryPlan* plan : plans) {
+      if (plan->GetProbeCount() == setup_.layout.GetMaxListCount() &&
+          plan->GetMatches().missing_segment_ids.empty()) {
+        return context_.match_counts.RecordMatchCount(
+            job_.scope.snapshot, job_.options.compiled_filter,
+            plan->GetMatches().scanned_row_count);
+      }
+    }
+  }
+
+  Task<absl::Status> FinishPlans(Plans plans) {
+    RecordMatchCount(plans);
+    const Snapshot* snapshot = &job_.scope.snapshot;
+    if (job_.wait_for_result_snapshot) {
+      SIVF_CO_ASSIGN_OR_RETURN(snapshot,
+                               co_await job_.wait_for_result_snapshot());
+      if (snapshot == nullptr) co_return absl::OkStatus();
+    }
+    co_return co_await MergeTail(
+        {context_, job_.options, *snapshot, job_.scope.snapshot.index,
+         job_.tail_deadline},
+        std::move(plans), [this](const QueryPlan& plan, QueryOutcome outcome) {
+          job_.deliver(plans_.GetIndex(plan), std::move(outcome));
+        });
+  }
+
+  const SearchJob& job_;
+  const SearchContext& context_;
+  const SearchSetup& setup_;
+  QueryPlans plans_;
+  // Held to the end, because a query's ranking outlasts its rounds.
+  std::vector<Semaphore::Permit> list_permits_;
+};
+
+}  // namespace
+
+Task<absl::Status> RunSearch(const SearchJob& job,
+                             std::vector<QueryInput*> inputs) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const SearchSetup setup,
+      co_await CreateSearchSetup(job.context, job.scope, job.options));
+  SearchExecutor executor(job, setup, inputs);
+  co_return co_await executor.Run();
+}
+
+Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
+                                    const ReadScope& scope, MatrixView vectors,
+                                    const SearchOptions& options) {
+  std::vector<QueryInput> inputs = CreateQueryInputs(vectors);
+  std::vector<QueryInput*> pointers;
+  pointers.reserve(inputs.size());
+  for (QueryInput& input : inputs) pointers.push_back(&input);
+  std::vector<QueryOutcome> outcomes(inputs.size());
+  const SearchJob job{.context = context,
+                      .scope = scope,
+                      .options = options,
+                      .tail_deadline = scope.deadline,
+                      .deliver = [&](size_t index, QueryOutcome outcome) {
+                        outcomes[index] = std::move(outcome);
+                      }};
+  SIVF_CO_RETURN_IF_ERROR(co_await RunSearch(job, std::move(pointers)));
+  co_return outcomes;
+}
+
+}  // namespace sivf

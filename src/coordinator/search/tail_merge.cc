@@ -1,0 +1,188 @@
+#include "coordinator/search/tail_merge.h"
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <utility>
+
+#include "absl/container/flat_hash_map.h"
+#include "coordinator/fanout/query_chunks.h"
+#include "kernels/top_k.h"
+
+namespace sivf {
+namespace {
+
+std::vector<Hit> OrderByDistance(TopK top_k) {
+  const std::vector<Candidate> candidates = std::move(top_k).TakeSorted();
+  std::vector<Hit> hits;
+  hits.reserve(candidates.size());
+  for (const Candidate& candidate : candidates) {
+    hits.push_back({candidate.id, candidate.distance});
+  }
+  std::ranges::sort(
+      hits, {}, [](const Hit& hit) { return std::tie(hit.distance, hit.id); });
+  return hits;
+}
+
+// An ID has one live row in a snapshot, so the queries can share one table.
+void AddHitAttributes(const TailSnapshot& tail,
+                      std::span<QueryPlan* const> plans,
+                      std::span<SearchResult> results) {
+  absl::flat_hash_map<RowId, std::string_view> records;
+  for (QueryPlan* plan : plans) {
+    for (const auto& [id, record] : plan->GetMatches().attribute_records) {
+      records.emplace(id, record);
+    }
+  }
+  const size_t segment_row_count = records.size();
+  for (const SearchResult& result : results) {
+    for (const Hit& hit : result.hits) records[hit.id];
+  }
+  if (records.size() > segment_row_count) {
+    tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
+                                     std::span<const float> /*vector*/,
+                                     std::string_view record) {
+      const auto found = records.find(id);
+      if (found != records.end()) found->second = record;
+    });
+  }
+  for (SearchResult& result : results) {
+    for (const Hit& hit : result.hits) {
+      result.attribute_records.emplace_back(records[hit.id]);
+    }
+  }
+}
+
+// Removes the rows that changed between the two snapshots from `matches`.
+// Returns false if too few candidates remain to tell the result.
+bool AdvanceMatches(const TailMerge& merge, SegmentMatches& matches) {
+  const size_t k = merge.options.k;
+  matches.KeepLowest(k + kSpareCandidateCount);
+  // Returns whether the remaining candidates suffice.
+  const auto remove_changed_rows = [&](std::vector<Candidate>& candidates) {
+    const size_t removed_count =
+        std::erase_if(candidates, [&](const Candidate& candidate) {
+          return merge.snapshot.changes.HasChanged(candidate.id,
+                                                   merge.searched_index);
+        });
+    return removed_count == 0 || candidates.size() >= k;
+  };
+  return merge.searched_index >= merge.snapshot.index ||
+         (remove_changed_rows(matches.candidates) &&
+          remove_changed_rows(matches.list_candidates)) ||
+         !matches.missing_segment_ids.empty();
+}
+
+void DescribeSearch(const Snapshot& snapshot, QueryPlan& plan,
+                    SearchResult& result) {
+  const SegmentMatches& matches = plan.GetMatches();
+  const uint64_t tail_row_count = snapshot.tail.GetRowCount();
+  result.missing_segment_ids = matches.missing_segment_ids;
+  result.is_routing_shared = plan.IsRoutingShared();
+  result.stats.probe_count = plan.GetProbeCount();
+  result.stats.routing_count = matches.routing_count;
+  result.stats.segment_count = snapshot.manifest->segments_size();
+  result.stats.worker_count = matches.asked_node_ids.size();
+  result.stats.scanned_row_count = matches.scanned_row_count + tail_row_count;
+  result.stats.tail_row_count = tail_row_count;
+}
+
+// Sets `results`; one that is not valid at the merge's snapshot gets the older
+// `snapshot_version`. Scans the tail unless `tail_candidates` has an element
+// per plan. The tail is scanned last, because the segments' threshold then
+// spares nearly all of its rescoring.
+void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
+                std::span<const std::vector<Candidate>> tail_candidates,
+                std::span<SearchResult> results) {
+  const SearchOptions& options = merge.options;
+  std::vector<TopK> top_ks(plans.size(), TopK(options.k));
+  for (size_t i = 0; i < plans.size(); ++i) {
+    SegmentMatches& matches = plans[i]->GetMatches();
+    results[i].snapshot_version = AdvanceMatches(merge, matches)
+                                      ? merge.snapshot.index
+                                      : merge.searched_index;
+    for (const Candidate& row : matches.candidates) top_ks[i].Offer(row);
+    if (tail_candidates.empty()) continue;
+    for (const Candidate& row : tail_candidates[i]) top_ks[i].Offer(row);
+  }
+  const TailSnapshot& tail = merge.snapshot.tail;
+  if (tail_candidates.empty()) {
+    proto::Filter filter;
+    SIVF_CHECK(filter.ParseFromString(options.compiled_filter));
+    tail.Scan(GatherVectors(GetInputs(plans)).GetVectors(), top_ks,
+              options.compiled_filter.empty() ? nullptr : &filter);
+  }
+  for (size_t i = 0; i < plans.size(); ++i) {
+    results[i].hits = OrderByDistance(std::move(top_ks[i]));
+    DescribeSearch(merge.snapshot, *plans[i], results[i]);
+  }
+  if (options.includes_attributes) AddHitAttributes(tail, plans, results);
+  // The plans outlive their results, so their memory is released here.
+  for (QueryPlan* plan : plans) {
+    plan->GetMatches().candidates = std::vector<Candidate>();
+    plan->GetMatches().attribute_records.clear();
+  }
+}
+
+void CountQuery(QueryPlan& plan, const SearchOptions& options,
+                CoordinatorMetrics& metrics) {
+  if (plan.IsRoutingShared()) {
+    ++metrics.shared_routing_count;
+  } else if (options.force_per_segment_routing) {
+    ++metrics.requested_per_segment_routing_count;
+  } else {
+    ++metrics.fallback_routing_count;
+  }
+  const SegmentMatches& matches = plan.GetMatches();
+  if (!options.allow_partial || matches.missing_segment_ids.empty()) return;
+  ++(IsSegmentTimeout(matches.last_error) ? metrics.timeout_partial_count
+                                          : metrics.unavailable_partial_count);
+}
+
+}  // namespace
+
+Task<absl::Status> MergeTail(
+    const TailMerge& merge, std::vector<QueryPlan*> plans,
+    absl::FunctionRef<void(const QueryPlan&, QueryOutcome)> deliver) {
+  const SearchContext& context = merge.context;
+  const StageTimer timer(context.loop, context.metrics.stages.tail_merge);
+  const auto is_refused = [&](QueryPlan* plan) {
+    return !merge.options.allow_partial &&
+           !plan->GetMatches().missing_segment_ids.empty();
+  };
+  for (QueryPlan* plan : plans) {
+    if (!is_refused(plan)) continue;
+    CountQuery(*plan, merge.options, context.metrics);
+    const SegmentMatches& matches = plan->GetMatches();
+    deliver(*plan, MakeMissingSegmentsError(matches.missing_segment_ids,
+                                            matches.last_error));
+  }
+  std::erase_if(plans, is_refused);
+
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const TailFanout::QueryCandidates tail_candidates,
+      co_await context.tail_fanout.ScanBacklog(merge.snapshot, merge.options,
+                                               plans, merge.deadline));
+  std::vector<SearchResult> results(plans.size());
+  const auto merge_chunk = [&](size_t begin, size_t count) {
+    const std::span candidates(tail_candidates);
+    MergeChunk(
+        merge, std::span(plans).subspan(begin, count),
+        candidates.empty() ? candidates : candidates.subspan(begin, count),
+        std::span(results).subspan(begin, count));
+  };
+  if (!co_await RunQueryChunks(context.loop, context.executor, plans.size(),
+                               merge.deadline, merge_chunk)) {
+    co_return absl::DeadlineExceededError(
+        "the deadline passed during the tail scan");
+  }
+  for (size_t i = 0; i < plans.size(); ++i) {
+    if (results[i].snapshot_version != merge.snapshot.index) continue;
+    CountQuery(*plans[i], merge.options, context.metrics);
+    deliver(*plans[i], std::move(results[i]));
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace sivf
