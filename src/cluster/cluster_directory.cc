@@ -1,6 +1,7 @@
 #include "cluster/cluster_directory.h"
 
 #include <deque>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -8,6 +9,7 @@
 #include "base/logging.h"
 #include "cluster/catalog.h"
 #include "cluster/cluster_keys.h"
+#include "cluster/registration_claim.h"
 #include "cluster/store_mirror.h"
 
 namespace sivf {
@@ -16,6 +18,15 @@ namespace {
 // Survives five missed renewals, such as during an election in the store.
 constexpr Duration kLeaseTimeToLive = 3s;
 constexpr Duration kLeaseRenewalInterval = 500ms;
+// A lease that lasts this long is being renewed: an election in the store
+// extends an abandoned one to little more than twice its time to live.
+constexpr Duration kRefusalDelay = 8s;
+
+// Responds with the registration that the recipient knows for the node of the
+// request, or an empty one.
+constexpr Method<proto::NodeRegistration, proto::NodeRegistration>
+    kGetRegistration{{201}};
+
 class StoreBackedDirectory final : public ClusterDirectory {
  public:
   StoreBackedDirectory(const NodeContext& context,
@@ -23,11 +34,18 @@ class StoreBackedDirectory final : public ClusterDirectory {
       : loop_(context.loop),
         store_(context.store),
         transport_(context.transport),
-        registration_(std::move(registration)),
+        stop_process_(context.stop_process),
+        claim_(std::move(registration), loop_.GenerateRandomBits()),
+        registration_(claim_.GetRegistration()),
         state_changed_(loop_),
         mirror_(loop_, store_),
         catalog_(context, mirror_,
-                 std::bind_front(&StoreBackedDirectory::PublishView, this)) {
+                 std::bind_front(&StoreBackedDirectory::HandleView, this)) {
+    context.GetRpc().Serve(
+        kGetRegistration,
+        std::bind_front(&StoreBackedDirectory::GetRegistration, this));
+    Spawn(loop_, StopIfRefused());
+    Spawn(loop_, AskMembersForSuccessor());
     Spawn(loop_, MaintainLease());
     Spawn(loop_, PublishMissingKeys());
   }
@@ -35,7 +53,9 @@ class StoreBackedDirectory final : public ClusterDirectory {
   std::shared_ptr<const ClusterView> GetView() const override { return view_; }
 
   Task<absl::Status> RefreshView(MonotonicTime deadline) override {
-    return catalog_.Refresh(deadline);
+    SIVF_CO_RETURN_IF_ERROR(co_await catalog_.Refresh(deadline));
+    if (view_ != nullptr) co_return absl::OkStatus();
+    co_return absl::UnavailableError(claim_.MakeRefusal().message());
   }
 
   void Subscribe(std::function<void()> callback) override {
@@ -54,6 +74,73 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   MonotonicTime GetStoreDeadline() const {
     return loop_.GetTime() + kStoreTimeout;
+  }
+
+  // Withholds `view` unless this process has the node ID, so that no other one
+  // opens a log, acts as the controller or becomes ready.
+  void HandleView(ClusterView view) {
+    const NodeId& node_id = registration_.node_id();
+    proto::NodeRegistration stored;
+    // The view also has the members that the store has lost.
+    if (mirror_.FindKey(MakeClusterKey(KeyKind::kMember, node_id)) != nullptr &&
+        view.members.contains(node_id)) {
+      stored = view.members.at(node_id).registration;
+    }
+    StopOnError(claim_.HandleStoredRegistration(
+        stored, view.IsLive(node_id) && !stored.node_id().empty()));
+    if (claim_.IsClaimed() && !is_stopped_) PublishView(std::move(view));
+  }
+
+  void StopOnError(const absl::Status& status) {
+    if (!status.ok() && !std::exchange(is_stopped_, true))
+      stop_process_(status);
+  }
+
+  // Stops this process if the lease of another one outlasts kRefusalDelay, with
+  // the store available throughout.
+  Task<> StopIfRefused() {
+    MonotonicTime refusal_time = MonotonicTime::max();
+    while (true) {
+      co_await SleepFor(loop_, kLeaseRenewalInterval);
+      if (claim_.IsClaimed()) co_return;
+      const MonotonicTime now = loop_.GetTime();
+      if (!(co_await catalog_.Refresh(now + 2 * kLeaseRenewalInterval)).ok()) {
+        refusal_time = MonotonicTime::max();
+      } else if (now >= refusal_time && !claim_.IsClaimed()) {
+        co_return StopOnError(claim_.MakeRefusal());
+      } else {
+        refusal_time = std::min(refusal_time, now + kRefusalDelay);
+      }
+    }
+  }
+
+  Task<absl::StatusOr<proto::NodeRegistration>> GetRegistration(
+      proto::NodeRegistration request, MonotonicTime /*deadline*/) const {
+    if (view_ == nullptr || !view_->members.contains(request.node_id())) {
+      co_return proto::NodeRegistration();
+    }
+    co_return view_->members.at(request.node_id()).registration;
+  }
+
+  // A process that cannot renew its lease may have been replaced, and only the
+  // other nodes can tell it.
+  Task<> AskMembersForSuccessor() {
+    while (true) {
+      co_await SleepFor(loop_, kLeaseRenewalInterval);
+      if (!claim_.WasStored() || view_ == nullptr ||
+          loop_.GetTime() < renewal_time_ + kLeaseTimeToLive) {
+        continue;
+      }
+      const auto member =
+          std::next(view_->members.begin(),
+                    static_cast<ptrdiff_t>(loop_.GenerateRandomBits() %
+                                           view_->members.size()));
+      const absl::StatusOr<proto::NodeRegistration> known =
+          co_await Rpc(loop_, transport_)
+              .Call(member->first, kGetRegistration, registration_,
+                    GetStoreDeadline());
+      if (known.ok()) StopOnError(claim_.CheckNotReplaced(*known));
+    }
   }
 
   void PublishView(ClusterView view) {
@@ -77,6 +164,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
       state_changed_.NotifyAll();
       absl::Status status;
       while (!absl::IsNotFound(status)) {
+        if (status.ok()) renewal_time_ = loop_.GetTime();
         co_await SleepFor(
             loop_, status.ok() ? kLeaseRenewalInterval : kStoreRetryDelay);
         status = co_await store_.RenewLease(lease_id_, GetStoreDeadline());
@@ -89,7 +177,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   // Returns the next write that the store needs from this node, if any.
   std::optional<Write> FindMissingWrite() const {
-    if (view_ == nullptr) return std::nullopt;
+    if (view_ == nullptr || is_stopped_) return std::nullopt;
     const NodeId& node_id = registration_.node_id();
     std::vector<Write> writes = {{MakeClusterKey(KeyKind::kMember, node_id),
                                   registration_.SerializeAsString()}};
@@ -138,11 +226,15 @@ class StoreBackedDirectory final : public ClusterDirectory {
   EventLoop& loop_;
   KeyValueStore& store_;
   Transport& transport_;
-  const proto::NodeRegistration registration_;
+  const std::function<void(const absl::Status&)> stop_process_;
+  RegistrationClaim claim_;
+  const proto::NodeRegistration& registration_;  // That of `claim_`.
+  bool is_stopped_ = false;
   std::deque<std::function<void()>> subscribers_;
 
   std::shared_ptr<const ClusterView> view_;
   KeyValueStore::LeaseId lease_id_ = 0;
+  MonotonicTime renewal_time_;  // When the lease was last granted or renewed.
   bool is_candidate_ = true;
 
   Notifier state_changed_;  // For `view_`, `lease_id_` and `is_candidate_`.

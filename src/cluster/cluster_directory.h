@@ -48,6 +48,9 @@ struct ClusterView {
 // election and follows the ClusterView. Passes each member's address to the
 // transport. While the store is unavailable, the last view remains. Use it on
 // the node's event loop.
+//
+// There is no view while another process with this node's ID keeps its lease.
+// Calls NodeContext::stop_process if that lasts, or once this one is replaced.
 class ClusterDirectory {
  public:
   // Starts the background tasks, which retry until the store responds.

@@ -21,6 +21,7 @@ class DirectoryCluster : public SimulatedCluster {
             [node_count](size_t node_index, const NodeContext& context) {
               proto::NodeRegistration registration;
               registration.set_node_id(context.node_id);
+              registration.set_rpc_address(GetAddress(node_index));
               registration.set_is_controller(node_index + 1 < node_count);
               return ClusterDirectory::Start(context, registration);
             }) {
@@ -116,6 +117,67 @@ TEST(ClusterDirectoryTest, RestartedNodeTakesOverTheKeysOfItsPredecessor) {
   cluster.RestartNode(controller);
   cluster.RunFor(10s);
   cluster.ExpectConvergence();
+}
+
+TEST(ClusterDirectoryTest, RefusesSecondProcessOfALiveNode) {
+  DirectoryCluster cluster;
+  int change_count = 0;
+  cluster.GetDirectory(2).Subscribe([&] { ++change_count; });
+  const size_t second = cluster.AddMachine("n1");
+  cluster.StartNode(second);
+  cluster.RunFor(7s);
+  EXPECT_EQ(cluster.GetDirectory(second).GetView(), nullptr);
+  cluster.RunFor(3s);
+  EXPECT_THAT(cluster.GetStopReason(second),
+              IsError(StatusCode::kAlreadyExists, "running at n1:7401"));
+  EXPECT_TRUE(cluster.IsRunning(1));
+  EXPECT_EQ(change_count, 0);
+}
+
+TEST(ClusterDirectoryTest, KeepsOneOfTwoProcessesThatStartTogether) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    DirectoryCluster cluster(seed);
+    const size_t first = cluster.AddMachine("new");
+    const size_t second = cluster.AddMachine("new");
+    cluster.StartNode(first);
+    cluster.RunFor(cluster.GetRandom().GenerateDuration({0ms, 5ms}));
+    cluster.StartNode(second);
+    cluster.RunFor(10s);
+    ASSERT_NE(cluster.IsRunning(first), cluster.IsRunning(second)) << seed;
+    EXPECT_EQ(cluster.GetView(0).members.at("new").registration.rpc_address(),
+              cluster.GetAddress(cluster.IsRunning(first) ? first : second));
+  }
+}
+
+TEST(ClusterDirectoryTest, StopsReplacedProcessWithOrWithoutTheStore) {
+  for (const bool is_store_reachable : {true, false}) {
+    DirectoryCluster cluster;
+    cluster.PauseNode(1);
+    const size_t second = cluster.AddMachine("n1");
+    cluster.StartNode(second);
+    cluster.RunFor(4s);
+    cluster.GetStore().SetReachable("n1", is_store_reachable);
+    cluster.ResumeNode(1);
+    cluster.RunFor(5s);
+    EXPECT_THAT(cluster.GetStopReason(1),
+                IsError(StatusCode::kAborted, "n3:7401 has replaced"));
+    EXPECT_TRUE(cluster.IsRunning(second));
+    EXPECT_TRUE(cluster.GetView(0).IsLive("n1"));
+  }
+}
+
+TEST(ClusterDirectoryTest, KeepsReplacementWhenTheStoreRegresses) {
+  DirectoryCluster cluster;
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  cluster.CrashNode(1);
+  const size_t second = cluster.AddMachine("n1");
+  cluster.StartNode(second);
+  cluster.RunFor(5s);
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.IsRunning(second));
+  EXPECT_EQ(cluster.GetView(0).members.at("n1").registration.rpc_address(),
+            cluster.GetAddress(second));
 }
 
 TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {

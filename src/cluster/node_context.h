@@ -1,8 +1,12 @@
 #pragma once
 
+#include <cstdint>
+#include <functional>
+
 #include "base/event_loop.h"
 #include "base/executor.h"
 #include "base/file_system.h"
+#include "base/status.h"
 #include "base/types.h"
 #include "cluster/key_value_store.h"
 #include "rpc/rpc.h"
@@ -27,6 +31,11 @@ struct NodeContext {
   Executor& query_executor;       // Computation that a query waits for.
   Executor& background_executor;  // Long computation, at low priority.
   Executor& disk_executor;        // Blocking file system calls.
+  // Two processes with the same value never run at the same time.
+  uint64_t instance_id = 0;
+  // Ends this process because another one has its node ID, and reports why. In
+  // a simulation, it returns first.
+  std::function<void(const absl::Status&)> stop_process;
 };
 
 }  // namespace sivf

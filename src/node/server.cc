@@ -19,6 +19,7 @@
 #include "cluster/local_etcd_monitor.h"
 #include "kernels/instruction_set.h"
 #include "node/node_security.h"
+#include "node/process_identity.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
@@ -99,6 +100,12 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
   return FindLocalEtcdUrls(options.etcd_endpoints, address);
 }
 
+// Once a node's tasks have started, its components cannot be destroyed.
+[[noreturn]] void ExitWithError(const absl::Status& error) {
+  LogError("%s", error.message());
+  std::_Exit(EXIT_FAILURE);
+}
+
 }  // namespace
 
 absl::Status RunServer(ServerOptions options) {
@@ -120,6 +127,8 @@ absl::Status RunServer(ServerOptions options) {
   FileSystem& file_system = GetPosixFileSystem();
   SIVF_RETURN_IF_ERROR(
       ClaimDataDirectory(file_system, options.data_directory, node_id));
+  registration.set_directory_lock_id(
+      ComputeDirectoryLockId(options.data_directory));
   // A closed log pipe or a file size limit must fail a write, not end the node.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -143,11 +152,18 @@ absl::Status RunServer(ServerOptions options) {
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);
   ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
-  const NodeContext context{node_id,    options.data_directory,
-                            loop,       *transport,
-                            *store,     file_system,
-                            query_pool, background_pool,
-                            disk_pool};
+  const NodeContext context{
+      node_id,
+      options.data_directory,
+      loop,
+      *transport,
+      *store,
+      file_system,
+      query_pool,
+      background_pool,
+      disk_pool,
+      ComputeInstanceId(options.rpc_address, registration.rpc_address()),
+      ExitWithError};
   Node node(context, options.node);
   const absl::StatusOr<std::unique_ptr<HttpServer>> http_server =
       HttpServer::Start(options.http_address,
@@ -155,9 +171,7 @@ absl::Status RunServer(ServerOptions options) {
                                                 kQueryThreadsPerHttpThread),
                         loop, node.GetService(), HttpLimits(), security.api);
   if (!http_server.ok()) {
-    // The node's tasks have started, so its components cannot be destroyed.
-    LogError("%s", http_server.status().message());
-    std::_Exit(EXIT_FAILURE);
+    ExitWithError(http_server.status());
   }
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,

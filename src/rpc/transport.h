@@ -13,8 +13,8 @@ namespace sivf {
 // Each class has its own connection, so bulk transfers delay no query.
 enum class TrafficClass : uint8_t { kInteractive, kBulk };
 
-// Log methods have the IDs 1 to 99, worker methods 100 to 199, and the
-// controller's ping has 200.
+// Log methods have the IDs 1 to 99, worker methods 100 to 199, the
+// controller's ping has 200, and the directory's method 201.
 struct MethodInfo {
   uint16_t id = 0;
   TrafficClass traffic_class = TrafficClass::kInteractive;

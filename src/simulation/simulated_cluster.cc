@@ -58,6 +58,8 @@ struct SimulatedCluster::Machine {
 
   const NodeId node_id;
   MemoryFileSystem file_system;
+  uint32_t boot_count = 1;
+  absl::Status stop_reason;
   std::unique_ptr<Process> process;  // nullptr while the node is down.
 };
 
@@ -106,6 +108,16 @@ void SimulatedCluster::StartNode(size_t node_index) {
   SIVF_CHECK(node.file_system.CreateDirectories(kDataDirectory).ok());
   node.process = std::make_unique<Process>(
       *this, node.node_id, GetHostName(node_index), node.file_system);
+  node.stop_reason = absl::OkStatus();
+  NodeContext& context = node.process->context;
+  context.instance_id = (uint64_t{node.boot_count} << 32) + node_index;
+  context.stop_process = [this, &node, node_index](const absl::Status& reason) {
+    node.stop_reason = reason;
+    ScheduleAfter(Duration::zero(), [this, &node, node_index] {
+      if (node.stop_reason.ok()) return;  // Another process has started.
+      CrashNode(node_index, CrashMode::kProcessKill);
+    });
+  };
   if (start_node_) {
     node.process->components = start_node_(node_index, node.process->context);
   }
@@ -114,7 +126,9 @@ void SimulatedCluster::StartNode(size_t node_index) {
 void SimulatedCluster::CrashNode(size_t node_index, CrashMode mode) {
   Machine& node = *nodes_.at(node_index);
   node.process.reset();
-  if (mode == CrashMode::kPowerLoss) node.file_system.LosePower();
+  if (mode != CrashMode::kPowerLoss) return;
+  node.file_system.LosePower();
+  ++node.boot_count;
 }
 
 void SimulatedCluster::RestartNode(size_t node_index, CrashMode mode) {
@@ -136,6 +150,10 @@ bool SimulatedCluster::IsRunning(size_t node_index) const {
 
 bool SimulatedCluster::IsPaused(size_t node_index) const {
   return IsRunning(node_index) && GetProcess(node_index).loop.IsPaused();
+}
+
+const absl::Status& SimulatedCluster::GetStopReason(size_t node_index) const {
+  return nodes_.at(node_index)->stop_reason;
 }
 
 const NodeContext& SimulatedCluster::GetContext(size_t node_index) const {

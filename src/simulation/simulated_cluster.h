@@ -36,7 +36,7 @@ class SimulatedCluster : public Simulator {
       size_t node_index, const NodeContext& context)>;
 
   enum class CrashMode : uint8_t {
-    kPowerLoss,    // Loses or tears unsynced changes.
+    kPowerLoss,    // Loses or tears unsynced changes; a new instance ID.
     kProcessKill,  // Unsynced changes stay readable, and stay unsynced.
   };
 
@@ -80,6 +80,9 @@ class SimulatedCluster : public Simulator {
   void ResumeNode(size_t node_index);
   bool IsRunning(size_t node_index) const;
   bool IsPaused(size_t node_index) const;
+
+  // Returns why the machine's last process stopped itself, or OK.
+  const absl::Status& GetStopReason(size_t node_index) const;
 
   // Both require IsRunning(node_index).
   const NodeContext& GetContext(size_t node_index) const;

@@ -1,0 +1,60 @@
+#include "cluster/registration_claim.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace sivf {
+namespace {
+
+// Returns whether `own` holds an address or a lock that `other` held for life.
+bool HasEnded(const proto::NodeRegistration& other,
+              const proto::NodeRegistration& own) {
+  return other.rpc_address() == own.rpc_address() ||
+         (own.directory_lock_id() != 0 &&
+          other.directory_lock_id() == own.directory_lock_id());
+}
+
+}  // namespace
+
+RegistrationClaim::RegistrationClaim(proto::NodeRegistration registration,
+                                     uint64_t incarnation_id)
+    : registration_(std::move(registration)) {
+  registration_.set_incarnation_id(incarnation_id);
+}
+
+absl::Status RegistrationClaim::HandleStoredRegistration(
+    const proto::NodeRegistration& stored, bool is_live) {
+  stored_rpc_address_ = stored.rpc_address();
+  if (stored.incarnation_id() == registration_.incarnation_id()) {
+    was_stored_ = true;
+    return absl::OkStatus();
+  }
+  // The write of a process that has ended may arrive after this one's claim.
+  const bool follows_stored = !was_stored_ && HasEnded(stored, registration_);
+  if (follows_stored || (!IsClaimed() && !is_live)) {
+    registration_.set_generation(
+        std::max(registration_.generation(), stored.generation() + 1));
+  }
+  return CheckNotReplaced(stored);
+}
+
+absl::Status RegistrationClaim::CheckNotReplaced(
+    const proto::NodeRegistration& other) const {
+  // A lower generation is a predecessor's, from a stale or regressed source.
+  if (!IsClaimed() || other.generation() < registration_.generation() ||
+      other.incarnation_id() == registration_.incarnation_id()) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      absl::StrFormat("the process at %s has replaced this one as node %s",
+                      other.rpc_address(), registration_.node_id()));
+}
+
+absl::Status RegistrationClaim::MakeRefusal() const {
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "node %s is already running at %s; stop that process, or give this one "
+      "another --node-id",
+      registration_.node_id(), stored_rpc_address_));
+}
+
+}  // namespace sivf

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/status.h"
+#include "sivf/cluster.pb.h"
+
+namespace sivf {
+
+// Decides whether this process or another one has its node ID. A process claims
+// the ID at most once, and never takes it back, so a registration cannot
+// alternate. Performs no I/O and reads no clock.
+class RegistrationClaim {
+ public:
+  RegistrationClaim(proto::NodeRegistration registration,
+                    uint64_t incarnation_id);
+
+  // Takes the store's registration of this node, which is empty if it has none,
+  // and whether that one's lease is unexpired. Claims the ID unless another
+  // process may be using it. Returns the error of CheckNotReplaced.
+  absl::Status HandleStoredRegistration(const proto::NodeRegistration& stored,
+                                        bool is_live);
+
+  // Returns Aborted, naming the other process, if `other` supersedes the claim.
+  absl::Status CheckNotReplaced(const proto::NodeRegistration& other) const;
+
+  // Returns the error for a claim that the last stored registration prevents.
+  absl::Status MakeRefusal() const;
+
+  // Whether this process acts as the node, and must store GetRegistration.
+  bool IsClaimed() const { return registration_.generation() > 0; }
+  // Whether the store has ever had this process's registration.
+  bool WasStored() const { return was_stored_; }
+  const proto::NodeRegistration& GetRegistration() const {
+    return registration_;
+  }
+
+ private:
+  proto::NodeRegistration registration_;
+  std::string stored_rpc_address_;
+  bool was_stored_ = false;
+};
+
+}  // namespace sivf
