@@ -1,11 +1,12 @@
 #include "log/candidate.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "absl/strings/str_join.h"
-#include "log/epoch_store.h"
 
 namespace sivf::replication {
 namespace {
@@ -21,18 +22,42 @@ constexpr Duration kDelayPerRank = 100ms;
 // Bounds what a paused replica adds to a lost poll.
 constexpr Duration kPollTimeout = 300ms;
 
-// Returns whether the nodes of `statuses` that satisfy `is_vote`, among them
-// `candidate_node_id`, can elect a leader.
+StatusMap SelectStatuses(
+    StatusMap statuses,
+    absl::FunctionRef<bool(const StatusMap::value_type&)> is_selected) {
+  std::erase_if(statuses, std::not_fn(is_selected));
+  return statuses;
+}
+
+// Returns whether `votes`, among them that of `candidate_node_id`, can elect a
+// leader.
 bool CanElect(const Configuration& configuration,
-              const NodeId& candidate_node_id, const StatusMap& statuses,
-              absl::FunctionRef<bool(const StatusMap::value_type&)> is_vote) {
-  const auto find_vote = [&](const NodeId& node_id) {
-    const auto status = statuses.find(node_id);
-    return status != statuses.end() && is_vote(*status) ? &status->second
-                                                        : nullptr;
-  };
-  return find_vote(candidate_node_id) != nullptr &&
-         HasElectionQuorum(configuration, find_vote);
+              const NodeId& candidate_node_id, const StatusMap& votes) {
+  return votes.contains(candidate_node_id) &&
+         HasElectionQuorum(configuration, votes);
+}
+
+// Gives a configuration without instances those of `record`, extended by the
+// nodes of `statuses` that it lacks. Two elections then cannot count different
+// processes of one node.
+void AssignInitialInstances(const StatusMap& statuses,
+                            proto::LogEpochRecord& record,
+                            Configuration& configuration) {
+  *configuration.mutable_instances() = record.initial_instances();
+  for (const auto& [node_id, status] : statuses) {
+    if (FindInstance(configuration, node_id) == nullptr) {
+      AdmitInstance(configuration, node_id, status.instance_id());
+    }
+  }
+  *record.mutable_initial_instances() = configuration.instances();
+}
+
+// Returns whether the election needs all replicas, and replaces an instance.
+bool NeedsRecoveryReset(Configuration configuration,
+                        const StatusMap& supporters) {
+  return !HasRecoveredQuorum(configuration, supporters) &&
+         !HasRemainingPair(configuration, supporters) &&
+         ReplaceInstances(configuration, supporters);
 }
 
 bool IsUnused(const StatusMap& statuses) {
@@ -41,11 +66,16 @@ bool IsUnused(const StatusMap& statuses) {
   });
 }
 
-std::string_view DescribeReplica(const StatusMap& statuses,
+std::string_view DescribeReplica(const Configuration& configuration,
+                                 const StatusMap& statuses,
                                  const NodeId& node_id) {
   const auto status = statuses.find(node_id);
   if (status == statuses.end()) return "unreachable";
-  if (status->second.is_recovered()) return "recovered";
+  if (IsSuspended(configuration, node_id)) return "excluded";
+  if (status->second.is_recovered() &&
+      IsCounted(configuration, node_id, status->second.instance_id())) {
+    return "recovered";
+  }
   return status->second.is_complete() ? "restarted"
                                       : "restarted with missing data";
 }
@@ -54,11 +84,13 @@ absl::Status MakeQuorumError(const Configuration& configuration,
                              const StatusMap& statuses) {
   std::vector<std::string> descriptions;
   for (const NodeId& node_id : GetMembers(configuration)) {
-    descriptions.push_back(absl::StrFormat("%s is %s", node_id,
-                                           DescribeReplica(statuses, node_id)));
+    descriptions.push_back(
+        absl::StrFormat("%s is %s", node_id,
+                        DescribeReplica(configuration, statuses, node_id)));
   }
   return absl::UnavailableError(absl::StrFormat(
-      "%s; an election needs two recovered replicas, or all three with at most "
+      "%s; an election needs two recovered replicas, or the two that have "
+      "excluded the third, or all three with at most "
       "one missing data. If that cannot happen, run `sivf node recover "
       "--accept-data-loss`",
       absl::StrJoin(descriptions, ", ")));
@@ -128,17 +160,20 @@ Duration Candidate::GetRankDelay() const {
 
 Task<absl::Status> Candidate::Campaign() {
   Replica& replica = context_.replica;
-  const Configuration configuration = replica.GetConfiguration();
+  Configuration configuration = replica.GetConfiguration();
   const Position last = replica.GetLog().GetLast();
   const NodeId& node_id = context_.node.node_id;
 
   // This poll changes no replica, so a node that cannot win disturbs no leader.
-  const auto would_win = [&](const StatusMap& statuses) {
-    return CanElect(configuration, node_id, statuses, [&](const auto& status) {
+  const auto select_supporters = [&](const StatusMap& statuses) {
+    return SelectStatuses(statuses, [&](const auto& status) {
       // A joint configuration permits a handover from a live leader.
       return (!status.second.has_live_leader() || IsJoint(configuration)) &&
              IsRecentEnough(last, status.second);
     });
+  };
+  const auto would_win = [&](const StatusMap& statuses) {
+    return CanElect(configuration, node_id, select_supporters(statuses));
   };
   const auto can_bootstrap = [&](const StatusMap& statuses) {
     return !has_seen_stored_epoch_ && replica.NeedsRecoveryTarget() &&
@@ -156,13 +191,32 @@ Task<absl::Status> Candidate::Campaign() {
   if (can_bootstrap(statuses)) co_await TryBootstrap();
   if (!would_win(statuses)) co_return MakeQuorumError(configuration, statuses);
 
-  SIVF_CO_ASSIGN_OR_RETURN(const Epoch epoch, co_await ClaimEpoch(statuses));
-  SIVF_CO_RETURN_IF_ERROR(co_await CollectVotes(configuration, epoch, last));
+  absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
+  SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+  if (configuration.instances().empty()) {
+    AssignInitialInstances(statuses, stored->record, configuration);
+    if (!would_win(statuses))
+      co_return MakeQuorumError(configuration, statuses);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const Epoch epoch,
+                           co_await ClaimEpoch(*std::move(stored), statuses));
+  proto::LogVoteRequest request;
+  request.set_epoch(epoch);
+  *request.mutable_last() = last.ToProto();
+  request.set_resets_recovery(
+      NeedsRecoveryReset(configuration, select_supporters(statuses)));
+  SIVF_CO_ASSIGN_OR_RETURN(const StatusMap votes,
+                           co_await CollectVotes(configuration, request));
   if (context_.is_dropped || replica.GetPromisedEpoch() != epoch ||
       replica.GetLog().GetLast() != last ||
       !IsRecentEnough(last, replica.GetStatus())) {
     co_return absl::AbortedError(
         absl::StrFormat("epoch %d was superseded", epoch));
+  }
+  // In both cases, no voter can form a quorum with a replaced instance once the
+  // first entry is committed.
+  if (request.resets_recovery() || HasRemainingPair(configuration, votes)) {
+    ReplaceInstances(configuration, votes);
   }
   replica.BecomeLeader(configuration);
   StartLeader();
@@ -179,34 +233,28 @@ Task<> Candidate::TryBootstrap() {
   }
 }
 
-Result<Epoch> Candidate::ClaimEpoch(const StatusMap& statuses) {
-  const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
-  SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+Result<Epoch> Candidate::ClaimEpoch(StoredEpoch stored,
+                                    const StatusMap& statuses) {
   const Replica& replica = context_.replica;
   if (!NeedsLeader() ||
       !IsRecentEnough(replica.GetLog().GetLast(), replica.GetStatus())) {
     co_return absl::AbortedError("another replica has led a later epoch");
   }
-  Epoch epoch = std::max(stored->record.epoch(), replica.GetPromisedEpoch());
+  Epoch epoch = std::max(stored.record.epoch(), replica.GetPromisedEpoch());
   for (const auto& [node_id, status] : statuses) {
     epoch = std::max(epoch, status.promised_epoch());
   }
   ++epoch;
   SIVF_CO_RETURN_IF_ERROR(
-      AddContext(co_await WriteStoredEpoch(context_, stored->revision, epoch),
+      AddContext(co_await WriteStoredEpoch(context_, stored, epoch),
                  "cannot claim an epoch in etcd"));
   co_return epoch;
 }
 
-Task<absl::Status> Candidate::CollectVotes(const Configuration& configuration,
-                                           Epoch epoch, Position last) {
-  const NodeId& node_id = context_.node.node_id;
-  proto::LogVoteRequest request;
-  request.set_epoch(epoch);
-  *request.mutable_last() = last.ToProto();
+Result<StatusMap> Candidate::CollectVotes(
+    const Configuration& configuration, const proto::LogVoteRequest& request) {
   const auto has_won = [&](const StatusMap& votes) {
-    return CanElect(configuration, node_id, votes,
-                    [](const auto& /*vote*/) { return true; });
+    return CanElect(configuration, context_.node.node_id, votes);
   };
   const StatusMap votes = co_await context_.CollectStatuses(
       GetMembers(configuration), kVote, request, has_won, kVoteTimeout);
@@ -214,18 +262,22 @@ Task<absl::Status> Candidate::CollectVotes(const Configuration& configuration,
 
   // A voter that restarts recovers its promise from the other voters, so all
   // promises must have existed at one instant: check that no voter restarted.
-  const auto is_confirmed = [&](const StatusMap& statuses) {
-    return CanElect(configuration, node_id, votes, [&](const auto& vote) {
+  const auto select_confirmed_votes = [&](const StatusMap& statuses) {
+    return SelectStatuses(votes, [&](const auto& vote) {
       const auto status = statuses.find(vote.first);
       return status != statuses.end() &&
              status->second.incarnation_id() == vote.second.incarnation_id();
     });
   };
+  const auto is_confirmed = [&](const StatusMap& statuses) {
+    return has_won(select_confirmed_votes(statuses));
+  };
   const StatusMap statuses = co_await context_.CollectStatuses(
       GetMembers(configuration), kGetStatus, proto::LogStatusRequest(),
       is_confirmed);
-  co_return is_confirmed(statuses) ? absl::OkStatus()
-                                   : MakeQuorumError(configuration, statuses);
+  if (!is_confirmed(statuses))
+    co_return MakeQuorumError(configuration, statuses);
+  co_return select_confirmed_votes(statuses);
 }
 
 }  // namespace sivf::replication

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "log/epoch_store.h"
 #include "log/leader.h"
 #include "log/log_context.h"
 
@@ -34,11 +35,12 @@ class Candidate {
   // Marks this replica as recovered if the log has never had an epoch.
   Task<> TryBootstrap();
 
-  // Claims an epoch above all in `statuses` and in the store.
-  Result<Epoch> ClaimEpoch(const StatusMap& statuses);
+  // Claims an epoch above all in `statuses` and in `stored`.
+  Result<Epoch> ClaimEpoch(StoredEpoch stored, const StatusMap& statuses);
 
-  Task<absl::Status> CollectVotes(const Configuration& configuration,
-                                  Epoch epoch, Position last);
+  // Yields the votes that elect this node.
+  Result<StatusMap> CollectVotes(const Configuration& configuration,
+                                 const proto::LogVoteRequest& request);
 
   LogContext& context_;
   std::shared_ptr<Leader> leader_;

@@ -23,6 +23,13 @@ bool HoldsForEachSet(const Configuration& configuration,
           predicate(configuration.next_replica_node_ids()));
 }
 
+bool IsRecoveredVoter(const Configuration& configuration,
+                      const StatusMap& votes, const NodeId& node_id) {
+  const auto vote = votes.find(node_id);
+  return vote != votes.end() && vote->second.is_recovered() &&
+         IsCounted(configuration, node_id, vote->second.instance_id());
+}
+
 }  // namespace
 
 proto::LogPosition Position::ToProto() const {
@@ -52,9 +59,75 @@ bool IsMember(const Configuration& configuration, const NodeId& node_id) {
          absl::c_linear_search(configuration.next_replica_node_ids(), node_id);
 }
 
+const Instance* FindInstance(const Configuration& configuration,
+                             const NodeId& node_id) {
+  const auto instance =
+      std::ranges::find(configuration.instances(), node_id, &Instance::node_id);
+  return instance == configuration.instances().end() ? nullptr : &*instance;
+}
+
+Instance& FindOrAddInstance(Configuration& configuration,
+                            const NodeId& node_id) {
+  for (Instance& instance : *configuration.mutable_instances()) {
+    if (instance.node_id() == node_id) return instance;
+  }
+  Instance& instance = *configuration.add_instances();
+  instance.set_node_id(node_id);
+  instance.set_state(Instance::SUSPENDED);
+  return instance;
+}
+
+void AdmitInstance(Configuration& configuration, const NodeId& node_id,
+                   uint64_t instance_id) {
+  Instance& instance = FindOrAddInstance(configuration, node_id);
+  instance.set_instance_id(instance_id);
+  instance.set_state(Instance::COUNTED);
+}
+
+bool IsSuspended(const Configuration& configuration, const NodeId& node_id) {
+  const Instance* instance = FindInstance(configuration, node_id);
+  return instance == nullptr ? !configuration.instances().empty()
+                             : instance->state() != Instance::COUNTED;
+}
+
+NodeId GetExcludedNodeId(const Configuration& configuration) {
+  for (const Instance& instance : configuration.instances()) {
+    if (instance.state() == Instance::EXCLUDED) return instance.node_id();
+  }
+  return "";
+}
+
+bool IsCounted(const Configuration& configuration, const NodeId& node_id,
+               uint64_t instance_id) {
+  const Instance* instance = FindInstance(configuration, node_id);
+  if (instance == nullptr) return configuration.instances().empty();
+  return instance->state() == Instance::COUNTED &&
+         instance->instance_id() == instance_id;
+}
+
+bool HasOtherInstance(const Configuration& configuration, const NodeId& node_id,
+                      uint64_t instance_id) {
+  const Instance* instance = FindInstance(configuration, node_id);
+  return instance != nullptr && instance->instance_id() != 0 &&
+         instance->instance_id() != instance_id;
+}
+
 bool HasQuorum(const Configuration& configuration, NodePredicate predicate) {
   return HoldsForEachSet(configuration, [&](const ReplicaSet& node_ids) {
-    return HasMajority(node_ids, predicate);
+    return HasMajority(node_ids, [&](const NodeId& node_id) {
+      return !IsSuspended(configuration, node_id) && predicate(node_id);
+    });
+  });
+}
+
+bool HasQuorum(
+    const Configuration& configuration, const StatusMap& statuses,
+    absl::FunctionRef<bool(const StatusMap::value_type&)> predicate) {
+  return HasQuorum(configuration, [&](const NodeId& node_id) {
+    const auto status = statuses.find(node_id);
+    return status != statuses.end() &&
+           IsCounted(configuration, node_id, status->second.instance_id()) &&
+           predicate(*status);
   });
 }
 
@@ -74,24 +147,66 @@ LogIndex GetQuorumIndex(const Configuration& configuration,
                   get_majority_index(configuration.next_replica_node_ids()));
 }
 
-bool HasElectionQuorum(
-    const Configuration& configuration,
-    absl::FunctionRef<const proto::LogReplicaStatus*(const NodeId&)>
-        find_vote) {
+bool HasRecoveredQuorum(const Configuration& configuration,
+                        const StatusMap& votes) {
+  return HasQuorum(configuration, [&](const NodeId& node_id) {
+    return IsRecoveredVoter(configuration, votes, node_id);
+  });
+}
+
+bool HasRemainingPair(const Configuration& configuration,
+                      const StatusMap& votes) {
+  const NodeId excluded_node_id = GetExcludedNodeId(configuration);
+  if (excluded_node_id.empty() || IsJoint(configuration)) return false;
+  // A recovered process has lost nothing. Of two disks, one may be rolled back
+  // to a revoked exclusion, but the other then holds the revocation.
+  bool has_recovered_record = false;
+  bool has_two_stored_records = true;
+  for (const NodeId& node_id : configuration.replica_node_ids()) {
+    if (node_id == excluded_node_id) continue;
+    const auto vote = votes.find(node_id);
+    if (vote == votes.end()) return false;
+    const Configuration& stored = vote->second.configuration();
+    const bool has_record =
+        GetExcludedNodeId(stored) == excluded_node_id &&
+        std::ranges::equal(GetMembers(stored), GetMembers(configuration));
+    has_recovered_record |=
+        has_record && IsRecoveredVoter(configuration, votes, node_id);
+    has_two_stored_records &= has_record && vote->second.is_complete();
+  }
+  return has_recovered_record || has_two_stored_records;
+}
+
+bool HasElectionQuorum(const Configuration& configuration,
+                       const StatusMap& votes) {
   const auto has_voted = [&](const NodeId& node_id) {
-    return find_vote(node_id) != nullptr;
+    return votes.contains(node_id);
   };
   const auto is_recovered = [&](const NodeId& node_id) {
-    return has_voted(node_id) && find_vote(node_id)->is_recovered();
+    return IsRecoveredVoter(configuration, votes, node_id);
   };
   const auto is_complete = [&](const NodeId& node_id) {
-    return find_vote(node_id)->is_complete();
+    return votes.at(node_id).is_complete();
   };
-  return HoldsForEachSet(configuration, [&](const ReplicaSet& node_ids) {
-    return HasMajority(node_ids, is_recovered) ||
-           (std::ranges::all_of(node_ids, has_voted) &&
-            HasMajority(node_ids, is_complete));
-  });
+  return HasRemainingPair(configuration, votes) ||
+         HoldsForEachSet(configuration, [&](const ReplicaSet& node_ids) {
+           return HasMajority(node_ids, is_recovered) ||
+                  (std::ranges::all_of(node_ids, has_voted) &&
+                   HasMajority(node_ids, is_complete));
+         });
+}
+
+bool ReplaceInstances(Configuration& configuration, const StatusMap& statuses) {
+  bool has_replaced = false;
+  for (Instance& instance : *configuration.mutable_instances()) {
+    const auto status = statuses.find(instance.node_id());
+    if (status != statuses.end() && instance.state() == Instance::COUNTED &&
+        instance.instance_id() != status->second.instance_id()) {
+      instance.set_instance_id(status->second.instance_id());
+      has_replaced = true;
+    }
+  }
+  return has_replaced;
 }
 
 }  // namespace sivf::replication

@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,8 @@ namespace sivf::replication {
 
 using Epoch = uint64_t;
 using Configuration = proto::LogConfiguration;
+using Instance = proto::LogInstance;
+using StatusMap = std::map<NodeId, proto::LogReplicaStatus>;
 using NodePredicate = absl::FunctionRef<bool(const NodeId&)>;
 
 // Identifies an entry. Of two logs, the one with the greater last position is
@@ -46,19 +49,71 @@ std::vector<NodeId> GetMembers(const Configuration& configuration);
 
 bool IsMember(const Configuration& configuration, const NodeId& node_id);
 
-// Returns whether `predicate` holds for a majority of each replica set.
+// Returns the element of `configuration.instances` for `node_id`, or nullptr.
+const Instance* FindInstance(const Configuration& configuration,
+                             const NodeId& node_id);
+
+// Returns the element for `node_id`. A missing one is added as suspended.
+Instance& FindOrAddInstance(Configuration& configuration,
+                            const NodeId& node_id);
+
+// Records `instance_id` as the instance that counts for `node_id`.
+void AdmitInstance(Configuration& configuration, const NodeId& node_id,
+                   uint64_t instance_id);
+
+// Returns whether no process of the node counts, which includes an exclusion.
+bool IsSuspended(const Configuration& configuration, const NodeId& node_id);
+
+// Returns the excluded replica, or an empty ID.
+NodeId GetExcludedNodeId(const Configuration& configuration);
+
+// Returns whether a process with `instance_id` may count for `node_id`.
+bool IsCounted(const Configuration& configuration, const NodeId& node_id,
+               uint64_t instance_id);
+
+// Returns whether `configuration` records another instance for `node_id`.
+bool HasOtherInstance(const Configuration& configuration, const NodeId& node_id,
+                      uint64_t instance_id);
+
+// Returns whether the process that sent `report`, a status or an append
+// response, has counted for `node_id` and has since been replaced.
+template <typename Report>
+bool IsFormerProcess(const Configuration& configuration, const NodeId& node_id,
+                     const Report& report) {
+  return report.has_counted() &&
+         HasOtherInstance(configuration, node_id, report.instance_id());
+}
+
+// Returns whether `predicate` holds for a majority of each replica set, without
+// the suspended replicas. The predicate must check the instance.
 bool HasQuorum(const Configuration& configuration, NodePredicate predicate);
 
-// Returns the highest index that `get_index` reaches for a quorum.
+// Returns whether `predicate` holds for the counted instances of a quorum.
+bool HasQuorum(const Configuration& configuration, const StatusMap& statuses,
+               absl::FunctionRef<bool(const StatusMap::value_type&)> predicate);
+
+// Returns the highest index that `get_index` reaches for a quorum. It must
+// return 0 for a replica whose process does not count.
 LogIndex GetQuorumIndex(const Configuration& configuration,
                         absl::FunctionRef<LogIndex(const NodeId&)> get_index);
 
-// Returns whether the voters together hold every promise and committed entry.
-// `find_vote` returns a voter's status, or nullptr for any other node. Each
-// replica set needs a recovered majority, or else all its replicas, of which a
-// majority has detected no loss on its disk.
-bool HasElectionQuorum(
-    const Configuration& configuration,
-    absl::FunctionRef<const proto::LogReplicaStatus*(const NodeId&)> find_vote);
+// Returns whether each replica set has a majority of recovered voters.
+bool HasRecoveredQuorum(const Configuration& configuration,
+                        const StatusMap& votes);
+
+// Returns whether one replica is excluded, both others have voted, and their
+// records prove that one of them holds every committed entry.
+bool HasRemainingPair(const Configuration& configuration,
+                      const StatusMap& votes);
+
+// Returns whether the voters together hold every promise and committed entry:
+// they are the remaining pair, or each replica set has a recovered majority, or
+// else all its replicas, of which a majority has detected no loss on its disk.
+bool HasElectionQuorum(const Configuration& configuration,
+                       const StatusMap& votes);
+
+// Replaces each counted instance by that of its node's element of `statuses`.
+// Returns whether any differed.
+bool ReplaceInstances(Configuration& configuration, const StatusMap& statuses);
 
 }  // namespace sivf::replication

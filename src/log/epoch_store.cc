@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <utility>
 
 namespace sivf::replication {
 namespace {
@@ -25,16 +26,17 @@ Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
   co_return StoredEpoch{record, entry->revision};
 }
 
-Task<absl::Status> WriteStoredEpoch(LogContext& context, int64_t revision,
+Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
                                     Epoch epoch) {
-  proto::LogEpochRecord record;
+  proto::LogEpochRecord& record = stored.record;
   record.set_epoch(epoch);
   record.set_candidate_node_id(context.node.node_id);
   *record.mutable_committed_configuration() =
       context.replica.GetCommittedConfiguration();
+  SIVF_CO_ASSIGN_OR_RETURN(std::string value, SerializeMessage(record));
   const absl::StatusOr<int64_t> new_revision =
       co_await context.node.store.CompareAndSwap(
-          GetRecordKey(context), revision, record.SerializeAsString(),
+          GetRecordKey(context), stored.revision, std::move(value),
           /*lease_id=*/0, context.GetTime() + kCallTimeout);
   co_return new_revision.status();
 }

@@ -18,8 +18,8 @@ struct StoredEpoch {
 Result<StoredEpoch> ReadStoredEpoch(LogContext& context);
 
 // Records this node as the candidate of `epoch`, with the newest committed
-// configuration. Yields Aborted unless the record still has `revision`.
-Task<absl::Status> WriteStoredEpoch(LogContext& context, int64_t revision,
+// configuration. Yields Aborted unless the record still has `stored.revision`.
+Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
                                     Epoch epoch);
 
 }  // namespace sivf::replication

@@ -83,11 +83,9 @@ Task<> Follower::ConfirmLeader(NodeId leader_node_id, Epoch epoch) {
   }
   // Every quorum of voters includes one of the confirming replicas.
   const auto is_confirmed_by_peers = [&](const StatusMap& statuses) {
-    return HasQuorum(leader->configuration(), [&](const NodeId& node_id) {
-      const auto peer = statuses.find(node_id);
-      return node_id != context_.node.node_id && peer != statuses.end() &&
-             peer->second.is_complete() &&
-             peer->second.promised_epoch() <= epoch;
+    return HasQuorum(leader->configuration(), statuses, [&](const auto& peer) {
+      return peer.first != context_.node.node_id && peer.second.is_complete() &&
+             peer.second.promised_epoch() <= epoch;
     });
   };
   if (!is_confirmed_by_peers(co_await context_.CollectStatuses(

@@ -32,11 +32,7 @@ const StatusMap::value_type& FindMostRecent(
 
 bool CanRecoverSafely(const Replica& replica, const StatusMap& statuses,
                       const Configuration& configuration) {
-  const auto find_status = [&](const NodeId& node_id) {
-    const auto status = statuses.find(node_id);
-    return status == statuses.end() ? nullptr : &status->second;
-  };
-  return HasElectionQuorum(configuration, find_status) &&
+  return HasElectionQuorum(configuration, statuses) &&
          std::ranges::any_of(statuses, [&](const auto& status) {
            return IsMember(configuration, status.first) &&
                   Position::FromProto(status.second.last()) >=
@@ -89,6 +85,11 @@ Result<std::optional<LogIndex>> RequestForcedRecovery(
   for (const auto& [node_id, status] : statuses) {
     request.set_highest_promised_epoch(
         std::max(request.highest_promised_epoch(), status.promised_epoch()));
+    if (absl::c_linear_search(request.replica_node_ids(), node_id)) {
+      Instance& instance = *request.add_instances();
+      instance.set_node_id(node_id);
+      instance.set_instance_id(status.instance_id());
+    }
   }
   SIVF_CO_RETURN_IF_ERROR(
       (co_await context.Call(leader_node_id, kForceLeadership, request,
@@ -105,8 +106,7 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   const Epoch epoch =
       1 + std::max({stored.record.epoch(), replica.GetPromisedEpoch(),
                     request.highest_promised_epoch()});
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await WriteStoredEpoch(context, stored.revision, epoch));
+  SIVF_CO_RETURN_IF_ERROR(co_await WriteStoredEpoch(context, stored, epoch));
   const LogIndex last_index = replica.GetLog().GetLastIndex();
   replica.ObserveEpoch(epoch);
   replica.AdvanceStableIndex(last_index);
@@ -120,6 +120,7 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
       Position{epoch, GetForcedIndex(epoch, last_index)}.ToProto();
   configuration.set_leader_node_id(context.node.node_id);
   *configuration.mutable_replica_node_ids() = request.replica_node_ids();
+  *configuration.mutable_instances() = request.instances();
   *checkpoint.header.mutable_position() = configuration.position();
   *checkpoint.header.mutable_configuration() = configuration;
   SIVF_CO_ASSIGN_OR_RETURN(

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/ascii.h"
 #include "base/logging.h"
 #include "log/epoch_store.h"
 
@@ -31,6 +32,11 @@ constexpr size_t kBacklogBytesPerInterval = size_t{24} << 10;
 constexpr Duration kPublishInterval = 2s;
 
 constexpr Duration kReplacementTimeout = 3s;
+
+// How long the calls to a replica fail before it is excluded. An exclusion
+// makes both other replicas necessary for its return, so it outlasts a restart
+// and the search for a relay.
+constexpr Duration kExclusionDelay = 3s;
 
 }  // namespace
 
@@ -96,10 +102,16 @@ Task<> Leader::Run() {
   while (IsActive()) {
     UpdatePeers();
     AdvanceIndexes();
+    AdvanceInstances();
     AdvanceReplacement();
     UpdatePeers();
     if (HasResponsiveQuorum()) {
       context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
+    } else if (CanAllReplicasVote()) {
+      // Only an election replaces instances without a quorum of the old ones.
+      replica_.Resign();
+      context_.changed.NotifyAll();
+      break;
     }
     MonotonicTime wake_time =
         std::min(context_.GetTime() + kHeartbeatInterval, ReleaseEntries());
@@ -127,8 +139,7 @@ Task<> Leader::PublishEpoch() {
                 GetPosition(stored->record.committed_configuration()) <
                     position)) {
       // The next iteration repeats a failed write.
-      (co_await WriteStoredEpoch(context_, stored->revision, epoch_))
-          .IgnoreError();
+      (co_await WriteStoredEpoch(context_, *stored, epoch_)).IgnoreError();
     }
     co_await context_.WaitUntil(context_.GetTime() + kPublishInterval, [&] {
       return GetPosition(replica_.GetCommittedConfiguration()) != position;
@@ -140,7 +151,8 @@ void Leader::AdvanceIndexes() {
   const auto get_quorum_index = [&](LogIndex own_index,
                                     LogIndex Peer::* field) {
     return GetQuorumIndex(
-        replica_.GetConfiguration(), [&](const NodeId& node_id) {
+        replica_.GetConfiguration(), [&](const NodeId& node_id) -> LogIndex {
+          if (!IsCounted(node_id)) return 0;
           return node_id == context_.node.node_id ? own_index
                                                   : *peers_.at(node_id).*field;
         });
@@ -158,6 +170,21 @@ void Leader::AdvanceIndexes() {
   }
 }
 
+void Leader::AdvanceInstances() {
+  const Configuration& configuration = replica_.GetConfiguration();
+  if (configuration.position().index() > replica_.GetCommitIndex()) return;
+  const std::optional<Instance> change = FindInstanceChange(
+      configuration,
+      [this](const NodeId& node_id) { return ObserveReplica(node_id); });
+  if (!change) return;
+  LogInfo("log %d: replica %s is %s", context_.collection_id, change->node_id(),
+          absl::AsciiStrToLower(Instance::State_Name(change->state())));
+  Configuration next = configuration;
+  FindOrAddInstance(next, change->node_id()) = *change;
+  replica_.AppendConfiguration(std::move(next));
+  context_.changed.NotifyAll();
+}
+
 void Leader::AdvanceReplacement() {
   Configuration configuration = replica_.GetConfiguration();
   if (replacement_ &&
@@ -172,6 +199,14 @@ void Leader::AdvanceReplacement() {
     configuration.mutable_replica_node_ids()->Swap(
         configuration.mutable_next_replica_node_ids());
     configuration.clear_next_replica_node_ids();
+    auto& instances = *configuration.mutable_instances();
+    instances.erase(std::ranges::remove_if(
+                        instances,
+                        [&](const Instance& instance) {
+                          return !IsMember(configuration, instance.node_id());
+                        })
+                        .begin(),
+                    instances.end());
   } else {
     if (!replacement_) return;
     const proto::LogReplaceRequest& request = replacement_->request;
@@ -183,6 +218,14 @@ void Leader::AdvanceReplacement() {
     for (const NodeId& node_id : configuration.replica_node_ids()) {
       configuration.add_next_replica_node_ids(
           node_id == request.old_node_id() ? request.new_node_id() : node_id);
+    }
+    AdmitInstance(
+        configuration, request.new_node_id(),
+        peers_.at(request.new_node_id())->last_response.instance_id());
+    // The new replica counts, so the remaining pair may cease to hold all.
+    if (const NodeId node_id = GetExcludedNodeId(configuration);
+        !node_id.empty()) {
+      FindOrAddInstance(configuration, node_id).set_state(Instance::SUSPENDED);
     }
   }
   replica_.AppendConfiguration(std::move(configuration));
@@ -203,6 +246,31 @@ void Leader::UpdatePeers() {
   }
 }
 
+ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
+  if (node_id == context_.node.node_id) {
+    return {
+        .instance_id = context_.node.instance_id,
+        .can_commit = replica_.IsRecovered() && context_.storage_status.ok()};
+  }
+  const Peer& peer = *peers_.at(node_id);
+  if (!IsResponsive(node_id)) {
+    return {.is_lost =
+                context_.GetTime() - kExclusionDelay >= peer.failure_time};
+  }
+  return {.instance_id = peer.instance_id,
+          .can_commit = peer.last_response.is_recovered() &&
+                        peer.last_response.storage_error().empty()};
+}
+
+bool Leader::IsCounted(const NodeId& node_id) const {
+  const std::optional<uint64_t> instance_id =
+      node_id == context_.node.node_id ? context_.node.instance_id
+                                       : peers_.at(node_id)->instance_id;
+  // A peer that has not responded has no index that could count.
+  return !instance_id || replication::IsCounted(replica_.GetConfiguration(),
+                                                node_id, *instance_id);
+}
+
 bool Leader::IsResponsive(const NodeId& node_id) const {
   const auto peer = peers_.find(node_id);
   if (peer == peers_.end()) return node_id == context_.node.node_id;
@@ -211,8 +279,17 @@ bool Leader::IsResponsive(const NodeId& node_id) const {
 
 bool Leader::HasResponsiveQuorum() const {
   return HasQuorum(replica_.GetConfiguration(), [this](const NodeId& node_id) {
-    return IsResponsive(node_id);
+    return IsResponsive(node_id) && IsCounted(node_id);
   });
+}
+
+bool Leader::CanAllReplicasVote() const {
+  const Configuration& configuration = replica_.GetConfiguration();
+  return std::ranges::all_of(
+      GetMembers(configuration), [&](const NodeId& node_id) {
+        return ObserveReplica(node_id).instance_id.has_value() ||
+               node_id == GetExcludedNodeId(configuration);
+      });
 }
 
 bool Leader::IsLeaving() const {
@@ -307,6 +384,7 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   proto::LogAppendRequest request;
   request.set_epoch(epoch_);
   request.set_leader_node_id(context_.node.node_id);
+  request.set_leader_instance_id(context_.node.instance_id);
   *request.mutable_batch() = range.ToProto();
   request.set_commit_index(replica_.GetCommitIndex());
   request.set_stable_index(replica_.GetStableIndex());
@@ -326,33 +404,43 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   context_.SpawnTask(
       context_.Call(node_id, kAppend, request,
                     GetTransferTimeout(range.byte_count)),
-      [leader = shared_from_this(), peer = peers_.at(node_id), pending_count,
-       generation = peer.generation](
+      [leader = shared_from_this(), node_id, peer = peers_.at(node_id),
+       pending_count, generation = peer.generation](
           const absl::StatusOr<proto::LogAppendResponse>& response) {
         --*pending_count;
 
-        leader->HandleAppendResponse(*peer, generation, response);
+        leader->HandleAppendResponse(node_id, *peer, generation, response);
       });
 }
 
 void Leader::HandleAppendResponse(
-    Peer& peer, uint64_t generation,
+    const NodeId& node_id, Peer& peer, uint64_t generation,
     const absl::StatusOr<proto::LogAppendResponse>& response) {
   if (response.ok()) replica_.ObserveEpoch(response->promised_epoch());
   context_.changed.NotifyAll();
   if (!IsActive()) return;
   const bool is_current = generation == peer.generation;
-  if (!response.ok()) {
+  if (!response.ok() ||
+      IsFormerProcess(replica_.GetConfiguration(), node_id, *response)) {
     if (is_current) peer.is_probing = true;
+    peer.failure_time = std::min(peer.failure_time, context_.GetTime());
     return;
   }
   // Only a forged request gives a replica entries that its leader lacks. Such a
   // replica counts as unresponsive.
   if (response->matched_index() > replica_.GetLog().GetLastIndex()) return;
+  if (peer.instance_id != response->instance_id()) {
+    // The response may be a delayed one of an earlier instance.
+    if (!is_current) return;
+    peer.instance_id = response->instance_id();
+    peer.synced_index = peer.commit_index = 0;
+    peer.is_probing = true;
+  }
   peer.response_time = context_.GetTime();
+  peer.failure_time = MonotonicTime::max();
   peer.last_response = *response;
   context_.PinEntriesAfter(response->matched_index(), kLagPinDuration);
-  // These stay valid if the peer restarts: it then recovers at least as much.
+  // These stay valid if the instance restarts: it then recovers as much.
   peer.commit_index = std::max(peer.commit_index, response->commit_index());
   if (response->is_recovered()) {
     peer.synced_index = std::max(peer.synced_index, response->synced_index());

@@ -6,12 +6,14 @@
 #include <optional>
 #include <string>
 
+#include "log/instance_changes.h"
 #include "log/log_context.h"
 
 namespace sivf::replication {
 
 // This node's leadership of one epoch: admits proposals, replicates and commits
-// entries, and replaces replicas. It ends when the replica is deposed.
+// entries, and replaces replicas and their instances. It ends when the replica
+// is deposed.
 class Leader : public std::enable_shared_from_this<Leader> {
  public:
   // Requires that the replica has just become the leader.
@@ -45,6 +47,10 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
     MonotonicTime heartbeat_time;  // When the next heartbeat is due.
     MonotonicTime response_time;
+    // When the first call since the last response failed.
+    MonotonicTime failure_time = MonotonicTime::max();
+    // Of the last response. The indexes below are those of this instance.
+    std::optional<uint64_t> instance_id;
     LogIndex synced_index = 0;  // Reported while recovered.
     LogIndex commit_index = 0;
     proto::LogAppendResponse last_response;
@@ -64,10 +70,16 @@ class Leader : public std::enable_shared_from_this<Leader> {
   Task<> PublishEpoch();
 
   void AdvanceIndexes();
+  void AdvanceInstances();
   void AdvanceReplacement();
   void UpdatePeers();
+  ReplicaObservation ObserveReplica(const NodeId& node_id) const;
+  // Whether the process that last responded for `node_id` may count.
+  bool IsCounted(const NodeId& node_id) const;
   bool IsResponsive(const NodeId& node_id) const;
   bool HasResponsiveQuorum() const;
+  // Whether every replica responds, apart from an excluded one.
+  bool CanAllReplicasVote() const;
   bool IsLeaving() const;
   std::string FindRefusal(const proto::LogProposeRequest& request) const;
 
@@ -78,7 +90,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void SendHeartbeat(const NodeId& node_id, Peer& peer);
   void SendAppend(const NodeId& node_id, Peer& peer, const EntryRange& range);
   void HandleAppendResponse(
-      Peer& peer, uint64_t generation,
+      const NodeId& node_id, Peer& peer, uint64_t generation,
       const absl::StatusOr<proto::LogAppendResponse>& response);
 
   LogContext& context_;

@@ -7,12 +7,14 @@ namespace sivf::replication {
 
 LogContext::LogContext(NodeContext node_context, CollectionId id,
                        LogOptions log_options,
-                       Configuration initial_configuration)
+                       Configuration initial_configuration,
+                       RelayRouter& relay_router)
     : node(std::move(node_context)),
+      router(relay_router),
       collection_id(id),
       options(log_options),
       incarnation_id(node.loop.GenerateRandomBits()),
-      replica(node.node_id, std::move(initial_configuration)),
+      replica(node.node_id, node.instance_id, std::move(initial_configuration)),
       changed(node.loop),
       replica_contact_time(GetTime()) {}
 
@@ -61,6 +63,9 @@ std::shared_ptr<LogContext::ResponseCollection> LogContext::CollectResponses(
                   replica.LearnCommittedConfiguration(
                       status->committed_configuration());
                   changed.NotifyAll();
+                }
+                if (status.ok() && !IsFormerProcess(replica.GetConfiguration(),
+                                                    node_id, *status)) {
                   collection->statuses[node_id] = *std::move(status);
                 }
                 --collection->pending_count;

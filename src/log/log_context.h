@@ -9,14 +9,13 @@
 #include "cluster/node_context.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
+#include "log/relay_router.h"
 #include "log/replica.h"
 
 namespace sivf::replication {
 
 template <typename T>
 using Result = Task<absl::StatusOr<T>>;
-
-using StatusMap = std::map<NodeId, proto::LogReplicaStatus>;
 
 // The period of a leader's messages to an idle replica.
 inline constexpr Duration kHeartbeatInterval = 100ms;
@@ -33,7 +32,7 @@ inline constexpr Duration kLagPinDuration = 1s;
 // tasks.
 struct LogContext {
   LogContext(NodeContext node_context, CollectionId id, LogOptions log_options,
-             Configuration initial_configuration);
+             Configuration initial_configuration, RelayRouter& relay_router);
 
   MonotonicTime GetTime() const { return node.loop.GetTime(); }
 
@@ -53,7 +52,8 @@ struct LogContext {
   Result<Response> Call(const NodeId& node_id, Method<Request, Response> method,
                         Request& request, Duration timeout = kCallTimeout) {
     request.set_collection_id(collection_id);
-    return node.GetRpc().Call(node_id, method, request, GetTime() + timeout);
+    return Rpc(node.loop, router)
+        .Call(node_id, method, request, GetTime() + timeout);
   }
 
   // Yields true once `condition` holds, or false at `deadline` or the drop.
@@ -67,7 +67,7 @@ struct LogContext {
   }
 
   // Sends `request` to `node_ids`. Yields the responses once they satisfy
-  // `is_sufficient` or all calls have ended.
+  // `is_sufficient` or all calls have ended. Omits those of former processes.
   template <typename Request, typename Predicate>
   Task<StatusMap> CollectStatuses(
       std::vector<NodeId> node_ids,
@@ -99,6 +99,7 @@ struct LogContext {
   absl::Status MakeWaitError(std::string_view what) const;
 
   const NodeContext node;
+  RelayRouter& router;
   const CollectionId collection_id;
   const LogOptions options;
   const uint64_t incarnation_id;

@@ -27,6 +27,13 @@ inline constexpr Method<proto::LogReplaceRequest, proto::LogReplaceResponse>
 inline constexpr Method<proto::LogForceRequest, proto::LogForceResponse>
     kForceLeadership{{9}};
 
+// These belong to no log. A ping's request and response are empty. A relay's
+// request is a LogRelayRequest, and its traffic class is that of the inner
+// call.
+inline constexpr MethodInfo kPing{10};
+inline constexpr MethodInfo kRelay{11};
+inline constexpr MethodInfo kRelayBulk{12, TrafficClass::kBulk};
+
 // The timeout of a small call to a node or to the store.
 inline constexpr Duration kCallTimeout = 1s;
 

@@ -26,10 +26,10 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                  const std::vector<NodeId>& initial_replica_node_ids,
                  StateMachine& state_machine,
                  LogService::GetLiveNodeIds get_live_node_ids,
-                 LogOptions options)
+                 LogOptions options, RelayRouter& router)
     : get_live_node_ids_(std::move(get_live_node_ids)),
       context_(node, collection_id, options,
-               MakeInitialConfiguration(initial_replica_node_ids)),
+               MakeInitialConfiguration(initial_replica_node_ids), router),
       applier_(context_, state_machine,
                {.on_entry =
                     std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),
@@ -75,7 +75,8 @@ Task<absl::Status> LogNode::WaitUntilReplicasRecover(MonotonicTime deadline) {
     const auto are_all_recovered = [&](const StatusMap& statuses) {
       return statuses.size() == node_ids.size() &&
              std::ranges::all_of(statuses, [](const auto& status) {
-               return status.second.is_recovered();
+               return status.second.is_recovered() &&
+                      status.second.has_counted();
              });
     };
     const StatusMap statuses = co_await context_.CollectStatuses(
@@ -140,9 +141,12 @@ LogStatus LogNode::GetStatus() const {
                      !IsJoint(configuration) &&
                      GetPosition(configuration) ==
                          GetPosition(replica.GetCommittedConfiguration());
-  status.is_caught_up = catch_up_status_.ok() &&
-                        (!IsMember(configuration, context_.node.node_id) ||
-                         (replica.IsRecovered() && replica.IsReadable()));
+  status.excluded_node_id =
+      GetExcludedNodeId(replica.GetCommittedConfiguration());
+  status.is_caught_up =
+      catch_up_status_.ok() &&
+      (!IsMember(configuration, context_.node.node_id) ||
+       (replica.IsRecovered() && replica.IsReadable() && replica.IsAdmitted()));
   status.waiting_reason = GetWaitingReason();
   return status;
 }
@@ -204,6 +208,7 @@ Task<> LogNode::Run() {
   context_.SpawnTask(candidate_.Run());
   context_.SpawnTask(feed_client_.Run());
   context_.SpawnTask(CatchUp());
+  context_.SpawnTask(StopWhenReplaced());
   co_await storage_.Run();
 }
 
@@ -212,6 +217,19 @@ Task<> LogNode::CatchUp() {
     catch_up_status_ =
         co_await ApplyReadIndex(context_.GetTime() + kCallTimeout);
   }
+}
+
+Task<> LogNode::StopWhenReplaced() {
+  const Replica& replica = context_.replica;
+  const NodeContext& node = context_.node;
+  const auto is_replaced = [&] { return replica.IsFormerProcess(); };
+  if (!co_await context_.WaitUntil(MonotonicTime::max(), is_replaced))
+    co_return;
+  node.stop_process(absl::AbortedError(absl::StrFormat(
+      "another process has replaced this one as node %s in log %d, at index "
+      "%d",
+      node.node_id, context_.collection_id,
+      replica.GetConfiguration().position().index())));
 }
 
 Task<absl::Status> LogNode::ApplyReadIndex(MonotonicTime deadline) {
@@ -230,10 +248,15 @@ std::string LogNode::GetWaitingReason() const {
       !status.ok()) {
     return absl::StrFormat("the log has no leader: %s", GetMessage(status));
   }
-  if (IsMember(replica.GetConfiguration(), context_.node.node_id) &&
-      !replica.IsRecovered()) {
-    return "this log replica is recovering from a leader that the third "
-           "replica or etcd confirms";
+  if (IsMember(replica.GetConfiguration(), context_.node.node_id)) {
+    if (!replica.IsRecovered()) {
+      return "this log replica is recovering from a leader that the third "
+             "replica or etcd confirms";
+    }
+    if (!replica.IsAdmitted()) {
+      return "this log replica counts once both other replicas have stored "
+             "that it has returned";
+    }
   }
   return std::string(GetMessage(catch_up_status_));
 }

@@ -25,7 +25,8 @@ class LogNode final : public ReplicatedLog,
   LogNode(const NodeContext& node, CollectionId collection_id,
           const std::vector<NodeId>& initial_replica_node_ids,
           StateMachine& state_machine,
-          LogService::GetLiveNodeIds get_live_node_ids, LogOptions options);
+          LogService::GetLiveNodeIds get_live_node_ids, LogOptions options,
+          RelayRouter& router);
 
   // Requires that a shared_ptr owns this object.
   void Start();
@@ -58,6 +59,7 @@ class LogNode final : public ReplicatedLog,
  private:
   Task<> Run();
   Task<> CatchUp();
+  Task<> StopWhenReplaced();
   Task<absl::Status> ApplyReadIndex(MonotonicTime deadline);
   std::string GetWaitingReason() const;
   absl::StatusOr<Leader*> GetLeader() const;

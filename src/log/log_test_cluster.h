@@ -105,8 +105,23 @@ inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
                                              .file_bytes = 2000,
                                              .scrub_period = 1s};
 
+// What the store's registrations would say: the machine of each node that has
+// left its first one.
+struct MovedNodes {
+  void SetAddresses(Transport& transport) const {
+    for (const auto& [node_id, machine_index] : machine_indexes) {
+      transport.SetAddress(node_id,
+                           SimulatedCluster::GetAddress(machine_index));
+    }
+  }
+
+  std::map<NodeId, size_t> machine_indexes;
+};
+
 // The initial replicas are the nodes 0, 1 and 2.
-class LogTestCluster : private AppliedHistory, public SimulatedCluster {
+class LogTestCluster : private AppliedHistory,
+                       private MovedNodes,
+                       public SimulatedCluster {
  public:
   static constexpr CollectionId kCollectionId = 7;
   static constexpr Duration kTimeout = 10s;
@@ -114,8 +129,10 @@ class LogTestCluster : private AppliedHistory, public SimulatedCluster {
   LogTestCluster(uint64_t seed, size_t node_count, LogOptions options = {})
       : SimulatedCluster(
             seed, node_count,
-            [&history = static_cast<AppliedHistory&>(*this), node_count,
+            [&history = static_cast<AppliedHistory&>(*this),
+             &moved_nodes = static_cast<MovedNodes&>(*this), node_count,
              options](size_t /*node_index*/, const NodeContext& context) {
+              moved_nodes.SetAddresses(context.transport);
               return std::make_shared<Node>(context, history, node_count,
                                             options);
             }) {
@@ -139,11 +156,30 @@ class LogTestCluster : private AppliedHistory, public SimulatedCluster {
     return GetContext(node_index).loop.GetTime() + timeout;
   }
 
+  size_t GetCurrentMachine(const NodeId& node_id) const {
+    const auto moved = machine_indexes.find(node_id);
+    return moved == machine_indexes.end() ? std::stoul(node_id.substr(1))
+                                          : moved->second;
+  }
+  bool IsCurrent(size_t node_index) const {
+    return GetCurrentMachine(GetMachineNodeId(node_index)) == node_index;
+  }
+
+  // Makes the machine the current one of its node, and starts a process there.
+  // The running processes keep the former address until RefreshAddresses.
+  void TakeOverNode(size_t node_index) {
+    machine_indexes[GetMachineNodeId(node_index)] = node_index;
+    StartNode(node_index);
+  }
+  void RefreshAddresses(size_t node_index) {
+    if (IsRunning(node_index)) SetAddresses(GetContext(node_index).transport);
+  }
+
   // Returns the indexes of the replicas that the node knows, the leader first.
   std::vector<size_t> GetReplicaIndexes(size_t node_index) const {
     std::vector<size_t> node_indexes;
     for (const NodeId& id : GetLog(node_index).GetStatus().replica_node_ids) {
-      node_indexes.push_back(std::stoul(id.substr(1)));
+      node_indexes.push_back(GetCurrentMachine(id));
     }
     return node_indexes;
   }
@@ -168,10 +204,11 @@ class LogTestCluster : private AppliedHistory, public SimulatedCluster {
     co_return index;
   }
 
-  // Whether every running node has caught up.
+  // Whether every running node's current process has caught up.
   bool IsCaughtUp() const {
     for (size_t i = 0; i < GetNodeCount(); ++i) {
-      if (IsRunning(i) && !GetLog(i).GetStatus().is_caught_up) return false;
+      if (IsCurrent(i) && IsRunning(i) && !GetLog(i).GetStatus().is_caught_up)
+        return false;
     }
     return true;
   }

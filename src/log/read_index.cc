@@ -23,14 +23,16 @@ std::optional<proto::LogCommitWitness> FindReadIndex(
       highest = &response;
     }
   }
-  if (newest == nullptr || !HasQuorum(*newest, [&](const NodeId& node_id) {
-        const auto status = statuses.find(node_id);
-        return status != statuses.end() && status->second.is_readable();
+  // The initial configuration would count any process of a node.
+  if (newest == nullptr || newest->position().index() == 0 ||
+      !HasQuorum(*newest, statuses, [](const auto& status) {
+        return status.second.is_readable();
       })) {
     return std::nullopt;
   }
   proto::LogCommitWitness witness;
   witness.set_node_id(highest->first);
+  witness.set_instance_id(highest->second.instance_id());
   *witness.mutable_position() = highest->second.commit();
   return witness;
 }

@@ -10,8 +10,8 @@
 namespace sivf::replication {
 
 // Returns the highest commit position among the readable replicas of
-// `statuses`, if they include a quorum of the newest configuration that one of
-// them reports.
+// `statuses`, if they include the counted instances of a quorum of the newest
+// configuration that one of them reports.
 std::optional<proto::LogCommitWitness> FindReadIndex(const StatusMap& statuses);
 
 // Obtains read indexes from the replicas.

@@ -5,8 +5,10 @@
 
 namespace sivf::replication {
 
-Replica::Replica(NodeId node_id, Configuration initial_configuration)
+Replica::Replica(NodeId node_id, uint64_t instance_id,
+                 Configuration initial_configuration)
     : node_id_(std::move(node_id)),
+      instance_id_(instance_id),
       log_({}, initial_configuration),
       committed_configuration_(std::move(initial_configuration)) {}
 
@@ -44,6 +46,8 @@ proto::LogReplicaStatus Replica::GetStatus() const {
   status.set_is_recovered(IsRecovered());
   status.set_is_readable(IsReadable());
   status.set_is_leader(is_leader_);
+  status.set_instance_id(instance_id_);
+  status.set_has_counted(has_counted_);
   return status;
 }
 
@@ -65,6 +69,9 @@ absl::Status Replica::HandleVote(const proto::LogVoteRequest& request) {
   }
   ObserveEpoch(request.epoch());
   is_storing_ = true;
+  // This process must form no quorum with a replaced one while it lacks the
+  // candidate's first entry.
+  if (request.resets_recovery()) ResetRecovery();
   return absl::OkStatus();
 }
 
@@ -110,7 +117,7 @@ bool Replica::HandleAppend(proto::LogAppendRequest request) {
   const LogIndex end_index = GetEndPosition(request.batch()).index;
   const bool is_accepted = MergeBatch(std::move(*request.mutable_batch()));
   if (is_accepted) matched_index_ = std::max(matched_index_, end_index);
-  LearnCommitFrom(request.leader_node_id(),
+  LearnCommitFrom(request.leader_node_id(), request.leader_instance_id(),
                   std::min(request.commit_index(), GetMatchedIndex()));
   RaiseStableIndex(std::min(request.stable_index(), GetMatchedIndex()));
   return is_accepted;
@@ -125,6 +132,8 @@ proto::LogAppendResponse Replica::MakeAppendResponse(bool is_accepted) const {
   response.set_commit_index(commit_index_);
   response.set_stable_index(stable_index_);
   response.set_is_recovered(IsRecovered());
+  response.set_instance_id(instance_id_);
+  response.set_has_counted(has_counted_);
   return response;
 }
 
@@ -137,7 +146,7 @@ void Replica::LearnStableEntries(proto::LogBatch batch) {
 void Replica::LearnCommit(const proto::LogCommitWitness& witness) {
   const Position position = Position::FromProto(witness.position());
   if (log_.Contains(position)) {
-    LearnCommitFrom(witness.node_id(), position.index);
+    LearnCommitFrom(witness.node_id(), witness.instance_id(), position.index);
   }
 }
 
@@ -184,6 +193,16 @@ void Replica::SetRecoveryTarget(Position target) {
   UpdateRole();
 }
 
+bool Replica::IsAdmitted() const {
+  return IsCounted(committed_configuration_, node_id_, instance_id_) &&
+         IsCounted(GetConfiguration(), node_id_, instance_id_);
+}
+
+bool Replica::IsFormerProcess() const {
+  return has_counted_ &&
+         HasOtherInstance(GetConfiguration(), node_id_, instance_id_);
+}
+
 proto::LogReplicaState Replica::GetState() const {
   proto::LogReplicaState state;
   state.set_promised_epoch(promised_epoch_);
@@ -220,9 +239,14 @@ bool Replica::IsReplaced() const {
 void Replica::StopStoring() {
   is_storing_ = false;
   is_complete_ = false;
+  has_counted_ = false;
+  ResetRecovery();
+  synced_index_ = 0;
+}
+
+void Replica::ResetRecovery() {
   has_reached_target_ = false;
   recovery_target_.reset();
-  synced_index_ = 0;
 }
 
 bool Replica::IsComplete() const {
@@ -254,10 +278,15 @@ void Replica::RaiseStableIndex(LogIndex index) {
   RaiseCommitIndex(index);
 }
 
-void Replica::LearnCommitFrom(const NodeId& witness_node_id, LogIndex index) {
+void Replica::LearnCommitFrom(const NodeId& witness_node_id,
+                              uint64_t witness_instance_id, LogIndex index) {
   RaiseCommitIndex(index);
-  if (HasQuorum(GetConfiguration(), [&](const NodeId& node_id) {
-        return node_id == node_id_ || node_id == witness_node_id;
+  const Configuration& configuration = GetConfiguration();
+  if (HasQuorum(configuration, [&](const NodeId& node_id) {
+        return (node_id == node_id_ &&
+                IsCounted(configuration, node_id, instance_id_)) ||
+               (node_id == witness_node_id &&
+                IsCounted(configuration, node_id, witness_instance_id));
       })) {
     RaiseStableIndex(index);
   }
@@ -265,13 +294,17 @@ void Replica::LearnCommitFrom(const NodeId& witness_node_id, LogIndex index) {
 
 void Replica::UpdateRole() {
   if (IsMember(GetConfiguration(), node_id_)) is_storing_ = true;
-  if (has_reached_target_ || !recovery_target_) return;
-  const Position target = *recovery_target_;
-  if (synced_index_ >= target.index &&
-      (log_.Contains(target) || commit_index_ >= target.index)) {
+  if (!has_reached_target_ && recovery_target_ &&
+      synced_index_ >= recovery_target_->index &&
+      (log_.Contains(*recovery_target_) ||
+       commit_index_ >= recovery_target_->index)) {
     has_reached_target_ = true;
     is_complete_ = true;
   }
+  // A configuration without instances does not tell two processes apart.
+  has_counted_ =
+      has_counted_ || (has_reached_target_ && IsAdmitted() &&
+                       !committed_configuration_.instances().empty());
 }
 
 bool IsRecentEnough(Position last, const proto::LogReplicaStatus& status) {

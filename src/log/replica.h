@@ -16,7 +16,8 @@ namespace sivf::replication {
 // knows that it is committed. Only stable entries are applied or distributed.
 class Replica {
  public:
-  Replica(NodeId node_id, Configuration initial_configuration);
+  Replica(NodeId node_id, uint64_t instance_id,
+          Configuration initial_configuration);
 
   // Adopts the contents of the disk, before any entry is added.
   void Restore(EntryLog log, const proto::LogReplicaState& state,
@@ -86,7 +87,8 @@ class Replica {
 
   // Recovery
 
-  // Whether the replica's votes and acknowledgments count.
+  // Whether the replica holds all that its instance has acknowledged. Its votes
+  // and acknowledgments then count, unless the configuration says otherwise.
   bool IsRecovered() const;
 
   // Whether its commit index counts toward a read index.
@@ -99,6 +101,12 @@ class Replica {
   // this process started, or zero if no epoch had been claimed by then. The
   // replica is recovered once it has synced `target`.
   void SetRecoveryTarget(Position target);
+
+  // Whether a committed and the newest configuration count this instance.
+  bool IsAdmitted() const;
+
+  // Whether another instance has replaced this process after it counted.
+  bool IsFormerProcess() const;
 
   // Storage
 
@@ -127,10 +135,13 @@ class Replica {
   bool MergeBatch(proto::LogBatch batch);
   void RaiseCommitIndex(LogIndex index);
   void RaiseStableIndex(LogIndex index);
-  void LearnCommitFrom(const NodeId& witness_node_id, LogIndex index);
+  void LearnCommitFrom(const NodeId& witness_node_id,
+                       uint64_t witness_instance_id, LogIndex index);
+  void ResetRecovery();
   void UpdateRole();
 
   const NodeId node_id_;
+  const uint64_t instance_id_;
   EntryLog log_;
   Configuration committed_configuration_;
   Epoch promised_epoch_ = 0;
@@ -142,6 +153,7 @@ class Replica {
   std::optional<Position> recovery_target_;
   bool has_reached_target_ = false;
   bool is_complete_ = false;
+  bool has_counted_ = false;
 
   bool is_storing_ = false;
   LogIndex synced_index_ = 0;

@@ -40,8 +40,8 @@ class ReplicaTest : public ::testing::Test {
   const Configuration initial_ = MakeConfiguration({"a", "b", "c"});
   const Configuration joint_ =
       MakeConfiguration({"a", "b", "c"}, {"a", "d", "c"});
-  Replica leader_{"a", initial_};
-  Replica follower_{"b", initial_};
+  Replica leader_{"a", /*instance_id=*/1, initial_};
+  Replica follower_{"b", /*instance_id=*/2, initial_};
 };
 
 TEST_F(ReplicaTest, CommitsEntryOfEarlierEpochOnlyWithOneOfItsOwn) {

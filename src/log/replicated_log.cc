@@ -18,7 +18,8 @@ class LogServiceImpl final : public LogService {
                  LogOptions options)
       : context_(std::move(context)),
         get_live_node_ids_(std::move(get_live_node_ids)),
-        options_(options) {
+        options_(options),
+        router_(context_, get_live_node_ids_) {
     Serve(kGetStatus);
     Serve(kVote);
     Serve(kAppend);
@@ -36,7 +37,7 @@ class LogServiceImpl final : public LogService {
     std::erase_if(logs_, [](const auto& log) { return log.second.expired(); });
     auto log = std::make_shared<LogNode>(
         context_, collection_id, initial_replica_node_ids, state_machine,
-        get_live_node_ids_, options_);
+        get_live_node_ids_, options_, router_);
     SIVF_CHECK(logs_.emplace(collection_id, log).second);
     log->Start();
     return log;
@@ -79,6 +80,7 @@ class LogServiceImpl final : public LogService {
   const NodeContext context_;
   const GetLiveNodeIds get_live_node_ids_;
   const LogOptions options_;
+  RelayRouter router_;
   // A log's tasks own it until it is dropped.
   std::map<CollectionId, std::weak_ptr<LogNode>> logs_;
 };

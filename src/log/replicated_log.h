@@ -60,8 +60,10 @@ struct LogStatus {
   // Whether that configuration is committed and no replacement is under way,
   // as far as this node knows. A replica that has failed since does not matter.
   bool is_stable = false;
+  // The replica without which the other two can recover, or an empty ID.
+  NodeId excluded_node_id;
   // Whether this process has applied a read index obtained after it started
-  // and, if it is a replica, has finished recovering.
+  // and, if it is a replica, has finished recovering and counts in quorums.
   bool is_caught_up = false;
   // What this node waits for, for an operator. Empty if nothing.
   std::string waiting_reason;

@@ -143,6 +143,10 @@ class Cluster:
         self._stopped_pids.update(pids)
         wait_until(lambda: not any(map(is_running, pids)), f"{names} exit")
 
+    def expect_exit(self, name: str) -> None:
+        """Permits the present process of `name` to exit by itself."""
+        self._stopped_pids.add(self.get_pid(name))
+
     def pause(self, *names: str) -> None:
         pids = self._send_signal(names, signal.SIGSTOP)
         wait_until(lambda: all(get_thread_states(pid) == {"T"} for pid in pids), f"{names} stop")

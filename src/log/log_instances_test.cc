@@ -1,0 +1,177 @@
+// Replaced processes, excluded replicas and cut links.
+
+#include "base/test_support.h"
+#include "log/log_test_fixture.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using ::testing::HasSubstr;
+
+class LogInstancesTest : public LogTestFixture {
+ protected:
+  // Starts a second process of the node on an empty disk, and returns its
+  // machine. Only `informed_nodes` learn its address.
+  size_t StartReplacement(size_t node,
+                          const std::vector<size_t>& informed_nodes) {
+    const size_t machine = cluster_->AddMachine(cluster_->GetNodeId(node));
+    cluster_->TakeOverNode(machine);
+    for (const size_t other : informed_nodes) cluster_->RefreshAddresses(other);
+    return machine;
+  }
+
+  void ExcludeOtherFollower() {
+    cluster_->CrashNode(other_follower_);
+    cluster_->RunFor(5s);
+    ASSERT_EQ(GetExcludedNodeId(follower_),
+              cluster_->GetNodeId(other_follower_));
+    AppendEntries(leader_, 3);
+  }
+
+  NodeId GetExcludedNodeId(size_t node) {
+    return cluster_->GetLog(node).GetStatus().excluded_node_id;
+  }
+
+  void ExpectNoReadOrWrite(size_t node) {
+    EXPECT_FALSE(cluster_->Read(node).ok()) << "node " << node;
+    EXPECT_FALSE(cluster_->Append(node, MakePayload()).ok()) << "node " << node;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogInstancesTest,
+                         ::testing::Range<uint64_t>(0, 5));
+
+TEST_P(LogInstancesTest, FormerProcessFormsNoQuorumAndStops) {
+  for (const bool is_leader : {false, true}) {
+    StartCluster(3);
+    if (is_leader) std::swap(leader_, follower_);
+    cluster_->PauseNode(follower_);
+    const size_t replacement = StartReplacement(follower_, {leader_});
+    if (is_leader) cluster_->RunFor(2s);
+    cluster_->RefreshAddresses(other_follower_);
+    ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+    cluster_->GetContext(other_follower_)
+        .transport.SetAddress(cluster_->GetNodeId(follower_),
+                              cluster_->GetAddress(follower_));
+    cluster_->PartitionNodes({leader_, replacement});
+    cluster_->ResumeNode(follower_);
+    ExpectNoReadOrWrite(other_follower_);
+    EXPECT_THAT(cluster_->GetStopReason(follower_),
+                IsError(StatusCode::kAborted, "has replaced this one"));
+    AppendEntries(replacement, 1);
+  }
+}
+
+TEST_P(LogInstancesTest,
+       ReplacementWaitsForTheReplicaThatTheFormerProcessReaches) {
+  StartCluster(3);
+  const size_t replacement = StartReplacement(follower_, {leader_});
+  cluster_->PartitionNodes({leader_, replacement});
+  ExpectNoReadOrWrite(replacement);
+  AppendEntries(other_follower_, 1);
+  cluster_->HealPartitions();
+  cluster_->CrashNode(follower_);
+  cluster_->RefreshAddresses(other_follower_);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+  ExpectFreshRead(replacement);
+}
+
+TEST_P(LogInstancesTest, LeaderWithStaleAddressDoesNotReadmitFormerProcess) {
+  StartCluster(3);
+  // The former process hears the leader, but none of the later entries.
+  cluster_->PauseNode(follower_);
+  const size_t replacement =
+      StartReplacement(follower_, {leader_, other_follower_});
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  cluster_->GetContext(leader_).transport.SetAddress(
+      cluster_->GetNodeId(follower_), cluster_->GetAddress(follower_));
+  cluster_->CutLink(follower_, other_follower_);
+  cluster_->ResumeNode(follower_);
+  cluster_->RunFor(10s);
+  EXPECT_FALSE(cluster_->IsRunning(follower_));
+  cluster_->RefreshAddresses(leader_);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+  EXPECT_OK(cluster_->GetStopReason(replacement));
+}
+
+TEST_P(LogInstancesTest, RemainingPairSurvivesRestartsOfEitherAndOfBoth) {
+  StartCluster(3, kSmallLogOptions);
+  ExcludeOtherFollower();
+  for (const CrashMode mode :
+       {CrashMode::kProcessKill, CrashMode::kPowerLoss}) {
+    for (const std::vector<size_t>& nodes :
+         {std::vector{leader_}, {follower_}, {leader_, follower_}}) {
+      for (const size_t node : nodes) cluster_->RestartNode(node, mode);
+      EXPECT_LT(Measure([&] { ExpectFreshRead(nodes[0]); }), 2s);
+      AppendEntries(follower_, 10);
+      ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+    }
+  }
+  cluster_->StartNode(other_follower_);
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  cluster_->CrashNode(leader_);
+  AppendEntries(other_follower_, 1);
+}
+
+TEST_P(LogInstancesTest, RunningReplicaOfThePairRecoversAnEmptyOne) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  for (const size_t node : {follower_, leader_}) {
+    WipeNode(node);
+    ExpectFreshRead(node);
+    AppendEntries(node, 1);
+    ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  }
+}
+
+TEST_P(LogInstancesTest, PairWaitsIfOneDiskIsRolledBackToARevokedExclusion) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  const auto image = cluster_->GetFileSystem(leader_).SaveImage();
+  cluster_->StartNode(other_follower_);
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  cluster_->CrashNode(follower_);
+  AppendEntries(leader_, 3);
+  cluster_->CrashNode(leader_);
+  cluster_->CrashNode(other_follower_);
+  cluster_->GetFileSystem(leader_).RestoreImage(image);
+  cluster_->StartNode(leader_);
+  cluster_->StartNode(follower_);
+  ExpectNoReadOrWrite(leader_);
+  cluster_->StartNode(other_follower_);
+  ExpectFreshRead(leader_);
+}
+
+TEST_P(LogInstancesTest, ExcludedReplicaCountsOnlyAfterBothOthersRevoke) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  cluster_->CrashNode(follower_);
+  cluster_->StartNode(other_follower_);
+  ExpectNoReadOrWrite(leader_);
+  EXPECT_THAT(GetWaitingReason(other_follower_), HasSubstr("is excluded"));
+  cluster_->StartNode(follower_);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+  ExpectFreshRead(other_follower_);
+}
+
+TEST_P(LogInstancesTest, ContinuesThroughAnotherNodeWhenALinkToTheLeaderIsCut) {
+  for (const bool is_replica : {false, true}) {
+    StartCluster(is_replica ? 3 : 4);
+    const size_t node = is_replica ? follower_ : 3;
+    cluster_->CutLink(node, leader_);
+    EXPECT_LT(Measure([&] { AppendEntries(node, 1); }), 3500ms);
+    cluster_->RunFor(10s);
+    EXPECT_LT(Measure([&] { AppendEntries(node, 10); }), 500ms);
+    EXPECT_EQ(GetExcludedNodeId(leader_), "");
+    if (!is_replica) ASSERT_OK(ReplaceReplica(node, follower_, node));
+    cluster_->HealPartitions();
+    cluster_->RunFor(2s);
+    // The direct link is in use again.
+    cluster_->PauseNode(other_follower_);
+    EXPECT_LT(Measure([&] { AppendEntries(node, 1); }), 100ms);
+  }
+}
+
+}  // namespace
+}  // namespace sivf

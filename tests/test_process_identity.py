@@ -1,0 +1,104 @@
+"""Two processes with one node ID."""
+
+import contextlib
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from support.client import CONNECTION_ERRORS, Client, Collection, encode_vector, get_hit_ids
+from support.cluster import FATAL_MESSAGE, Cluster, is_running
+from support.ports import reserve_ports
+from support.waiting import wait_until
+from support.workload import DIMENSION, populate_collection
+
+QUERY = np.ones(DIMENSION)
+
+
+@dataclass
+class SecondProcess:
+    process: subprocess.Popen[bytes]
+    client: Client
+    log_path: Path
+
+
+def read_command(cluster: Cluster, node_id: str) -> list[str]:
+    return Path(f"/proc/{cluster.get_pid(node_id)}/cmdline").read_text().split("\0")[:-1]
+
+
+def get_option(command: list[str], name: str) -> str:
+    return command[command.index(name) + 1]
+
+
+@contextlib.contextmanager
+def start_second_process(command: list[str], data_directory: Path) -> Iterator[SecondProcess]:
+    """Runs a node's `command` again, with `data_directory` and other ports."""
+    with contextlib.ExitStack() as stack:
+        port = reserve_ports(2, stack)
+        options = {
+            "--data-dir": str(data_directory),
+            "--http-address": f"127.0.0.1:{port}",
+            "--rpc-address": f"127.0.0.1:{port + 1}",
+        }
+        command = command.copy()
+        for name, value in options.items():
+            command[command.index(name) + 1] = value
+        log_path = data_directory.with_suffix(".second.log")
+        log = stack.enter_context(log_path.open("wb"))
+        process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
+        stack.callback(process.kill)
+        client = Client(f"http://{options['--http-address']}")
+        yield SecondProcess(process, client, log_path)
+        assert not FATAL_MESSAGE.search(log_path.read_text())
+
+
+def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):
+    cluster = start_cluster()
+    command = read_command(cluster, "n1")
+    shutil.copytree(cluster.get_data_directory("n1"), tmp_path / "copy")
+
+    with start_second_process(command, tmp_path / "copy") as second:
+        wait_until(lambda: second.client.is_ready() or second.process.poll() is not None, "an outcome")
+        assert second.process.poll() == 1
+        expected = f"node n1 is already running at {get_option(command, '--rpc-address')}"
+        assert expected in second.log_path.read_text()
+    assert cluster.get_client("n1").send("GET", "/readyz").status == 200
+
+
+def test_replaced_process_forms_no_quorum_and_exits(start_cluster, tmp_path):
+    cluster = start_cluster()
+    populate_collection(cluster.get_collection("items"), 1)
+    leader_id, replaced_id, third_id = cluster.get_collection("items").describe()["log_node_ids"]
+    deleted_ids = get_hit_ids(cluster.get_collection("items").search(QUERY, k=10))
+    command = read_command(cluster, replaced_id)
+    cluster.pause(replaced_id)
+
+    with start_second_process(command, tmp_path / "empty") as second:
+        wait_until(second.client.is_ready, "the replacement is ready")
+        with cluster.keep_paused(third_id):
+            for row_id in deleted_ids:
+                cluster.get_collection("items", leader_id).delete([row_id])
+            cluster.pause(leader_id, "etcd0", "etcd1", "etcd2")
+        # Only the former process and the third replica run, and both lack some deletes.
+        with contextlib.ExitStack() as stack:
+            stack.callback(cluster.resume, leader_id, "etcd0", "etcd1", "etcd2")
+            second.process.send_signal(signal.SIGSTOP)
+            stack.callback(second.process.send_signal, signal.SIGCONT)
+            cluster.expect_exit(replaced_id)
+            cluster.resume(replaced_id)
+            for node_id in (replaced_id, third_id):
+                with contextlib.suppress(*CONNECTION_ERRORS):
+                    response = cluster.get_collection("items", node_id).send(
+                        "search", vector=encode_vector(QUERY), timeout_ms=1000
+                    )
+                    assert response.status != 200, f"{node_id} answered {response.content}"
+            wait_until(lambda: not is_running(cluster.get_pid(replaced_id)), "the process exits")
+
+        assert "has replaced this one" in cluster.read_log(replaced_id)
+        hit_ids = get_hit_ids(Collection(second.client, "items").search(QUERY, k=10))
+        assert len(hit_ids) == 10
+        assert not set(hit_ids) & set(deleted_ids)
