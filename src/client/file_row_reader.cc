@@ -6,6 +6,7 @@
 #include <span>
 #include <utility>
 
+#include "formats/shard_names.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -17,6 +18,9 @@ absl::StatusOr<FileRowReader> FileRowReader::Open(
     return absl::InvalidArgumentError(absl::StrFormat(
         "there are %d ID files for %d vector files, expected one for each",
         id_paths.size(), vector_paths.size()));
+  }
+  if (!id_paths.empty()) {
+    SIVF_RETURN_IF_ERROR(CheckShardOrder(vector_paths, id_paths));
   }
   FileRowReader reader(first_id);
   for (size_t i = 0; i < vector_paths.size(); ++i) {

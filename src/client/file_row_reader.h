@@ -15,8 +15,8 @@ class FileRowReader final : public RowReader {
   // from `first_id` if `id_paths` is empty.
   //
   // Checks all headers. Returns InvalidArgument if the dimensions differ, the
-  // ID counts differ from the row counts, an ID would exceed uint64, or there
-  // are no rows.
+  // ID counts differ from the row counts, the ID files' names show another
+  // order, an ID would exceed uint64, or there are no rows.
   static absl::StatusOr<FileRowReader> Open(
       const std::vector<Path>& vector_paths, const std::vector<Path>& id_paths,
       RowId first_id);
