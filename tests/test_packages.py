@@ -142,3 +142,13 @@ def test_includes_third_party_notices(prefix):
 
     assert all(notices.values())
     assert {"libssl-dev", "etcd-server", "golang-google-grpc-dev", "Apache-2.0"} <= notices.keys()
+
+
+def test_links_in_the_packaged_documents_resolve(prefix):
+    links = [
+        (page, target)
+        for page in (prefix / "share/doc/sivf").rglob("*.md")
+        for target in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())
+    ]
+    assert (prefix / "share/doc/sivf/monitoring.md", "dashboard.png") in links
+    assert [(page, target) for page, target in links if not (page.parent / target).exists()] == []
