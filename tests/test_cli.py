@@ -148,3 +148,45 @@ def test_status_uses_the_next_endpoint_when_one_is_down(collection):
     assert collection.name in table
     assert failure.returncode != 0
     assert dead_endpoint.removeprefix("http://") in failure.stderr
+
+
+def test_collection_commands_create_list_and_delete(collection):
+    def run_command(*arguments: object, check: bool = True):
+        target = ("--endpoint", collection.client.endpoint)
+        return run_sivf("collection", *arguments, *target, check=check)
+
+    create = ("create", collection.name, "--dimension", 2, "--metric", "dot")
+    assert "expected NAME=TYPE" in run_command(*create, "--attribute", "price", check=False).stderr
+    run_command(*create, "--attribute", "price=float", "--attribute", "name=keyword")
+    description = collection.describe()
+    assert (description["dimension"], description["metric"]) == (2, "dot")
+    assert description["attributes"] == {"price": "float", "name": "keyword"}
+    assert collection.name in run_command("list").stdout.splitlines()
+
+    run_command("delete", collection.name)
+
+    assert collection.name not in json.loads(run_command("list", "--json").stdout)["collections"]
+    assert run_command("delete", collection.name, check=False).returncode != 0
+
+
+def test_search_prints_attributes_as_they_were_written(collection):
+    collection.create(1, attributes={"price": "float", "name": "keyword"})
+    attributes = [{"price": 19.46}, {"name": '"attributes":{}'}, {}, {"price": 0.1 + 0.2}]
+    rows = [{"id": i, "vector": [i], "attributes": values} for i, values in enumerate(attributes)]
+    collection.post("upsert", rows=rows)
+
+    output = run_client_command("search", collection, "--vector", 0, "--include-attributes").stdout
+
+    actual = [line.split()[-1] for line in output.splitlines()[1:-1]]
+    assert actual == [json.dumps(values, separators=(",", ":")) for values in attributes]
+
+
+def test_import_refuses_id_files_in_another_order(collection, tmp_path):
+    for index in range(2):
+        np.save(tmp_path / f"vectors-{index}.npy", [[index]])
+        np.save(tmp_path / f"ids-{index}.npy", [index])
+    arguments = ["--ids", tmp_path / "ids-1.npy", "--ids", tmp_path / "ids-0.npy"]
+    arguments += sorted(tmp_path.glob("vectors-*"))
+    result = run_client_command("import", collection, *arguments, check=False)
+    assert "give the ID files in the order of the vector files" in result.stderr
+    assert collection.client.send("GET", collection.path).status == 404

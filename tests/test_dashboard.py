@@ -12,6 +12,7 @@ from selenium.webdriver.common.by import By
 
 from support.client import get_hits
 from support.cluster import BINARY
+from support.http_proxy import HttpProxy
 from support.oracle import generate_vectors
 from support.ports import reserve_ports
 from support.waiting import wait_until
@@ -172,3 +173,16 @@ def test_dashboard_asks_for_an_api_key(start_cluster, dashboard):
     dashboard.submit_search({"vector": [1, 3]})
     dashboard.wait_for_text("search-stats", "top 1")
     assert dashboard.get_rows("hits") == [["7", "1", ""]]
+
+
+def test_dashboard_works_below_a_path_prefix(collection, dashboard):
+    collection.create(DIMENSION)
+    with HttpProxy(collection.client, path_prefix="/sivf") as proxy:
+        dashboard.browser.get(f"{proxy.endpoint}/")
+        dashboard.wait_for_text("summary", "3 of 3 nodes live")
+        wait_until(
+            lambda: any(path.startswith("/v1/collections/") for path, _ in proxy.requests),
+            "the page requests a collection",
+        )
+        link = dashboard.browser.find_element(By.ID, "metrics-link")
+        assert link.get_property("href") == f"{proxy.endpoint}/metrics"

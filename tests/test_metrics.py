@@ -117,3 +117,24 @@ def test_metrics_count_hedges_failovers_and_missing_segments(start_cluster):
     lost_counts = [len(set(s["node_ids"]) & set(holders)) for s in description["segments"]]
     assert get_value("sivf_collection_under_replicated_segments") == np.count_nonzero(lost_counts)
     assert get_value("sivf_collection_unavailable_segments") == lost_counts.count(2)
+
+
+def test_metrics_have_the_rows_and_latencies_of_existing_collections(collection):
+    def list_labels() -> set[str]:
+        families = scrape_metrics(collection.client).families
+        return {sample.labels.get("collection") for family in families for sample in family.samples}
+
+    collection.send("search", vector=QUERY)
+    assert collection.name not in list_labels()
+    populate_collection(collection, 1)
+    collection.upsert([5000], np.ones((1, DIMENSION)))
+    collection.search(np.ones(DIMENSION))
+
+    metrics = scrape_metrics(collection.client)
+
+    assert metrics.get_sum("sivf_collection_rows", collection=collection.name) == 1001
+    name = "sivf_collection_request_duration_seconds_count"
+    assert metrics.get_sum(name, collection=collection.name, operation="search") >= 1
+    assert metrics.get_sum(name, collection=collection.name, operation="upsert") >= 1
+    collection.client.call("DELETE", collection.path)
+    wait_until(lambda: collection.name not in list_labels(), "the collection's series end")

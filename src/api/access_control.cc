@@ -7,17 +7,18 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
-#include "absl/strings/str_split.h"
 
 namespace sivf {
 
-absl::Status ApiKeys::AddKeys(std::string_view text, Permission permission) {
-  const std::vector<std::string> keys = absl::StrSplit(
-      std::string(text), absl::ByAnyChar(" \t\r\n"), absl::SkipEmpty());
-  if (keys.empty()) return absl::InvalidArgumentError("contains no API key");
+absl::Status ApiKeys::AddKeys(std::string_view text, Permission permission,
+                              KeyLayout layout) {
+  if (std::ranges::all_of(text, absl::ascii_isspace)) {
+    return absl::InvalidArgumentError("contains no API key");
+  }
+  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                        ParseApiKeys(text, layout));
   for (size_t i = 0; i < keys.size(); ++i) {
-    if (keys[i].size() < kMinKeyBytes || keys[i].size() > kMaxKeyBytes ||
-        !std::ranges::all_of(keys[i], absl::ascii_isgraph)) {
+    if (keys[i].size() < kMinKeyBytes || keys[i].size() > kMaxKeyBytes) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "API key %d is invalid, expected %d to %d printable ASCII characters",
           i + 1, kMinKeyBytes, kMaxKeyBytes));
@@ -33,9 +34,7 @@ absl::Status ApiKeys::CheckAccess(std::string_view token,
                                   Permission required) const {
   if (IsEmpty() || required == Permission::kPublic) return absl::OkStatus();
   if (token.empty()) {
-    return absl::UnauthenticatedError(
-        "the request has no API key, expected the header "
-        "'Authorization: Bearer KEY'");
+    return absl::UnauthenticatedError(kMissingKeyMessage);
   }
   const PaddedKey padded = PadKey(token);
   Permission granted = Permission::kPublic;

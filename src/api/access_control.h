@@ -8,6 +8,8 @@
 #include <vector>
 
 #include "base/status.h"
+#include "cluster/key_file.h"
+#include "rpc/certificate_expiry.h"
 #include "rpc/tls_context.h"
 
 namespace sivf {
@@ -20,16 +22,21 @@ enum class Permission : uint8_t {
   kWrite,
 };
 
+inline constexpr const char* kMissingKeyMessage =
+    "the request has no API key, expected the header "
+    "'Authorization: Bearer KEY'";
+
 // The keys that a node accepts. The const methods are thread-safe.
 class ApiKeys {
  public:
   static constexpr size_t kMinKeyBytes = 16;
   static constexpr size_t kMaxKeyBytes = 128;
 
-  // Grants `permission` to the keys in `text`, which are separated by white
-  // space. Returns InvalidArgument, which quotes no key, unless there is at
-  // least one and each is printable ASCII of a valid length.
-  absl::Status AddKeys(std::string_view text, Permission permission);
+  // Grants `permission` to the keys in `text`; see ParseApiKeys. Returns
+  // InvalidArgument, which quotes no key, if `text` is blank or a key is
+  // invalid.
+  absl::Status AddKeys(std::string_view text, Permission permission,
+                       KeyLayout layout = KeyLayout::kSeveralPerLine);
 
   bool IsEmpty() const { return entries_.empty(); }
 
@@ -60,6 +67,7 @@ std::string_view ParseBearerToken(std::string_view authorization);
 struct ApiSecurity {
   TlsContext tls;
   ApiKeys keys;
+  std::vector<CertificateExpiry> certificates;  // All that the node uses.
 };
 
 }  // namespace sivf

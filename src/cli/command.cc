@@ -1,12 +1,12 @@
 #include "cli/command.h"
 
-#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <utility>
 
-#include "absl/strings/ascii.h"
+#include "api/access_control.h"
 #include "api/http/json_decoder.h"
+#include "cluster/key_file.h"
 
 namespace sivf {
 namespace {
@@ -15,17 +15,29 @@ constexpr const char* kApiKeyVariable = "SIVF_API_KEY";
 
 // Returns the key in `path` or, if that is empty, in the environment.
 absl::StatusOr<std::string> ReadApiKey(const std::string& path) {
-  std::string key;
-  if (!path.empty()) {
-    SIVF_ASSIGN_OR_RETURN(key, ReadWholeFile(GetPosixFileSystem(), path));
-  } else if (const char* value = std::getenv(kApiKeyVariable)) {
-    key = value;
+  const char* const variable = std::getenv(kApiKeyVariable);
+  if (path.empty() && variable == nullptr) return "";
+  const auto keys = path.empty()
+                        ? ParseApiKeys(variable, KeyLayout::kOnePerLine)
+                        : ReadKeyFile(path);
+  if (!keys.ok())
+    return path.empty() ? AddContext(keys.status(), kApiKeyVariable)
+                        : keys.status();
+  if (keys->size() <= 1) return keys->empty() ? "" : keys->front();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("%s has %d keys, expected one API key",
+                      path.empty() ? kApiKeyVariable : path, keys->size()));
+}
+
+// The server's message names a header, which a user of a command does not set.
+std::string DescribeFailure(const absl::Status& status) {
+  if (absl::IsUnauthenticated(status) &&
+      GetMessage(status).ends_with(kMissingKeyMessage)) {
+    return absl::StrFormat(
+        "the request has no API key; set --api-key-file or $%s",
+        kApiKeyVariable);
   }
-  absl::StripAsciiWhitespace(&key);
-  if (std::ranges::all_of(key, absl::ascii_isgraph)) return key;
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "%s is invalid, expected one API key of printable ASCII characters",
-      path.empty() ? kApiKeyVariable : path));
+  return std::string(GetMessage(status));
 }
 
 template <typename T>
@@ -64,7 +76,7 @@ void SetCommandAction(CLI::App& command, std::function<absl::Status()> action) {
   command.callback([action = std::move(action)] {
     const absl::Status status = action();
     if (status.ok()) return;
-    absl::FPrintF(stderr, "error: %s\n", GetMessage(status));
+    absl::FPrintF(stderr, "error: %s\n", DescribeFailure(status));
     throw CLI::RuntimeError(EXIT_FAILURE);
   });
 }
@@ -72,7 +84,8 @@ void SetCommandAction(CLI::App& command, std::function<absl::Status()> action) {
 void AddClientOptions(CLI::App& command, ClientOptions& options) {
   command
       .add_option("--endpoint", options.endpoints.urls,
-                  "URL of a node, as http[s]://HOST:PORT; repeat for several")
+                  "URL of a node, as http[s]://HOST[:PORT][/PREFIX]; repeat "
+                  "for several")
       ->type_name("URL")
       ->envname("SIVF_ENDPOINT")
       ->delimiter(',')

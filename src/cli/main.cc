@@ -6,6 +6,7 @@
 #include "base/quoted_text.h"
 #include "cli/backup_command.h"
 #include "cli/bench_command.h"
+#include "cli/collection_command.h"
 #include "cli/command.h"
 #include "cli/credentials_command.h"
 #include "cli/etcd_command.h"
@@ -77,6 +78,7 @@ int main(int argc, char** argv) {
   sivf::AddServeCommand(app);
   sivf::AddEtcdCommand(app);
   sivf::AddCredentialsCommand(app);
+  sivf::AddCollectionCommand(app);
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);

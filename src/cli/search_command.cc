@@ -1,6 +1,7 @@
 #include "cli/search_command.h"
 
 #include <boost/json/parse.hpp>
+#include <boost/json/parser.hpp>
 #include <boost/json/serialize.hpp>
 #include <chrono>
 #include <limits>
@@ -113,14 +114,27 @@ absl::StatusOr<std::string> EncodeRequest(const SearchArguments& arguments,
   return text.insert(text.size() - 1, R"(,"filter":)" + *arguments.filter_text);
 }
 
-void PrintResult(const json::value& result) {
+// Removes and returns the next hit's attributes from `body`, a response's text.
+// Boost.JSON would misround their numbers, and print 19.46 as 1.946E1.
+std::string_view ConsumeAttributes(std::string_view& body) {
+  constexpr std::string_view kKey = R"("attributes":)";
+  const size_t key_offset = body.find(kKey);
+  if (key_offset == std::string_view::npos) return {};
+  body.remove_prefix(key_offset + kKey.size());
+  json::parser parser;
+  json::error_code error;
+  const std::string_view text = body.substr(0, parser.write_some(body, error));
+  body.remove_prefix(text.size());
+  return text;
+}
+
+void PrintResult(const json::value& result, std::string_view& body) {
   std::vector<std::vector<std::string>> table = {{"RANK", "ID", "DISTANCE"}};
   for (const json::value& hit : GetArrayField(result, "hits")) {
     table.push_back({std::to_string(table.size()), GetStringField(hit, "id"),
                      absl::StrFormat("%.7g", GetNumberField(hit, "distance"))});
-    const json::value& attributes = GetField(hit, "attributes");
-    if (!attributes.is_object()) continue;
-    table.back().push_back(json::serialize(attributes));
+    if (!GetField(hit, "attributes").is_object()) continue;
+    table.back().emplace_back(ConsumeAttributes(body));
     table.front().resize(table.back().size(), "ATTRIBUTES");
   }
   const json::value& stats = GetField(result, "stats");
@@ -142,11 +156,12 @@ absl::Status PrintResponse(const SearchArguments& arguments,
     return absl::OkStatus();
   }
   SIVF_ASSIGN_OR_RETURN(const json::value response, ParseResponseBody(body));
-  if (!arguments.row_count.has_value()) PrintResult(response);
+  std::string_view unprinted_text = body;
+  if (!arguments.row_count.has_value()) PrintResult(response, unprinted_text);
   uint64_t row = arguments.first_row.value_or(0);
   for (const json::value& result : GetArrayField(response, "results")) {
     absl::PrintF("Query row %d:\n", row++);
-    PrintResult(result);
+    PrintResult(result, unprinted_text);
   }
   return absl::OkStatus();
 }

@@ -37,6 +37,9 @@ std::string FormatNodeState(const json::value& node) {
   if (GetBoolField(node, "ready") && !GetArrayField(node, "warnings").empty()) {
     state = "serves reads; " + JoinStringsField(node, "warnings");
   }
+  if (!GetArrayField(node, "certificate_warnings").empty()) {
+    state += "; " + JoinStringsField(node, "certificate_warnings");
+  }
   const bool is_disk_full =
       GetField(node, "available_disk_bytes").is_number() &&
       GetCountField(node, "available_disk_bytes") < kMinAvailableDiskBytes;

@@ -53,6 +53,8 @@ Task<absl::Status> AddOwnView(AsioEventLoop& loop,
         GetStringField(collection, "waiting_reason")));
   }
   node.get_object()["warnings"] = std::move(warnings);
+  node.get_object()["certificate_warnings"] =
+      GetArrayField(view, "certificate_warnings");
   node.get_object()["available_disk_bytes"] =
       GetField(view, "available_disk_bytes");
   co_return absl::OkStatus();

@@ -28,8 +28,8 @@ absl::Status CheckUnused(const ClusterEndpoints& endpoints,
     return absl::OkStatus();
   }
   return absl::AlreadyExistsError(absl::StrFormat(
-      "collection %s exists with %d rows%s; delete it, or give another name "
-      "with --collection",
+      "collection %s exists with %d rows%s; delete it with `sivf collection "
+      "delete`, or give another name with --collection",
       GetStringField(*collection, "name"), row_count,
       row_count == 0 ? " and a model" : ""));
 }

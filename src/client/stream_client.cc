@@ -30,8 +30,8 @@ Http2Headers MakeRequestHeaders(const ParsedEndpoint& endpoint,
   Http2Headers headers = {
       {":method", "POST"},
       {":scheme", endpoint.tls.IsEnabled() ? "https" : "http"},
-      {":path", std::string(kGrpcPathPrefix) + "Stream"},
-      {":authority", endpoint.address.ToString()},
+      {":path", endpoint.path_prefix + std::string(kGrpcPathPrefix) + "Stream"},
+      {":authority", endpoint.authority},
       {"te", "trailers"},
       {"content-type", std::string(kGrpcContentType)}};
   if (!api_key.empty())

@@ -59,7 +59,7 @@ class Coordinator final : public Service {
   Result<std::vector<std::string>> ListCollections() override;
   absl::StatusOr<ClusterDescription> DescribeCluster() override;
   absl::Status CheckReadiness() override;
-  CoordinatorMetrics GetMetrics() override { return metrics_; }
+  CoordinatorMetrics GetMetrics() override;
 
   Result<std::string> CreateSession(std::string name) override;
   Result<LogIndex> UpsertRows(std::string name, std::vector<RowId> ids,

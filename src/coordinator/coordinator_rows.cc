@@ -1,5 +1,6 @@
 // The Coordinator's methods that write, read and search rows.
 
+#include <set>
 #include <utility>
 
 #include "base/async.h"
@@ -100,8 +101,10 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
                             deadline);
       },
       CallKind::kWrite);
-  metrics_.upserts.Record(result.status(), ids.size(),
-                          context_.loop.GetTime() - start_time);
+  const Duration elapsed = context_.loop.GetTime() - start_time;
+  metrics_.upserts.Record(result.status(), ids.size(), elapsed);
+  metrics_.collection_latencies.Record(name, "upsert", result.status(),
+                                       elapsed);
   co_return result;
 }
 
@@ -121,8 +124,10 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
                             identity, deadline);
       },
       CallKind::kWrite);
-  metrics_.deletes.Record(result.status(), ids.size(),
-                          context_.loop.GetTime() - start_time);
+  const Duration elapsed = context_.loop.GetTime() - start_time;
+  metrics_.deletes.Record(result.status(), ids.size(), elapsed);
+  metrics_.collection_latencies.Record(name, "delete", result.status(),
+                                       elapsed);
   co_return result;
 }
 
@@ -137,8 +142,9 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
               return LookUpRows(search_context_, scope, ids);
             });
       });
-  metrics_.gets.Record(result.status(), ids.size(),
-                       context_.loop.GetTime() - start_time);
+  const Duration elapsed = context_.loop.GetTime() - start_time;
+  metrics_.gets.Record(result.status(), ids.size(), elapsed);
+  metrics_.collection_latencies.Record(name, "get", result.status(), elapsed);
   co_return result;
 }
 
@@ -149,9 +155,22 @@ Service::Result<std::vector<SearchResult>> Coordinator::Search(
       name, deadline, [&](const CollectionPointer& collection) {
         return CheckAndSearch(batcher_, collection, request, deadline);
       });
+  const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(result.status(), request.queries.sizes.size(),
-                           context_.loop.GetTime() - request.arrival_time);
+                           elapsed);
+  metrics_.collection_latencies.Record(name, "search", result.status(),
+                                       elapsed);
   co_return result;
+}
+
+CoordinatorMetrics Coordinator::GetMetrics() {
+  std::set<std::string> names;
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    names.insert(collection->GetName());
+  }
+  metrics_.collection_latencies.RemoveDropped(
+      [&](const std::string& name) { return names.contains(name); });
+  return metrics_;
 }
 
 }  // namespace sivf

@@ -68,10 +68,12 @@ struct Http2Session::Callbacks {
   }
 
   // A response that ends before its request closes the stream (RFC 9113, 8.1).
+  // One that ends with DATA, unlike gRPC's, leaves that to the client, because
+  // curl 7.88 discards a response that a reset follows.
   static int HandleSentFrame(nghttp2_session* session,
                              const nghttp2_frame* frame, void* /*owner*/) {
     const int32_t stream_id = frame->hd.stream_id;
-    if (EndsStream(frame->hd) &&
+    if (frame->hd.type == NGHTTP2_HEADERS && EndsStream(frame->hd) &&
         nghttp2_session_check_server_session(session) != 0 &&
         nghttp2_session_get_stream_remote_close(session, stream_id) == 0) {
       nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, stream_id,
@@ -146,6 +148,8 @@ Http2Session::Http2Session(Role role, Http2Listener& listener)
   SIVF_CHECK(nghttp2_option_new(&options) == 0);
   nghttp2_option_set_no_auto_window_update(options, 1);
   nghttp2_option_set_no_closed_streams(options, 1);
+  // "Bearer $KEY" with an empty variable must get 401, not a protocol error.
+  nghttp2_option_set_no_rfc9113_leading_and_trailing_ws_validation(options, 1);
   const auto create_session = role == Role::kServer
                                   ? nghttp2_session_server_new2
                                   : nghttp2_session_client_new2;

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <limits>
 
-#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "base/thread_pool.h"
+#include "cluster/key_file.h"
 #include "launcher/local_etcd.h"
 #include "launcher/process_table.h"
 #include "rpc/asio_event_loop.h"
@@ -84,11 +84,9 @@ absl::StatusOr<LocalCredentials> PrepareCredentials(
       GetHostCredentialsDirectory(directory, kLoopbackHost)};
   SIVF_ASSIGN_OR_RETURN(const MutualTls tls,
                         LoadMutualTls(security.GetTlsFiles(), kLoopbackHost));
-  SIVF_ASSIGN_OR_RETURN(
-      std::string api_key,
-      ReadWholeFile(GetPosixFileSystem(), directory / kReadOnlyKeyFileName));
-  absl::StripAsciiWhitespace(&api_key);
-  return LocalCredentials{security, {tls.client, api_key}};
+  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
+                        ReadKeyFile(directory / kReadOnlyKeyFileName));
+  return LocalCredentials{security, {tls.client, keys.front()}};
 }
 
 // Returns the indexes of the selected nodes that are not running.

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdlib>
 
+#include "absl/time/clock.h"
+#include "base/logging.h"
 #include "rpc/endpoint.h"
 #include "rpc/tcp_socket.h"
 
@@ -22,8 +24,12 @@ constexpr auto kApiKeySources = std::to_array<ApiKeySource>({
 
 absl::StatusOr<ApiKeys> LoadApiKeys(const SecurityOptions& options) {
   ApiKeys keys;
+  // Without any key the API is open, so a source of only comments must not
+  // permit that.
+  bool requires_key = options.HasCredentials() && !options.is_insecure;
   for (const auto& [file_name, variable_name, permission] : kApiKeySources) {
     if (const char* text = std::getenv(variable_name)) {
+      requires_key = true;
       SIVF_RETURN_IF_ERROR(
           AddContext(keys.AddKeys(text, permission), variable_name));
     }
@@ -32,12 +38,15 @@ absl::StatusOr<ApiKeys> LoadApiKeys(const SecurityOptions& options) {
     const auto text = ReadWholeFile(GetPosixFileSystem(), path);
     if (absl::IsNotFound(text.status())) continue;
     SIVF_RETURN_IF_ERROR(text.status());
+    requires_key = true;
     SIVF_RETURN_IF_ERROR(
-        AddContext(keys.AddKeys(*text, permission), path.string()));
+        AddContext(keys.AddKeys(*text, permission, KeyLayout::kOnePerLine),
+                   path.string()));
   }
-  if (keys.IsEmpty() && options.HasCredentials() && !options.is_insecure) {
+  if (keys.IsEmpty() && requires_key) {
     return absl::FailedPreconditionError(absl::StrFormat(
-        "there is no API key, expected %s in %s, or $%s, or --insecure",
+        "there is no API key, expected %s in --credentials-dir '%s' or $%s, or "
+        "neither with --insecure",
         kApiKeySources[0].file_name, options.credentials_directory.string(),
         kApiKeySources[0].variable_name));
   }
@@ -94,7 +103,26 @@ absl::StatusOr<NodeSecurity> LoadNodeSecurity(
                               {api_files.certificate, api_files.private_key}));
   }
   SIVF_ASSIGN_OR_RETURN(security.api.keys, LoadApiKeys(options.security));
+  for (const auto& [role, path] :
+       {std::pair("node", node_files.certificate),
+        {"ca", node_files.ca},
+        {"api", options.api_tls_files.certificate}}) {
+    if (path.empty()) continue;
+    SIVF_ASSIGN_OR_RETURN(const absl::Time expiry, ReadCertificateExpiry(path));
+    security.api.certificates.push_back({role, expiry});
+  }
   return security;
+}
+
+void LogCertificateWarningsDaily(EventLoop& loop,
+                                 const NodeSecurity& security) {
+  for (const std::string& warning :
+       ListCertificateWarnings(security.api.certificates, absl::Now())) {
+    LogWarning("%s", warning);
+  }
+  loop.StartTimer(loop.GetTime() + std::chrono::days(1), [&loop, &security] {
+    LogCertificateWarningsDaily(loop, security);
+  });
 }
 
 }  // namespace sivf

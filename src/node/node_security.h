@@ -3,6 +3,7 @@
 #include <string>
 
 #include "api/access_control.h"
+#include "base/event_loop.h"
 #include "node/server.h"
 #include "rpc/mutual_tls.h"
 
@@ -19,5 +20,9 @@ struct NodeSecurity {
 // have credentials but no API key or an unencrypted path to a remote etcd.
 absl::StatusOr<NodeSecurity> LoadNodeSecurity(
     const ServerOptions& options, const std::string& advertised_host);
+
+// Logs the certificates that expire soon, now and once a day. `security` must
+// outlive `loop`.
+void LogCertificateWarningsDaily(EventLoop& loop, const NodeSecurity& security);
 
 }  // namespace sivf

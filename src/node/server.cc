@@ -173,6 +173,7 @@ absl::Status RunServer(ServerOptions options) {
   if (!http_server.ok()) {
     ExitWithError(http_server.status());
   }
+  LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,
           GetInstructionSetName(GetInstructionSet()));

@@ -26,10 +26,13 @@ struct ClusterEndpoints {
 
 struct ParsedEndpoint {
   NetworkAddress address;
-  TlsContext tls;  // Enabled iff the scheme is https.
+  TlsContext tls;           // Enabled iff the scheme is https.
+  std::string authority;    // As in the URL, which may omit the port.
+  std::string path_prefix;  // Empty, or with a leading and no trailing slash.
 };
 
-// Returns InvalidArgument unless `url` has the form "http[s]://host:port".
+// Returns InvalidArgument unless `url` has the form
+// "http[s]://host[:port][/prefix]".
 absl::StatusOr<ParsedEndpoint> ParseEndpoint(
     std::string_view url, const ClientCredentials& credentials);
 

@@ -27,9 +27,10 @@ constexpr Duration kMaxIdleDuration = 10s;
 constexpr size_t kMaxConcurrentHandshakeCount = 2;
 constexpr unsigned kHttpVersion = 11;
 
-// The header values that all requests of a client share.
+// The values that all requests of a client share.
 struct CommonHeaders {
   std::string host;
+  std::string path_prefix;
   std::string authorization;  // Omitted if empty.
 };
 
@@ -69,7 +70,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   void StartRequest(const CommonHeaders& headers, HttpRequest request) {
     request_.version(kHttpVersion);
     request_.method_string(request.method);
-    request_.target(request.target);
+    request_.target(headers.path_prefix + request.target);
     request_.set(http::field::host, headers.host);
     if (!headers.authorization.empty()) {
       request_.set(http::field::authorization, headers.authorization);
@@ -221,7 +222,8 @@ absl::StatusOr<std::unique_ptr<HttpClient>> HttpClient::Create(
     const ClientCredentials& credentials) {
   SIVF_ASSIGN_OR_RETURN(const ParsedEndpoint parsed,
                         ParseEndpoint(endpoint, credentials));
-  CommonHeaders headers{.host = parsed.address.ToString()};
+  CommonHeaders headers{.host = parsed.authority,
+                        .path_prefix = parsed.path_prefix};
   if (!credentials.api_key.empty()) {
     headers.authorization = "Bearer " + credentials.api_key;
   }

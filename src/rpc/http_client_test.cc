@@ -114,8 +114,8 @@ TEST_F(HttpClientTest, CompletesAStreamOnceItsBodyIsSufficient) {
 }
 
 TEST_F(HttpClientTest, RejectsInvalidEndpoints) {
-  for (const char* endpoint : {"", "a:1", "ftp://a:1", "http://a",
-                               "http://a:1/path", "http://a\r\nb:1"}) {
+  for (const char* endpoint : {"", "a:1", "ftp://a:1", "http://a:",
+                               "http://a:1?query", "http://a\r\nb:1"}) {
     EXPECT_THAT(HttpClient::Create(loop_, endpoint),
                 IsError(StatusCode::kInvalidArgument, "http://host:port"));
   }

@@ -7,6 +7,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
 
 #include "base/event_loop.h"
 #include "base/histogram.h"
@@ -35,6 +39,32 @@ struct RequestMetrics {
   DurationHistogram duration;
   uint64_t succeeded_item_count = 0;
   ErrorCounts error_counts;
+};
+
+// The durations of RequestMetrics per collection, for a bounded number of
+// names.
+class CollectionLatencies {
+ public:
+  static constexpr size_t kMaxCollectionCount = 100;
+  // Stands for all further collections. It is not a valid collection name.
+  static constexpr const char* kOverflowName = "(other)";
+
+  // By collection name and operation.
+  using Histograms =
+      std::map<std::string, std::map<std::string_view, DurationHistogram>>;
+
+  // Only a successful request adds `name`, which may otherwise not exist.
+  // `operation` must be a constant.
+  void Record(const std::string& name, std::string_view operation,
+              const absl::Status& status, Duration elapsed);
+
+  // Removes the collections for which `exists` returns false.
+  void RemoveDropped(const std::function<bool(const std::string&)>& exists);
+
+  const Histograms& GetHistograms() const { return histograms_; }
+
+ private:
+  Histograms histograms_;
 };
 
 struct SearchStageMetrics {
@@ -79,6 +109,7 @@ struct CoordinatorMetrics {
   RequestMetrics upserts;
   RequestMetrics deletes;
   RequestMetrics gets;
+  CollectionLatencies collection_latencies;
   SearchStageMetrics stages;
   FanoutMetrics fanout;
   Histogram batch_sizes{kBatchSizeBounds};

@@ -201,8 +201,9 @@ struct CollectionHealth {
   std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
   std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
   uint64_t tail_row_count = 0;
-  uint64_t change_count = 0;   // In the change history.
-  std::string waiting_reason;  // Empty if the node is ready for it.
+  uint64_t change_count = 0;       // In the change history.
+  std::string waiting_reason;      // Empty if the node is ready for it.
+  uint64_t segment_row_count = 0;  // Without those in delete bitmaps.
 };
 
 struct ClusterDescription {
@@ -210,7 +211,8 @@ struct ClusterDescription {
   NodeId controller_node_id;
   std::vector<NodeDescription> nodes;
   std::vector<CollectionHealth> collections;
-  std::optional<uint64_t> available_disk_bytes;  // Of the answering node.
+  std::optional<uint64_t> available_disk_bytes;   // Of the answering node.
+  std::vector<std::string> certificate_warnings;  // Likewise.
 };
 
 // What a forced recovery gave up in one collection.

@@ -13,10 +13,13 @@ class HttpProxy:
     """Serves `endpoint` inside its context.
 
     After the node has answered, `drops_response` is called with the request's method and path. If
-    it returns true, the proxy closes the connection instead of answering.
+    it returns true, the proxy closes the connection instead of answering. The proxy serves only
+    the paths below `path_prefix`, and removes it.
     """
 
-    def __init__(self, node: Client, tls_context: ssl.SSLContext | None = None) -> None:
+    def __init__(
+        self, node: Client, tls_context: ssl.SSLContext | None = None, path_prefix: str = ""
+    ) -> None:
         self.requests: list[tuple[str, bytes]] = []  # Path and body.
         self.last_authorization: str | None = None
         self.drops_response: Callable[[str, str], bool] = lambda method, path: False
@@ -28,6 +31,10 @@ class HttpProxy:
 
             def forward_request(self) -> None:
                 body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                if not self.path.startswith(f"{path_prefix}/"):
+                    self.send_error(404)
+                    return
+                self.path = self.path.removeprefix(path_prefix)
                 proxy.requests.append((self.path, body))
                 proxy.last_authorization = self.headers["Authorization"]
                 response = node.send(self.command, self.path, body)
@@ -37,6 +44,7 @@ class HttpProxy:
                 with contextlib.suppress(ConnectionError):
                     self.send_response_only(response.status)
                     self.send_header("Content-Length", str(len(response.content)))
+                    self.send_header("Content-Type", response.headers["Content-Type"])
                     self.end_headers()
                     self.wfile.write(response.content)
 
@@ -45,9 +53,8 @@ class HttpProxy:
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         if tls_context is not None:
             self._server.socket = tls_context.wrap_socket(self._server.socket, server_side=True)
-        self.endpoint = (
-            f"{'https' if tls_context else 'http'}://127.0.0.1:{self._server.server_port}"
-        )
+        scheme = "https" if tls_context else "http"
+        self.endpoint = f"{scheme}://127.0.0.1:{self._server.server_port}{path_prefix}"
 
     def __enter__(self) -> "HttpProxy":
         threading.Thread(target=self._server.serve_forever).start()

@@ -19,7 +19,7 @@ const selector = getElement("collection");
 // Describing a collection involves every worker, so it is repeated only if this changes.
 let describedHealth = "";
 
-const getCollectionPath = () => `/v1/collections/${selector.value}`;
+const getCollectionPath = () => `v1/collections/${selector.value}`;
 
 const createStatus = (text, isGood) =>
   createElement("span", text, { className: isGood ? "good" : "error" });
@@ -144,8 +144,8 @@ async function runSearch() {
 
 async function pollNode() {
   await reportErrors("cluster-error", async () => {
-    addMetricsReading(await fetchText("/metrics", POLL_OPTIONS));
-    const cluster = await fetchJson("/v1/cluster", POLL_OPTIONS);
+    addMetricsReading(await fetchText("metrics", POLL_OPTIONS));
+    const cluster = await fetchJson("v1/cluster", POLL_OPTIONS);
     renderNodes(cluster);
     renderCollections(cluster.collections);
   });

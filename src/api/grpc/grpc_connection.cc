@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "api/grpc/grpc_session.h"
+#include "api/http/api_dispatch.h"
 
 namespace sivf {
 namespace {
@@ -34,6 +35,21 @@ using ExecutedRequest = ActiveRequest<GrpcReply>;
 
 DecodedRequest DecodeRequest(const GrpcRequest& request) {
   return {request.handle, request.context.arrival_time, request.Bind()};
+}
+
+ServiceCall DecodeJsonRequest(const GrpcRequest& request,
+                              const ApiSecurity& security) {
+  const JsonRequestHeaders& headers = *request.json_headers;
+  return RouteRequest(
+      {.method =
+           headers.method == "HEAD" ? "GET" : std::string_view(headers.method),
+       .target = headers.target,
+       .body = request.message,
+       .arrival_time = request.context.arrival_time,
+       .bearer_token = headers.bearer_token,
+       .content_encoding = headers.content_encoding,
+       .certificates = security.certificates},
+      security.keys);
 }
 
 GrpcResponse EncodeResponse(ExecutedRequest& request) {
@@ -113,10 +129,14 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
     std::vector<GrpcRequest> requests = session_.TakeRequests(
         Clock::now(), account_.SetInFlightBytes(session_.GetInFlightBytes()));
     if (requests.empty()) return;
-    context_.call_count += requests.size();
     std::vector<DecodedRequest> small_requests;
     small_requests.reserve(requests.size());
     for (GrpcRequest& request : requests) {
+      if (request.json_headers != nullptr) {
+        DispatchJsonRequest(std::move(request));
+        continue;
+      }
+      ++context_.call_count;
       if (request.message.size() <= kMaxSmallBodyBytes) {
         small_requests.push_back(DecodeRequest(request));
         continue;
@@ -128,9 +148,25 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         });
       });
     }
+    if (small_requests.empty()) return;
     context_.loop.Post([this, batch = std::move(small_requests)]() mutable {
       for (DecodedRequest& request : batch) ExecuteRequest(request);
     });
+  }
+
+  void DispatchJsonRequest(GrpcRequest request) {
+    const GrpcRequestHandle handle = request.handle;
+    const MonotonicTime arrival_time = request.context.arrival_time;
+    DispatchApiRequest(
+        context_, executor_, arrival_time,
+        handle.message_bytes > kMaxSmallBodyBytes,
+        [this, request = std::move(request)] {
+          return DecodeJsonRequest(request, context_.security);
+        },
+        [this, handle](ApiResponse response) {
+          session_.CompleteJsonRequest(handle, std::move(response));
+          AdvanceSession();
+        });
   }
 
   // Runs on the event loop.

@@ -1,4 +1,4 @@
-// The part of HttpServer that serves one gRPC client.
+// The part of HttpServer that serves one HTTP/2 client, with gRPC and JSON.
 
 #pragma once
 

@@ -53,6 +53,10 @@ void RunFuzzInput(std::string_view input) {
     input.remove_prefix(std::min(kReadBytes, input.size()));
     // A request completes one read after it starts, so its call may have ended.
     for (const GrpcRequest& request : requests) {
+      if (request.json_headers != nullptr) {
+        session.CompleteJsonRequest(request.handle, {.body = request.message});
+        continue;
+      }
       request.Bind();
       session.CompleteRequest(request.handle,
                               request.message.size() % 2 == 0

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "base/quoted_text.h"
 
 namespace sivf {
@@ -39,6 +40,21 @@ Http2Headers AppendStatus(const absl::Status& status, Http2Headers headers) {
   return headers;
 }
 
+// The names in the result refer to `response`. nghttp2 makes them lowercase.
+Http2Headers MakeJsonResponseHeaders(const ApiResponse& response) {
+  Http2Headers headers = {
+      {":status", std::to_string(response.status_code)},
+      {"content-type", std::string(response.content_type)},
+      {"content-length", std::to_string(response.body.size())}};
+  for (const absl::string_view line :
+       absl::StrSplit(response.headers, "\r\n", absl::SkipEmpty())) {
+    const size_t name_size = line.find(": ");
+    headers.emplace_back(std::string_view(line.data(), name_size),
+                         line.substr(name_size + 2));
+  }
+  return headers;
+}
+
 }  // namespace
 
 GrpcSession::GrpcSession(const ApiKeys& keys, absl::Status refusal)
@@ -68,7 +84,8 @@ std::vector<GrpcRequest> GrpcSession::TakeRequests(
       requests.push_back({{stream_id, message_bytes},
                           call.method,
                           **std::move(message),
-                          {now, call.write_access}});
+                          {now, call.write_access},
+                          call.json_headers});
       ++call.pending_request_count;
       ++pending_request_count_;
       pending_request_bytes_ += message_bytes;
@@ -96,6 +113,14 @@ void GrpcSession::CompleteRequest(GrpcRequestHandle handle,
   http2_.SendData(handle.stream_id, *std::move(response));
   --call->pending_request_count;
   FinishCallIfDrained(handle.stream_id, *call);
+}
+
+void GrpcSession::CompleteJsonRequest(GrpcRequestHandle handle,
+                                      ApiResponse response) {
+  --pending_request_count_;
+  pending_request_bytes_ -= handle.message_bytes;
+  if (FindCall(handle.stream_id) == nullptr) return;
+  FinishJsonCall(handle.stream_id, std::move(response));
 }
 
 void GrpcSession::FinishExpiredCalls(MonotonicTime now) {
@@ -128,7 +153,9 @@ void GrpcSession::HandleHeader(Http2StreamId stream_id, std::string_view name,
   if (headers_.stream_id != stream_id) headers_ = {.stream_id = stream_id};
   headers_.byte_count += name.size() + value.size() + kHeaderOverheadBytes;
   if (name == ":method") {
-    headers_.is_post = value == "POST";
+    headers_.method = value;
+  } else if (name == "content-encoding") {
+    headers_.content_encoding = value;
   } else if (name == "content-type") {
     headers_.has_grpc_content_type = value.starts_with(kGrpcContentType);
   } else if (name == ":path") {
@@ -147,9 +174,8 @@ void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
   // Stream IDs ascend, so these would be a request's trailers.
   if (stream_id <= last_stream_id_) return;
   last_stream_id_ = stream_id;
-  if (!headers.is_post || !headers.has_grpc_content_type) {
-    // Any other client would take the 200 of a gRPC error for a success.
-    return http2_.SendEmptyResponse(stream_id, {{":status", "415"}});
+  if (headers.method != "POST" || !headers.has_grpc_content_type) {
+    return StartJsonCall(stream_id, headers);
   }
   absl::StatusOr<Call> call = CreateCall(headers);
   if (!call.ok()) return FinishCall(stream_id, call.status());
@@ -162,11 +188,22 @@ void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
 void GrpcSession::HandleData(Http2StreamId stream_id, std::string_view bytes) {
   Call* const call = FindCall(stream_id);
   if (call == nullptr) return http2_.ReleaseWindow(stream_id, bytes.size());
-  call->reader.Append(bytes);
+  if (call->json_headers == nullptr) {
+    call->reader.Append(bytes);
+  } else {
+    call->next_message->append(bytes);
+  }
   call->withheld_window_bytes += bytes.size();
   call->buffered_bytes += bytes.size();
   buffered_bytes_ += bytes.size();
   MarkReadable(stream_id, *call);
+  if (call->json_headers == nullptr) return;
+  // No public route has a body, so a client without a key occupies no memory.
+  const absl::Status access =
+      keys_.CheckAccess(call->json_headers->bearer_token, Permission::kRead);
+  if (!access.ok()) return FinishCall(stream_id, access);
+  if (call->buffered_bytes > kMaxBodyBytes)
+    FinishJsonCall(stream_id, MakeBodyLimitResponse());
 }
 
 void GrpcSession::HandleInputEnd(Http2StreamId stream_id) {
@@ -180,14 +217,31 @@ void GrpcSession::HandleStreamClose(Http2StreamId stream_id) {
   RemoveCall(stream_id);
 }
 
-absl::StatusOr<GrpcSession::Call> GrpcSession::CreateCall(
-    const RequestHeaders& headers) const {
+absl::Status GrpcSession::CheckAdmission(const RequestHeaders& headers) const {
   SIVF_RETURN_IF_ERROR(refusal_);
   if (headers.byte_count > Http2Session::kMaxHeaderListBytes) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the request metadata has %d bytes, expected at most %d",
         headers.byte_count, Http2Session::kMaxHeaderListBytes));
   }
+  return absl::OkStatus();
+}
+
+void GrpcSession::StartJsonCall(Http2StreamId stream_id,
+                                const RequestHeaders& headers) {
+  Call& call = calls_[stream_id];
+  call.json_headers = std::make_shared<JsonRequestHeaders>(
+      JsonRequestHeaders{headers.method, headers.path,
+                         std::string(ParseBearerToken(headers.authorization)),
+                         headers.content_encoding});
+  call.next_message.emplace();
+  const absl::Status admission = CheckAdmission(headers);
+  if (!admission.ok()) FinishCall(stream_id, admission);
+}
+
+absl::StatusOr<GrpcSession::Call> GrpcSession::CreateCall(
+    const RequestHeaders& headers) const {
+  SIVF_RETURN_IF_ERROR(CheckAdmission(headers));
   Call call;
   SIVF_ASSIGN_OR_RETURN(call.method, FindGrpcMethod(headers.path));
   const std::string_view token = ParseBearerToken(headers.authorization);
@@ -231,6 +285,7 @@ bool GrpcSession::IsSaturated() const {
 
 absl::StatusOr<std::optional<std::string>> GrpcSession::TakeMessage(
     Call& call) {
+  if (call.json_headers != nullptr) return TakeJsonBody(call);
   if (!call.next_message.has_value()) {
     SIVF_ASSIGN_OR_RETURN(call.next_message,
                           call.reader.TakeMessage(kMaxBodyBytes));
@@ -254,6 +309,12 @@ absl::StatusOr<std::optional<std::string>> GrpcSession::TakeMessage(
   return std::exchange(call.next_message, std::nullopt);
 }
 
+std::optional<std::string> GrpcSession::TakeJsonBody(Call& call) {
+  if (!call.has_input_ended) return std::nullopt;
+  buffered_bytes_ -= std::exchange(call.buffered_bytes, 0);
+  return std::exchange(call.next_message, std::nullopt);
+}
+
 void GrpcSession::FinishCallIfDrained(Http2StreamId stream_id,
                                       const Call& call) {
   if (call.has_input_ended && call.buffered_bytes == 0 &&
@@ -265,11 +326,27 @@ void GrpcSession::FinishCallIfDrained(Http2StreamId stream_id,
 void GrpcSession::FinishCall(Http2StreamId stream_id,
                              const absl::Status& status) {
   const Call* const call = FindCall(stream_id);
+  if (call != nullptr && call->json_headers != nullptr) {
+    return FinishJsonCall(stream_id, MakeErrorResponse(status));
+  }
   if (call != nullptr && call->has_response_started) {
     http2_.SendTrailers(stream_id, AppendStatus(status, {}));
   } else {
     http2_.SendEmptyResponse(stream_id,
                              AppendStatus(status, MakeResponseHeaders()));
+  }
+  RemoveCall(stream_id);
+}
+
+void GrpcSession::FinishJsonCall(Http2StreamId stream_id,
+                                 ApiResponse response) {
+  const Http2Headers headers = MakeJsonResponseHeaders(response);
+  if (calls_.at(stream_id).json_headers->method == "HEAD") {
+    http2_.SendEmptyResponse(stream_id, headers);
+  } else {
+    http2_.StartResponse(stream_id, headers);
+    http2_.SendData(stream_id, std::move(response.body));
+    http2_.SendTrailers(stream_id, {});
   }
   RemoveCall(stream_id);
 }

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <deque>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +10,7 @@
 #include <vector>
 
 #include "api/grpc/grpc_methods.h"
+#include "api/http/routes.h"
 #include "grpc/grpc_wire.h"
 #include "grpc/http2_session.h"
 
@@ -20,18 +22,30 @@ struct GrpcRequestHandle {
   size_t message_bytes = 0;
 };
 
+// The headers of a request to the JSON API, which shares the connection.
+struct JsonRequestHeaders {
+  std::string method;
+  std::string target;
+  std::string bearer_token;
+  std::string content_encoding;
+};
+
 struct GrpcRequest {
+  // Requires that `json_headers` is null.
   GrpcServiceCall Bind() const { return method->bind(message, context); }
 
   GrpcRequestHandle handle;
   const GrpcMethod* method = nullptr;
   std::string message;
   GrpcContext context;
+  // If not null, `message` is the body of a request to the JSON API.
+  std::shared_ptr<const JsonRequestHeaders> json_headers;
 };
 
-// The server side of one gRPC connection: turns received bytes into request
-// messages, and responses into bytes to send. Performs no I/O and reads no
-// clock. Not thread-safe.
+// The server side of one HTTP/2 connection: turns received bytes into request
+// messages, and responses into bytes to send. A stream without gRPC's content
+// type is one request to the JSON API, under the same limits. Performs no I/O
+// and reads no clock. Not thread-safe.
 //
 // At any of the limits below, it yields no request and withholds the receive
 // window, so a client that sends faster than it reads is made to wait.
@@ -54,6 +68,9 @@ class GrpcSession final : private Http2Listener {
 
   // Call it once for each request. Discards `response` if the call has ended.
   void CompleteRequest(GrpcRequestHandle handle, GrpcResponse response);
+
+  // The same, for a request with `json_headers`.
+  void CompleteJsonRequest(GrpcRequestHandle handle, ApiResponse response);
 
   // Ends with DeadlineExceeded the calls whose grpc-timeout has expired.
   void FinishExpiredCalls(MonotonicTime now);
@@ -82,8 +99,9 @@ class GrpcSession final : private Http2Listener {
   struct RequestHeaders {
     Http2StreamId stream_id = 0;
     size_t byte_count = 0;
-    bool is_post = false;
     bool has_grpc_content_type = false;
+    std::string method;
+    std::string content_encoding;
     std::string path;
     std::string authorization;
     std::string encoding = "identity";
@@ -92,11 +110,14 @@ class GrpcSession final : private Http2Listener {
 
   // A call whose status has not been sent.
   struct Call {
+    // Exactly one of these two is set.
     const GrpcMethod* method = nullptr;
+    std::shared_ptr<const JsonRequestHeaders> json_headers;
     absl::Status write_access;
     MonotonicTime deadline = MonotonicTime::max();
     GrpcMessageReader reader;
     // A unary call executes only once it is known to have no second message.
+    // A JSON request's body accumulates here.
     std::optional<std::string> next_message;
     size_t buffered_bytes = 0;  // Of the two members above.
     size_t withheld_window_bytes = 0;
@@ -113,6 +134,8 @@ class GrpcSession final : private Http2Listener {
   void HandleInputEnd(Http2StreamId stream_id) override;
   void HandleStreamClose(Http2StreamId stream_id) override;
 
+  absl::Status CheckAdmission(const RequestHeaders& headers) const;
+  void StartJsonCall(Http2StreamId stream_id, const RequestHeaders& headers);
   absl::StatusOr<Call> CreateCall(const RequestHeaders& headers) const;
   Call* FindCall(Http2StreamId stream_id);
   void MarkReadable(Http2StreamId stream_id, Call& call);
@@ -121,10 +144,12 @@ class GrpcSession final : private Http2Listener {
 
   // Returns the next message that `call` may execute, if there is one.
   absl::StatusOr<std::optional<std::string>> TakeMessage(Call& call);
+  std::optional<std::string> TakeJsonBody(Call& call);
 
   // These may destroy `call`.
   void FinishCallIfDrained(Http2StreamId stream_id, const Call& call);
   void FinishCall(Http2StreamId stream_id, const absl::Status& status);
+  void FinishJsonCall(Http2StreamId stream_id, ApiResponse response);
   void RemoveCall(Http2StreamId stream_id);
 
   const ApiKeys& keys_;

@@ -52,6 +52,14 @@ class GrpcSessionTest : public testing::Test {
     return client_.GetCall(handle.stream_id);
   }
 
+  Http2StreamId SendJsonRequest(std::string body) {
+    const auto stream_id =
+        client_.StartCall("Get", {{"content-type", "application/json"}});
+    client_.GetSession().SendData(stream_id, std::move(body));
+    client_.GetSession().SendTrailers(stream_id, {});
+    return stream_id;
+  }
+
   const std::string message_ = FrameBytes("request");
   MonotonicTime now_;
   absl::Status memory_status_;
@@ -107,10 +115,38 @@ TEST_F(GrpcSessionTest, RefusesInvalidHeadersBeforeTheBody) {
               IsError(kInvalidArgument, "'soon'"));
   EXPECT_THAT(refuse("Get", {{"padding", std::string(20'000, 'x')}}),
               IsError(kInvalidArgument, "metadata"));
-  const auto stream_id =
-      client_.StartCall("Get", {{"content-type", "text/xml"}});
-  ExchangeBytes();
-  EXPECT_EQ(client_.GetCall(stream_id).headers[":status"], "415");
+}
+
+TEST_F(GrpcSessionTest, JsonRequestSharesTheConnectionWithACall) {
+  const std::string body(2 * size_t{Http2Session::kWindowBytes}, 'x');
+  const auto stream_id = SendJsonRequest(body);
+  const GrpcRequest request = ExchangeBytes().at(0);
+  EXPECT_EQ(request.json_headers->method, "POST");
+  EXPECT_TRUE(request.message == body);
+  client_.SendCall("Search", message_);
+  EXPECT_TRUE(AnswerRequest(FrameBytes("response")).is_closed);
+
+  server_.CompleteJsonRequest(
+      request.handle, {.status_code = 429, .headers = "Retry-After: 1\r\n"});
+  EXPECT_THAT(ExchangeBytes(), IsEmpty());
+  EXPECT_EQ(client_.GetCall(stream_id).headers[":status"], "429");
+  EXPECT_EQ(client_.GetCall(stream_id).headers["retry-after"], "1");
+  EXPECT_TRUE(client_.GetCall(stream_id).is_closed);
+  EXPECT_EQ(server_.GetInFlightBytes(), 0);
+}
+
+TEST_F(GrpcSessionTest, JsonBodyIsRefusedBeyondTheLimitsOrWithoutAKey) {
+  const auto get_status_code = [&](size_t body_bytes) {
+    const auto stream_id = SendJsonRequest(std::string(body_bytes, 'x'));
+    EXPECT_THAT(ExchangeBytes(), IsEmpty());
+    EXPECT_EQ(server_.GetInFlightBytes(), 0);
+    return client_.GetCall(stream_id).headers[":status"];
+  };
+  EXPECT_EQ(get_status_code(kMaxBodyBytes + 1), "413");
+  memory_status_ = absl::ResourceExhaustedError("no memory");
+  EXPECT_EQ(get_status_code(5 << 20), "429");
+  ASSERT_OK(keys_.AddKeys("read-write-key-1", Permission::kWrite));
+  EXPECT_EQ(get_status_code(1), "401");
 }
 
 TEST_F(GrpcSessionTest, RefusedCallsReturnTheirReceiveWindow) {

@@ -15,7 +15,7 @@
 
 #include "api/connection_limits.h"
 #include "api/grpc/grpc_connection.h"
-#include "api/http/routes.h"
+#include "api/http/api_dispatch.h"
 #include "base/quoted_text.h"
 #include "rpc/byte_stream.h"
 
@@ -27,31 +27,23 @@ namespace http = boost::beast::http;
 using ErrorCode = boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
-// HTTP/2 carries only gRPC, so a client that offers both, such as a browser,
-// gets HTTP/1.1.
-constexpr std::string_view kAlpnProtocols = "http/1.1,h2";
+// A proxy that offers both needs HTTP/2, which carries gRPC as well as JSON.
+constexpr std::string_view kAlpnProtocols = "h2,http/1.1";
 constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 constexpr size_t kSmallReadBytes = size_t{16} << 10;
 constexpr size_t kLargeReadBytes = size_t{256} << 10;
 
-ApiResponse MakeProtocolError(int status_code, const std::string& message) {
-  ApiResponse response = MakeErrorResponse(absl::InvalidArgumentError(message));
-  response.status_code = status_code;
-  return response;
+ApiResponse MakeProtocolError(const std::string& message) {
+  return MakeErrorResponse(absl::InvalidArgumentError(message));
 }
 
 ApiResponse MakeParserError(ErrorCode error) {
-  if (error == http::error::body_limit) {
-    return MakeProtocolError(
-        413, absl::StrFormat("the request body exceeds the limit of %d bytes",
-                             kMaxBodyBytes));
-  }
+  if (error == http::error::body_limit) return MakeBodyLimitResponse();
   if (error == http::error::header_limit) {
-    return MakeProtocolError(
-        400, absl::StrFormat("the request header exceeds the limit of %d bytes",
-                             kMaxHeaderBytes));
+    return MakeProtocolError(absl::StrFormat(
+        "the request header exceeds the limit of %d bytes", kMaxHeaderBytes));
   }
-  return MakeProtocolError(400, "malformed HTTP request: " + error.message());
+  return MakeProtocolError("malformed HTTP request: " + error.message());
 }
 
 // Beast ignores any other coding. It would yield an empty body, and then parse
@@ -232,19 +224,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void DispatchRequest() {
-    ++context_.call_count;
     deadline_.Disable();
     arrival_time_ = Clock::now();
     keeps_alive_ = parser_->keep_alive();
     is_head_ = parser_->get().method() == http::verb::head;
-    const auto decode_and_call = [this] {
-      context_.loop.Post([this, call = DecodeRequest()]() mutable {
-        call(context_.loop, context_.service,
-             [this](Reply reply) { EncodeReply(std::move(reply)); });
-      });
-    };
-    if (!account_.HasLargeBody()) return decode_and_call();
-    context_.large_body_executor->Submit(decode_and_call);
+    DispatchApiRequest(
+        context_, executor_, arrival_time_, account_.HasLargeBody(),
+        [this] { return DecodeRequest(); },
+        [this](ApiResponse response) { SendResponse(std::move(response)); });
   }
 
   // Also frees the request's body.
@@ -255,28 +242,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
          .target = request.target(),
          .body = request.body(),
          .arrival_time = arrival_time_,
-         .bearer_token = ParseBearerToken(request[http::field::authorization])},
+         .bearer_token = ParseBearerToken(request[http::field::authorization]),
+         .content_encoding = request[http::field::content_encoding],
+         .certificates = context_.security.certificates},
         context_.security.keys);
-  }
-
-  // Runs on the event loop.
-  void EncodeReply(Reply reply) {
-    --context_.call_count;
-    const auto encode = [this](Reply& encoded) {
-      return encoded.encode(Clock::now() - arrival_time_);
-    };
-    if (reply.is_large) {
-      context_.large_body_executor->Submit(
-          [this, encode, reply = std::move(reply)]() mutable {
-            asio::post(executor_, [this, response = encode(reply)]() mutable {
-              SendResponse(std::move(response));
-            });
-          });
-    } else {
-      asio::post(executor_, [this, encode, reply = std::move(reply)]() mutable {
-        SendResponse(encode(reply));
-      });
-    }
   }
 
   // Answers before the end of the request, and so ends the connection.

@@ -27,9 +27,9 @@ struct HttpLimits {
   Duration handshake_timeout = 10s;
 };
 
-// Serves the public API as JSON over HTTP/1.1 and as gRPC, on one port.
-// Sockets, decoding and encoding run on the server's own threads; only the
-// calls of `service` run on the event loop.
+// Serves the public API as JSON over HTTP/1.1 or HTTP/2, and as gRPC, on one
+// port. Sockets, decoding and encoding run on the server's own threads; only
+// the calls of `service` run on the event loop.
 class HttpServer {
  public:
   // Listens on `address` ("host:port"; port 0 selects a free one) with

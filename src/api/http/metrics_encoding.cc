@@ -109,6 +109,19 @@ void WriteRequestMetrics(const CoordinatorMetrics& metrics,
   }
 }
 
+void WriteCollectionLatencies(const CollectionLatencies& latencies,
+                              MetricsWriter& writer) {
+  writer.StartFamily(
+      "collection_request_duration_seconds", "histogram",
+      "Duration of the valid, admitted requests of a collection.");
+  for (const auto& [name, histograms] : latencies.GetHistograms()) {
+    for (const auto& [operation, histogram] : histograms) {
+      writer.AddHistogram({{"collection", name}, {"operation", operation}},
+                          histogram);
+    }
+  }
+}
+
 void WriteSearchMetrics(const CoordinatorMetrics& metrics,
                         MetricsWriter& writer) {
   const SearchStageMetrics& stages = metrics.stages;
@@ -175,6 +188,11 @@ void WriteCollectionMetrics(const std::vector<CollectionHealth>& collections,
                        std::invoke(get_value, health));
     }
   };
+  write_gauge("collection_rows",
+              "Rows, including those deleted or replaced since the last fold.",
+              [](const CollectionHealth& health) {
+                return health.segment_row_count + health.tail_row_count;
+              });
   write_gauge("collection_tail_rows", "Rows that are not in a segment yet.",
               &CollectionHealth::tail_row_count);
   write_gauge("collection_recorded_changes",
@@ -218,8 +236,14 @@ void WriteClusterMetrics(const ClusterDescription& cluster,
 std::string EncodeMetrics(const NodeMetrics& metrics) {
   MetricsWriter writer;
   WriteRequestMetrics(metrics.coordinator, writer);
+  WriteCollectionLatencies(metrics.coordinator.collection_latencies, writer);
   WriteSearchMetrics(metrics.coordinator, writer);
   WriteFanoutMetrics(metrics.coordinator.fanout, writer);
+  writer.StartFamily("certificate_expiry_timestamp_seconds", "gauge",
+                     "Unix time at which a certificate of this node expires.");
+  for (const auto& [role, time] : metrics.certificates) {
+    writer.AddSample({{"certificate", role}}, absl::ToUnixSeconds(time));
+  }
   writer.StartFamily("ready", "gauge", "1 if this node has caught up.");
   writer.AddSample({}, metrics.is_ready ? 1 : 0);
   if (metrics.cluster.ok()) WriteClusterMetrics(*metrics.cluster, writer);

@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/certificate_expiry.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -14,6 +15,7 @@ struct NodeMetrics {
   CoordinatorMetrics coordinator;
   bool is_ready = false;
   absl::StatusOr<ClusterDescription> cluster;
+  std::span<const CertificateExpiry> certificates;
 };
 
 // Returns `metrics` in the Prometheus text format. Omits the gauges of the

@@ -404,6 +404,8 @@ std::string EncodeCluster(const ClusterDescription& cluster) {
       {"available_disk_bytes", cluster.available_disk_bytes
                                    ? json::value(*cluster.available_disk_bytes)
                                    : json::value()},
+      {"certificate_warnings", json::array(cluster.certificate_warnings.begin(),
+                                           cluster.certificate_warnings.end())},
       {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
       {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
 }

@@ -9,6 +9,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "api/grpc/grpc_methods.h"
 #include "api/http/json_decoder.h"
 #include "api/http/response_encoding.h"
 #include "api/http/service_calls.h"
@@ -137,7 +138,10 @@ absl::StatusOr<uint64_t> ParseParameter(std::string_view name,
 
 absl::StatusOr<Duration> ParseQueryString(const Route& route,
                                           std::string_view query) {
-  if (query.empty()) return Duration::zero();
+  // Probes, scrapers and browsers add parameters of their own, such as
+  // `verbose`.
+  if (query.empty() || !route.pattern.starts_with("/v1/"))
+    return Duration::zero();
   const std::string_view name = ConsumeUntil(query, '=');
   if (!route.accepts_wait || name != "wait_ms") {
     return absl::InvalidArgumentError(
@@ -149,13 +153,26 @@ absl::StatusOr<Duration> ParseQueryString(const Route& route,
   return std::chrono::milliseconds(wait_ms);
 }
 
+absl::Status CheckContentEncoding(const ApiRequest& request) {
+  const std::string_view encoding = request.content_encoding;
+  if (encoding.empty() ||
+      absl::EqualsIgnoreCase(std::string(encoding), "identity")) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("Content-Encoding is %s, expected an uncompressed body",
+                      QuoteText(encoding)));
+}
+
 BoundCall BindRoute(const Route& route, const PathParameters& parameters,
                     std::string_view query, const ApiRequest& request,
                     const ApiKeys& keys) {
   SIVF_RETURN_IF_ERROR(
       keys.CheckAccess(request.bearer_token, route.permission));
+  SIVF_RETURN_IF_ERROR(CheckContentEncoding(request));
   CallArguments arguments{.body = request.body,
-                          .arrival_time = request.arrival_time};
+                          .arrival_time = request.arrival_time,
+                          .certificates = request.certificates};
   if (parameters.name.has_value()) {
     SIVF_RETURN_IF_ERROR(ValidateCollectionName(*parameters.name));
     arguments.name = *parameters.name;
@@ -194,8 +211,11 @@ ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
     allowed_methods += route.method;
   }
   if (allowed_methods.empty()) {
-    return MakeFixedCall(MakeErrorResponse(absl::NotFoundError(
-        absl::StrFormat("the API has no path %s", QuoteText(path)))));
+    return MakeFixedCall(MakeErrorResponse(absl::NotFoundError(absl::StrFormat(
+        "the API has no path %s%s", QuoteText(path),
+        path.starts_with(kGrpcPathPrefix)
+            ? "; gRPC requires HTTP/2 and the content type application/grpc"
+            : ""))));
   }
   return MakeFixedCall(
       {.status_code = 405,
@@ -213,6 +233,13 @@ ApiResponse MakeErrorResponse(const absl::Status& error) {
     response.headers = "WWW-Authenticate: Bearer\r\n";
   }
   return response;
+}
+
+ApiResponse MakeBodyLimitResponse() {
+  return {
+      .status_code = 413,
+      .body = EncodeError(absl::InvalidArgumentError(absl::StrFormat(
+          "the request body exceeds the limit of %d bytes", kMaxBodyBytes)))};
 }
 
 absl::Status ValidateCollectionName(std::string_view name) {

@@ -6,6 +6,7 @@
 
 #pragma once
 
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -21,6 +22,9 @@ struct ApiRequest {
   std::string_view body;
   MonotonicTime arrival_time;
   std::string_view bearer_token;
+  std::string_view content_encoding;
+  // The answering node's. They outlive the call.
+  std::span<const CertificateExpiry> certificates;
 };
 
 struct ApiResponse {
@@ -51,6 +55,9 @@ ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys);
 
 // Returns the response for `error`, with the status code of its error code.
 ApiResponse MakeErrorResponse(const absl::Status& error);
+
+// Returns the response for a body of more than kMaxBodyBytes.
+ApiResponse MakeBodyLimitResponse();
 
 // Returns InvalidArgument unless `name` matches [A-Za-z0-9_-]{1,64}.
 absl::Status ValidateCollectionName(std::string_view name);

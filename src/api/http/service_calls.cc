@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/time/clock.h"
 #include "api/http/attribute_decoding.h"
 #include "api/http/metrics_encoding.h"
 #include "api/http/request_decoding.h"
@@ -164,10 +165,11 @@ BoundCall BindOpenApiDocument(CallArguments /*arguments*/) {
   return MakeFixedCall(MakeStaticFileResponse("openapi.json"));
 }
 
-BoundCall BindMetrics(CallArguments /*arguments*/) {
-  return [](EventLoop& /*loop*/, Service& service, ReplyCallback callback) {
+BoundCall BindMetrics(CallArguments arguments) {
+  return [certificates = arguments.certificates](
+             EventLoop& /*loop*/, Service& service, ReplyCallback callback) {
     NodeMetrics metrics{service.GetMetrics(), service.CheckReadiness().ok(),
-                        service.DescribeCluster()};
+                        service.DescribeCluster(), certificates};
     callback({[metrics = std::move(metrics)](Duration /*server_time*/) {
                 return ApiResponse{.body = EncodeMetrics(metrics),
                                    .content_type = kMetricsContentType};
@@ -181,9 +183,16 @@ BoundCall BindDashboardFile(CallArguments arguments) {
       "dashboard/" + (arguments.name.empty() ? "index.html" : arguments.name)));
 }
 
-BoundCall BindDescribeCluster(CallArguments /*arguments*/) {
+BoundCall BindDescribeCluster(CallArguments arguments) {
   return MakeCall(
-      [](Service& service) { return MakeReadyTask(service.DescribeCluster()); },
+      [certificates = arguments.certificates](Service& service) {
+        absl::StatusOr<ClusterDescription> cluster = service.DescribeCluster();
+        if (cluster.ok()) {
+          cluster->certificate_warnings =
+              ListCertificateWarnings(certificates, absl::Now());
+        }
+        return MakeReadyTask(std::move(cluster));
+      },
       EncodeCluster);
 }
 

@@ -15,6 +15,7 @@ struct CallArguments {
   Duration max_wait{};
   std::string_view body;
   MonotonicTime arrival_time;
+  std::span<const CertificateExpiry> certificates;
 };
 
 using BoundCall = absl::StatusOr<ServiceCall>;

@@ -70,6 +70,8 @@ void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
     const auto live_count = std::ranges::count_if(
         segment.node_ids(), [&](const NodeId& id) { return view.IsLive(id); });
     ++health.segment_count;
+    health.segment_row_count +=
+        segment.row_count() - segment.deleted_row_count();
     fingerprints.insert(segment.fingerprint());
     if (live_count < manifest.settings().replication_factor()) {
       ++health.under_replicated_segment_count;

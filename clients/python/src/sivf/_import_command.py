@@ -11,7 +11,7 @@ from typing import get_args
 from sivf._key_file import read_api_key
 from sivf._validation import make_collection_path
 from sivf.client import Client
-from sivf.errors import SivfError
+from sivf.errors import SivfError, UnauthenticatedError
 from sivf.types import Metric
 
 try:
@@ -120,6 +120,8 @@ def main() -> None:
     try:
         run_import(arguments)
     except (SivfError, OSError, KeyboardInterrupt) as error:
+        if isinstance(error, UnauthenticatedError):
+            error.add_note("Set --api-key-file or $SIVF_API_KEY, and --ca-file or $SIVF_CA_FILE.")
         message = f"error: {str(error) or 'the import was interrupted'}"
         sys.exit("\n".join([message, *getattr(error, "__notes__", ())]))
 

@@ -1,0 +1,138 @@
+#include "cli/collection_command.h"
+
+#include <boost/json/serialize.hpp>
+#include <limits>
+#include <memory>
+#include <utility>
+
+#include "base/quoted_text.h"
+#include "client/cluster_client.h"
+#include "client/json_fields.h"
+#include "service/service.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// Spans a change of the log's leader.
+constexpr Duration kCallTimeout = 30s;
+
+struct CollectionArguments {
+  ClientOptions client;
+  std::string name;
+  json::object settings;
+  std::vector<std::string> attributes;  // Each is NAME=TYPE.
+};
+
+// Prints the response if --json is set, and otherwise `message`.
+absl::Status CallCollection(const CollectionArguments& arguments,
+                            std::string method, std::string body,
+                            const std::string& message) {
+  SIVF_ASSIGN_OR_RETURN(std::string path, MakeCollectionPath(arguments.name));
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      CallCluster(arguments.client.endpoints,
+                  {std::move(method), std::move(path), std::move(body)},
+                  kCallTimeout));
+  absl::PrintF("%s\n", arguments.client.prints_json ? json::serialize(response)
+                                                    : message);
+  return absl::OkStatus();
+}
+
+absl::Status CreateCollection(const CollectionArguments& arguments) {
+  json::object types;
+  for (const std::string_view attribute : arguments.attributes) {
+    const size_t separator = attribute.rfind('=');
+    if (separator == std::string_view::npos ||
+        !types
+             .emplace(attribute.substr(0, separator),
+                      attribute.substr(separator + 1))
+             .second) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "--attribute is %s, expected NAME=TYPE with a unique name",
+          QuoteText(attribute)));
+    }
+  }
+  json::object settings = arguments.settings;
+  settings["attributes"] = std::move(types);
+  return CallCollection(
+      arguments, "PUT", json::serialize(settings),
+      absl::StrFormat("Collection %s is ready.", arguments.name));
+}
+
+absl::Status DeleteCollection(const CollectionArguments& arguments) {
+  return CallCollection(
+      arguments, "DELETE", "",
+      absl::StrFormat("Deleted collection %s.", arguments.name));
+}
+
+absl::Status ListCollections(const CollectionArguments& arguments) {
+  SIVF_ASSIGN_OR_RETURN(const json::value response,
+                        CallCluster(arguments.client.endpoints,
+                                    {"GET", "/v1/collections"}, kCallTimeout));
+  if (arguments.client.prints_json) {
+    absl::PrintF("%s\n", json::serialize(response));
+    return absl::OkStatus();
+  }
+  for (const json::value& name : GetArrayField(response, "collections")) {
+    if (name.is_string()) absl::PrintF("%s\n", name.get_string().c_str());
+  }
+  return absl::OkStatus();
+}
+
+// The server checks the values, and its messages name their limits.
+void AddSettingOptions(CLI::App& command, CollectionArguments& arguments) {
+  const auto make_setter = [&](const char* field) {
+    return [&arguments, field](const auto& value) {
+      arguments.settings[field] = value;
+    };
+  };
+  const auto add_integer = [&](const char* option, const char* field,
+                               const char* description) {
+    return AddIntegerOption(command, option, make_setter(field), 1,
+                            std::numeric_limits<uint32_t>::max(), description);
+  };
+  add_integer("--dimension", "dimension", "Components per vector")->required();
+  command.add_option_function<std::string>("--metric", make_setter("metric"),
+                                           "l2 (default), cosine or dot");
+  command
+      .add_option("--attribute", arguments.attributes,
+                  "An attribute, such as price=float; repeatable")
+      ->type_name("NAME=TYPE")
+      ->allow_extra_args(false);
+  add_integer("--replication-factor", "replication_factor",
+              "Copies of each segment (default: 2)");
+  add_integer("--list-count", "list_count",
+              "Number of lists (default: chosen at training)");
+  add_integer("--segment-rows", "segment_rows", "Maximum rows per segment");
+}
+
+}  // namespace
+
+void AddCollectionCommand(CLI::App& app) {
+  CLI::App& group =
+      *app.add_subcommand("collection", "Create, list or delete collections");
+  group.require_subcommand(1);
+  const auto arguments = std::make_shared<CollectionArguments>();
+  const auto add_command = [&](const char* name, const char* description,
+                               auto action) {
+    CLI::App* const command = group.add_subcommand(name, description);
+    AddClientOptions(*command, arguments->client);
+    SetCommandAction(*command, [=] { return action(*arguments); });
+    return command;
+  };
+  CLI::App* const create = add_command(
+      "create", "Create a collection, unless it exists with equal settings",
+      CreateCollection);
+  add_command("list", "Print the names of the collections", ListCollections);
+  CLI::App* const remove = add_command(
+      "delete", "Delete a collection and all its rows", DeleteCollection);
+  for (CLI::App* const command : {create, remove}) {
+    command->add_option("NAME,--collection", arguments->name, "Collection name")
+        ->required();
+  }
+  AddSettingOptions(*create, *arguments);
+}
+
+}  // namespace sivf
