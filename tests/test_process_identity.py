@@ -62,7 +62,9 @@ def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):
     shutil.copytree(cluster.get_data_directory("n1"), tmp_path / "copy")
 
     with start_second_process(command, tmp_path / "copy") as second:
-        wait_until(lambda: second.client.is_ready() or second.process.poll() is not None, "an outcome")
+        wait_until(
+            lambda: second.client.is_ready() or second.process.poll() is not None, "an outcome"
+        )
         assert second.process.poll() == 1
         expected = f"node n1 is already running at {get_option(command, '--rpc-address')}"
         assert expected in second.log_path.read_text()
