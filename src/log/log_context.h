@@ -109,6 +109,8 @@ struct LogContext {
   bool is_loaded = false;
   bool is_dropped = false;
   absl::Status storage_status;  // Of the last access to the log files.
+  // An error while the files lack what this replica has synced.
+  absl::Status lost_files_status;
   // Until when a leader that reaches a quorum, perhaps this node, is presumed.
   MonotonicTime leader_expiry_time;
   // Until when a leader is presumed to send this node all new entries.

@@ -6,6 +6,7 @@
 #include <span>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "absl/strings/numbers.h"
 #include "base/bytes.h"
@@ -113,6 +114,9 @@ absl::StatusOr<StoredLog> LogFiles::Load(
     stored.log = EntryLog(Position::FromProto(header.position()),
                           header.configuration());
     stored.stable_index = header.position().index();
+    SIVF_ASSIGN_OR_RETURN(
+        checkpoint_version_,
+        file_system_.GetFileVersion(directory_ / kCheckpointName));
   }
   files_.clear();
   Position synced_position;
@@ -139,6 +143,11 @@ absl::StatusOr<StoredLog> LogFiles::Load(
 }
 
 absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
+  if (open_file_) {
+    SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count,
+                          open_file_->GetByteCount());
+    if (byte_count < synced_byte_count_) files_.back().was_truncated = true;
+  }
   if (std::exchange(has_failed_write_, true) && open_file_) {
     // After a failed sync, only rewriting the bytes makes them durable.
     SIVF_RETURN_IF_ERROR(open_file_->Truncate(synced_byte_count_));
@@ -158,11 +167,49 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
   return absl::OkStatus();
 }
 
-absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) const {
+absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) {
   SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
-  return WriteFileAtomically(
-      file_system_, directory_ / kCheckpointName,
-      EncodeFrame(checkpoint.header, /*offset=*/0) + checkpoint.data);
+  const Path path = directory_ / kCheckpointName;
+  SIVF_RETURN_IF_ERROR(WriteFileAtomically(
+      file_system_, path,
+      EncodeFrame(checkpoint.header, /*offset=*/0) + checkpoint.data));
+  SIVF_ASSIGN_OR_RETURN(checkpoint_version_, file_system_.GetFileVersion(path));
+  return absl::OkStatus();
+}
+
+std::function<absl::Status()> LogFiles::CaptureFileCheck(
+    LogIndex checkpoint_index) const {
+  std::vector<FileInfo> files;
+  for (const FileInfo& file : files_) {
+    // The last file also holds the replica's state.
+    if (file.max_index > checkpoint_index || &file == &files_.back()) {
+      files.push_back(file);
+    }
+  }
+  return [this, files = std::move(files), checkpoint = checkpoint_version_] {
+    std::string lost_names;
+    const auto check_file = [&](const Path& path, const auto& is_expected) {
+      const auto version = file_system_.GetFileVersion(path);
+      if (!version.ok() || !is_expected(*version)) {
+        lost_names += " " + path.filename().string();
+      }
+    };
+    if (checkpoint.has_value()) {
+      check_file(directory_ / kCheckpointName, [&](const FileVersion& version) {
+        return version == checkpoint;
+      });
+    }
+    for (const FileInfo& file : files) {
+      check_file(GetLogFilePath(file.number), [&](const FileVersion& version) {
+        return version.inode_number == file.inode_number &&
+               version.byte_count >= file.byte_count && !file.was_truncated;
+      });
+    }
+    if (lost_names.empty()) return absl::OkStatus();
+    return absl::DataLossError(
+        absl::StrFormat("files in %s were removed, truncated or replaced:%s",
+                        directory_.string(), lost_names));
+  };
 }
 
 absl::Status LogFiles::VerifyCheckpoint() const {
@@ -225,6 +272,7 @@ absl::Status LogFiles::RemoveEntries(const proto::LogReplicaState& state) {
   SIVF_RETURN_IF_ERROR(AppendRecord(std::move(record)));
   SIVF_RETURN_IF_ERROR(RemoveFilesUpTo(std::numeric_limits<LogIndex>::max()));
   SIVF_RETURN_IF_ERROR(file_system_.RemovePath(directory_ / kCheckpointName));
+  checkpoint_version_.reset();
   return file_system_.SyncDirectory(directory_);
 }
 
@@ -297,6 +345,8 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
   SIVF_RETURN_IF_ERROR(handle->WriteAt(
       intact_start,
       std::string_view(bytes).substr(intact_start, intact_end - intact_start)));
+  SIVF_ASSIGN_OR_RETURN(const FileVersion version, handle->GetVersion());
+  file.inode_number = version.inode_number;
   return handle->Sync();
 }
 
@@ -307,10 +357,11 @@ absl::Status LogFiles::CreateLogFile() {
                         file_system_.OpenFile(GetLogFilePath(number),
                                               FileSystem::OpenMode::kCreate));
   SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  SIVF_ASSIGN_OR_RETURN(const FileVersion version, file->GetVersion());
   open_file_ = std::move(file);
   is_sealed_ = false;
   synced_byte_count_ = 0;
-  files_.push_back({.number = number});
+  files_.push_back({.number = number, .inode_number = version.inode_number});
   return absl::OkStatus();
 }
 

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -51,7 +52,14 @@ class LogFiles {
   // Writes and syncs `record`. A failed call may be followed by any record.
   absl::Status AppendRecord(proto::LogFileRecord record);
 
-  absl::Status WriteCheckpoint(const Checkpoint& checkpoint) const;
+  absl::Status WriteCheckpoint(const Checkpoint& checkpoint);
+
+  // The returned function may overlap any call. It returns DataLoss, naming
+  // each file, if the present checkpoint, or a log file that a checkpoint of
+  // `checkpoint_index` does not make redundant, has been removed, truncated or
+  // replaced. It reads no contents.
+  std::function<absl::Status()> CaptureFileCheck(
+      LogIndex checkpoint_index) const;
 
   // Both return an error unless all synced bytes match their checksums. The
   // second verifies the first log file whose number exceeds `number`, and
@@ -77,6 +85,8 @@ class LogFiles {
     uint64_t number = 0;
     LogIndex max_index = 0;
     uint64_t byte_count = 0;  // Up to the end of the last synced record.
+    uint64_t inode_number = 0;
+    bool was_truncated = false;  // A later write may have extended it again.
   };
 
   Path GetLogFilePath(uint64_t number) const;
@@ -91,6 +101,7 @@ class LogFiles {
   std::deque<FileInfo> files_;       // By ascending number.
   std::unique_ptr<File> open_file_;  // The last of `files_`, or nullptr.
   uint64_t synced_byte_count_ = 0;   // Of `open_file_`.
+  std::optional<FileVersion> checkpoint_version_;
   bool has_failed_write_ = false;
   bool is_sealed_ = false;
 };

@@ -144,7 +144,7 @@ LogStatus LogNode::GetStatus() const {
   status.excluded_node_id =
       GetExcludedNodeId(replica.GetCommittedConfiguration());
   status.is_caught_up =
-      catch_up_status_.ok() &&
+      catch_up_status_.ok() && context_.lost_files_status.ok() &&
       (!IsMember(configuration, context_.node.node_id) ||
        (replica.IsRecovered() && replica.IsReadable() && replica.IsAdmitted()));
   status.waiting_reason = GetWaitingReason();
@@ -243,6 +243,10 @@ std::string LogNode::GetWaitingReason() const {
   if (!context_.storage_status.ok()) {
     return absl::StrFormat("the log's files are inaccessible: %s",
                            GetMessage(context_.storage_status));
+  }
+  if (!context_.lost_files_status.ok()) {
+    return absl::StrFormat("rewriting the log from memory: %s",
+                           GetMessage(context_.lost_files_status));
   }
   if (const absl::Status status = candidate_.GetElectionStatus();
       !status.ok()) {

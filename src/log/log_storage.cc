@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kWriteRetryDelay = 200ms;
 constexpr Duration kCheckpointRetryDelay = 2s;
 
+constexpr Duration kFileCheckInterval = 1s;
+
 // A node that is no member keeps its files this long after a leader's message,
 // because the leader may be preparing it as a replacement.
 constexpr Duration kLearnerTimeout = 5s;
@@ -51,6 +53,13 @@ Task<> LogStorage::Load() {
 Task<> LogStorage::Run() {
   const Replica& replica = context_.replica;
   while (!context_.is_dropped) {
+    if (context_.GetTime() >= next_file_check_time_ && replica.IsStoring() &&
+        !is_checkpoint_in_use_) {
+      // It runs beside the writes, which it must not delay.
+      next_file_check_time_ = MonotonicTime::max();
+      context_.SpawnTask(CheckFiles(files_.CaptureFileCheck(checkpoint_index_),
+                                    removal_count_));
+    }
     if (IsCheckpointDue()) context_.SpawnTask(WriteCheckpoint());
     if (has_obsolete_entries_ || ShouldStopStoring()) {
       SetStorageStatus(co_await RemoveEntries());
@@ -63,6 +72,7 @@ Task<> LogStorage::Run() {
       SetStorageStatus(co_await WriteRecord());
     } else if (removed_index_ < checkpoint_index_) {
       removed_index_ = checkpoint_index_;
+      ++removal_count_;
       SetStorageStatus(co_await RunOnDisk(
           [this] { return files_.RemoveFilesUpTo(removed_index_); }));
     } else if (replica.IsStoring() && context_.GetTime() >= next_scrub_time_) {
@@ -151,10 +161,12 @@ Task<absl::Status> LogStorage::WriteRecord() {
 }
 
 Task<absl::Status> LogStorage::RemoveEntries() {
+  ++removal_count_;
   if (!std::exchange(has_obsolete_entries_, true)) {
     LogInfo("log %d: removing the files of this replaced replica",
             context_.collection_id);
     context_.replica.StopStoring();
+    context_.lost_files_status = absl::OkStatus();
     needs_new_checkpoint_ = needs_new_log_file_ = false;
     checkpoint_index_ = removed_index_ = 0;
     checkpoint_byte_count_ = bytes_since_checkpoint_ = 0;
@@ -168,6 +180,7 @@ Task<absl::Status> LogStorage::RemoveEntries() {
 }
 
 Task<> LogStorage::WriteCheckpoint() {
+  ++removal_count_;
   is_checkpoint_in_use_ = true;
   const bool is_rewrite = std::exchange(needs_new_checkpoint_, false);
   const size_t covered_byte_count = bytes_since_checkpoint_;
@@ -189,6 +202,22 @@ Task<> LogStorage::WriteCheckpoint() {
   }
   is_checkpoint_in_use_ = false;
   context_.changed.NotifyAll();
+}
+
+// A lost file counts until a checkpoint covers its entries. The last of them
+// may be applied only after the first rewrite.
+Task<> LogStorage::CheckFiles(std::function<absl::Status()> check,
+                              uint64_t removal_count) {
+  absl::Status status = co_await RunOnDisk(std::move(check));
+  next_file_check_time_ = context_.GetTime() + kFileCheckInterval;
+  if (context_.is_dropped || removal_count != removal_count_) co_return;
+  if (!status.ok() && status != context_.lost_files_status) {
+    RequestRewrite(status);
+  } else if (!status.ok() && applier_.GetBoundaryIndex() > checkpoint_index_) {
+    needs_new_checkpoint_ = true;
+  }
+  if (!status.ok()) context_.changed.NotifyAll();
+  context_.lost_files_status = std::move(status);
 }
 
 // One file per call, so that a write waits for at most one file's read.

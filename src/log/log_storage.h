@@ -11,7 +11,7 @@ Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
 // Keeps the files up to date with the replica in memory. Each write syncs all
 // that has accumulated during the previous one; a failed write is repeated. The
 // files are loaded only at the start. Periodically verifies them, and replaces
-// corrupt ones by a new checkpoint and a new log file.
+// corrupt or missing ones by a new checkpoint and a new log file.
 class LogStorage {
  public:
   LogStorage(LogContext& context, Applier& applier);
@@ -37,6 +37,8 @@ class LogStorage {
   Task<absl::Status> WriteRecord();
   Task<absl::Status> RemoveEntries();
   Task<> WriteCheckpoint();
+  Task<> CheckFiles(std::function<absl::Status()> check,
+                    uint64_t removal_count);
   Task<> ScrubNextLogFile();
   Task<> ScrubCheckpoint();
   void RequestRewrite(const absl::Status& cause);
@@ -53,6 +55,9 @@ class LogStorage {
   LogIndex removed_index_ = 0;  // The log files up to it are removed.
   size_t checkpoint_byte_count_ = 0;
   size_t bytes_since_checkpoint_ = 0;
+  // Counts the operations that may have removed or replaced a file.
+  uint64_t removal_count_ = 0;
+  MonotonicTime next_file_check_time_ = MonotonicTime::min();
   MonotonicTime next_scrub_time_;
   uint64_t scrubbed_file_number_ = 0;
 };

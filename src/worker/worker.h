@@ -42,7 +42,7 @@ class Worker : public ModelSource, public SnapshotRowSource {
                                        WorkerOptions options = {});
 
   // Returns OK if the models and this node's segments in the latest manifest
-  // are loaded, or else Unavailable with what is missing.
+  // are loaded and on disk, or else Unavailable with what is missing.
   virtual absl::Status CheckReadiness(CollectionId collection_id) const = 0;
 };
 

@@ -1,10 +1,12 @@
 #include "worker/files/file_cache.h"
 
 #include <string>
+#include <string_view>
 #include <tuple>
 
 #include "base/crc32c.h"
 #include "base/logging.h"
+#include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -63,6 +65,40 @@ absl::StatusOr<std::shared_ptr<const Segment>> OpenSegment(
   return segment;
 }
 
+absl::Status MakeUnstoredError() {
+  return absl::NotFoundError("the disk has refused the file");
+}
+
+std::string_view GetFileContents(const Segment& segment) {
+  return segment.GetFileBytes();
+}
+
+std::string GetFileContents(const auto& model_or_bitmap) {
+  return model_or_bitmap.Serialize();
+}
+
+// Writes the file of `loaded` to `output`. Yields DataLoss unless it matches
+// `file`.
+template <typename T>
+Task<absl::Status> CopyLoadedFile(FileStore& store, const T& loaded,
+                                  const proto::FileReference& file,
+                                  Throttle& throttle, File& output) {
+  const auto contents =
+      co_await store.RunOnDisk([&] { return GetFileContents(loaded); });
+  uint32_t checksum = 0;
+  std::string chunk;
+  for (size_t offset = 0; offset < contents.size(); offset += chunk.size()) {
+    SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
+    SIVF_CO_RETURN_IF_ERROR(co_await store.RunOnDisk([&] {
+      // The copy makes the checksum cover exactly the written bytes.
+      chunk = std::string_view(contents).substr(offset, kHugePageByteCount);
+      checksum = ComputeCrc32c(chunk, checksum);
+      return output.WriteAt(offset, chunk);
+    }));
+  }
+  co_return CheckFileChecksum(file, checksum);
+}
+
 }  // namespace
 
 std::shared_ptr<const RoutingModel> FileCache::FindLoadedModel(
@@ -96,18 +132,26 @@ absl::StatusOr<LiveSegment> FileCache::GetLoadedSegment(
   return live;
 }
 
-bool FileCache::IsIntact(const proto::FileReference& file) const {
+bool FileCache::IsLoaded(const proto::FileReference& file) const {
   const FileKey key = GetFileKey(file);
-  return (segments_.contains(key) || bitmaps_.contains(key) ||
-          models_.contains(key)) &&
-         !corrupt_files_.contains(key);
+  return segments_.contains(key) || bitmaps_.contains(key) ||
+         models_.contains(key);
+}
+
+bool FileCache::IsOnlyInMemory(const proto::FileReference& file) const {
+  return GetFileError(GetFileKey(file)) == MakeUnstoredError();
+}
+
+bool FileCache::IsIntact(const proto::FileReference& file) const {
+  return IsLoaded(file) && !corrupt_files_.contains(GetFileKey(file));
 }
 
 std::set<FileKey> FileCache::GetKeys() const {
-  std::set<FileKey> keys = corrupt_files_;
+  std::set<FileKey> keys;
   const auto insert_keys = [&](const auto& loaded_files) {
     for (const auto& [key, contents] : loaded_files) keys.insert(key);
   };
+  insert_keys(corrupt_files_);
   insert_keys(models_);
   insert_keys(segments_);
   insert_keys(bitmaps_);
@@ -134,7 +178,7 @@ Task<absl::Status> FileCache::LoadModelWithoutStoring(
     return RoutingModel::Parse(contents, info.fingerprint());
   }));
   models_[key] = std::move(model);
-  corrupt_files_.insert(key);
+  corrupt_files_.emplace(key, MakeUnstoredError());
   co_return absl::OkStatus();
 }
 
@@ -170,12 +214,26 @@ Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegment(
 
 void FileCache::ReportCorruption(const proto::FileReference& file,
                                  const absl::Status& error) {
-  const FileKey key = GetFileKey(file);
-  if (!IsIntact(file)) return;
-  LogError("file %s is corrupt and will be fetched again: %s",
-           key.GetFileName(), GetMessage(error));
-  corrupt_files_.insert(key);
-  segments_.erase(key);
+  if (IsLoaded(file)) MarkCorrupt(GetFileKey(file), error);
+}
+
+Task<> FileCache::CheckFiles(std::vector<FileKey> keys) {
+  const auto lost_files = co_await store_.FindLostFiles(std::move(keys));
+  for (const auto& [key, cause] : lost_files) MarkCorrupt(key, cause);
+}
+
+absl::Status FileCache::GetFileError(FileKey key) const {
+  const auto entry = corrupt_files_.find(key);
+  return entry == corrupt_files_.end() ? absl::OkStatus() : entry->second;
+}
+
+void FileCache::MarkCorrupt(FileKey key, const absl::Status& error) {
+  if (corrupt_files_.emplace(key, error).second) {
+    ++loss_count_;
+    LogError("file %s is corrupt or missing: %s", key.GetFileName(),
+             GetMessage(error));
+  }
+  if (!absl::IsNotFound(error)) segments_.erase(key);
 }
 
 Task<absl::Status> FileCache::RemoveFile(FileKey key) {
@@ -188,6 +246,23 @@ Task<absl::Status> FileCache::RemoveFile(FileKey key) {
 }
 
 template <typename T>
+Task<absl::Status> FileCache::RestoreFile(LoadedFiles<T>& loaded_files,
+                                          const proto::FileReference& file,
+                                          std::vector<NodeId> holder_ids,
+                                          Throttle& throttle) {
+  const FileKey key = GetFileKey(file);
+  if (const std::shared_ptr<const T> loaded = FindOrNull(loaded_files, key)) {
+    const absl::Status status =
+        co_await store_.WriteFile(key, [&](File& output) {
+          return CopyLoadedFile(store_, *loaded, file, throttle, output);
+        });
+    if (!absl::IsDataLoss(status)) co_return status;
+    MarkCorrupt(key, status);
+  }
+  co_return co_await transfer_.FetchFile(file, std::move(holder_ids), throttle);
+}
+
+template <typename T>
 Task<FileCache::LoadResult<T>> FileCache::LoadFile(
     LoadedFiles<T>& loaded_files, const proto::FileReference& file,
     std::vector<NodeId> holder_ids, Throttle& throttle,
@@ -197,9 +272,11 @@ Task<FileCache::LoadResult<T>> FileCache::LoadFile(
   const bool is_corrupt = corrupt_files_.contains(key);
   if (!is_corrupt && loaded_files.contains(key)) co_return loaded_files[key];
 
+  FileVersion version;
   const auto open_local_copy = [&]() -> LoadResult<T> {
     SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened,
                           store_.OpenFile(file));
+    SIVF_ASSIGN_OR_RETURN(version, opened->GetVersion());
     return parse(*opened);
   };
   LoadResult<T> contents = absl::DataLossError("a read failed its checksum");
@@ -210,14 +287,16 @@ Task<FileCache::LoadResult<T>> FileCache::LoadFile(
             co_await store_.VerifyFile(file, throttle);
         !local_status.ok()) {
       SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
-      SIVF_CO_RETURN_IF_ERROR(AddContext(
-          co_await transfer_.FetchFile(file, std::move(holder_ids), throttle),
-          GetMessage(local_status)));
+      SIVF_CO_RETURN_IF_ERROR(
+          AddContext(co_await RestoreFile(loaded_files, file,
+                                          std::move(holder_ids), throttle),
+                     GetMessage(local_status)));
     }
     contents = co_await store_.RunOnDisk(open_local_copy);
   }
   SIVF_CO_RETURN_IF_ERROR(
       AddContext(contents.status(), "loading file " + key.GetFileName()));
+  store_.TrackFile(key, version);
   corrupt_files_.erase(key);
   co_return loaded_files[key] = *std::move(contents);
 }

@@ -16,9 +16,9 @@ namespace sivf {
 // The verified in-memory form of one collection's models, segments and bitmaps.
 // Use it on the event loop.
 //
-// Loading opens the local copy, or fetches the file if that is missing or
-// corrupt. It does not sync the directory. Concurrent loads of one file do the
-// work once.
+// Loading opens the local copy. If that is missing or corrupt, it writes the
+// file again from memory, or else fetches it. It does not sync the directory.
+// Concurrent loads of one file do the work once.
 class FileCache {
  public:
   FileCache(FileStore& store, FileTransfer& transfer)
@@ -31,6 +31,12 @@ class FileCache {
   // Returns Unavailable unless both files are loaded. Retains `info`.
   absl::StatusOr<LiveSegment> GetLoadedSegment(
       const proto::SegmentInfo& info) const;
+
+  // Returns whether the file is in memory, from which it can be restored.
+  bool IsLoaded(const proto::FileReference& file) const;
+
+  // Returns whether the file is a model that this process could never store.
+  bool IsOnlyInMemory(const proto::FileReference& file) const;
 
   // Returns whether the file is loaded and not reported as corrupt.
   bool IsIntact(const proto::FileReference& file) const;
@@ -52,9 +58,21 @@ class FileCache {
                                                 Throttle& throttle);
 
   // Makes the next load verify the whole file. Until then a segment is not
-  // served; a model or bitmap is, because its copy in memory was verified.
+  // served, unless `error` is NotFound: its mapping is then intact, and may be
+  // the last copy. A model or bitmap is served from its verified copy in
+  // memory.
   void ReportCorruption(const proto::FileReference& file,
                         const absl::Status& error);
+
+  // Treats the files among `keys` that another process has removed, replaced or
+  // modified as corrupt.
+  Task<> CheckFiles(std::vector<FileKey> keys);
+
+  // Returns how often a file was found to be lost or corrupt.
+  uint64_t GetLossCount() const { return loss_count_; }
+
+  // Returns why the file's copy on disk is not intact, if that is known.
+  absl::Status GetFileError(FileKey key) const;
 
   // Unloads the file and removes it from the store. Requires its lock.
   Task<absl::Status> RemoveFile(FileKey key);
@@ -64,6 +82,15 @@ class FileCache {
   using LoadedFiles = std::map<FileKey, std::shared_ptr<const T>>;
   template <typename T>
   using LoadResult = absl::StatusOr<std::shared_ptr<const T>>;
+
+  void MarkCorrupt(FileKey key, const absl::Status& error);
+
+  // Replaces the copy on disk. Requires the file's lock.
+  template <typename T>
+  Task<absl::Status> RestoreFile(LoadedFiles<T>& loaded_files,
+                                 const proto::FileReference& file,
+                                 std::vector<NodeId> holder_ids,
+                                 Throttle& throttle);
 
   // `parse` runs on the disk executor.
   template <typename T>
@@ -79,7 +106,8 @@ class FileCache {
   LoadedFiles<Segment> segments_;
   LoadedFiles<DeleteBitmap> bitmaps_;
   // Files whose copy on disk is corrupt or missing.
-  std::set<FileKey> corrupt_files_;
+  std::map<FileKey, absl::Status> corrupt_files_;
+  uint64_t loss_count_ = 0;
 };
 
 }  // namespace sivf

@@ -59,15 +59,16 @@ absl::StatusOr<std::unique_ptr<File>> FileStore::OpenFile(
 Task<absl::Status> FileStore::WriteFile(FileKey key,
                                         ContentWriter write_contents) {
   if (is_removed_) co_return absl::NotFoundError("the collection was dropped");
-  const absl::Status status = co_await WriteAndRename(key, write_contents);
-  if (status.ok()) {
+  tracked_files_.erase(key);
+  const auto version = co_await WriteAndRename(key, write_contents);
+  if (version.ok()) {
     ++rename_count_;
-    verified_files_.insert(key);
+    tracked_files_[key] = {*version, /*is_verified=*/true};
   } else {
     // Garbage collection repeats a failed removal.
     (co_await RemoveTemporaryFile(key)).IgnoreError();
   }
-  co_return status;
+  co_return version.status();
 }
 
 Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
@@ -107,8 +108,14 @@ Task<absl::Status> FileStore::SyncDirectory() {
 
 Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
                                          Throttle& throttle) {
-  SIVF_CO_ASSIGN_OR_RETURN(const std::unique_ptr<File> opened,
-                           co_await RunOnDisk([&] { return OpenFile(file); }));
+  std::unique_ptr<File> opened;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const FileVersion version,
+      co_await RunOnDisk([&]() -> absl::StatusOr<FileVersion> {
+        SIVF_ASSIGN_OR_RETURN(opened, OpenFile(file));
+        return opened->GetVersion();
+      }));
+  TrackFile(GetFileKey(file), version);
   uint32_t checksum = 0;
   std::string chunk;
   for (uint64_t offset = 0; offset < file.byte_count();
@@ -124,8 +131,58 @@ Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
     }));
   }
   SIVF_CO_RETURN_IF_ERROR(CheckFileChecksum(file, checksum));
-  verified_files_.insert(GetFileKey(file));
+  // FindLostFiles reports a file of another version than the tracked one.
+  const auto tracked = tracked_files_.find(GetFileKey(file));
+  if (tracked != tracked_files_.end() && tracked->second.version == version) {
+    tracked->second.is_verified = true;
+  }
   co_return absl::OkStatus();
+}
+
+bool FileStore::IsVerified(FileKey key) const {
+  const auto tracked = tracked_files_.find(key);
+  return tracked != tracked_files_.end() && tracked->second.is_verified;
+}
+
+void FileStore::TrackFile(FileKey key, FileVersion version) {
+  tracked_files_.try_emplace(key, TrackedFile{version});
+}
+
+std::vector<FileKey> FileStore::GetTrackedKeys(
+    std::optional<FileKey> previous_key, size_t max_count) const {
+  std::vector<FileKey> keys;
+  for (auto tracked = previous_key ? tracked_files_.upper_bound(*previous_key)
+                                   : tracked_files_.begin();
+       tracked != tracked_files_.end() && keys.size() < max_count; ++tracked) {
+    keys.push_back(tracked->first);
+  }
+  return keys;
+}
+
+Task<std::vector<FileStore::LostFile>> FileStore::FindLostFiles(
+    std::vector<FileKey> keys) {
+  std::map<FileKey, FileVersion> versions;
+  for (const FileKey& key : keys) {
+    const auto tracked = tracked_files_.find(key);
+    if (tracked != tracked_files_.end())
+      versions[key] = tracked->second.version;
+  }
+  std::vector<LostFile> lost_files;
+  if (versions.empty()) co_return lost_files;
+  co_await RunOnDisk([&] {
+    for (const auto& [key, version] : versions) {
+      absl::Status status = CheckVersion(key, version);
+      if (!status.ok()) lost_files.push_back({key, std::move(status)});
+    }
+  });
+  // This process may have removed or rewritten a file meanwhile.
+  std::erase_if(lost_files, [&](const LostFile& file) {
+    const auto tracked = tracked_files_.find(file.key);
+    return is_removed_ || tracked == tracked_files_.end() ||
+           tracked->second.version != versions[file.key];
+  });
+  for (const LostFile& file : lost_files) tracked_files_.erase(file.key);
+  co_return lost_files;
 }
 
 Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
@@ -147,7 +204,7 @@ Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
 }
 
 Task<absl::Status> FileStore::RemoveFile(FileKey key) {
-  verified_files_.erase(key);
+  tracked_files_.erase(key);
   return RunOnDisk(
       [this, key] { return node_.file_system.RemovePath(GetPath(key)); });
 }
@@ -193,18 +250,34 @@ absl::StatusOr<std::unique_ptr<File>> FileStore::CreateTemporaryFile(
   return node_.file_system.OpenFile(path, FileSystem::OpenMode::kCreate);
 }
 
-Task<absl::Status> FileStore::WriteAndRename(
+absl::Status FileStore::CheckVersion(FileKey key, FileVersion expected) const {
+  const Path path = GetPath(key);
+  const absl::StatusOr<FileVersion> version =
+      node_.file_system.GetFileVersion(path);
+  if (!version.ok()) return absl::NotFoundError(version.status().message());
+  if (version->inode_number != expected.inode_number) {
+    return absl::NotFoundError(path.string() + " was replaced by another file");
+  }
+  if (*version == expected) return absl::OkStatus();
+  return absl::DataLossError(
+      absl::StrFormat("%s was modified and has %d bytes, expected %d",
+                      path.string(), version->byte_count, expected.byte_count));
+}
+
+Task<absl::StatusOr<FileVersion>> FileStore::WriteAndRename(
     FileKey key, const ContentWriter& write_contents) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::unique_ptr<File> file,
       co_await RunOnDisk([&] { return CreateTemporaryFile(key); }));
   SIVF_CO_RETURN_IF_ERROR(co_await write_contents(*file));
-  co_return co_await RunOnDisk([&] {
+  co_return co_await RunOnDisk([&]() -> absl::StatusOr<FileVersion> {
     // A lost part fails an import that has published nothing.
     if (key.kind != proto::FileReference::IMPORT_PART) {
       SIVF_RETURN_IF_ERROR(file->Sync());
     }
-    return node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key));
+    SIVF_RETURN_IF_ERROR(
+        node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key)));
+    return file->GetVersion();
   });
 }
 

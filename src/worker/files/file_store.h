@@ -8,6 +8,7 @@
 #include <string>
 #include <type_traits>
 #include <utility>
+#include <vector>
 
 #include "base/async.h"
 #include "cluster/node_context.h"
@@ -35,6 +36,13 @@ class FileStore {
   struct Listing {
     std::set<FileKey> files;
     std::set<FileKey> temporary_files;
+  };
+
+  struct LostFile {
+    FileKey key;
+    // NotFound if the name is gone or names another file, so that mappings of
+    // the earlier one are unaffected. Otherwise that file itself has changed.
+    absl::Status cause;
   };
 
   // Each call on the disk executor holds a unit of `disk_slots`.
@@ -76,8 +84,22 @@ class FileStore {
   Task<absl::Status> VerifyFile(const proto::FileReference& file,
                                 Throttle& throttle);
 
-  // Returns whether this process has written the file or verified all of it.
-  bool IsVerified(FileKey key) const { return verified_files_.contains(key); }
+  // Returns whether this process has written the file or verified all of it,
+  // and has found no change since.
+  bool IsVerified(FileKey key) const;
+
+  // Makes FindLostFiles expect `version`, unless it already expects one.
+  // WriteFile and VerifyFile track their files themselves.
+  void TrackFile(FileKey key, FileVersion version);
+
+  // Returns up to `max_count` tracked keys that follow `previous_key`, or the
+  // first ones without it.
+  std::vector<FileKey> GetTrackedKeys(std::optional<FileKey> previous_key,
+                                      size_t max_count) const;
+
+  // Yields the tracked files among `keys` that were removed, replaced or
+  // modified by another process, and stops tracking them. Reads no contents.
+  Task<std::vector<LostFile>> FindLostFiles(std::vector<FileKey> keys);
 
   // Ignores the entries that this class cannot have created.
   Task<absl::StatusOr<Listing>> ListFiles();
@@ -90,19 +112,25 @@ class FileStore {
   Task<absl::Status> RemoveDirectory();
 
  private:
+  struct TrackedFile {
+    FileVersion version;
+    bool is_verified = false;
+  };
+
   Path GetPath(FileKey key) const;
   Path GetTemporaryPath(FileKey key) const;
   Semaphore& GetMutex(FileKey key);
   void DropIdleMutexes();
   absl::StatusOr<std::unique_ptr<File>> CreateTemporaryFile(FileKey key) const;
-  Task<absl::Status> WriteAndRename(FileKey key,
-                                    const ContentWriter& write_contents);
+  absl::Status CheckVersion(FileKey key, FileVersion expected) const;
+  Task<absl::StatusOr<FileVersion>> WriteAndRename(
+      FileKey key, const ContentWriter& write_contents);
 
   const NodeContext& node_;
   const Path directory_;
   Semaphore disk_slots_;
   std::map<FileKey, Semaphore> file_mutexes_;
-  std::set<FileKey> verified_files_;
+  std::map<FileKey, TrackedFile> tracked_files_;
   Semaphore sync_mutex_;
   // Starts at 1, because an earlier process may have left unsynced renames.
   uint64_t rename_count_ = 1;

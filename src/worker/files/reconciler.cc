@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
@@ -12,6 +13,11 @@ namespace {
 
 // Bounds the time until a corrupt file or a failed load is noticed.
 constexpr Duration kPollInterval = 250ms;
+
+// Checks 20,000 files in 5 s, for about 1% of a core. See
+// journal/vanishing-files.md.
+constexpr Duration kFileCheckInterval = 1s;
+constexpr size_t kFilesPerCheck = 4096;
 
 // A retry also waits for each byte that the failed load read, which limits the
 // traffic for a file without an intact copy to 50 MB/s.
@@ -36,24 +42,48 @@ Reconciler::Reconciler(std::shared_ptr<CollectionContext> context)
       verification_slots_(context_->node.loop, kMaxConcurrentVerifications),
       load_finished_(context_->node.loop) {}
 
-void Reconciler::Start() { Spawn(context_->node.loop, FollowManifest()); }
+void Reconciler::Start() {
+  Spawn(context_->node.loop, FollowManifest());
+  Spawn(context_->node.loop, WatchFiles());
+}
 
 absl::Status Reconciler::CheckReadiness() const {
   const auto manifest = context_->GetLatestManifest();
   for (const proto::ModelInfo& model : manifest->models()) {
-    if (!context_->cache.FindLoadedModel(model.fingerprint())) {
+    // No commit counts on a copy that this node could never store.
+    if (!IsStored(model.file()) &&
+        !context_->cache.IsOnlyInMemory(model.file())) {
       return MakeNotLoadedError(model.file());
     }
   }
   for (const proto::SegmentInfo& segment : manifest->segments()) {
-    if (IsHolder(segment, context_->node.node_id) &&
-        !(context_->cache.GetLoadedSegment(segment).ok() &&
-          context_->store.IsVerified(GetFileKey(segment.file())))) {
-      return AddContext(MakeNotLoadedError(segment.file()),
-                        absl::StrFormat("segment %d", segment.segment_id()));
+    if (!IsHolder(segment, context_->node.node_id)) continue;
+    const proto::FileReference* missing_file = nullptr;
+    if (segment.has_delete_bitmap() && !IsStored(segment.delete_bitmap())) {
+      missing_file = &segment.delete_bitmap();
+    }
+    if (!IsStored(segment.file()) ||
+        !context_->store.IsVerified(GetFileKey(segment.file()))) {
+      missing_file = &segment.file();
+    }
+    const absl::Status status =
+        missing_file != nullptr
+            ? MakeNotLoadedError(*missing_file)
+            : context_->cache.GetLoadedSegment(segment).status();
+    if (!status.ok()) {
+      return absl::UnavailableError(absl::StrFormat(
+          "segment %d: %s", segment.segment_id(), GetMessage(status)));
     }
   }
-  return absl::OkStatus();
+  if (fenced_loss_count_ == context_->cache.GetLossCount()) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError("reporting the loss of a file to the log");
+}
+
+bool Reconciler::IsStored(const proto::FileReference& file) const {
+  return context_->cache.IsIntact(file) &&
+         !pending_files_.contains(GetFileKey(file));
 }
 
 Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> Reconciler::GetModel(
@@ -99,6 +129,36 @@ Task<> Reconciler::FollowManifest() {
     co_await context_->collection->WaitForManifestChange(
         context_->node.loop.GetTime() + kPollInterval);
   }
+}
+
+Task<> Reconciler::WatchFiles() {
+  const auto self = shared_from_this();
+  FileCache& cache = context_->cache;
+  std::optional<FileKey> previous_key;
+  while (!context_->collection->IsClosed()) {
+    std::vector<FileKey> keys =
+        context_->store.GetTrackedKeys(previous_key, kFilesPerCheck);
+    previous_key = keys.size() < kFilesPerCheck ? std::nullopt
+                                                : std::optional(keys.back());
+    co_await cache.CheckFiles(std::move(keys));
+    if (fenced_loss_count_ < cache.GetLossCount()) {
+      // Files are rarely lost alone, and readiness must not return in between.
+      co_await cache.CheckFiles(
+          context_->store.GetTrackedKeys(std::nullopt, SIZE_MAX));
+      if (!std::exchange(is_fencing_, true)) {
+        Spawn(context_->node.loop, FenceLostFiles());
+      }
+    }
+    co_await SleepFor(context_->node.loop, kFileCheckInterval);
+  }
+}
+
+Task<> Reconciler::FenceLostFiles() {
+  const auto self = shared_from_this();
+  const uint64_t loss_count = context_->cache.GetLossCount();
+  co_await context_->collection->FenceEarlierProcess();
+  fenced_loss_count_ = loss_count;
+  is_fencing_ = false;
 }
 
 void Reconciler::StartModelLoad(const proto::ModelInfo& info) {
@@ -219,6 +279,11 @@ absl::Status Reconciler::MakeNotLoadedError(
   const auto error = load_errors_.find(key);
   if (error != load_errors_.end()) {
     return absl::UnavailableError(error->second.message());
+  }
+  if (const absl::Status cause = context_->cache.GetFileError(key);
+      !cause.ok()) {
+    return absl::UnavailableError(absl::StrFormat(
+        "file %s is being restored: %s", key.GetFileName(), GetMessage(cause)));
   }
   return absl::UnavailableError(absl::StrFormat(
       "file %s is being loaded or verified", key.GetFileName()));

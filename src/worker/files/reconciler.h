@@ -10,8 +10,8 @@
 namespace sivf {
 
 // Loads the files that a collection's latest manifest assigns to this node, and
-// retries until they are loaded. Use it on the event loop, through a
-// shared_ptr.
+// retries until they are loaded. Restores those that vanish or change. Use it
+// on the event loop, through a shared_ptr.
 class Reconciler : public std::enable_shared_from_this<Reconciler> {
  public:
   explicit Reconciler(std::shared_ptr<CollectionContext> context);
@@ -26,6 +26,18 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
 
  private:
   Task<> FollowManifest();
+
+  // Compares the files on disk with the versions that this process has used.
+  Task<> WatchFiles();
+
+  // Makes the open transactions and jobs confirm their files again after each
+  // loss, since the manifest does not yet name all that this node has
+  // confirmed.
+  Task<> FenceLostFiles();
+
+  // Returns whether `file` is loaded, and durable on disk as far as is known.
+  bool IsStored(const proto::FileReference& file) const;
+
   void StartModelLoad(const proto::ModelInfo& info);
   void StartSegmentLoad(const proto::SegmentInfo& info);
   Task<absl::Status> LoadModel(const proto::ModelInfo& info,
@@ -55,6 +67,9 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   std::set<FileKey> pending_files_;
   std::map<FileKey, absl::Status> load_errors_;
   Notifier load_finished_;
+  // The value of FileCache::GetLossCount that the latest fence covers.
+  uint64_t fenced_loss_count_ = 0;
+  bool is_fencing_ = false;
 };
 
 }  // namespace sivf

@@ -25,6 +25,13 @@ Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
     return SelectPartRows(*file, part.row_count(), task.settings.dimension(),
                           request.selection());
   });
+  // Another part of the same size would pass every checksum.
+  const FileKey key = GetFileKey(part.file());
+  std::vector<FileKey> keys = {key};
+  co_await task.context.cache.CheckFiles(std::move(keys));
+  if (absl::Status error = task.context.cache.GetFileError(key); !error.ok()) {
+    chunk = std::move(error);
+  }
   if (absl::IsNotFound(chunk.status()) || absl::IsDataLoss(chunk.status())) {
     co_return absl::DataLossError(absl::StrFormat(
         "node %s lost part %d of the import; repeat the import: %s",

@@ -1,4 +1,6 @@
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "worker/files/part_file.h"
 #include "worker/tasks/tasks.h"
@@ -10,6 +12,16 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
     const TaskContext& task, const proto::InstallFilesRequest& request) {
   CollectionContext& context = task.context;
   Throttle throttle = task.MakeThrottle(request.max_bytes_per_second());
+  // A commit counts on the response, and a loaded file may have left the disk.
+  std::vector<FileKey> keys;
+  for (const proto::ModelInfo& model : request.models()) {
+    keys.push_back(GetFileKey(model.file()));
+  }
+  for (const proto::SegmentInfo& segment : request.segments()) {
+    keys.push_back(GetFileKey(segment.file()));
+    keys.push_back(GetFileKey(segment.delete_bitmap()));
+  }
+  co_await context.cache.CheckFiles(std::move(keys));
   for (const proto::ModelInfo& model : request.models()) {
     SIVF_CO_RETURN_IF_ERROR(
         (co_await context.cache.LoadModel(model, throttle)).status());
@@ -54,7 +66,7 @@ Task<absl::StatusOr<proto::FindIntactFilesResponse>> FindIntactFiles(
   for (const proto::FileReference& file : request.files()) {
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
     const absl::Status status =
-        context.cache.IsIntact(file)
+        context.cache.IsLoaded(file)
             ? absl::OkStatus()
             : co_await context.store.VerifyFile(file, throttle);
     if (status.ok()) {
