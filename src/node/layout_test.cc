@@ -326,13 +326,18 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     nodes.RunFor(step * 50ms);
     nodes.CrashNode(controller);
     nodes.RunFor(1s);
-    was_committed = collection.GetManifest().commit_index() != commit_index;
+    size_t copy_count = 0;
     for (const auto& [node, files] : old_files) {
-      aborted_copy_count +=
-          !was_committed &&
-          !std::ranges::includes(files, ReadWorkerFiles(nodes, node));
+      copy_count += !std::ranges::includes(files, ReadWorkerFiles(nodes, node));
     }
+    // A commit that was in flight takes effect only once the log has a leader.
     const MonotonicTime end_time = nodes.GetTime() + 20s;
+    while (!collection.GetManifest().transactions().empty() &&
+           nodes.GetTime() < end_time) {
+      ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
+    }
+    was_committed = collection.GetManifest().commit_index() != commit_index;
+    if (!was_committed) aborted_copy_count += copy_count;
     while (nodes.GetTime() < end_time) {
       ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
     }
