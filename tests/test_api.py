@@ -34,6 +34,19 @@ def test_repeated_creation_succeeds_only_with_equal_settings(shared_cluster, col
     assert other.create(**settings).items() >= (settings | {"row_count": 1}).items()
 
 
+def test_target_recall_is_set_at_creation_or_later(shared_cluster, collection):
+    client, other = collection.client, shared_cluster.get_collection(collection.name, "n1")
+    assert collection.create(2)["target_recall"] == 0.95
+    assert collection.create(2, target_recall=0.95)["target_recall"] == 0.95
+    response = client.send("PUT", collection.path, {"dimension": 2, "target_recall": 0.9})
+    assert_error(response, 409, "ALREADY_EXISTS", "target_recall")
+
+    for target_recall in [0.5, 0.99, 0.95]:
+        client.call("PATCH", collection.path, {"target_recall": target_recall})
+        client.call("PATCH", collection.path, {"auto_compaction": False})
+        assert other.describe()["target_recall"] == target_recall
+
+
 def test_recreated_collection_has_no_old_row_on_any_node(shared_cluster, collection):
     views = [shared_cluster.get_collection(collection.name, f"n{index}") for index in range(3)]
 

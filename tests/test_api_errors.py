@@ -42,6 +42,7 @@ INVALID_SETTINGS = {
     "segment_rows": [999],
     "list_count": [0],
     "auto_compaction": ["no"],
+    "target_recall": [0, 0.49, 1, 95, "0.9"],
     "dimensions": [2],
 }
 
@@ -134,7 +135,12 @@ def test_invalid_settings_create_and_change_nothing(collection):
     assert_error(client.send("GET", collection.path), 404, "NOT_FOUND")
 
     collection.create(2)
-    for field, value in [("dimension", 3), ("metric", "dot"), ("replication_factor", 1)]:
+    for field, value in [
+        ("dimension", 3),
+        ("metric", "dot"),
+        ("replication_factor", 1),
+        ("target_recall", 1),
+    ]:
         response = client.send("PATCH", collection.path, {"auto_compaction": False, field: value})
         assert_error(response, 400, "INVALID_ARGUMENT", field)
     assert collection.describe()["auto_compaction"] is True

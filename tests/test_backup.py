@@ -29,7 +29,7 @@ from support.workload import (
 
 SCHEMA = {"name": "keyword", "price": "float", "stock": "integer", "active": "bool"}
 SETTING_NAMES = ["dimension", "metric", "replication_factor", "attributes", "list_count"]
-SETTING_NAMES += ["segment_rows", "auto_compaction", "layout"]
+SETTING_NAMES += ["segment_rows", "auto_compaction", "layout", "target_recall"]
 EXTREME_VECTOR = np.array([-0.0, 1e-45, 1e18, -1e-38, 1 / 3, 0, 1, 2], np.float32)
 EXTREME_ATTRIBUTES = {"name": '\0"\\é\U0001f45c', "price": 5e-324, "stock": -(2**63)}
 # Many more files than a client requests at a time.
@@ -49,7 +49,7 @@ def generate_rows(ids, seed: int):
 
 def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
     """Creates segments with delete bitmaps, later changes of their rows, and a tail."""
-    settings = {"segment_rows": 1000, "auto_compaction": False, **settings}
+    settings = {"segment_rows": 1000, "auto_compaction": False, "target_recall": 0.97, **settings}
     collection.create(DIMENSION, attributes=SCHEMA, **settings)
     mirror = MirroredCollection(collection)
     mirror.import_rows(*generate_rows(range(4000), seed=1))

@@ -106,7 +106,7 @@ def test_documented_example_prints_its_comments(collection, capsys):
 
 def test_collection_lifecycle_agrees_with_http(stub, collection):
     settings = {"dimension": DIMENSION, "list_count": 4, "segment_rows": 1000}
-    settings |= {"replication_factor": 3, "auto_compaction": False}
+    settings |= {"replication_factor": 3, "auto_compaction": False, "target_recall": 0.9}
     types = {name: f"ATTRIBUTE_TYPE_{kind.upper()}" for name, kind in ATTRIBUTE_TYPES.items()}
     request = messages.CreateCollectionRequest(
         collection=collection.name,

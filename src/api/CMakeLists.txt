@@ -1,4 +1,4 @@
-sivf_add_module(api DEPENDS sivf_service sivf_cluster sivf_formats sivf_grpc sivf_rpc Boost::json)
+sivf_add_module(api DEPENDS sivf_service sivf_cluster sivf_metadata sivf_formats sivf_grpc sivf_rpc Boost::json)
 
 # Lists each static file's path and contents for static_files.cc.
 file(GLOB paths CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}

@@ -114,16 +114,18 @@ std::string FormatFingerprints(const json::value& description) {
 
 std::string FormatModels(const json::value& cluster) {
   Table table = {{"COLLECTION", "LISTS", "LARGEST LIST", "SKEW", "NPROBE",
-                  "SEGMENTS PER FINGERPRINT"}};
+                  "TARGET RECALL", "SEGMENTS PER FINGERPRINT"}};
   for (const json::value& collection : GetArrayField(cluster, "collections")) {
     const json::value& description = GetField(collection, "description");
     if (GetField(description, "model_list_count").is_null()) continue;
-    table.push_back({GetStringField(collection, "name"),
-                     FormatCount(description, "model_list_count"),
-                     FormatCount(description, "max_list_row_count"),
-                     FormatListSkew(description),
-                     FormatCount(description, "default_nprobe"),
-                     FormatFingerprints(description)});
+    table.push_back(
+        {GetStringField(collection, "name"),
+         FormatCount(description, "model_list_count"),
+         FormatCount(description, "max_list_row_count"),
+         FormatListSkew(description),
+         FormatCount(description, "default_nprobe"),
+         absl::StrFormat("%g", GetNumberField(description, "target_recall")),
+         FormatFingerprints(description)});
   }
   return table.size() == 1 ? "" : "\n" + FormatTable(table);
 }

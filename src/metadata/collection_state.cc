@@ -1,6 +1,7 @@
 #include "metadata/collection_state.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 #include <vector>
 
@@ -36,6 +37,11 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
     settings.set_auto_compaction(update.auto_compaction());
   }
   if (update.has_layout()) settings.set_layout(update.layout());
+  if (update.has_target_recall()) {
+    SIVF_RETURN_IF_ERROR(
+        AddContext(CheckTargetRecall(update.target_recall()), "target_recall"));
+    SetTargetRecall(update.target_recall(), settings);
+  }
   if (!update.has_replication_factor()) return absl::OkStatus();
   if (update.replication_factor() < kMinReplicationFactor) {
     return absl::InvalidArgumentError(
@@ -43,6 +49,22 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
                         update.replication_factor(), kMinReplicationFactor));
   }
   settings.set_replication_factor(update.replication_factor());
+  return absl::OkStatus();
+}
+
+absl::Status SetMissFactor(const proto::SetMissFactor& command,
+                           proto::Manifest& manifest) {
+  if (!std::isfinite(command.miss_factor()) || command.miss_factor() < 1) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("miss_factor is %g, expected a finite value from 1",
+                        command.miss_factor()));
+  }
+  if (command.previous_miss_factor() != GetMissFactor(manifest)) {
+    return absl::AbortedError(absl::StrFormat(
+        "previous_miss_factor is %g, expected %g",
+        command.previous_miss_factor(), GetMissFactor(manifest)));
+  }
+  manifest.set_miss_factor(command.miss_factor());
   return absl::OkStatus();
 }
 
@@ -170,6 +192,8 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kUpdateSettings:
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());
+    case proto::Command::kSetMissFactor:
+      return SetMissFactor(command.set_miss_factor(), manifest);
     case proto::Command::kDropCollection:
       manifest.set_is_dropped(true);
       break;

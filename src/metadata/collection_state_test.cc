@@ -74,6 +74,33 @@ class CollectionStateTest : public testing::Test {
   LogIndex index_ = 0;
 };
 
+TEST_F(CollectionStateTest, ChangesRecallParametersOnlyToValidValues) {
+  struct Case {
+    std::string command;
+    StatusCode code;
+    double target_recall;
+    double miss_factor;
+  };
+  const std::vector<Case> cases = {
+      {"update_settings {}", StatusCode::kOk, 0.95, 1},
+      {"update_settings { target_recall: 0.9 }", StatusCode::kOk, 0.9, 1},
+      {"update_settings { target_recall: nan }", StatusCode::kInvalidArgument,
+       0.9, 1},
+      {"set_miss_factor { previous_miss_factor: 1 miss_factor: 3 }",
+       StatusCode::kOk, 0.9, 3},
+      {"set_miss_factor { previous_miss_factor: 1 miss_factor: 2 }",
+       StatusCode::kAborted, 0.9, 3},
+      {"set_miss_factor { previous_miss_factor: 3 miss_factor: 0.5 }",
+       StatusCode::kInvalidArgument, 0.9, 3}};
+  for (const Case& expected : cases) {
+    SCOPED_TRACE(expected.command);
+    EXPECT_EQ(Apply(expected.command).code(), expected.code);
+    const auto manifest = state_->GetSnapshot().manifest;
+    EXPECT_EQ(GetTargetRecall(manifest->settings()), expected.target_recall);
+    EXPECT_EQ(GetMissFactor(*manifest), expected.miss_factor);
+  }
+}
+
 TEST_F(CollectionStateTest, RetriedWriteDoesNotUndoLaterDelete) {
   ASSERT_OK(Apply("open_session {}"));
   ASSERT_OK(UpsertRow(7, 1, /*session_id=*/1));

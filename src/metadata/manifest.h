@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 
+#include "base/status.h"
 #include "base/types.h"
 #include "kernels/distance.h"
 #include "sivf/manifest.pb.h"
@@ -13,6 +14,39 @@ namespace sivf {
 
 inline Metric GetMetric(const proto::CollectionSettings& settings) {
   return static_cast<Metric>(settings.metric());
+}
+
+inline constexpr double kDefaultTargetRecall = 0.95;
+inline constexpr double kMinTargetRecall = 0.5;
+// Probing more lists does not find the few rows that a quantized scan discards.
+inline constexpr double kMaxTargetRecall = 0.99;
+
+// Returns the mean recall that searches without a probe count must reach.
+inline double GetTargetRecall(const proto::CollectionSettings& settings) {
+  return settings.target_recall() == 0 ? kDefaultTargetRecall
+                                       : settings.target_recall();
+}
+
+// Stores the default as 0, so that equal settings are equal messages.
+inline void SetTargetRecall(double target_recall,
+                            proto::CollectionSettings& settings) {
+  settings.set_target_recall(
+      target_recall == kDefaultTargetRecall ? 0 : target_recall);
+}
+
+// The message of an error continues a sentence whose subject is the setting.
+inline absl::Status CheckTargetRecall(double target_recall) {
+  if (target_recall >= kMinTargetRecall && target_recall <= kMaxTargetRecall) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(
+      absl::StrFormat("is %g, expected %g to %g", target_recall,
+                      kMinTargetRecall, kMaxTargetRecall));
+}
+
+// Returns Manifest.miss_factor, which is at least 1.
+inline double GetMissFactor(const proto::Manifest& manifest) {
+  return manifest.miss_factor() == 0 ? 1 : manifest.miss_factor();
 }
 
 const proto::SegmentInfo* FindSegment(const proto::Manifest& manifest,

@@ -57,6 +57,8 @@ struct SearchOptions {
   bool includes_attributes = false;
   // Such a search is no lasting load, so it causes no extra copies of shards.
   bool is_calibration = false;
+  // Runs on the low-priority threads of all nodes, and is no lasting load.
+  bool is_background = false;
   // A serialized proto::Filter, or empty. The service sets it from the
   // request's `filter`.
   std::string compiled_filter;
@@ -136,6 +138,7 @@ struct SettingsUpdate {
   std::optional<bool> auto_compaction;
   std::optional<uint32_t> replication_factor;
   std::optional<proto::Layout> layout;
+  std::optional<double> target_recall;
 };
 
 struct ImportOptions {

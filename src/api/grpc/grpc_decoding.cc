@@ -7,6 +7,7 @@
 
 #include "api/request_validation.h"
 #include "base/quoted_text.h"
+#include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
 
 namespace sivf {
@@ -220,6 +221,11 @@ absl::StatusOr<proto::CollectionSettings> DecodeMessage(
   settings.set_segment_rows(message.segment_rows());
   settings.set_auto_compaction(!message.has_auto_compaction() ||
                                message.auto_compaction());
+  if (message.has_target_recall()) {
+    SIVF_RETURN_IF_ERROR(AddSubject(CheckTargetRecall(message.target_recall()),
+                                    "target_recall"));
+    SetTargetRecall(message.target_recall(), settings);
+  }
   for (const auto& [name, type] : message.attributes()) {
     const std::string path = absl::StrFormat("attributes[%s]", QuoteText(name));
     SIVF_RETURN_IF_ERROR(

@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "api/http/response_encoding.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -46,6 +47,7 @@ void EncodeSettings(const proto::CollectionSettings& settings,
   message.set_segment_rows(settings.segment_rows());
   message.set_auto_compaction(settings.auto_compaction());
   message.set_layout(static_cast<v1::Layout>(settings.layout()));
+  message.set_target_recall(GetTargetRecall(settings));
 }
 
 void EncodeSegment(const SegmentDescription& segment, v1::Segment& message) {

@@ -12,11 +12,13 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "absl/strings/numbers.h"
 #include "api/http/attribute_decoding.h"
 #include "api/http/json_decoder.h"
 #include "api/request_validation.h"
 #include "base/quoted_text.h"
 #include "kernels/distance.h"
+#include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
 
 namespace sivf {
@@ -152,6 +154,17 @@ JsonField MakeListCountField(uint32_t& list_count) {
   return {"list_count", MakeIntegerDecoder(list_count, 1, kMaxListCount)};
 }
 
+JsonField MakeTargetRecallField(std::optional<double>& target_recall) {
+  const auto decode_number = [&target_recall](std::string_view text) {
+    double value = 0;
+    if (!absl::SimpleAtod(std::string(text), &value)) value = NAN;
+    target_recall = value;
+    return CheckTargetRecall(value);
+  };
+  return {"target_recall",
+          {.expected_type = "a number", .decode_number = decode_number}};
+}
+
 JsonField MakeSegmentRowsField(uint32_t& segment_rows) {
   return {"segment_rows",
           MakeIntegerDecoder(segment_rows, kMinSegmentRows, kMaxSegmentRows)};
@@ -202,6 +215,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   uint32_t list_count = 0;
   uint32_t segment_rows = 0;
   bool auto_compaction = true;
+  std::optional<double> target_recall;
   std::optional<proto::Layout> layout;
   AttributeSchema attributes;
   SIVF_RETURN_IF_ERROR(DecodeObject(
@@ -213,6 +227,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
              MakeListCountField(list_count),
              MakeSegmentRowsField(segment_rows),
              {"layout", MakeLayoutDecoder(layout)},
+             MakeTargetRecallField(target_recall),
              {"auto_compaction", MakeBoolDecoder(auto_compaction)}}));
   proto::CollectionSettings settings;
   settings.set_dimension(dimension);
@@ -221,6 +236,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
   settings.set_list_count(list_count);
   settings.set_segment_rows(segment_rows);
   settings.set_auto_compaction(auto_compaction);
+  SetTargetRecall(target_recall.value_or(kDefaultTargetRecall), settings);
   *settings.mutable_attributes() = std::move(attributes);
   settings.set_layout(layout.value_or(proto::LAYOUT_LIST_RANGE));
   return settings;
@@ -231,6 +247,7 @@ absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body, {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
              {"layout", MakeLayoutDecoder(update.layout)},
+             MakeTargetRecallField(update.target_recall),
              MakeReplicationFactorField(update.replication_factor)}));
   return update;
 }

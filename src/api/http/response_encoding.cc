@@ -15,6 +15,7 @@
 #include "base/bytes.h"
 #include "formats/import_part.h"
 #include "kernels/distance.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -180,6 +181,7 @@ json::object ConvertSettings(const proto::CollectionSettings& settings) {
       {"list_count", ConvertZeroToNull(settings.list_count())},
       {"segment_rows", settings.segment_rows()},
       {"auto_compaction", settings.auto_compaction()},
+      {"target_recall", GetTargetRecall(settings)},
       {"layout", settings.layout() == proto::LAYOUT_ROW_RANGE ? "row_range"
                                                               : "list_range"}};
 }

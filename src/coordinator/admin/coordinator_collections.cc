@@ -187,6 +187,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
     settings.set_auto_compaction(*update.auto_compaction);
   }
   if (update.layout) settings.set_layout(*update.layout);
+  if (update.target_recall) settings.set_target_recall(*update.target_recall);
   if (update.replication_factor) {
     SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
     SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,

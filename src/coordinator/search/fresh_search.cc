@@ -8,6 +8,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/search/search_executor.h"
 #include "log/replicated_log.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -25,9 +26,13 @@ bool CanSearchEarly(const Collection& collection,
          options.compiled_filter.empty();
 }
 
-// A forced recovery may revive rows, because it discards changes.
+// A forced recovery may revive rows, because it discards changes. Another
+// target or miss factor selects other lists.
 bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
   return fresh.manifest->commit_index() == early.manifest->commit_index() &&
+         GetTargetRecall(fresh.manifest->settings()) ==
+             GetTargetRecall(early.manifest->settings()) &&
+         GetMissFactor(*fresh.manifest) == GetMissFactor(*early.manifest) &&
          fresh.index / kForcedRecoveryIndexGap ==
              early.index / kForcedRecoveryIndexGap;
 }

@@ -38,6 +38,7 @@ class MutableSettings(TypedDict, total=False):
     replication_factor: int
     auto_compaction: bool
     layout: Layout
+    target_recall: float
 
 
 class CollectionSettings(MutableSettings, total=False):
@@ -74,6 +75,7 @@ class CollectionInfo(TypedDict):
     replication_factor: int
     auto_compaction: bool
     layout: Layout
+    target_recall: float
     list_count: int | None
     segment_rows: int
     row_count: int
