@@ -23,7 +23,8 @@ NodeTracker::NodeTracker(const NodeContext& node, ClusterDirectory& directory,
 
 bool NodeTracker::IsLive(const NodeId& node_id) const {
   return directory_.GetView()->IsLive(node_id) &&
-         !reachability_.IsUnreachable(node_id);
+         !reachability_.IsUnreachable(node_id) &&
+         !reachability_.IsStalled(node_id);
 }
 
 NodeIds NodeTracker::GetAbsentNodes(Duration min_duration) const {

@@ -17,8 +17,8 @@ class NodeTracker {
   NodeTracker(const NodeContext& node, ClusterDirectory& directory,
               Duration repair_delay);
 
-  // Returns whether the node has a lease and responds to pings. Any other node
-  // is absent.
+  // Returns whether the node has a lease, responds to pings and has no stalled
+  // disk. Any other node is absent.
   bool IsLive(const NodeId& node_id) const;
 
   // Returns the nodes that have been absent for at least `min_duration`.

@@ -5,12 +5,10 @@
 
 #include "base/async.h"
 #include "base/logging.h"
-#include "rpc/rpc.h"
+#include "metadata/worker_methods.h"
 
 namespace sivf {
 namespace {
-
-constexpr Method<proto::Ping, proto::Ping> kPing{{200}};
 
 // A node becomes unreachable no sooner than a dead one loses its lease. A count
 // of failures, unlike a time, is not raised by a pause of this node.
@@ -27,8 +25,6 @@ ReachabilityMonitor::ReachabilityMonitor(const NodeContext& node,
                                          ClusterDirectory& directory,
                                          std::function<void()> on_change)
     : node_(node), directory_(directory), on_change_(std::move(on_change)) {
-  node_.transport.RegisterHandler(
-      kPing, [](Transport::IncomingCall call) { call.respond(std::string()); });
   directory_.Subscribe([this] { StartMissingPings(); });
 }
 
@@ -37,10 +33,14 @@ bool ReachabilityMonitor::IsUnreachable(const NodeId& node_id) const {
   return entry != failure_counts_.end() && entry->second >= kMaxFailureCount;
 }
 
+bool ReachabilityMonitor::IsStalled(const NodeId& node_id) const {
+  return stalled_node_ids_.contains(node_id) &&
+         2 * stalled_node_ids_.size() < failure_counts_.size();
+}
+
 bool ReachabilityMonitor::ShouldPing(const NodeId& node_id) const {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
-  return view->controller_node_id == node_.node_id &&
-         node_id != node_.node_id && view->IsLive(node_id);
+  return view->controller_node_id == node_.node_id && view->IsLive(node_id);
 }
 
 void ReachabilityMonitor::StartMissingPings() {
@@ -61,15 +61,21 @@ Task<> ReachabilityMonitor::PingRepeatedly(NodeId node_id) {
     const MonotonicTime start_time = loop.GetTime();
     const absl::StatusOr<proto::Ping> response = co_await node_.GetRpc().Call(
         node_id, kPing, {}, start_time + kPingTimeout);
-    SetFailureCount(node_id, response.ok() ? 0 : failure_counts_[node_id] + 1);
-    if (!has_resigned_ && IsUnreachable(node_id) && IsInMinority()) {
-      has_resigned_ = true;
-      Spawn(loop, ResignTemporarily());
+    const bool is_reachable = response.ok() || node_id == node_.node_id;
+    SetFailureCount(node_id, is_reachable ? 0 : failure_counts_[node_id] + 1);
+    if (response.ok()) SetStalled(node_id, response->is_disk_stalled());
+    if (IsUnreachable(node_id) && IsInMinority()) {
+      Spawn(loop, ResignTemporarily("most nodes are unreachable"));
+    } else if (node_id == node_.node_id && IsStalled(node_id) &&
+               HasOtherCandidate()) {
+      Spawn(loop, ResignTemporarily("the disk is stalled"));
     }
     co_await SleepFor(loop, start_time + kPingInterval - loop.GetTime());
   }
   SetFailureCount(node_id, 0);
+  SetStalled(node_id, false);
   failure_counts_.erase(node_id);
+  if (!stalled_node_ids_.empty()) on_change_();
 }
 
 void ReachabilityMonitor::SetFailureCount(const NodeId& node_id,
@@ -84,15 +90,36 @@ void ReachabilityMonitor::SetFailureCount(const NodeId& node_id,
   on_change_();
 }
 
+void ReachabilityMonitor::SetStalled(const NodeId& node_id, bool is_stalled) {
+  if (is_stalled == stalled_node_ids_.contains(node_id)) return;
+  if (is_stalled) {
+    LogWarning("node %s reports a stalled disk", node_id);
+    stalled_node_ids_.insert(node_id);
+  } else {
+    stalled_node_ids_.erase(node_id);
+  }
+  on_change_();
+}
+
+bool ReachabilityMonitor::HasOtherCandidate() const {
+  return std::ranges::any_of(
+      directory_.GetView()->members, [&](const auto& entry) {
+        const auto& [node_id, member] = entry;
+        return member.is_live && member.registration.is_controller() &&
+               !IsUnreachable(node_id) && !stalled_node_ids_.contains(node_id);
+      });
+}
+
 bool ReachabilityMonitor::IsInMinority() const {
   const size_t unreachable_count = std::ranges::count_if(
       failure_counts_,
       [](const auto& entry) { return entry.second >= kMaxFailureCount; });
-  return 2 * unreachable_count > failure_counts_.size() + 1;
+  return 2 * unreachable_count > failure_counts_.size();
 }
 
-Task<> ReachabilityMonitor::ResignTemporarily() {
-  LogWarning("most nodes are unreachable; resigning as controller for %d s",
+Task<> ReachabilityMonitor::ResignTemporarily(const char* reason) {
+  if (std::exchange(has_resigned_, true)) co_return;
+  LogWarning("%s; resigning as controller for %d s", reason,
              kResignationDuration / 1s);
   directory_.SetControllerCandidacy(false);
   co_await SleepFor(node_.loop, kResignationDuration);

@@ -1,8 +1,9 @@
-// The worker RPCs that coordinators call.
+// The worker RPCs that coordinators and the controller's monitor call.
 
 #pragma once
 
 #include "rpc/rpc.h"
+#include "sivf/cluster.pb.h"
 #include "sivf/worker.pb.h"
 
 namespace sivf {
@@ -13,5 +14,7 @@ inline constexpr Method<proto::ReadSegmentsRequest, proto::ReadSegmentsResponse>
 inline constexpr Method<proto::StageImportPartRequest,
                         proto::StageImportPartResponse>
     kStageImportPart{{101, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::Ping, proto::Ping> kPing{{200}};
 
 }  // namespace sivf

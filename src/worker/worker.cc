@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
+#include "worker/files/disk_monitor.h"
 #include "worker/files/garbage_collector.h"
 #include "worker/files/memory_locker.h"
 #include "worker/files/reconciler.h"
@@ -62,7 +63,8 @@ class WorkerImpl final : public Worker {
         snapshot_read_slots_(node.loop, kMaxConcurrentSnapshotReads),
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
         locked_bytes_(node.loop, options.max_locked_bytes),
-        segment_reader_(node_, options) {
+        segment_reader_(node_, options),
+        disk_monitor_(node_) {
     registry.AddListener(
         {.on_open = [this](const auto& opened) { OpenCollection(opened); },
          .on_drop =
@@ -74,6 +76,7 @@ class WorkerImpl final : public Worker {
     rpc.Serve(kReadFile, [this](auto request, MonotonicTime deadline) {
       return ReadFile(std::move(request), deadline);
     });
+    rpc.Serve(kPing, [this](auto, MonotonicTime) { return AnswerPing(); });
     ServeTask(kReadRows, ServeRows);
     ServeTask(kStageImportPart, StageImportPart);
     ServeTask(kInstallFiles, InstallFiles);
@@ -88,6 +91,7 @@ class WorkerImpl final : public Worker {
   }
 
   absl::Status CheckReadiness(CollectionId collection_id) const override {
+    SIVF_RETURN_IF_ERROR(disk_monitor_.CheckDisk());
     const auto entry = collections_.find(collection_id);
     if (entry == collections_.end()) {
       return absl::UnavailableError(
@@ -185,6 +189,12 @@ class WorkerImpl final : public Worker {
         node_.node_id, kMaxBulkRequestBytes));
   }
 
+  Task<absl::StatusOr<proto::Ping>> AnswerPing() const {
+    proto::Ping response;
+    response.set_is_disk_stalled(!disk_monitor_.CheckDisk().ok());
+    co_return response;
+  }
+
   Task<absl::StatusOr<proto::ReadSegmentsResponse>> ReadSegments(
       proto::ReadSegmentsRequest request, MonotonicTime deadline) {
     SIVF_CO_ASSIGN_OR_RETURN(
@@ -256,6 +266,7 @@ class WorkerImpl final : public Worker {
   Semaphore bulk_request_bytes_;
   Semaphore locked_bytes_;
   SegmentReader segment_reader_;
+  DiskMonitor disk_monitor_;
   std::map<CollectionId, OpenedCollection> collections_;
 };
 

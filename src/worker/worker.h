@@ -42,7 +42,8 @@ class Worker : public ModelSource, public SnapshotRowSource {
                                        WorkerOptions options = {});
 
   // Returns OK if the models and this node's segments in the latest manifest
-  // are loaded and on disk, or else Unavailable with what is missing.
+  // are loaded and on a disk that is not stalled, or else Unavailable with what
+  // is missing.
   virtual absl::Status CheckReadiness(CollectionId collection_id) const = 0;
 };
 
