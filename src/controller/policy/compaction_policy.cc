@@ -8,6 +8,7 @@
 
 #include "controller/policy/shards.h"
 #include "metadata/manifest.h"
+#include "metadata/segment_limits.h"
 
 namespace sivf {
 namespace {
@@ -84,7 +85,7 @@ SegmentPointers SelectSmallSegments(const proto::Manifest& manifest,
                                     SegmentPointers segments) {
   std::erase_if(segments, [&](const proto::SegmentInfo* segment) {
     return CountUnmarkedRows(*segment) >
-               manifest.settings().segment_rows() / 2 ||
+               GetMaxSegmentRowCount(manifest.settings()) / 2 ||
            IsSegmentLocked(manifest, segment->segment_id());
   });
   std::ranges::sort(segments, {}, [](const proto::SegmentInfo* segment) {
@@ -122,7 +123,7 @@ Segments SelectMergeInputs(const proto::Manifest& manifest,
                            uint64_t merge_factor, bool is_shard) {
   SegmentPointers small = SelectSmallSegments(manifest, segments);
   small.resize(CountMergeInputs(
-      small, manifest.settings().segment_rows(), merge_factor,
+      small, GetMaxSegmentRowCount(manifest.settings()), merge_factor,
       /*is_forced=*/is_shard && small.size() > kMaxSmallSegmentsPerShard));
   Segments inputs;
   for (const proto::SegmentInfo* segment : small) inputs.push_back(*segment);
@@ -232,7 +233,7 @@ std::vector<SegmentId> SelectAbsorbedSegments(
   std::vector<SegmentId> segment_ids;
   for (const PlacementGroup& shard : layout.GetShards()) {
     const uint64_t max_row_count = std::min<uint64_t>(
-        manifest.settings().segment_rows() / 2,
+        GetMaxSegmentRowCount(manifest.settings()) / 2,
         std::max(kMinTierRowCount, kMaxAbsorbedRowsPerRow * row_count /
                                        layout.GetShards().size()));
     uint64_t absorbed_row_count = 0;

@@ -266,5 +266,13 @@ TEST(FoldPolicyTest, FoldsOldUnlockedSegmentsWhoseHoldersAreLive) {
   EXPECT_THAT(select_at(200'000), ElementsAre(1, 2));
 }
 
+TEST(SegmentLimitTest, MergesNoSegmentsThatWorkersWouldSplitAgain) {
+  proto::Manifest manifest = MakeTestManifest(/*segment_rows=*/100'000'000);
+  manifest.mutable_settings()->set_dimension(768);
+  // 697,234 rows of this dimension fill 2 GiB.
+  for (int i = 0; i < 100; ++i) AddTestSegment(manifest, 690'000);
+  EXPECT_TRUE(PlanMerges(manifest).empty());
+}
+
 }  // namespace
 }  // namespace sivf

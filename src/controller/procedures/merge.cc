@@ -13,6 +13,7 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/segment_limits.h"
 
 namespace sivf {
 namespace {
@@ -49,7 +50,7 @@ Task<absl::Status> RewriteGroups(const Transaction& transaction,
         co_await BuildSegments(
             scope,
             {std::move(inputs), *FindModel(*manifest, fingerprint),
-             manifest->settings().segment_rows(), pacing},
+             GetMaxSegmentRowCount(manifest->settings()), pacing},
             placement));
     transaction.AddSegments(std::move(segments), edit);
   }
@@ -116,8 +117,8 @@ Task<absl::Status> MergeAllSegments(const Scope& job) {
                                          /*is_full=*/true, edit));
   co_return co_await RewriteGroups(
       *transaction,
-      PlanFullCompaction(segments,
-                         job.term.GetManifest()->settings().segment_rows()),
+      PlanFullCompaction(
+          segments, GetMaxSegmentRowCount(job.term.GetManifest()->settings())),
       std::move(edit), Pacing::kFullSpeed);
 }
 

@@ -1,6 +1,7 @@
 #include "controller/procedures/shuffle.h"
 
 #include <algorithm>
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -9,6 +10,7 @@
 #include "controller/steps/build_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/segment_limits.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -17,29 +19,45 @@ namespace {
 // Spans a change of the log's leader.
 constexpr Duration kSnapshotTimeout = 10s;
 
+// Adds each response as it arrives: those of 1,000 workers would take 512 MiB
+// with 65,536 lists.
+Task<absl::Status> AddListRowCounts(const Scope& scope, NodeId node_id,
+                                    proto::CountListRowsRequest request,
+                                    std::vector<uint64_t>& row_counts) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const proto::CountListRowsResponse response,
+      co_await CallWorker(scope, node_id, kCountListRows, std::move(request),
+                          EstimateTaskTimeout(scope, 0, 0)));
+  // The rows of a list that was not counted would not be rewritten.
+  if (std::cmp_not_equal(response.list_row_counts_size(), row_counts.size())) {
+    co_return absl::InternalError(
+        absl::StrFormat("node %s counted %d lists, expected %d", node_id,
+                        response.list_row_counts_size(), row_counts.size()));
+  }
+  std::ranges::transform(row_counts, response.list_row_counts(),
+                         row_counts.begin(), std::plus());
+  co_return absl::OkStatus();
+}
+
 Task<absl::StatusOr<ListSizes>> TryCountListRows(
     const Scope& scope, const Segments& segments,
     const proto::ModelInfo& model) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
                            AssignToHolders(scope.term, segments));
-  std::vector<Task<absl::StatusOr<proto::CountListRowsResponse>>> tasks;
+  std::vector<uint64_t> row_counts(model.list_count());
+  std::vector<Task<absl::Status>> tasks;
   for (const auto& [node_id, indexes] : assignments) {
     proto::CountListRowsRequest request;
     *request.mutable_model() = model;
     for (const size_t index : indexes) {
       request.add_segment_ids(segments[index].segment_id());
     }
-    tasks.push_back(CallWorker(scope, node_id, kCountListRows,
-                               std::move(request),
-                               EstimateTaskTimeout(scope, 0, 0)));
+    tasks.push_back(
+        AddListRowCounts(scope, node_id, std::move(request), row_counts));
   }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const auto responses,
-      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
-  std::vector<uint64_t> row_counts(model.list_count());
-  for (const proto::CountListRowsResponse& response : responses) {
-    std::ranges::transform(row_counts, response.list_row_counts(),
-                           row_counts.begin(), std::plus());
+  for (const absl::Status& status :
+       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {
+    SIVF_CO_RETURN_IF_ERROR(status);
   }
   co_return ListSizes(row_counts);
 }
@@ -145,6 +163,7 @@ std::vector<TaskInput> PlanTasks(const Segments& inputs, const ListSizes& sizes,
                                  const ListBoundaries& shard_boundaries,
                                  const std::vector<NodeIds>& shard_holders,
                                  uint64_t segment_rows) {
+  const auto shared_inputs = std::make_shared<const Segments>(inputs);
   std::vector<TaskInput> tasks;
   for (size_t shard = 0; shard < shard_holders.size(); ++shard) {
     const ListBoundaries ranges =
@@ -153,8 +172,8 @@ std::vector<TaskInput> PlanTasks(const Segments& inputs, const ListSizes& sizes,
     for (size_t i = 0; i + 1 < ranges.size(); ++i) {
       const uint64_t row_count = sizes.CountRows(ranges[i], ranges[i + 1]);
       if (row_count == 0) continue;
-      TaskInput& task = tasks.emplace_back(
-          MakeListRangeInput(inputs, ranges[i], ranges[i + 1], row_count));
+      TaskInput& task = tasks.emplace_back(MakeListRangeInput(
+          shared_inputs, ranges[i], ranges[i + 1], row_count));
       task.shard_node_ids = shard_holders[shard];
     }
   }
@@ -172,7 +191,7 @@ Task<absl::Status> RewriteIntoShards(const Transaction& transaction,
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   const proto::ModelInfo& model =
       *FindModel(*manifest, inputs.front().fingerprint());
-  const uint64_t segment_rows = manifest->settings().segment_rows();
+  const uint64_t segment_rows = GetMaxSegmentRowCount(manifest->settings());
   SIVF_CO_ASSIGN_OR_RETURN(const ListSizes sizes,
                            co_await CountLiveListRows(scope, inputs, model));
   LogInfo("collection %s: rewriting %d rows of %d segments into %d shards",
@@ -238,9 +257,10 @@ Task<absl::StatusOr<Segments>> ShuffleSegments(
 
   const ShardLayout layout(*manifest, boundaries);
   const std::vector<bool> is_rewritten =
-      is_full ? FindFragmentedShards(layout, current, sizes,
-                                     manifest->settings().segment_rows())
-              : std::vector<bool>(layout.GetShards().size());
+      is_full
+          ? FindFragmentedShards(layout, current, sizes,
+                                 GetMaxSegmentRowCount(manifest->settings()))
+          : std::vector<bool>(layout.GetShards().size());
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   Placement placement = MakePlacementWithout(scope.term, current);
   std::erase_if(current, [&](const proto::SegmentInfo& segment) {

@@ -1,8 +1,7 @@
 #include "controller/procedures/train.h"
 
-#include <algorithm>
 #include <memory>
-
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -75,10 +74,11 @@ class Generation {
  private:
   Segments FindRemainingSegments() const {
     const auto manifest = job_.term.GetManifest();
-    const auto& rebuilt_ids = edit_.removed_segment_ids();
+    const std::set<SegmentId> rebuilt_ids(edit_.removed_segment_ids().begin(),
+                                          edit_.removed_segment_ids().end());
     Segments segments;
     for (const proto::SegmentInfo& segment : manifest->segments()) {
-      if (std::ranges::count(rebuilt_ids, segment.segment_id()) == 0) {
+      if (!rebuilt_ids.contains(segment.segment_id())) {
         segments.push_back(segment);
       }
     }

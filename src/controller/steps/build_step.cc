@@ -171,12 +171,7 @@ class SegmentBuilder {
   Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildOnNode(
       const NodeId& node_id, const TaskInput& input) const {
     proto::BuildSegmentsRequest request;
-    request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
-    if (input.lists.has_value()) {
-      for (proto::RowSource& source : *request.mutable_sources()) {
-        *source.mutable_lists() = *input.lists;
-      }
-    }
+    AppendSources(input, *request.mutable_sources());
     *request.mutable_model() = plan_.model;
     request.set_max_segment_rows(plan_.max_segment_rows);
     return CallWorker(

@@ -1,6 +1,7 @@
 #include "controller/steps/task_input.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace sivf {
 namespace {
@@ -28,17 +29,27 @@ TaskInput MakeSegmentInput(const Segments& segments) {
   return input;
 }
 
-TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
-                             uint64_t row_count) {
-  TaskInput input{.row_count = row_count};
-  input.lists.emplace().set_begin(begin);
-  input.lists->set_end(end);
-  for (const proto::SegmentInfo& segment : segments) {
-    if (segment.list_begin() < end && begin < segment.list_end()) {
-      input.sources.emplace_back().set_segment_id(segment.segment_id());
+TaskInput MakeListRangeInput(std::shared_ptr<const Segments> segments,
+                             ListId begin, ListId end, uint64_t row_count) {
+  TaskInput input{.row_count = row_count, .list_segments = std::move(segments)};
+  input.lists.set_begin(begin);
+  input.lists.set_end(end);
+  return input;
+}
+
+void AppendSources(
+    const TaskInput& input,
+    google::protobuf::RepeatedPtrField<proto::RowSource>& sources) {
+  sources.Add(input.sources.begin(), input.sources.end());
+  if (input.list_segments == nullptr) return;
+  for (const proto::SegmentInfo& segment : *input.list_segments) {
+    if (segment.list_begin() < input.lists.end() &&
+        input.lists.begin() < segment.list_end()) {
+      proto::RowSource& source = *sources.Add();
+      source.set_segment_id(segment.segment_id());
+      *source.mutable_lists() = input.lists;
     }
   }
-  return input;
 }
 
 std::vector<TaskInput> SplitImportParts(const ImportParts& parts,

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
+#include <memory>
 #include <vector>
 
 #include "controller/policy/compaction_policy.h"
@@ -22,8 +22,10 @@ struct TaskInput {
   // The holders of the shard that the rows belong to, if any. The first one
   // that responds runs the task.
   NodeIds shard_node_ids;
-  // If present, restricts the sources, which are segments, to these lists.
-  std::optional<proto::ListRange> lists;
+  // If present, the task also reads `lists` of these segments. The inputs of a
+  // shuffle share them, since a copy for each would take quadratic memory.
+  std::shared_ptr<const Segments> list_segments;
+  proto::ListRange lists;
 };
 
 TaskInput MakeTailInput(LogIndex max_index, uint64_t row_count);
@@ -32,8 +34,13 @@ TaskInput MakeSegmentInput(const Segments& segments);
 
 // Reads the lists [begin, end) of `segments`, which have `row_count` rows
 // there.
-TaskInput MakeListRangeInput(const Segments& segments, ListId begin, ListId end,
-                             uint64_t row_count);
+TaskInput MakeListRangeInput(std::shared_ptr<const Segments> segments,
+                             ListId begin, ListId end, uint64_t row_count);
+
+// Appends all sources of `input` to those of a request.
+void AppendSources(
+    const TaskInput& input,
+    google::protobuf::RepeatedPtrField<proto::RowSource>& sources);
 
 // Cuts the rows of `parts`, in order, into inputs of exactly `max_row_count`
 // rows and a last one with the remainder.

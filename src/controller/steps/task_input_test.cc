@@ -46,5 +46,25 @@ TEST(SplitImportPartsTest, AddsNoEmptyInputAtAnExactMultiple) {
   EXPECT_TRUE(SplitImportParts(MakeParts({0}), 10).empty());
 }
 
+TEST(ListRangeInputTest, SharesItsSegmentsAndReadsThoseThatOverlap) {
+  const auto segments = std::make_shared<Segments>(3);
+  for (ListId index = 0; proto::SegmentInfo & segment : *segments) {
+    segment.set_list_begin(10 * index);
+    segment.set_segment_id(++index);
+    segment.set_list_end(10 * index);
+  }
+  const TaskInput input = MakeListRangeInput(segments, 10, 21, /*row_count=*/5);
+  EXPECT_TRUE(input.sources.empty());
+  google::protobuf::RepeatedPtrField<proto::RowSource> sources;
+  AppendSources(input, sources);
+  std::vector<std::string> ranges;
+  for (const proto::RowSource& source : sources) {
+    ranges.push_back(absl::StrFormat("%d[%d,%d)", source.segment_id(),
+                                     source.lists().begin(),
+                                     source.lists().end()));
+  }
+  EXPECT_THAT(ranges, ElementsAre("2[10,21)", "3[10,21)"));
+}
+
 }  // namespace
 }  // namespace sivf

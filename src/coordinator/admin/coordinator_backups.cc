@@ -19,7 +19,7 @@ namespace {
 // pages in again.
 constexpr size_t kMaxBackupPartBytes = size_t{6} << 20;
 
-// Bounds the number of parts that `part_rows` may ask for, since the event loop
+// Bounds the number of parts that `part_rows` may ask for, since the response
 // lists the holders of each.
 constexpr uint64_t kMaxRequestedPartCount = 100'000;
 
@@ -129,12 +129,16 @@ Service::Result<BackupDescription> Coordinator::DescribeBackup(
   const ReadScope scope = fanout_.CreateScope(snapshot, deadline);
   SIVF_CO_ASSIGN_OR_RETURN(const CollectionDescription collection,
                            co_await DescribeSnapshot(search_context_, scope));
+  // 3 billion rows of dimension 768 make 1.5 million parts.
+  auto part_node_ids =
+      co_await RunOn(context_.loop, context_.disk_executor,
+                     [&] { return FindPartHolders(snapshot); });
   co_return BackupDescription{
       .job_id = job_id,
       .snapshot_version = snapshot.index,
       .settings = collection.settings,
       .row_count = collection.row_count,
-      .part_node_ids = FindPartHolders(snapshot),
+      .part_node_ids = std::move(part_node_ids),
       .centroid_part_count =
           PartDivision(snapshot, /*has_centroids=*/true).GetPartCount(),
       .trained_row_count = GetCurrentModel(snapshot).trained_row_count()};

@@ -6,6 +6,7 @@
 #include "attributes/record.h"
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
+#include "metadata/segment_limits.h"
 #include "segment/build/segment_writer.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -13,9 +14,6 @@
 
 namespace sivf {
 namespace {
-
-// A segment is built in memory. Smaller segments also satisfy max_segment_rows.
-constexpr uint64_t kMaxSegmentBytes = uint64_t{2} << 30;
 
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
@@ -192,8 +190,7 @@ Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildSegments(
   row_count = std::max<uint64_t>(row_count, 1);
   const uint64_t segment_count = DivideRoundingUp(
       row_count,
-      std::min(request.max_segment_rows(),
-               kMaxSegmentBytes / GetRowBytes(task.settings.dimension())));
+      std::min(request.max_segment_rows(), GetMaxBuildRowCount(task.settings)));
   if (segment_count > kMaxSegmentCount) {
     co_return absl::InvalidArgumentError(
         absl::StrFormat("%d rows with max_segment_rows %d make %d segments, "
