@@ -37,7 +37,8 @@ def test_node_with_a_hung_disk_is_named_and_replaced(start_cluster, tmp_path, mo
     wait_until(is_replaced, f"{hung_id} holds no segment or log replica")
 
     status = run_sivf("status", "--endpoint", ",".join(cluster.get_endpoints())).stdout
-    assert any(line.startswith(hung_id) and "disk is stalled" in line for line in status.split("\n"))
+    (line,) = [line for line in status.splitlines() if line.startswith(hung_id)]
+    assert "disk is stalled" in line
     assert_rows_equal(collection, oracle)
 
     flag_path.unlink()
