@@ -69,8 +69,10 @@ size_t ScanCodesScalar(const CodeQuery& query,
       float bound = std::fma(
           -scale,
           std::fma(scale, terms.squared_scale_margin, terms.scale_margin),
-          std::fma(-std::abs(offset), terms.offset_margin,
-                   estimate * terms.gain));
+          std::fma(
+              -std::abs(offset), terms.offset_margin,
+              std::min(estimate * terms.gain,
+                       std::fma(estimate, terms.far_gain, terms.far_offset))));
       const bool is_usable = bound > terms.floor && bound > block.min_bound;
       if (!is_usable) bound = block.min_bound;
       if (bound > threshold || (block.row_mask >> row & 1) == 0) continue;
@@ -193,7 +195,11 @@ SIVF_TARGET_AVX2 uint64_t FillTileAvx2(CodeQuery query, TileInput input,
                           _mm256_set1_ps(terms.scale_margin)),
           _mm256_fnmadd_ps(
               _mm256_castsi256_ps(factors & _mm256_set1_epi32(0x7fff0000)),
-              _mm256_set1_ps(terms.offset_margin), estimates * terms.gain));
+              _mm256_set1_ps(terms.offset_margin),
+              _mm256_min_ps(
+                  _mm256_fmadd_ps(estimates, _mm256_set1_ps(terms.far_gain),
+                                  _mm256_set1_ps(terms.far_offset)),
+                  estimates * terms.gain)));
       const __m256 min_bound = _mm256_set1_ps(block.min_bound);
       bounds = _mm256_blendv_ps(
           min_bound, bounds,
@@ -294,7 +300,11 @@ SIVF_TARGET_AVX512 uint64_t FillTileAvx512(CodeQuery query, TileInput input,
                         _mm512_set1_ps(terms.scale_margin)),
         _mm512_fnmadd_ps(
             _mm512_castsi512_ps(factors & _mm512_set1_epi32(0x7fff0000)),
-            _mm512_set1_ps(terms.offset_margin), estimates * terms.gain));
+            _mm512_set1_ps(terms.offset_margin),
+            _mm512_min_ps(
+                _mm512_fmadd_ps(estimates, _mm512_set1_ps(terms.far_gain),
+                                _mm512_set1_ps(terms.far_offset)),
+                estimates * terms.gain)));
     const __m512 min_bound = _mm512_set1_ps(block.min_bound);
     bounds = _mm512_mask_max_ps(
         min_bound,

@@ -9,9 +9,11 @@
 
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <limits>
 #include <span>
 
 namespace sivf {
@@ -21,6 +23,15 @@ inline constexpr size_t kBitsPerCodeWord = 32;
 
 constexpr size_t GetCodeBlockCount(size_t row_count) {
   return (row_count + kCodeBlockRowCount - 1) / kCodeBlockRowCount;
+}
+
+// Returns the index of the factor word of code `index`, among the words of
+// `code_count` codes in consecutive blocks, with `word_count` words each.
+constexpr size_t GetFactorWordIndex(size_t word_count, size_t code_count,
+                                    size_t index) {
+  const size_t first = index - index % kCodeBlockRowCount;
+  const size_t stride = std::min(kCodeBlockRowCount, code_count - first);
+  return first * word_count + (word_count - 1) * stride + (index - first);
 }
 
 // A factor word holds two bfloat16 numbers.
@@ -52,7 +63,8 @@ float BuildCodeTables(std::span<const float> query,
 //   estimate = constant + offset * offset_weight
 //              + scale * product * product_weight
 // and the
-//   bound = estimate * gain - |offset| * offset_margin
+//   bound = min(estimate * gain, estimate * far_gain + far_offset)
+//           - |offset| * offset_margin
 //           - scale * (scale_margin + scale * squared_scale_margin).
 // A bound that is NaN, or at most `floor` or `min_bound`, becomes `min_bound`.
 // Both have equal bits on every instruction set, unless they are NaN.
@@ -68,6 +80,8 @@ struct BoundTerms {
   float scale_margin = 0;
   float squared_scale_margin = 0;
   float floor = 0;
+  float far_gain = 0;
+  float far_offset = std::numeric_limits<float>::infinity();
 };
 
 struct CodeBlock {

@@ -97,7 +97,8 @@ TEST(CodeScanTest, DoesNotOverflowAtTheLargestProducts) {
 
 TEST(CodeScanTest, MatchesScalarAtBlockAndTileBoundaries) {
   std::mt19937 random(2);
-  TestScan scan = {.terms = {0.7F, 1.1F, 0.01F, 0.2F, 0.3F, /*floor=*/-2},
+  TestScan scan = {.terms = {0.7F, 1.1F, 0.01F, 0.2F, 0.3F, /*floor=*/-2,
+                             /*far_gain=*/0.8F, /*far_offset=*/0.5F},
                    .row_mask = 0xefbd};
   for (const size_t word_count : {2, 3, 4, 5, 24, 128}) {
     const auto query = GenerateTestRows(Distribution::kNormal, 1,

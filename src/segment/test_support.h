@@ -83,6 +83,18 @@ inline std::vector<SegmentPointer> BuildSegments(const ModelPointer& model,
   return segments;
 }
 
+// Returns the share of results that are no farther than the last expected one.
+inline double ComputeRecall(const Results& actual, const Results& expected) {
+  double hit_count = 0;
+  for (size_t i = 0; i < expected.size(); ++i) {
+    SIVF_CHECK(actual[i].size() == expected[i].size());
+    for (const Candidate& candidate : actual[i]) {
+      hit_count += candidate.distance <= expected[i].back().distance ? 1 : 0;
+    }
+  }
+  return hit_count / (expected.size() * expected.front().size());
+}
+
 // A search through ScanSegments, by default of all lists in one call.
 struct TestSearch : RowFilter {
   bool IsLive(size_t segment_index, RowPosition position,

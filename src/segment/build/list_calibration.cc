@@ -25,8 +25,6 @@ constexpr double kRowCodeDeviation = 0.115;
 // The sample has no query from another list, which matters most with few
 // blocks. With this many, the block gain is halved.
 constexpr double kHalvingBlockCount = 4;
-// Of the block floor to the typical distance of the last neighbor.
-constexpr double kFloorRatio = 0.7;
 
 class RatioMoments {
  public:
@@ -105,7 +103,7 @@ void CalibrateList(MatrixView residuals, MatrixView primary_rows,
   encoding.row_gain = EncodeGain(std::max(
       1.0, row_ratios.ComputeGain(kRowDeviationCount, kRowCodeDeviation)));
   std::ranges::sort(thresholds);
-  encoding.block_floor = kFloorRatio * thresholds[thresholds.size() / 2];
+  encoding.block_floor = ListEncoding::kFloorRatio * thresholds[thresholds.size() / 2];
 }
 
 }  // namespace sivf

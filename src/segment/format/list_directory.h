@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "segment/format/calibrated_range.h"
 #include "segment/format/code_layout.h"
 #include "segment/format/segment_format.h"
 
@@ -46,6 +47,16 @@ class ListDirectory {
     for (Group& group : groups_) {
       group.rank = rank;
       rank += std::popcount(group.non_empty_bits);
+    }
+  }
+
+  // Sets the range share of each divided list from the segment's `codes`.
+  void MeasureRangeShares(const CodeLayout& layout, const uint32_t* codes) {
+    for (size_t i = 0; i + 1 < entries_.size(); ++i) {
+      auto& [code_offset, begin, encoding] = entries_[i];
+      if (!encoding.IsDivided()) continue;
+      encoding.range_share = MeasureRangeShare(
+          layout, encoding, codes + code_offset, entries_[i + 1].begin - begin);
     }
   }
 

@@ -163,6 +163,7 @@ absl::Status Segment::LoadCodes(const SectionTable& table) {
   bytes += -reinterpret_cast<uintptr_t>(bytes) % kSectionAlignment;
   codes_ = reinterpret_cast<const uint32_t*>(bytes);
   SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kCodes, bytes));
+  directory_.MeasureRangeShares(layout_, codes_);
   bytes += AddGap(codes);
   refinements_ = reinterpret_cast<const uint32_t*>(bytes);
   return table.CopySection(SectionKind::kRefinements, bytes);

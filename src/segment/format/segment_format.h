@@ -60,9 +60,15 @@ static_assert(sizeof(SectionEntry) == 24);
 // How the rows of a list are encoded and bounded. See journal/blocks.md.
 struct ListEncoding {
   static constexpr float kGainUnit = 1.0F / 128;
+  // The ratio of `block_floor` to the neighbor distance.
+  static constexpr float kFloorRatio = 0.7F;
 
   // Returns whether each block of the list has a centroid code.
   bool IsDivided() const { return block_gain != 0; }
+
+  // Returns the typical squared distance from a row to the farthest of the
+  // neighbors on which the gains were calibrated.
+  float GetNeighborDistance() const { return block_floor / kFloorRatio; }
 
   float radius = 0;  // The mean norm of the residuals.
   // A block's bound applies only above this distance, because the gain does not
@@ -74,7 +80,10 @@ struct ListEncoding {
   uint8_t row_gain = 1 / kGainUnit;
   // Nonzero if queries are measured from the list's centroid, because the
   // shared origin is so far away that their rounding would dominate.
-  uint16_t has_own_origin = 0;
+  uint8_t has_own_origin = 0;
+  // The share of the neighbor distance that limits the range of the gains, in
+  // kGainUnit. It is 0 in a file, and a reader sets it by MeasureRangeShare.
+  uint8_t range_share = 0;
 };
 
 struct ListEntry {

@@ -9,13 +9,23 @@
 namespace sivf {
 namespace {
 
-// journal/projected-codes.md has the measurements behind these constants.
+// journal/projected-codes.md and journal/near-duplicates.md have the
+// measurements behind these constants.
 
 // The widths of the bounds, in standard deviations of the codes' errors.
 constexpr float kRowDeviationCount = 2.7F;
 constexpr float kRefinementDeviationCount = 2.5F;
-// The share of the floor by which rounding widens a refined bound.
-constexpr float kRoundingMarginShare = 0.25F;
+// The share of the floor by which rounding widens a refined bound. It is higher
+// among rows so close together that rounding is the main error.
+constexpr float kMinRoundingMarginShare = 0.25F;
+constexpr float kMaxRoundingMarginShare = 0.5F;
+// A list's gains hold for the distances at which they were calibrated. They
+// apply up to these multiples of that range. Beyond it, a row's bound assumes
+// no further distance outside the primary space, and a block's bound grows with
+// kFarBlockGainShare of its gain.
+constexpr float kRowRangeFactor = 2.6F;
+constexpr float kBlockRangeFactor = 2;
+constexpr float kFarBlockGainShare = 0.5F;
 // A gain above 1 assumes distance outside the primary space, of which a query
 // unlike the rows may have a smaller share. That distance is limited to this
 // share of the query's own from the list's centroid, for a row that is closer
@@ -24,6 +34,9 @@ constexpr float kOuterDistanceShare = 0.8F;
 constexpr float kCloserRadiusShare = 0.5F;
 // Isotropic rows calibrate to a gain that is too high for other queries.
 constexpr float kMaxBlockGain = 0.9F;
+// A projected block's calibrated gain includes distance outside the primary
+// space, so it is too high for a query that has little of it.
+constexpr float kMaxProjectedBlockGain = 0.58F;
 // In few dimensions, a row often lies straight toward the query from the mean
 // of its block. With this many, the greatest gain is halved.
 constexpr float kHalvingDimension = 8;
@@ -62,7 +75,9 @@ void PreparedQuery::Reset(const RoutingModel& model, const CodeLayout& layout,
   origin_list_id_ = origin_list_id;
   gain_factor_ = GetGainFactor(k);
   max_block_gain_ =
-      kMaxBlockGain * query.size() / (query.size() + kHalvingDimension);
+      layout.is_projected
+          ? kMaxProjectedBlockGain
+          : kMaxBlockGain * query.size() / (query.size() + kHalvingDimension);
   slope_ = kRowDeviationCount * layout.row_error /
            std::sqrt(static_cast<float>(layout.primary_dimension));
 }
@@ -202,21 +217,33 @@ void PreparedQuery::ComputeRunTerms(const ListEncoding& encoding,
       1 + kOuterDistanceShare * std::max(0.0F, terms.refinements.constant) /
               std::max(gap * gap, std::numeric_limits<float>::min());
   const float outer_gain = encoding.row_gain * ListEncoding::kGainUnit - 1;
-  const float row_gain =
-      std::min(max_gain, 1 + gain_factor_ * outer_gain) / (1 + slope);
+  const float whole_gain = std::min(max_gain, 1 + gain_factor_ * outer_gain);
+  const float far_row_gain = 1 / (1 + slope);
+  const float row_gain = whole_gain / (1 + slope);
+  const float range = encoding.GetNeighborDistance() * encoding.range_share *
+                      ListEncoding::kGainUnit;
   const float block_gain =
       gain_factor_ * std::min(max_block_gain_ * max_gain,
                               encoding.block_gain * ListEncoding::kGainUnit);
-  terms.centroids = {.offset_weight = 1,
-                     .gain = block_gain,
-                     .offset_margin = block_gain * kOffsetError,
-                     .floor = encoding.block_floor};
+  terms.centroids = {
+      .offset_weight = 1,
+      .gain = block_gain,
+      .offset_margin = block_gain * kOffsetError,
+      .floor = encoding.block_floor,
+      .far_gain = kFarBlockGainShare * block_gain,
+      .far_offset = (1 - kFarBlockGainShare) * kBlockRangeFactor * range};
   terms.rows = {.offset_weight = 1,
                 .gain = row_gain,
                 .offset_margin = row_gain * kOffsetError,
                 .squared_scale_margin = row_gain * width * width / slope,
-                .floor = floor};
-  terms.refinements.rounding_margin = kRoundingMarginShare * floor;
+                .floor = floor,
+                .far_gain = far_row_gain,
+                .far_offset = (1 - 1 / whole_gain) * far_row_gain *
+                              kRowRangeFactor * range};
+  terms.refinements.rounding_margin =
+      floor *
+      std::clamp(floor / std::max(range, std::numeric_limits<float>::min()),
+                 kMinRoundingMarginShare, kMaxRoundingMarginShare);
   terms.refinements.floor = floor;
 }
 

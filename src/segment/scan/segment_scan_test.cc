@@ -18,18 +18,6 @@ Results SearchAllByBruteForce(Metric metric, const RowBatch& queries,
   return results;
 }
 
-// Returns the share of results that are no farther than the last expected one.
-double ComputeRecall(const Results& actual, const Results& expected) {
-  double hit_count = 0;
-  for (size_t i = 0; i < expected.size(); ++i) {
-    EXPECT_EQ(actual[i].size(), expected[i].size());
-    for (const Candidate& candidate : actual[i]) {
-      hit_count += candidate.distance <= expected[i].back().distance ? 1 : 0;
-    }
-  }
-  return hit_count / (expected.size() * expected.front().size());
-}
-
 // Takes a distribution, and whether most rows are in divided lists.
 class ScanDistributionTest
     : public testing::TestWithParam<std::tuple<int, bool>> {
