@@ -103,7 +103,8 @@ void CalibrateList(MatrixView residuals, MatrixView primary_rows,
   encoding.row_gain = EncodeGain(std::max(
       1.0, row_ratios.ComputeGain(kRowDeviationCount, kRowCodeDeviation)));
   std::ranges::sort(thresholds);
-  encoding.block_floor = ListEncoding::kFloorRatio * thresholds[thresholds.size() / 2];
+  encoding.block_floor =
+      ListEncoding::kFloorRatio * thresholds[thresholds.size() / 2];
 }
 
 }  // namespace sivf
