@@ -113,6 +113,8 @@ def test_every_command_uses_the_credentials(cluster, monkeypatch, tmp_path):
     target = ["--endpoint", f"https://localhost:{cluster.port}", "--json"]
     target += ["--api-key-file", cluster.credentials_directory / "read-write.key"]
     run_sivf("node", "activate", "n1", *target)
+    for arguments in (["create", "empty", "--dimension=2"], ["list"], ["delete", "empty"]):
+        run_sivf("collection", *arguments, *target)
     nodes = json.loads(run_sivf("status", *target).stdout)["nodes"]
     assert [node["available_disk_bytes"] > 0 for node in nodes] == [True] * 3
 

@@ -108,31 +108,33 @@ void AddSettingOptions(CLI::App& command, CollectionArguments& arguments) {
   add_integer("--segment-rows", "segment_rows", "Maximum rows per segment");
 }
 
+void AddNameOption(CLI::App& command, CollectionArguments& arguments) {
+  command.add_option("NAME,--collection", arguments.name, "Collection name")
+      ->required();
+}
+
 }  // namespace
 
 void AddCollectionCommand(CLI::App& app) {
   CLI::App& group =
       *app.add_subcommand("collection", "Create, list or delete collections");
   group.require_subcommand(1);
-  const auto arguments = std::make_shared<CollectionArguments>();
   const auto add_command = [&](const char* name, const char* description,
-                               auto action) {
-    CLI::App* const command = group.add_subcommand(name, description);
-    AddClientOptions(*command, arguments->client);
-    SetCommandAction(*command, [=] { return action(*arguments); });
-    return command;
+                               auto action, auto... add_options) {
+    // Not shared, because CLI11 also applies the defaults of the other
+    // subcommands.
+    const auto arguments = std::make_shared<CollectionArguments>();
+    CLI::App& command = *group.add_subcommand(name, description);
+    AddClientOptions(command, arguments->client);
+    (add_options(command, *arguments), ...);
+    SetCommandAction(command, [=] { return action(*arguments); });
   };
-  CLI::App* const create = add_command(
-      "create", "Create a collection, unless it exists with equal settings",
-      CreateCollection);
+  add_command("create",
+              "Create a collection, unless it exists with equal settings",
+              CreateCollection, AddNameOption, AddSettingOptions);
   add_command("list", "Print the names of the collections", ListCollections);
-  CLI::App* const remove = add_command(
-      "delete", "Delete a collection and all its rows", DeleteCollection);
-  for (CLI::App* const command : {create, remove}) {
-    command->add_option("NAME,--collection", arguments->name, "Collection name")
-        ->required();
-  }
-  AddSettingOptions(*create, *arguments);
+  add_command("delete", "Delete a collection and all its rows",
+              DeleteCollection, AddNameOption);
 }
 
 }  // namespace sivf
