@@ -76,6 +76,11 @@ ARGUMENTS = {
         pl.DataFrame(TABLE).to_struct(),
     ),
     "arrow_table": lambda: (pa.chunked_array([ID_ARRAY[:1], ID_ARRAY[1:]]), VECTOR_ARRAY, TABLE),
+    "arrow_dictionaries": lambda: (
+        ID_ARRAY.dictionary_encode(),
+        VECTORS,
+        pa.table({name: TABLE[name].dictionary_encode() for name in SCHEMA}),
+    ),
     "arrow_struct": lambda: (
         ID_ARRAY,
         pa.array([[0, 0], *VECTORS], pa.list_(pa.float32(), 2))[1:],
@@ -180,6 +185,13 @@ def test_narrow_number_matches_the_decimal_that_it_prints_as(client, name, make_
     ]:
         result = products.search([0, 0], filter={"field": "price", **condition})
         assert result.ids.tolist() == expected_ids, condition
+
+
+def test_null_in_a_float32_dictionary_is_absent(client, name):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    prices = pa.array([4.1, None, 4.2], pa.float32()).dictionary_encode()
+    products.upsert(IDS, VECTORS, pa.table({"price": prices}))
+    assert products.get(IDS).attributes == [{"price": 4.1}, {}, {"price": 4.2}]
 
 
 def test_large_float32_integer_keeps_its_digits(client, name):

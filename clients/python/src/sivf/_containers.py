@@ -72,9 +72,10 @@ def _get_elements(container: Any) -> Any:
         return container
     # These methods keep 64-bit integers exact beside nulls, but widen float16 and float32.
     if any(isinstance(value, float) for value in values):
-        array = np.asarray(container)
-        if array.dtype in (np.float16, np.float32):
-            return array
+        # Only the array's type is used, because Arrow fills a dictionary's nulls with other values.
+        scalar_type = np.asarray(container).dtype.type
+        if scalar_type in (np.float16, np.float32):
+            return [scalar_type(value) if isinstance(value, float) else value for value in values]
     return values
 
 
