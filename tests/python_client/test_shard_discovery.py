@@ -164,7 +164,42 @@ def test_directory_that_cannot_be_read_completely_is_refused(file_name, message)
         open_dataset("v")
 
 
-def test_csv_metadata_is_refused_for_its_format():
-    Path("metadata.csv").write_text("id\n0\n")
-    with pytest.raises(sivf.InvalidArgumentError, match=r"format is \.csv, but --metadata reads"):
-        open_dataset(write_shard("vectors.npy", 0), "metadata.csv")
+CSV_TEXT = f""",id,zip,country,price,day,active
+0,{2**64 - 1},007,NA,4.1,2024-01-31,true
+1,1,10,,NA,,false
+"""
+JSON_LINES = f"""{{"id": "{2**64 - 1}", "zip": "007", "country": "NA", "price": 4.1, "day": "2024-01-31", "active": true}}
+{{"id": "1", "zip": "10", "price": null, "active": false}}
+"""  # noqa: E501
+TEXT_FILES = {
+    "plain.csv": CSV_TEXT,
+    "windows.CSV": "\ufeff" + CSV_TEXT.replace("\n", "\r\n\r\n"),
+    "tabs.tsv": CSV_TEXT.replace(",", "\t"),
+    "lines.jsonl": JSON_LINES,
+}
+
+
+@pytest.mark.parametrize("file_name", TEXT_FILES)
+def test_text_metadata_keeps_ids_and_codes(file_name):
+    np.save("vectors.npy", [[0], [1]])
+    Path(file_name).write_text(TEXT_FILES[file_name])
+    first = {"zip": "007", "country": "NA", "price": 4.1, "day": "2024-01-31", "active": True}
+    expected = {2**64 - 1: (0, first), 1: (1, {"zip": "10", "active": False})}
+    assert read_rows("vectors.npy", file_name) == read_rows(".", ".") == expected
+
+
+@pytest.mark.parametrize(
+    ("file_name", "content", "message"),
+    [
+        ("m.csv", b"id;price\n0;4\n", "expected the delimiter ','"),
+        ("m.csv", b"Title\nid,price\n0,4\n", "with a header line and commas"),
+        ("m.csv", b"id,name\n0,\xe9\n", "expected UTF-8"),
+        ("m.csv", b"id,id\n0,1\n", "are not unique"),
+        ("m.csv", b"id, name\n0, hat\n", "spaces around its delimiters"),
+        ("m.xlsx", b"", "the extension is '.xlsx'"),
+    ],
+)
+def test_ambiguous_text_metadata_names_the_cause(file_name, content, message):
+    Path(file_name).write_bytes(content)
+    with pytest.raises(sivf.InvalidArgumentError, match=message):
+        open_dataset(write_shard("vectors.npy", 0), file_name)

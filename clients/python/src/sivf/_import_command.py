@@ -34,7 +34,13 @@ def parse_arguments() -> argparse.Namespace:
     add("files", nargs="+", metavar="FILE", help="a vector file, or a directory tree of them")
     add("--endpoint", action="append", required=not endpoint, help="default: $SIVF_ENDPOINT")
     add("--collection", required=True, help="created if absent")
-    add("--metadata", nargs="+", action="extend", default=[], help="row-aligned Parquet files")
+    add(
+        "--metadata",
+        nargs="+",
+        action="extend",
+        default=[],
+        help="row-aligned Parquet, CSV or JSONL",
+    )
     add("--vector-column", help="default: the only list of numbers, or HDF5's 'train'")
     add("--id-column", help="default: 'id', if it exists")
     add("--first-id", type=int, help="use consecutive IDs; default for an empty collection: 0")

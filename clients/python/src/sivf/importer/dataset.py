@@ -23,6 +23,7 @@ from sivf.importer.parquet import (
     is_parquet_file,
 )
 from sivf.importer.shard_names import pair_files
+from sivf.importer.text_tables import TEXT_SUFFIXES, TextFile
 from sivf.importer.vector_files import (
     SUFFIXES,
     Hdf5Vectors,
@@ -55,7 +56,7 @@ def report_file_errors(path: Path) -> Iterator[None]:
 @dataclass(frozen=True)
 class Shard:
     vectors: VectorFile
-    metadata: ParquetFile | None  # The columns of IDs and attributes; may be the vector file.
+    metadata: ColumnSource | None  # The columns of IDs and attributes; may be the vector file.
     partitions: list[PartitionColumns]
 
     @property
@@ -77,7 +78,7 @@ class Shard:
         """If no source has `column`, returns one whose methods raise an error that names it."""
         if not self.sources:
             raise InvalidArgumentError(
-                f"there is no column {column!r}; give Parquet files with --metadata"
+                f"there is no column {column!r}; give files that have it with --metadata"
             )
         sources = (source for source in self.sources if column in source.column_types)
         return next(sources, self.sources[0])
@@ -208,15 +209,15 @@ def open_dataset(
     Args:
         vector_paths: Files, or directory trees of them, which are ordered by their names' numbers.
             Directories named KEY=VALUE add the column KEY.
-        metadata_paths: One Parquet file per vector file, with the same shard index in its name and
-            the same rows in the same order.
+        metadata_paths: One Parquet, CSV or JSON Lines file per vector file, with the same
+            shard index in its name and the same rows in the same order.
         vector_column: Default: a Parquet file's only list of numbers, or HDF5's dataset `train`.
         id_column: Default: `id` in any letter case, if that column exists and `first_id` is None.
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
     """
     vector_arguments, metadata_arguments = _list_paths(vector_paths), _list_paths(metadata_paths)
-    metadata_files = list_files(metadata_arguments, [".parquet"])
+    metadata_files = list_files(metadata_arguments, [".parquet"], fallback_suffixes=TEXT_SUFFIXES)
     vector_files = list_files(vector_arguments, SUFFIXES, excluded_files=metadata_files)
     if metadata_files:
         is_order_explicit = (vector_files, metadata_files) == (vector_arguments, metadata_arguments)
@@ -261,7 +262,9 @@ def _open_shards(
     for index, path in enumerate(vector_paths):
         with report_file_errors(path):
             vectors = open_vector_file(path, vector_column)
-        metadata = vectors.file if isinstance(vectors, ParquetVectors) else None
+        metadata: ColumnSource | None = (
+            vectors.file if isinstance(vectors, ParquetVectors) else None
+        )
         if metadata_paths:
             with report_file_errors(metadata_paths[index]):
                 metadata = _open_metadata(metadata_paths[index], vectors)
@@ -283,13 +286,16 @@ def _open_shards(
     return shards
 
 
-def _open_metadata(path: Path, vectors: VectorFile) -> ParquetFile:
-    if path.suffix.lower() != ".parquet" and not is_parquet_file(path):
+def _open_metadata(path: Path, vectors: VectorFile) -> ColumnSource:
+    metadata: ColumnSource
+    if path.suffix.lower() == ".parquet" or is_parquet_file(path):
+        metadata = ParquetFile(path)
+    elif path.suffix.lower() in TEXT_SUFFIXES:
+        metadata = TextFile(path)
+    else:
         raise InvalidArgumentError(
-            f"the format is {path.suffix or 'unknown'}, but --metadata reads only Parquet; convert"
-            " the file, for example with pandas.read_csv(FILE).to_parquet(OUTPUT)"
+            f"the extension is {path.suffix!r}, expected one of {('.parquet', *TEXT_SUFFIXES)}"
         )
-    metadata = ParquetFile(path)
     if metadata.row_count != vectors.shape[0]:
         raise InvalidArgumentError(
             f"the file has {metadata.row_count} rows, expected {vectors.shape[0]} as in"

@@ -28,9 +28,15 @@ _logger = logging.getLogger(__name__)
 
 
 def list_files(
-    paths: Sequence[Path], suffixes: Sequence[str], excluded_files: Collection[Path] = ()
+    paths: Sequence[Path],
+    suffixes: Sequence[str],
+    excluded_files: Collection[Path] = (),
+    fallback_suffixes: Sequence[str] = (),
 ) -> list[Path]:
-    """Replaces each directory by the files below it, which must have one of `suffixes`."""
+    """Replaces each directory by the files below it, which must have one of `suffixes`.
+
+    `fallback_suffixes` are also accepted in a directory that has no such file.
+    """
     excluded_paths = set(map(os.path.abspath, excluded_files))
     files = []
     for path in paths:
@@ -38,7 +44,9 @@ def list_files(
             raise InvalidArgumentError(f"{path} does not exist")
         if path.is_dir():
             entries = [file for file in _walk(path) if os.path.abspath(file) not in excluded_paths]
-            files += _select_data_files(path, entries, suffixes)
+            has_match = any(_get_format(entry) in suffixes for entry in entries)
+            accepted_suffixes = suffixes if has_match else [*suffixes, *fallback_suffixes]
+            files += _select_data_files(path, entries, accepted_suffixes)
         else:
             files.append(path)
     return files
