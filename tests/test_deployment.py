@@ -260,6 +260,22 @@ def test_all_hosts_restart_at_new_addresses_and_then_with_tls(deployment):
     assert Collection(client, "items").get_rows([7]) == {7: [1.0, 2.0]}
 
 
+def test_nodes_restore_the_catalog_into_an_empty_etcd(deployment):
+    collection = deployment.create_collection()
+    dropped = deployment.create_collection("dropped")
+    deployment.kill_hosts(2)
+    dropped.client.call("DELETE", "/v1/collections/dropped")
+    deployment.kill_hosts(0, 1)
+    deployment.remove_directories("etcd0", "etcd1", "etcd2")
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    assert deployment.get_client(2).call("GET", "/v1/collections")["collections"] == ["items"]
+    assert collection.get_rows([7]) == {7: [1.0, 2.0]}
+    wait_until(
+        lambda: any("restoring" in log.read_text() for log in deployment.directory.glob("n?.log")),
+        "a node reports the loss",
+    )
+
+
 def test_etcd_inherits_no_proxy_variable(stopped_deployment, monkeypatch):
     # Go uses no proxy for loopback addresses, so only the environment shows the difference.
     names = ["HTTP_PROXY", "HTTPS_PROXY", "http_proxy", "https_proxy", "ALL_PROXY"]

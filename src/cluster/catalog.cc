@@ -1,32 +1,82 @@
 #include "cluster/catalog.h"
 
+#include <algorithm>
+#include <optional>
 #include <utility>
 
-#include "cluster/cluster_keys.h"
+#include "absl/strings/str_join.h"
+#include "base/logging.h"
+#include "cluster/record_file.h"
+#include "cluster/tombstone_cleaner.h"
 
 namespace sivf {
 namespace {
 
-StoreMirror::Write MakeCatalogWrite(const proto::CatalogEntry& entry) {
-  return {MakeClusterKey(KeyKind::kCollection,
-                         std::to_string(entry.collection_id())),
-          entry.SerializeAsString()};
+constexpr Method<proto::Ping, proto::Ping> kSynchronizeCopy{{150}};
+
+// Bounds the delay that a failed node adds.
+constexpr Duration kSynchronizationTimeout = 1s;
+constexpr Duration kFileRetryDelay = 1s;
+constexpr size_t kMinCopyCount = 2;
+
+absl::Status MakeUnconfirmedError(const std::string& node_ids) {
+  return absl::UnavailableError(absl::StrFormat(
+      "etcd's catalog may lack collections that %s would restore; start those "
+      "nodes, or run `sivf node remove` for those that are gone",
+      node_ids.empty() ? "other nodes" : node_ids));
 }
 
 }  // namespace
 
 Catalog::Catalog(const NodeContext& context, StoreMirror& mirror,
                  std::function<void(ClusterView)> publish_view)
-    : loop_(context.loop),
+    : context_(context),
+      loop_(context.loop),
       mirror_(mirror),
       publish_view_(std::move(publish_view)),
-      view_changed_(loop_) {
-  mirror_.Start([this] { UpdateView(); });
-  Spawn(loop_, RestoreLostEntries());
+      completeness_(MakeUnconfirmedError("")),
+      changed_(loop_) {
+  context.GetRpc().Serve(kSynchronizeCopy,
+                         [this](auto, MonotonicTime deadline) {
+                           return SynchronizeCopy(deadline);
+                         });
+  Spawn(loop_, LoadAndSaveFile());
+  Spawn(loop_, RepairStore());
+  Spawn(loop_, RunTombstoneCleaner(context, mirror));
 }
 
 Task<absl::Status> Catalog::Refresh(MonotonicTime deadline) {
-  return mirror_.Refresh(deadline);
+  while (!has_view_) {
+    if (!co_await changed_.WaitUntil(deadline)) {
+      co_return absl::DeadlineExceededError(
+          "this node has not yet compared its copy of the catalog with etcd");
+    }
+  }
+  co_return co_await mirror_.Refresh(deadline);
+}
+
+Task<absl::Status> Catalog::RefreshName(std::string name,
+                                        MonotonicTime deadline) {
+  const std::string key = MakeClusterKey(KeyKind::kName, name);
+  const absl::StatusOr<std::optional<KeyValue>> stored =
+      co_await context_.store.ReadKey(
+          key, std::min(deadline, loop_.GetTime() + kStoreTimeout));
+  if (stored.ok() && has_view_) {
+    const KeyValue* mirrored = mirror_.FindKey(key);
+    if (mirrored == nullptr ? !stored->has_value() : *stored == *mirrored) {
+      co_return absl::OkStatus();
+    }
+  }
+  co_return co_await Refresh(deadline);
+}
+
+Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
+  while (!completeness_.ok()) {
+    if (!std::exchange(is_confirming_, true))
+      Spawn(loop_, AttemptConfirmation());
+    if (!co_await changed_.WaitUntil(deadline)) break;
+  }
+  co_return completeness_;
 }
 
 Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
@@ -35,10 +85,16 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
     if (const auto* existing = view_.FindCollection(entry.name())) {
-      co_return *existing;
+      entry = *existing;
+      co_await WaitForTwoCopies(deadline);
+      co_return entry;
     }
-    // Never 0, which is the value of an unset field.
-    entry.set_collection_id(loop_.GenerateRandomBits() | 1);
+    // No counter in the store or in a file would survive their rollback. The
+    // start is neither 0, the value of an unset field, nor about to overflow.
+    if (next_collection_id_ == 0) {
+      next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
+    }
+    entry.set_collection_id(next_collection_id_++);
     co_await mirror_.AttemptWrite({MakeClusterKey(KeyKind::kName, entry.name()),
                                    entry.SerializeAsString()},
                                   deadline);
@@ -47,54 +103,222 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
 
 Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
                                       MonotonicTime deadline) {
-  const StoreMirror::Write write{
-      MakeClusterKey(KeyKind::kIntent, intent.node_id()),
-      intent.SerializeAsString()};
+  const std::string key = MakeClusterKey(KeyKind::kIntent, intent.node_id());
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
-    const KeyValue* stored = mirror_.FindKey(write.key);
-    if (stored != nullptr && stored->value == write.value) {
-      co_return absl::OkStatus();
-    }
-    co_await mirror_.AttemptWrite(write, deadline);
+    const proto::NodeIntent known = copy_.GetIntent(intent.node_id());
+    if (known.state() == intent.state()) break;
+    intent.set_version(known.version() + 1);
+    co_await mirror_.AttemptWrite({key, intent.SerializeAsString()}, deadline);
   }
+  co_await WaitForTwoCopies(deadline);
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> Catalog::MarkCollectionDropped(CollectionId collection_id,
                                                   MonotonicTime deadline) {
+  const std::string key =
+      MakeClusterKey(KeyKind::kCollection, std::to_string(collection_id));
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
+    if (view_.dropped_ids.Contains(collection_id)) break;
     const auto known = view_.collections.find(collection_id);
     if (known == view_.collections.end()) {
       co_return absl::NotFoundError(absl::StrFormat(
           "collection %d is not in the catalog", collection_id));
     }
-    if (known->second.is_dropped()) co_return absl::OkStatus();
     proto::CatalogEntry tombstone = known->second;
     tombstone.set_is_dropped(true);
-    co_await mirror_.AttemptWrite(MakeCatalogWrite(tombstone), deadline);
+    co_await mirror_.AttemptWrite({key, tombstone.SerializeAsString()},
+                                  deadline);
+  }
+  co_await WaitForTwoCopies(deadline);
+  co_return absl::OkStatus();
+}
+
+void Catalog::MarkLogStarted(CollectionId collection_id) {
+  if (!copy_.MarkLogStarted(collection_id)) return;
+  ++change_count_;
+  changed_.NotifyAll();
+}
+
+Task<> Catalog::LoadAndSaveFile() {
+  const Path path = context_.data_directory / "catalog";
+  proto::CatalogFile saved;
+  absl::Status status = co_await RunOn(loop_, context_.disk_executor, [&] {
+    return ReadRecordFile(context_.file_system, path, saved);
+  });
+  if (!status.ok() && !absl::IsNotFound(status)) {
+    LogWarning("replacing this node's copy of the catalog: %s",
+               status.message());
+  }
+  copy_ = CatalogCopy(saved);
+  mirror_.Start([this] { UpdateView(); });
+  for (status = absl::OkStatus();;) {
+    while (written_change_count_ == change_count_) {
+      if (!co_await changed_.WaitUntil(status.ok()
+                                           ? MonotonicTime::max()
+                                           : loop_.GetTime() + kFileRetryDelay))
+        break;
+    }
+    const uint64_t change_count = change_count_;
+    proto::CatalogFile file = copy_.ToProto();
+    if (!status.ok() || file.SerializeAsString() != saved.SerializeAsString()) {
+      const bool was_ok = status.ok();
+      status = co_await RunOn(loop_, context_.disk_executor, [&] {
+        return WriteRecordFile(context_.file_system, path, file);
+      });
+      if (was_ok && !status.ok()) {
+        LogWarning("cannot save the catalog, retrying: %s", status.message());
+      }
+      saved = std::move(file);
+    }
+    written_change_count_ = change_count;
+    changed_.NotifyAll();
   }
 }
 
 void Catalog::UpdateView() {
-  ClusterView view = ParseClusterView(mirror_.GetEntries());
-  lost_collection_ids_ = RetainLostEntries(view_, view);
-  view_ = view;
-  view_changed_.NotifyAll();
-  publish_view_(std::move(view));
+  StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
+  repairs_ = copy_.Merge(stored);
+  if (!repairs_.empty() && (is_store_current_ || merged_revision_ == 0)) {
+    LogError(
+        "etcd has lost part of the catalog; restoring %d keys from this node's "
+        "copy",
+        repairs_.size());
+  }
+  is_store_current_ = repairs_.empty();
+  const NodeId& node_id = context_.node_id;
+  if (!is_store_current_ || mirror_.GetRevision() < merged_revision_ ||
+      (copy_.HasMember(node_id) && !stored.view.members.contains(node_id))) {
+    ++loss_count_;
+    completeness_ = MakeUnconfirmedError("");
+  }
+  merged_revision_ = mirror_.GetRevision();
+  view_ = std::move(stored.view);
+  copy_.CompleteView(view_);
+  ++change_count_;
+  has_view_ |= is_store_current_;
+  changed_.NotifyAll();
+  if (has_view_) publish_view_(view_);
 }
 
-Task<> Catalog::RestoreLostEntries() {
+Task<> Catalog::RepairStore() {
+  CollectionId recorded_log_id = 0;
   while (true) {
-    if (lost_collection_ids_.empty()) {
-      co_await view_changed_.WaitUntil(MonotonicTime::max());
+    if (is_store_current_ || merged_revision_ == 0) {
+      recorded_log_id = 0;
+      co_await changed_.WaitUntil(MonotonicTime::max());
+    } else if (repairs_.empty()) {
+      (co_await mirror_.Refresh(MonotonicTime::max())).IgnoreError();
+      UpdateView();
+    } else if (const CollectionId log_id = repairs_.front().started_log_id;
+               log_id != 0 && log_id != recorded_log_id) {
+      // An empty record claims no epoch. The next leader fills it in.
+      const absl::StatusOr<int64_t> revision =
+          co_await context_.store.CompareAndSwap(
+              MakeLogRecordKey(log_id), /*expected_revision=*/0, "",
+              /*lease_id=*/0, loop_.GetTime() + kStoreTimeout);
+      if (revision.ok() || absl::IsAborted(revision.status())) {
+        recorded_log_id = log_id;
+      } else {
+        co_await SleepFor(loop_, kStoreRetryDelay);
+      }
+    } else {
+      StoreMirror::Write write = std::move(repairs_.front().write);
+      repairs_.pop_front();
+      co_await mirror_.AttemptWrite(std::move(write), MonotonicTime::max());
+    }
+  }
+}
+
+Task<absl::StatusOr<proto::Ping>> Catalog::SynchronizeCopy(
+    MonotonicTime deadline) {
+  SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
+  const uint64_t change_count = change_count_;
+  while (!is_store_current_ || written_change_count_ < change_count) {
+    if (!co_await changed_.WaitUntil(deadline)) {
+      co_return absl::DeadlineExceededError(
+          "still restoring or saving the catalog");
+    }
+  }
+  co_return proto::Ping();
+}
+
+Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(std::vector<NodeId> node_ids,
+                                                   size_t sufficient_count,
+                                                   MonotonicTime deadline) {
+  struct Round {
+    Notifier call_ended;
+    NodeIdSet succeeded_ids;
+    size_t pending_count = 0;
+  };
+  const auto round = std::make_shared<Round>(Round{Notifier(loop_)});
+  deadline = std::min(deadline, loop_.GetTime() + kSynchronizationTimeout);
+  for (const NodeId& node_id : node_ids) {
+    const Member& member = view_.members.at(node_id);
+    if (!member.registration.keeps_catalog_copy()) {
+      if (member.is_live) round->succeeded_ids.insert(node_id);
       continue;
     }
-    co_await mirror_.AttemptWrite(
-        MakeCatalogWrite(view_.collections.at(lost_collection_ids_[0])),
-        MonotonicTime::max());
-    (co_await Refresh(MonotonicTime::max())).IgnoreError();
+    ++round->pending_count;
+    Spawn(loop_,
+          context_.GetRpc().Call(node_id, kSynchronizeCopy, {}, deadline),
+          [round, node_id](const auto& response) {
+            if (response.ok()) round->succeeded_ids.insert(node_id);
+            --round->pending_count;
+            round->call_ended.NotifyAll();
+          });
   }
+  while (round->pending_count > 0 &&
+         round->succeeded_ids.size() < sufficient_count) {
+    co_await round->call_ended.WaitUntil(MonotonicTime::max());
+  }
+  co_return round->succeeded_ids;
+}
+
+Task<> Catalog::WaitForTwoCopies(MonotonicTime deadline) {
+  // Every other node saves the change as soon as its watch reports it.
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, member] : view_.members) {
+    if (member.is_live && node_ids.size() <= kMinCopyCount)
+      node_ids.push_back(node_id);
+  }
+  co_await SynchronizeNodes(std::move(node_ids), kMinCopyCount, deadline);
+}
+
+// A majority suffices. Unless the store is known to have lost data, so do all
+// live nodes, or nodes that are gone for good would block the others.
+Task<> Catalog::AttemptConfirmation() {
+  (co_await Refresh(MonotonicTime::max())).IgnoreError();
+  const uint64_t loss_count = loss_count_;
+  std::vector<NodeId> node_ids;
+  for (const auto& [node_id, member] : view_.members) {
+    if (member.is_live || member.state != proto::NodeIntent::REMOVED) {
+      node_ids.push_back(node_id);
+    }
+  }
+  const size_t majority_count =
+      std::max(kMinCopyCount, (node_ids.size() / 2) + 1);
+  const NodeIdSet confirmed_ids =
+      co_await SynchronizeNodes(node_ids, majority_count, MonotonicTime::max());
+  (co_await Refresh(MonotonicTime::max())).IgnoreError();
+  std::erase_if(node_ids,
+                [&](const NodeId& id) { return confirmed_ids.contains(id); });
+  const bool have_all_live_confirmed =
+      confirmed_ids.size() >= kMinCopyCount &&
+      std::ranges::none_of(node_ids,
+                           [&](const NodeId& id) { return view_.IsLive(id); });
+  if (loss_count == loss_count_ &&
+      (confirmed_ids.size() >= majority_count ||
+       (loss_count == 0 && have_all_live_confirmed))) {
+    completeness_ = absl::OkStatus();
+  } else {
+    completeness_ = MakeUnconfirmedError(absl::StrJoin(node_ids, ", "));
+    co_await SleepFor(loop_, kStoreRetryDelay);
+  }
+  is_confirming_ = false;
+  changed_.NotifyAll();
 }
 
 }  // namespace sivf

@@ -1,26 +1,43 @@
 #pragma once
 
+#include <cstdint>
+#include <deque>
 #include <functional>
+#include <memory>
+#include <set>
+#include <string>
 #include <vector>
 
+#include "cluster/catalog_copy.h"
 #include "cluster/cluster_directory.h"
 #include "cluster/store_mirror.h"
 
 namespace sivf {
 
-// The collections and node intents of a cluster. Use it on the event loop.
+// The collections and node intents of a cluster. The store orders their
+// changes. Each node keeps a copy in its data directory, and writes back what
+// the store has lost; see journal/catalog-copies.md. Use it on the event loop.
 class Catalog {
  public:
   // Starts `mirror`, and calls `publish_view` after each change of the view.
+  // The first view waits until the store has everything in this node's file.
   Catalog(const NodeContext& context, StoreMirror& mirror,
           std::function<void(ClusterView)> publish_view);
 
   // Has the contract of ClusterDirectory::RefreshView.
   Task<absl::Status> Refresh(MonotonicTime deadline);
 
-  // Adds `entry` to the catalog under a new collection_id, unless a collection
-  // has its name. Yields the entry that then has the name. The view includes
-  // it.
+  // The same for the creations of `name` only, which costs the read of one key
+  // unless that has changed.
+  Task<absl::Status> RefreshName(std::string name, MonotonicTime deadline);
+
+  // Yields OK once enough nodes have written their copies back that a
+  // collection which the view lacks does not exist, or else Unavailable. Asks
+  // them only once per process and per detected loss.
+  Task<absl::Status> ConfirmCompleteness(MonotonicTime deadline);
+
+  // Adds `entry` under a new collection_id, unless a collection has its name.
+  // Yields the entry that then has the name. The view includes it.
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline);
 
@@ -28,21 +45,56 @@ class Catalog {
   Task<absl::Status> SetIntent(proto::NodeIntent intent,
                                MonotonicTime deadline);
 
-  // Replaces the entry by a tombstone, which frees its name. Idempotent.
+  // Writes a tombstone, which frees the collection's name. Idempotent.
   Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
                                            MonotonicTime deadline);
 
- private:
-  void UpdateView();
-  Task<> RestoreLostEntries();
+  // Records that the collection's log must never be started as a new one.
+  void MarkLogStarted(CollectionId collection_id);
 
+ private:
+  using NodeIdSet = std::set<NodeId>;
+
+  Task<> LoadAndSaveFile();
+  void UpdateView();
+  Task<> RepairStore();
+
+  // Serves another node: yields once this node's copy and the store are equal,
+  // and the write of the file has ended.
+  Task<absl::StatusOr<proto::Ping>> SynchronizeCopy(MonotonicTime deadline);
+
+  // Calls SynchronizeCopy on `node_ids`. Yields the nodes that succeeded, once
+  // they are `sufficient_count` or all calls have ended.
+  Task<NodeIdSet> SynchronizeNodes(std::vector<NodeId> node_ids,
+                                   size_t sufficient_count,
+                                   MonotonicTime deadline);
+
+  // Waits briefly until two nodes have the present catalog in their files.
+  Task<> WaitForTwoCopies(MonotonicTime deadline);
+
+  Task<> AttemptConfirmation();
+
+  const NodeContext context_;
   EventLoop& loop_;
   StoreMirror& mirror_;
   const std::function<void(ClusterView)> publish_view_;
+  CollectionId next_collection_id_ = 0;
+
+  CatalogCopy copy_;
   ClusterView view_;
-  // The entries of `view_` that the store lacks, or has without the tombstone.
-  std::vector<CollectionId> lost_collection_ids_;
-  Notifier view_changed_;
+  bool has_view_ = false;
+  std::deque<CatalogCopy::Repair> repairs_;  // Those not attempted yet.
+  bool is_store_current_ = false;  // Whether the last merge needed no repair.
+  int64_t merged_revision_ = 0;
+
+  // These count the changes of `copy_`.
+  uint64_t change_count_ = 0;
+  uint64_t written_change_count_ = 0;
+
+  uint64_t loss_count_ = 0;  // The merges that found the store to lack data.
+  bool is_confirming_ = false;
+  absl::Status completeness_;
+  Notifier changed_;  // For any of the above.
 };
 
 }  // namespace sivf

@@ -247,7 +247,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
 const proto::CatalogEntry* ClusterView::FindCollection(
     const std::string& name) const {
   for (const auto& [collection_id, entry] : collections) {
-    if (!entry.is_dropped() && entry.name() == name) return &entry;
+    if (entry.name() == name) return &entry;
   }
   return nullptr;
 }
@@ -259,6 +259,7 @@ bool ClusterView::IsLive(const NodeId& node_id) const {
 
 std::unique_ptr<ClusterDirectory> ClusterDirectory::Start(
     const NodeContext& context, proto::NodeRegistration registration) {
+  registration.set_keeps_catalog_copy(true);
   return std::make_unique<StoreBackedDirectory>(context,
                                                 std::move(registration));
 }

@@ -8,6 +8,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
+#include "cluster/dropped_ids.h"
 #include "cluster/node_context.h"
 #include "sivf/cluster.pb.h"
 
@@ -33,14 +34,15 @@ struct Member {
 
 // The cluster's membership and catalog at one revision of the store.
 struct ClusterView {
-  // Returns the collection called `name` that is not dropped, or nullptr.
+  // Returns the collection called `name`, or nullptr.
   const proto::CatalogEntry* FindCollection(const std::string& name) const;
 
   bool IsLive(const NodeId& node_id) const;
 
   std::map<NodeId, Member> members;  // Every node that has ever registered.
-  // Includes dropped collections: only such a tombstone permits deleting data.
-  std::map<CollectionId, proto::CatalogEntry> collections;
+  std::map<CollectionId, proto::CatalogEntry> collections;  // Not dropped.
+  // Only this permits deleting a collection's data; its absence above does not.
+  DroppedIds dropped_ids;
   NodeId controller_node_id;  // Empty during an election.
 };
 

@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "base/test_support.h"
 #include "cluster/catalog.h"
+#include "cluster/cluster_keys.h"
 #include "simulation/simulated_cluster.h"
 
 namespace sivf {
@@ -201,7 +202,7 @@ TEST(ClusterDirectoryTest, DropFreesTheNameAndKeepsTheTombstone) {
   ASSERT_OK(cluster.Drop(1, first_id));
   cluster.RestartNode(0);
   ASSERT_OK(cluster.Refresh(0));
-  EXPECT_TRUE(cluster.GetView(0).collections.at(first_id).is_dropped());
+  EXPECT_TRUE(cluster.GetView(0).dropped_ids.Contains(first_id));
   EXPECT_EQ(cluster.GetView(0).FindCollection("a")->collection_id(), second_id);
   EXPECT_THAT(cluster.Drop(0, 2), IsError(StatusCode::kNotFound, "2"));
 }
@@ -254,9 +255,10 @@ TEST(ClusterDirectoryTest, RestoresTheCatalogAfterTheStoreRegresses) {
     ASSERT_OK(cluster.Drop(0, dropped_id));
     const CollectionId kept_id = cluster.Create(0, "kept");
     const auto expect_catalog = [&](size_t node_index) {
-      const auto& collections = cluster.GetView(node_index).collections;
-      EXPECT_TRUE(collections.at(dropped_id).is_dropped());
-      EXPECT_FALSE(collections.at(kept_id).is_dropped());
+      const ClusterView& view = cluster.GetView(node_index);
+      EXPECT_TRUE(view.dropped_ids.Contains(dropped_id));
+      EXPECT_THAT(view.collections,
+                  testing::ElementsAre(testing::Key(kept_id)));
     };
     cluster.GetDirectory(0).Subscribe([&] { expect_catalog(0); });
     cluster.GetStore().RestoreImage(is_wiped ? SimulatedStore::Image{} : image);
@@ -266,6 +268,57 @@ TEST(ClusterDirectoryTest, RestoresTheCatalogAfterTheStoreRegresses) {
     expect_catalog(1);
     cluster.ExpectConvergence();
   }
+}
+
+TEST(ClusterDirectoryTest, RestoresTheLatestIntentFromTheNodesFiles) {
+  DirectoryCluster cluster;
+  proto::NodeIntent intent;
+  intent.set_node_id("n2");
+  const auto set_state = [&](proto::NodeIntent::State state) {
+    intent.set_state(state);
+    return cluster.RunTask(0, cluster.GetDirectory(0).GetCatalog().SetIntent(
+                                  intent, cluster.GetDeadline(0)));
+  };
+  ASSERT_OK(set_state(proto::NodeIntent::REMOVED));
+  cluster.RunFor(1s);
+  cluster.CrashNode(2);
+  ASSERT_OK(set_state(proto::NodeIntent::DRAINING));
+  cluster.CrashNode(0);
+  cluster.CrashNode(1);
+  cluster.GetStore().RestoreImage({});
+  for (const size_t index : {2, 1}) {
+    cluster.StartNode(index);
+    cluster.RunFor(1s);
+  }
+  EXPECT_EQ(cluster.GetView(2).members.at("n2").state,
+            proto::NodeIntent::DRAINING);
+}
+
+TEST(ClusterDirectoryTest, DeletesTheTombstonesOfTheFirstReleaseWithinABound) {
+  DirectoryCluster cluster;
+  const CollectionId missed_id = cluster.Create(0, "missed");
+  cluster.RunFor(1s);
+  cluster.CrashNode(2);
+  ASSERT_OK(cluster.Drop(0, missed_id));
+  cluster.RunFor(5s);
+  SimulatedStore::Image image = cluster.GetStore().GetImage();
+  const size_t initial_key_count = image.entries.size();
+  proto::CatalogEntry tombstone;
+  tombstone.set_is_dropped(true);
+  for (size_t i = 1; i <= 2 * DroppedIds::kMaxRangeCount; ++i) {
+    tombstone.set_collection_id(2 * i);
+    const std::string key =
+        MakeClusterKey(KeyKind::kCollection, std::to_string(2 * i));
+    image.entries[key].key_value = {key, tombstone.SerializeAsString(),
+                                    ++image.revision};
+  }
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(30s);
+  EXPECT_EQ(cluster.GetStore().GetImage().entries.size(), initial_key_count);
+  EXPECT_FALSE(cluster.GetView(0).dropped_ids.Contains(missed_id));
+  cluster.StartNode(2);
+  cluster.RunFor(1s);
+  EXPECT_THAT(cluster.GetView(2).collections, testing::IsEmpty());
 }
 
 void InjectRandomFault(DirectoryCluster& cluster) {

@@ -12,18 +12,14 @@ namespace sivf {
 namespace {
 
 // Indexed by KeyKind.
-constexpr std::array<std::string_view, 6> kKindPrefixes = {
-    "members/", "liveness/",    "controller",
-    "names/",   "collections/", "intents/"};
+constexpr std::array<std::string_view, 7> kKindPrefixes = {
+    "members/",     "liveness/", "controller", "names/",
+    "collections/", "intents/",  "dropped"};
 
 bool HasKind(const KeyValue& entry, KeyKind kind) {
   return std::string_view(entry.key)
       .substr(kClusterKeyPrefix.size())
       .starts_with(kKindPrefixes[static_cast<size_t>(kind)]);
-}
-
-NodeId ParseLeaseHolder(const std::string& value) {
-  return value.substr(0, value.rfind(' '));
 }
 
 template <typename Message>
@@ -34,17 +30,6 @@ std::optional<Message> ParseValue(const KeyValue& entry) {
   return std::nullopt;
 }
 
-// Adds `entry`, or replaces its collection's entry by a tombstone. Returns
-// whether `view` changed.
-bool MergeCatalogEntry(const proto::CatalogEntry& entry, ClusterView& view) {
-  const auto [position, is_new] =
-      view.collections.try_emplace(entry.collection_id(), entry);
-  if (is_new) return true;
-  if (!entry.is_dropped() || position->second.is_dropped()) return false;
-  position->second = entry;
-  return true;
-}
-
 }  // namespace
 
 std::string MakeClusterKey(KeyKind kind, std::string_view suffix) {
@@ -52,15 +37,23 @@ std::string MakeClusterKey(KeyKind kind, std::string_view suffix) {
                          kKindPrefixes[static_cast<size_t>(kind)], suffix);
 }
 
+std::string MakeLogRecordKey(CollectionId collection_id) {
+  return absl::StrFormat("%s%d", kLogRecordKeyPrefix, collection_id);
+}
+
 std::string EncodeLeaseHolder(const NodeId& node_id,
                               KeyValueStore::LeaseId lease_id) {
   return absl::StrFormat("%s %x", node_id, lease_id);
 }
 
-ClusterView ParseClusterView(const std::vector<KeyValue>& entries) {
-  ClusterView view;
+NodeId ParseLeaseHolder(const std::string& value) {
+  return value.substr(0, value.rfind(' '));
+}
+
+StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
+  StoredCluster stored;
+  ClusterView& view = stored.view;
   std::set<NodeId> live_node_ids;
-  std::map<NodeId, proto::NodeIntent::State> states;
   for (const KeyValue& entry : entries) {
     if (HasKind(entry, KeyKind::kMember)) {
       if (const auto parsed = ParseValue<proto::NodeRegistration>(entry)) {
@@ -70,36 +63,26 @@ ClusterView ParseClusterView(const std::vector<KeyValue>& entries) {
       live_node_ids.insert(ParseLeaseHolder(entry.value));
     } else if (HasKind(entry, KeyKind::kIntent)) {
       if (const auto parsed = ParseValue<proto::NodeIntent>(entry)) {
-        states[parsed->node_id()] = parsed->state();
+        stored.intents[parsed->node_id()] = *parsed;
       }
     } else if (HasKind(entry, KeyKind::kController)) {
       view.controller_node_id = ParseLeaseHolder(entry.value);
     } else if (HasKind(entry, KeyKind::kName) ||
                HasKind(entry, KeyKind::kCollection)) {
       if (const auto parsed = ParseValue<proto::CatalogEntry>(entry)) {
-        MergeCatalogEntry(*parsed, view);
+        (HasKind(entry, KeyKind::kName) ? stored.name_keys : stored.id_keys)
+            .push_back({*parsed, {entry.key, "", entry.revision}});
+      }
+    } else if (HasKind(entry, KeyKind::kDroppedIds)) {
+      if (const auto parsed = ParseValue<proto::DroppedIdRanges>(entry)) {
+        stored.dropped_ids = DroppedIds(*parsed);
       }
     }
   }
   for (auto& [node_id, member] : view.members) {
     member.is_live = live_node_ids.contains(node_id);
-    member.state = states[node_id];
   }
-  return view;
-}
-
-std::vector<CollectionId> RetainLostEntries(const ClusterView& previous,
-                                            ClusterView& view) {
-  for (const auto& [node_id, member] : previous.members) {
-    if (!view.members.contains(node_id)) {
-      view.members[node_id] = {member.registration, false, member.state};
-    }
-  }
-  std::vector<CollectionId> lost_ids;
-  for (const auto& [collection_id, entry] : previous.collections) {
-    if (MergeCatalogEntry(entry, view)) lost_ids.push_back(collection_id);
-  }
-  return lost_ids;
+  return stored;
 }
 
 }  // namespace sivf

@@ -1,9 +1,10 @@
-// The representation of a ClusterView in the store. Every change is a
+// The representation of a ClusterView in the store. Every write is a
 // compare-and-swap of one key.
 
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,7 @@
 namespace sivf {
 
 inline constexpr std::string_view kClusterKeyPrefix = "/sivf/cluster/";
+inline constexpr std::string_view kLogRecordKeyPrefix = "/sivf/logs/";
 
 enum class KeyKind : uint8_t {
   kMember,      // By node ID: a NodeRegistration.
@@ -21,24 +23,38 @@ enum class KeyKind : uint8_t {
   kController,  // One key: a lease holder, deleted when the lease expires.
   kName,        // By name: the CatalogEntry last created with that name.
   // By collection ID: a tombstone, which overrides the kName entry, or an entry
-  // that was restored after the store lost it.
+  // that release 0.1.0 restored after the store lost it.
   kCollection,
-  kIntent,  // By node ID: a NodeIntent. Absent means ACTIVE.
+  kIntent,      // By node ID: a NodeIntent. Absent means ACTIVE.
+  kDroppedIds,  // One key: DroppedIdRanges.
 };
 
 std::string MakeClusterKey(KeyKind kind, std::string_view suffix);
 
+// Returns the key of a log's LogEpochRecord.
+std::string MakeLogRecordKey(CollectionId collection_id);
+
 // Returns a value that differs between the processes of one node.
 std::string EncodeLeaseHolder(const NodeId& node_id,
                               KeyValueStore::LeaseId lease_id);
+NodeId ParseLeaseHolder(const std::string& value);
+
+// The parsed keys with kClusterKeyPrefix.
+struct StoredCluster {
+  struct CollectionKey {
+    proto::CatalogEntry entry;
+    KeyValue key;  // Without the value.
+  };
+
+  // Has the members, without their states, and the controller.
+  ClusterView view;
+  std::vector<CollectionKey> name_keys;
+  std::vector<CollectionKey> id_keys;
+  std::map<NodeId, proto::NodeIntent> intents;
+  DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
+};
 
 // Skips unknown keys, and logs and skips malformed values.
-ClusterView ParseClusterView(const std::vector<KeyValue>& entries);
-
-// Copies to `view` the members, collections and tombstones that only `previous`
-// has, since the store never deletes these unless it loses data. Returns the
-// IDs of the collections and tombstones.
-std::vector<CollectionId> RetainLostEntries(const ClusterView& previous,
-                                            ClusterView& view);
+StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries);
 
 }  // namespace sivf

@@ -1,5 +1,6 @@
 #include "cluster/etcd_store.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/escaping.h"
@@ -9,6 +10,16 @@ namespace sivf {
 namespace {
 
 namespace json = boost::json;
+
+// Parsing a page occupies the event loop for a few milliseconds.
+constexpr int kPageKeyCount = 1000;
+
+json::object CompareRevision(const std::string& key, int64_t revision) {
+  return {{"key", absl::Base64Escape(key)},
+          {"target", "MOD"},
+          {"result", "EQUAL"},
+          {"mod_revision", std::to_string(revision)}};
+}
 
 // Returns the request fields that select the keys with the non-empty `prefix`.
 json::object SelectPrefix(const std::string& prefix) {
@@ -56,9 +67,17 @@ absl::StatusOr<KeyValueStore::Changes> DecodeChanges(
       GetJsonInteger(message, "/result/compact_revision")));
 }
 
+absl::Status MakeComparisonError(const EtcdGateway::Response& response,
+                                 const std::string& message) {
+  // The comparison may have failed because of another copy of this request.
+  return response.was_duplicated ? absl::UnavailableError(message)
+                                 : absl::AbortedError(message);
+}
+
 class EtcdStore final : public KeyValueStore {
  public:
-  explicit EtcdStore(EtcdGateway gateway) : gateway_(std::move(gateway)) {}
+  EtcdStore(EventLoop& loop, EtcdGateway gateway)
+      : loop_(loop), gateway_(std::move(gateway)) {}
 
   Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
       std::string key, MonotonicTime deadline) override {
@@ -77,11 +96,7 @@ class EtcdStore final : public KeyValueStore {
   Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) override {
-    const json::object comparison = {
-        {"key", absl::Base64Escape(key)},
-        {"target", "MOD"},
-        {"result", "EQUAL"},
-        {"mod_revision", std::to_string(expected_revision)}};
+    const json::object comparison = CompareRevision(key, expected_revision);
     const json::object put = {{"request_put",
                                {{"key", absl::Base64Escape(key)},
                                 {"value", absl::Base64Escape(value)},
@@ -94,12 +109,27 @@ class EtcdStore final : public KeyValueStore {
     if (GetJsonBool(response.body, "/succeeded")) {
       co_return GetJsonInteger(response.body, "/header/revision");
     }
-    // The comparison may have failed because of another copy of this request.
-    co_return absl::Status(response.was_duplicated
-                               ? absl::StatusCode::kUnavailable
-                               : absl::StatusCode::kAborted,
-                           absl::StrFormat("key %s no longer has revision %d",
-                                           key, expected_revision));
+    co_return MakeComparisonError(
+        response, absl::StrFormat("key %s no longer has revision %d", key,
+                                  expected_revision));
+  }
+
+  Task<absl::Status> DeleteKeys(std::vector<KeyValue> entries,
+                                MonotonicTime deadline) override {
+    json::array comparisons;
+    json::array deletions;
+    for (const KeyValue& entry : entries) {
+      comparisons.emplace_back(CompareRevision(entry.key, entry.revision));
+      deletions.emplace_back(json::object{
+          {"request_delete_range", {{"key", absl::Base64Escape(entry.key)}}}});
+    }
+    const json::object request = {{"compare", comparisons},
+                                  {"success", deletions}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/kv/txn", request, deadline));
+    if (GetJsonBool(response.body, "/succeeded")) co_return absl::OkStatus();
+    co_return MakeComparisonError(response, "a key to delete has changed");
   }
 
   Task<absl::StatusOr<Changes>> WatchPrefix(std::string prefix,
@@ -143,20 +173,33 @@ class EtcdStore final : public KeyValueStore {
  private:
   Task<absl::StatusOr<Range>> ReadRange(json::object request,
                                         MonotonicTime deadline) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        const EtcdGateway::Response response,
-        co_await gateway_.Call("/v3/kv/range", request, deadline));
-    Range range{.revision = GetJsonInteger(response.body, "/header/revision")};
-    if (range.revision == 0) {
-      co_return absl::UnavailableError("etcd responded without a revision");
+    const Duration page_timeout =
+        std::min<Duration>(deadline - loop_.GetTime(), 1h);
+    request["limit"] = kPageKeyCount;
+    Range range;
+    while (true) {
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const EtcdGateway::Response response,
+          co_await gateway_.Call("/v3/kv/range", request,
+                                 loop_.GetTime() + page_timeout));
+      if (range.revision == 0) {
+        range.revision = GetJsonInteger(response.body, "/header/revision");
+      }
+      if (range.revision == 0) {
+        co_return absl::UnavailableError("etcd responded without a revision");
+      }
+      for (const json::value& message : GetJsonArray(response.body, "/kvs")) {
+        SIVF_CO_ASSIGN_OR_RETURN(range.entries.emplace_back(),
+                                 DecodeKeyValue(message, ""));
+      }
+      if (!GetJsonBool(response.body, "/more") || range.entries.empty())
+        co_return range;
+      request["key"] = absl::Base64Escape(range.entries.back().key + '\0');
+      request["revision"] = std::to_string(range.revision);
     }
-    for (const json::value& message : GetJsonArray(response.body, "/kvs")) {
-      SIVF_CO_ASSIGN_OR_RETURN(range.entries.emplace_back(),
-                               DecodeKeyValue(message, ""));
-    }
-    co_return range;
   }
 
+  EventLoop& loop_;
   EtcdGateway gateway_;
 };
 
@@ -166,7 +209,7 @@ absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
     AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
                         EtcdGateway::Create(loop, endpoints));
-  return std::make_unique<EtcdStore>(std::move(gateway));
+  return std::make_unique<EtcdStore>(loop, std::move(gateway));
 }
 
 }  // namespace sivf

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -26,6 +27,8 @@ class KeyValueStore {
  public:
   using LeaseId = int64_t;
 
+  static constexpr size_t kMaxDeleteCount = 128;  // etcd's --max-txn-ops.
+
   struct Range {
     int64_t revision = 0;           // The store's revision at the read.
     std::vector<KeyValue> entries;  // In ascending key order.
@@ -43,6 +46,8 @@ class KeyValueStore {
   virtual Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
       std::string key, MonotonicTime deadline) = 0;
 
+  // Reads a long range in pages, all at one revision. Each page has as much
+  // time as `deadline` leaves to the first.
   virtual Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
                                                  MonotonicTime deadline) = 0;
 
@@ -53,6 +58,11 @@ class KeyValueStore {
   virtual Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) = 0;
+
+  // Deletes the keys of at most kMaxDeleteCount `entries` if all still have
+  // these revisions. Otherwise deletes none, and yields Aborted.
+  virtual Task<absl::Status> DeleteKeys(std::vector<KeyValue> entries,
+                                        MonotonicTime deadline) = 0;
 
   // Yields the changes of the keys with `prefix` after `revision`, once there
   // are any. They may end before the store's current revision. Yields

@@ -25,7 +25,6 @@ constexpr size_t kMaxDefaultSegmentRows = 500'000;
 absl::StatusOr<std::vector<NodeId>> ChooseLogNodes(const ClusterView& view) {
   std::map<NodeId, size_t> log_counts;
   for (const auto& [id, entry] : view.collections) {
-    if (entry.is_dropped()) continue;
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
       ++log_counts[node_id];
     }

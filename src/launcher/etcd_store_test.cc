@@ -37,6 +37,37 @@ TEST_F(EtcdStoreTest, ComparesSwapsAndReadsBinaryKeys) {
   EXPECT_EQ(ReadValue("r"), "absent");
 }
 
+TEST_F(EtcdStoreTest, ReadsSeveralPagesAndDeletesOnlyUnchangedKeys) {
+  constexpr size_t kKeyCount = 1001;
+  const auto create_key = [&](size_t index) -> Task<absl::Status> {
+    absl::Status status;
+    do {
+      status = (co_await store_->CompareAndSwap(
+                    absl::StrFormat("p/%04d", index), 0, "", 0, GetDeadline()))
+                   .status();
+    } while (absl::IsUnavailable(status));
+    co_return absl::IsAborted(status) ? absl::OkStatus() : status;
+  };
+  ASSERT_OK(loop_.RunTask(RunConcurrently(loop_, kKeyCount, 16, create_key)));
+  const auto read_keys = [&] {
+    return loop_.RunTask(store_->ReadPrefix("p/", GetDeadline()))
+        .value()
+        .entries;
+  };
+  std::vector<KeyValue> keys = read_keys();
+  ASSERT_EQ(keys.size(), kKeyCount);
+  EXPECT_EQ(keys.back().key, "p/1000");
+
+  keys.resize(KeyValueStore::kMaxDeleteCount);
+  --keys.back().revision;
+  EXPECT_FALSE(loop_.RunTask(store_->DeleteKeys(keys, GetDeadline())).ok());
+  EXPECT_EQ(read_keys().size(), kKeyCount);
+  ++keys.back().revision;
+  // A hedged request may report a failure although its other copy succeeded.
+  loop_.RunTask(store_->DeleteKeys(keys, GetDeadline())).IgnoreError();
+  EXPECT_EQ(read_keys().size(), kKeyCount - keys.size());
+}
+
 TEST_F(EtcdStoreTest, WatchReportsPastAndFutureChangesOfItsPrefixOnly) {
   CreateKey("p/a");
   ASSERT_OK_AND_ASSIGN(const KeyValueStore::Range range,

@@ -4,11 +4,13 @@
 #include <string>
 #include <utility>
 
+#include "cluster/cluster_keys.h"
+
 namespace sivf::replication {
 namespace {
 
 std::string GetRecordKey(const LogContext& context) {
-  return absl::StrFormat("/sivf/logs/%d", context.collection_id);
+  return MakeLogRecordKey(context.collection_id);
 }
 
 }  // namespace

@@ -34,6 +34,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
 
   CollectionId GetId() const { return id_; }
   const std::string& GetName() const { return name_; }
+  void SetName(const std::string& name) { name_ = name; }
   ReplicatedLog& GetLog() const { return *log_; }
 
   // Returns the latest state that this node has applied, which may be stale.
@@ -101,7 +102,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   EventLoop& loop_;
   Executor& executor_;
   const CollectionId id_;
-  const std::string name_;
+  std::string name_;
   std::shared_ptr<CollectionState> state_;
   // Set while the executor changes `*state_`: serializes the state before that.
   std::function<std::string()> serialize_previous_state_;

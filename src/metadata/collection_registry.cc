@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "base/logging.h"
 
@@ -21,6 +22,26 @@ std::vector<NodeId> GetLiveNodeIds(const ClusterDirectory& directory) {
   return node_ids;
 }
 
+absl::Status ConvertReadError(const absl::Status& status) {
+  if (status.ok()) return status;
+  return absl::UnavailableError(absl::StrFormat(
+      "cannot read the catalog from etcd: %s", status.message()));
+}
+
+// Returns the IDs that name a directory of logs or of segment files.
+std::set<CollectionId> ListStoredIds(FileSystem& file_system,
+                                     const Path& data_directory) {
+  std::set<CollectionId> ids;
+  for (const char* parent : {"logs", "files"}) {
+    const auto names = file_system.ListDirectory(data_directory / parent);
+    if (!names.ok()) continue;
+    for (const std::string& name : *names) {
+      if (CollectionId id = 0; absl::SimpleAtoi(name, &id)) ids.insert(id);
+    }
+  }
+  return ids;
+}
+
 }  // namespace
 
 CollectionRegistry::CollectionRegistry(const NodeContext& context,
@@ -33,6 +54,8 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
           context, [&directory] { return GetLiveNodeIds(directory); },
           log_options)) {
   directory_.Subscribe([this] { ApplyCatalog(); });
+  Spawn(loop_,
+        FindUnopenedDirectories(context.file_system, context.data_directory));
 }
 
 void CollectionRegistry::AddListener(Listener listener) {
@@ -41,9 +64,17 @@ void CollectionRegistry::AddListener(Listener listener) {
 
 Task<absl::StatusOr<std::shared_ptr<Collection>>> CollectionRegistry::ResolveId(
     CollectionId collection_id, MonotonicTime deadline) {
-  if (!collections_.contains(collection_id) &&
-      !dropped_ids_.contains(collection_id)) {
+  const auto is_unknown = [&] {
+    const std::shared_ptr<const ClusterView> view = directory_.GetView();
+    return !collections_.contains(collection_id) &&
+           (view == nullptr || !view->dropped_ids.Contains(collection_id));
+  };
+  if (is_unknown()) {
     SIVF_CO_RETURN_IF_ERROR(co_await RefreshCatalog(deadline));
+  }
+  if (is_unknown()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await directory_.GetCatalog().ConfirmCompleteness(deadline));
   }
   const auto found = collections_.find(collection_id);
   if (found == collections_.end()) {
@@ -66,15 +97,19 @@ CollectionRegistry::ResolveName(std::string name, MonotonicTime deadline) {
       co_return absl::NotFoundError(
           absl::StrFormat("collection '%s' does not exist", name));
     }
-    SIVF_CO_RETURN_IF_ERROR(co_await RefreshCatalog(deadline));
+    Catalog& catalog = directory_.GetCatalog();
+    SIVF_CO_RETURN_IF_ERROR(
+        ConvertReadError(co_await (directory_.GetView() == nullptr
+                                       ? directory_.RefreshView(deadline)
+                                       : catalog.RefreshName(name, deadline))));
+    if (FindByName(name) == nullptr) {
+      SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
+    }
   }
 }
 
 Task<absl::Status> CollectionRegistry::RefreshCatalog(MonotonicTime deadline) {
-  const absl::Status status = co_await directory_.RefreshView(deadline);
-  if (status.ok()) co_return status;
-  co_return absl::UnavailableError(absl::StrFormat(
-      "cannot read the catalog from etcd: %s", status.message()));
+  co_return ConvertReadError(co_await directory_.RefreshView(deadline));
 }
 
 Task<absl::Status> CollectionRegistry::DropCollection(
@@ -91,28 +126,59 @@ Task<absl::Status> CollectionRegistry::DropCollection(
 
 void CollectionRegistry::ApplyCatalog() {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  for (auto next = collections_.begin(); next != collections_.end();) {
+    const CollectionId id = (next++)->first;
+    if (!view->dropped_ids.Contains(id)) continue;
+    const auto open = collections_.extract(id);
+    LogInfo("dropping collection '%s'", open.mapped()->GetName());
+    open.mapped()->Close();
+    NotifyDrop(id);
+  }
   for (const auto& [id, entry] : view->collections) {
-    if (dropped_ids_.contains(id)) continue;
-    if (entry.is_dropped()) {
-      dropped_ids_.insert(id);
-      if (const auto open = collections_.extract(id)) {
-        LogInfo("dropping collection '%s'", open.mapped()->GetName());
-        open.mapped()->Close();
-      } else {
-        log_service_->DeleteLogFiles(id);
-      }
-      for (const Listener& listener : listeners_) {
-        if (listener.on_drop) listener.on_drop(id);
-      }
-    } else if (!collections_.contains(id)) {
-      const auto collection = collections_[id] = std::make_shared<Collection>(
-          loop_, disk_executor_, *log_service_, entry);
-      Spawn(loop_, ResumeDrop(collection));
-      Spawn(loop_, collection->FenceEarlierProcess(), [collection] {});
-      for (const Listener& listener : listeners_) {
-        if (listener.on_open) listener.on_open(collection);
-      }
-    }
+    if (!collections_.contains(id)) OpenCollection(entry);
+    collections_.at(id)->SetName(entry.name());
+  }
+  std::erase_if(unopened_ids_, [&](CollectionId id) {
+    if (!view->dropped_ids.Contains(id)) return collections_.contains(id);
+    log_service_->DeleteLogFiles(id);
+    NotifyDrop(id);
+    return true;
+  });
+}
+
+void CollectionRegistry::OpenCollection(const proto::CatalogEntry& entry) {
+  const auto collection = collections_[entry.collection_id()] =
+      std::make_shared<Collection>(loop_, disk_executor_, *log_service_, entry);
+  Spawn(loop_, ResumeDrop(collection));
+  // The fence ends once the log has served a read, or has been dropped.
+  Spawn(loop_, collection->FenceEarlierProcess(), [this, collection] {
+    directory_.GetCatalog().MarkLogStarted(collection->GetId());
+  });
+  for (const Listener& listener : listeners_) {
+    if (listener.on_open) listener.on_open(collection);
+  }
+}
+
+void CollectionRegistry::NotifyDrop(CollectionId collection_id) {
+  for (const Listener& listener : listeners_) {
+    if (listener.on_drop) listener.on_drop(collection_id);
+  }
+}
+
+Task<> CollectionRegistry::FindUnopenedDirectories(FileSystem& file_system,
+                                                   Path data_directory) {
+  unopened_ids_ = co_await RunOn(loop_, disk_executor_, [&] {
+    return ListStoredIds(file_system, data_directory);
+  });
+  if (unopened_ids_.empty()) co_return;
+  while (directory_.GetView() == nullptr)
+    co_await SleepFor(loop_, kStoreRetryDelay);
+  ApplyCatalog();
+  for (const CollectionId id : unopened_ids_) {
+    LogWarning(
+        "keeping the files of collection %d, which the catalog lists neither "
+        "as present nor as dropped",
+        id);
   }
 }
 

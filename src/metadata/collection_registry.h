@@ -21,7 +21,7 @@ class CollectionRegistry {
  public:
   struct Listener {
     std::function<void(const std::shared_ptr<Collection>&)> on_open;
-    // Called once per tombstone, also for a collection that was never opened.
+    // Also called for a collection that was never opened, but has files here.
     std::function<void(CollectionId)> on_drop;
   };
 
@@ -36,7 +36,8 @@ class CollectionRegistry {
     return collections_;
   }
 
-  // Both yield NotFound only after a linearizable read of the catalog.
+  // Both yield NotFound only after a linearizable read of a catalog that the
+  // nodes have confirmed to be complete.
   Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveId(
       CollectionId collection_id, MonotonicTime deadline);
   Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveName(
@@ -53,6 +54,12 @@ class CollectionRegistry {
 
  private:
   void ApplyCatalog();
+  void OpenCollection(const proto::CatalogEntry& entry);
+  void NotifyDrop(CollectionId collection_id);
+
+  // Finds the directories of collections that were dropped while this node was
+  // down.
+  Task<> FindUnopenedDirectories(FileSystem& file_system, Path data_directory);
 
   std::shared_ptr<Collection> FindByName(const std::string& name) const;
 
@@ -64,7 +71,8 @@ class CollectionRegistry {
   ClusterDirectory& directory_;
   std::unique_ptr<LogService> log_service_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;
-  std::set<CollectionId> dropped_ids_;
+  // Have files here, and are neither open nor known to be dropped.
+  std::set<CollectionId> unopened_ids_;
   std::vector<Listener> listeners_;
 };
 

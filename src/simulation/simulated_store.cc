@@ -43,6 +43,15 @@ class SimulatedStore::Client final : public KeyValueStore {
         });
   }
 
+  Task<absl::Status> DeleteKeys(std::vector<KeyValue> entries,
+                                MonotonicTime deadline) override {
+    return SendRequest<absl::Status>(
+        deadline,
+        [entries = std::move(entries)](SimulatedStore& store, auto respond) {
+          respond(store.DeleteKeys(entries));
+        });
+  }
+
   Task<absl::StatusOr<Changes>> WatchPrefix(std::string prefix,
                                             int64_t revision,
                                             MonotonicTime deadline) override {
@@ -162,6 +171,24 @@ absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
   image_.entries[key] = std::move(entry);
   NotifyWatches();
   return image_.revision;
+}
+
+absl::Status SimulatedStore::DeleteKeys(const std::vector<KeyValue>& entries) {
+  for (const KeyValue& entry : entries) {
+    const auto current = image_.entries.find(entry.key);
+    if (current == image_.entries.end() ||
+        current->second.key_value.revision != entry.revision) {
+      return absl::AbortedError(
+          absl::StrFormat("key %s has changed", entry.key));
+    }
+  }
+  ++image_.revision;
+  for (const KeyValue& entry : entries) {
+    image_.entries.erase(entry.key);
+    image_.change_revisions[entry.key] = image_.revision;
+  }
+  NotifyWatches();
+  return absl::OkStatus();
 }
 
 void SimulatedStore::AddWatch(Watch watch) {

@@ -76,6 +76,7 @@ class SimulatedStore {
   KeyValueStore::Range ReadPrefix(const std::string& prefix) const;
   absl::StatusOr<int64_t> CompareAndSwap(Entry entry,
                                          int64_t expected_revision);
+  absl::Status DeleteKeys(const std::vector<KeyValue>& entries);
   void AddWatch(Watch watch);
   // Returns false, and does not notify, if there is no change for `watch`.
   bool NotifyWatch(Watch& watch) const;

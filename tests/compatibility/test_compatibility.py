@@ -4,6 +4,7 @@ A failure means that users of that version could not upgrade. Fix the code, neve
 """
 
 import json
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,6 +13,7 @@ import pytest
 
 from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
 from support.client import BRUTE_FORCE, Collection, Json
+from support.waiting import wait_until
 from support.workload import assert_rows_equal, get_fingerprints, run_client_command
 
 VERSIONS = ["0.1.0"]
@@ -94,6 +96,23 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
             collection.post("upsert", **request)
         mirror.upsert([1, 1 << 40], np.array(expected["queries"][:2]), [{"stock": -7}, {}])
         collection.post("compact", full=True)
+        assert_rows_and_searches_equal(mirror, expected["queries"])
+
+
+def test_upgraded_nodes_restore_the_catalog_into_an_empty_etcd(fixture_directory, start_cluster):
+    directory = fixture_directory / "cluster"
+    port = read_json(directory / "cluster.json")["port"]
+    cluster = start_cluster(directory=directory, required_port=port)
+    paths = [directory / node_id / "catalog" for node_id in cluster.node_ids]
+    wait_until(lambda: all(map(Path.exists, paths)), "each node has saved the catalog")
+    cluster.stop()
+    for member_directory in directory.glob("etcd?/member"):
+        shutil.rmtree(member_directory)
+    cluster.start("--accept-etcd-data-loss")
+    collections = read_json(fixture_directory / "expected.json")
+    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == sorted(collections)
+    for name, expected in collections.items():
+        mirror = load_mirror(fixture_directory, cluster.get_collection(name))
         assert_rows_and_searches_equal(mirror, expected["queries"])
 
 

@@ -123,7 +123,10 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
-  const bool is_new = !(co_await registry_.ResolveName(name, deadline)).ok();
+  const absl::Status lookup =
+      (co_await registry_.ResolveName(name, deadline)).status();
+  const bool is_new = absl::IsNotFound(lookup);
+  if (!is_new) SIVF_CO_RETURN_IF_ERROR(lookup);
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry requested,
       PlanCollection(name, std::move(settings), *directory_.GetView()));
@@ -208,8 +211,10 @@ Task<absl::Status> Coordinator::DropCollection(std::string name) {
 }
 
 Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   SIVF_CO_RETURN_IF_ERROR(
-      co_await registry_.RefreshCatalog(GetRequestDeadline()));
+      co_await directory_.GetCatalog().ConfirmCompleteness(deadline));
   std::vector<std::string> names;
   for (const auto& [id, collection] : registry_.GetCollections()) {
     names.push_back(collection->GetName());

@@ -1,0 +1,90 @@
+#include "cluster/dropped_ids.h"
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+#include <vector>
+
+namespace sivf {
+namespace {
+
+// Returns whether no ID lies after `last_id` and before `first_id`.
+bool HasNoGap(CollectionId last_id, CollectionId first_id) {
+  return first_id <= last_id || first_id - last_id == 1;
+}
+
+}  // namespace
+
+DroppedIds::DroppedIds(const proto::DroppedIdRanges& message)
+    : generation_(message.generation()),
+      forgotten_generation_(message.forgotten_generation()) {
+  for (const auto& range : message.ranges()) {
+    AddRange(range.first_id(), {range.last_id(), range.generation()});
+  }
+}
+
+proto::DroppedIdRanges DroppedIds::ToProto() const {
+  proto::DroppedIdRanges message;
+  message.set_generation(generation_);
+  message.set_forgotten_generation(forgotten_generation_);
+  for (const auto& [first_id, range] : ranges_) {
+    auto& encoded = *message.add_ranges();
+    encoded.set_first_id(first_id);
+    encoded.set_last_id(range.last_id);
+    encoded.set_generation(range.generation);
+  }
+  return message;
+}
+
+bool DroppedIds::ContainsAll(const DroppedIds& other) const {
+  return std::ranges::all_of(other.ranges_, [this](const auto& entry) {
+    return ContainsRange(entry.first, entry.second.last_id);
+  });
+}
+
+void DroppedIds::Merge(const DroppedIds& other) {
+  generation_ = std::max(generation_, other.generation_);
+  for (const auto& [first_id, range] : other.ranges_) AddRange(first_id, range);
+  ForgetGenerations(other.forgotten_generation_);
+}
+
+void DroppedIds::AdvanceGeneration() {
+  ++generation_;
+  if (ranges_.size() <= kMaxRangeCount) return;
+  std::vector<uint64_t> generations;
+  for (const auto& [first_id, range] : ranges_) {
+    generations.push_back(range.generation);
+  }
+  std::ranges::sort(generations, std::greater());
+  ForgetGenerations(generations[kMaxRangeCount]);
+}
+
+bool DroppedIds::ContainsRange(CollectionId first_id,
+                               CollectionId last_id) const {
+  const auto next = ranges_.upper_bound(first_id);
+  return next != ranges_.begin() && std::prev(next)->second.last_id >= last_id;
+}
+
+void DroppedIds::AddRange(CollectionId first_id, Range range) {
+  auto neighbor = ranges_.upper_bound(first_id);
+  if (neighbor != ranges_.begin() &&
+      HasNoGap(std::prev(neighbor)->second.last_id, first_id)) {
+    first_id = (--neighbor)->first;
+  }
+  while (neighbor != ranges_.end() &&
+         HasNoGap(range.last_id, neighbor->first)) {
+    range = {std::max(range.last_id, neighbor->second.last_id),
+             std::max(range.generation, neighbor->second.generation)};
+    neighbor = ranges_.erase(neighbor);
+  }
+  ranges_.emplace(first_id, range);
+}
+
+void DroppedIds::ForgetGenerations(uint64_t last_generation) {
+  forgotten_generation_ = std::max(forgotten_generation_, last_generation);
+  std::erase_if(ranges_, [this](const auto& entry) {
+    return entry.second.generation <= forgotten_generation_;
+  });
+}
+
+}  // namespace sivf

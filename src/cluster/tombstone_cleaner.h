@@ -1,0 +1,14 @@
+#pragma once
+
+#include "base/task.h"
+#include "cluster/node_context.h"
+#include "cluster/store_mirror.h"
+
+namespace sivf {
+
+// While this node is the controller, folds the tombstones in the store into its
+// DroppedIds, and then deletes every key of those collections. It waits while a
+// node of release 0.1.0 is live. Concurrent cleaners are harmless. Never ends.
+Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror);
+
+}  // namespace sivf

@@ -1,0 +1,212 @@
+// The catalog of simulated nodes after etcd lost data, and after many drops.
+
+#include <string>
+#include <vector>
+
+#include "base/logging.h"
+#include "base/test_support.h"
+#include "cluster/cluster_keys.h"
+#include "node/simulated_nodes.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  CatalogRecoveryTest() {
+    SetMinimumSeverity(Severity::kError);
+    EXPECT_TRUE(nodes_.WaitUntilReady());
+    nodes_.RunFor(1s);
+  }
+
+  absl::Status Create(size_t node_index, const std::string& name) {
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    return nodes_.Call(node_index, &Service::CreateCollection, name, settings)
+        .status();
+  }
+
+  void CreateWithRows(size_t node_index, const std::string& name,
+                      size_t row_count) {
+    ASSERT_OK(Create(node_index, name));
+    RowBatch rows{2};
+    for (size_t id = 0; id < row_count; ++id)
+      rows.AppendRow(id, std::vector{1.0F, 2.0F});
+    ASSERT_OK(nodes_.UpsertRows(node_index, name, rows));
+  }
+
+  void Drop(const std::string& name) {
+    ASSERT_OK(nodes_.Call(0, &Service::DropCollection, name));
+  }
+
+  absl::StatusOr<uint64_t> CountRows(size_t node_index,
+                                     const std::string& name) {
+    SIVF_ASSIGN_OR_RETURN(
+        const auto description,
+        nodes_.Call(node_index, &Service::DescribeCollection, name));
+    return description.row_count;
+  }
+
+  absl::StatusOr<std::vector<std::string>> ListNames(size_t node_index) {
+    return nodes_.Call(node_index, &Service::ListCollections);
+  }
+
+  void CrashAllAndRestoreStore(const SimulatedStore::Image& image) {
+    for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) nodes_.CrashNode(i);
+    nodes_.GetStore().RestoreImage(image);
+  }
+
+  void StartStoppedNodes() {
+    for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+      if (!nodes_.IsRunning(i)) nodes_.StartNode(i);
+    }
+    ASSERT_TRUE(nodes_.WaitUntilReady());
+  }
+
+  std::vector<std::string> ListLogDirectories(size_t node_index) {
+    return nodes_.GetFileSystem(node_index).ListDirectory("/data/logs").value();
+  }
+
+  SimulatedNodes nodes_{GetParam(), 3};
+};
+
+TEST_P(CatalogRecoveryTest, RestoresCollectionsAndDropsAfterEveryNodeRestarts) {
+  for (const bool is_wiped : {true, false}) {
+    CreateWithRows(0, "dropped", 1);
+    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+    Drop("dropped");
+    CreateWithRows(1, "kept", 2);
+    CrashAllAndRestoreStore(is_wiped ? SimulatedStore::Image{} : image);
+    StartStoppedNodes();
+    EXPECT_EQ(CountRows(2, "kept").value(), 2);
+    EXPECT_THAT(ListNames(2).value(), ElementsAre("kept"));
+    Drop("kept");
+  }
+}
+
+TEST_P(CatalogRecoveryTest,
+       NodeWithAnOlderDiskNeitherResurrectsNorDeniesACollection) {
+  for (const bool is_wiped : {true, false}) {
+    CreateWithRows(0, "dropped", 1);
+    CreateWithRows(0, "recreated", 1);
+    nodes_.RunFor(1s);
+    const MemoryFileSystem::Image disk = nodes_.GetFileSystem(2).SaveImage();
+    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+    Drop("dropped");
+    Drop("recreated");
+    CreateWithRows(0, "recreated", 2);
+    CreateWithRows(0, "new", 3);
+    nodes_.RunFor(5s);  // The tombstones are deleted.
+    CrashAllAndRestoreStore(is_wiped ? SimulatedStore::Image{} : image);
+    nodes_.GetFileSystem(2).RestoreImage(disk);
+
+    nodes_.StartNode(2);
+    nodes_.RunFor(5s);
+    EXPECT_THAT(CountRows(2, "new"),
+                IsError(StatusCode::kUnavailable, "n0, n1"));
+    EXPECT_THAT(Create(2, "new"), IsError(StatusCode::kUnavailable, "n0, n1"));
+    EXPECT_THAT(ListNames(2), IsError(StatusCode::kUnavailable, "n0, n1"));
+    EXPECT_FALSE(CountRows(2, "dropped").ok());
+
+    StartStoppedNodes();
+    EXPECT_THAT(ListNames(2).value(), ElementsAre("new", "recreated"));
+    EXPECT_EQ(CountRows(2, "recreated").value(), 2);
+    EXPECT_EQ(CountRows(2, "new").value(), 3);
+    EXPECT_EQ(ListLogDirectories(2).size(), 2);
+    Drop("new");
+    Drop("recreated");
+  }
+}
+
+TEST_P(CatalogRecoveryTest, DoesNotStartAnEmptyLogOnTwoEmptyReplicas) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  CrashAllAndRestoreStore({});
+  for (const size_t index : {1, 2}) nodes_.GetFileSystem(index).Wipe();
+  nodes_.StartNode(0);
+  nodes_.RunFor(1s);
+  nodes_.CrashNode(0);
+  for (const size_t index : {1, 2}) nodes_.StartNode(index);
+  nodes_.RunFor(5s);
+  EXPECT_FALSE(CountRows(1, "items").ok());
+
+  nodes_.StartNode(0);
+  nodes_.RunFor(5s);
+  ASSERT_OK(nodes_.Call(0, &Service::RecoverCluster));
+  EXPECT_EQ(CountRows(1, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, RenamesALostCollectionWhoseNameWasCreatedAgain) {
+  CreateWithRows(0, "items", 2);
+  CrashAllAndRestoreStore({});
+  // Three new nodes cannot tell the empty store from that of a new cluster.
+  for (int i = 0; i < 3; ++i) nodes_.AddNode();
+  nodes_.RunFor(1s);
+  CreateWithRows(3, "items", 5);
+  for (int restart = 0; restart < 2; ++restart) {
+    StartStoppedNodes();
+    const std::vector<std::string> names = ListNames(3).value();
+    ASSERT_THAT(names, ElementsAre("items", StartsWith("items-restored-")));
+    EXPECT_EQ(CountRows(0, names[0]).value(), 5);
+    EXPECT_EQ(CountRows(0, names[1]).value(), 2);
+    nodes_.RunFor(1s);
+    CrashAllAndRestoreStore({});
+  }
+}
+
+TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
+  const auto count_keys = [&] {
+    return nodes_.GetStore().GetImage().entries.size();
+  };
+  const size_t initial_key_count = count_keys();
+  CreateWithRows(0, "missed", 1);
+  nodes_.CrashNode(2);
+  Drop("missed");
+  for (int i = 0; i < 150; ++i) {
+    ASSERT_OK(Create(0, std::to_string(i)));
+    Drop(std::to_string(i));
+  }
+  nodes_.RunFor(5s);
+  StartStoppedNodes();
+  nodes_.RunFor(5s);
+  EXPECT_EQ(count_keys(), initial_key_count + 1);
+  proto::DroppedIdRanges dropped;
+  ASSERT_TRUE(dropped.ParseFromString(
+      nodes_.GetStore()
+          .GetImage()
+          .entries.at(MakeClusterKey(KeyKind::kDroppedIds, ""))
+          .key_value.value));
+  EXPECT_EQ(dropped.ranges_size(), 1);
+  EXPECT_THAT(ListLogDirectories(2), IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest, RestoresANameKeyThatWasDeletedByHand) {
+  CreateWithRows(0, "items", 2);
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  ASSERT_EQ(image.entries.erase(MakeClusterKey(KeyKind::kName, "items")), 1);
+  CrashAllAndRestoreStore(image);
+  StartStoppedNodes();
+  EXPECT_EQ(CountRows(1, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, LookupsOfAnUnknownNameReadNoPrefix) {
+  EXPECT_THAT(CountRows(0, "unknown"),
+              IsError(StatusCode::kNotFound, "unknown"));
+  const uint64_t initial_count = nodes_.GetStore().GetPrefixReadCount();
+  for (int i = 0; i < 100; ++i) {
+    EXPECT_THAT(CountRows(0, "unknown"),
+                IsError(StatusCode::kNotFound, "unknown"));
+  }
+  // Each of the three nodes reads the prefix at most once per 400 ms by itself.
+  EXPECT_LE(nodes_.GetStore().GetPrefixReadCount() - initial_count, 6);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CatalogRecoveryTest, testing::Values(1, 2, 3));
+
+}  // namespace
+}  // namespace sivf
