@@ -56,6 +56,8 @@ The first test of `--accept-data-loss` lost the last key, although all three mem
 
 The election timeout is 700 ms instead of the local 300 ms, chosen for stalls of 200 ms and not measured on such a network. The tests run the three hosts over loopback.
 
+[Exclusion, learners and changed addresses](etcd-member-exclusion.md) extend this plan, and a forced start now keeps the whole log.
+
 ## Startup time
 
 A new cluster took either 0.2 s or 2.2 s. The first guess was the launcher's own 2 s call timeout, but an independent client saw the same delay on all three members. The delay fits etcd's bootstrap check, in which a founding member listens on its peer port, but queries each peer with a 1 s timeout before it answers anyone. Starting each member only after the previous one answers removed it: `sivf up` with three nodes took 0.27, 0.39, 0.41, 0.26 and 0.28 s on a loaded 32-core VM.

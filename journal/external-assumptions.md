@@ -27,6 +27,7 @@ Each has a test. The first two gave wrong IDs without an error.
 |---|---|---|
 | etcd 3.4.23 | The gateway writes 64-bit integers as strings. Renewing an absent lease gives 200 without `TTL`. A put with an absent lease, or removing an absent member, gives 404 with `error`. A lease of 3 s is granted as such. | Observed |
 | etcd | A range response may exceed gRPC's default limit of 4 MiB | Observed with 6 MB |
+| etcd 3.4.23 | A learner refuses linearizable reads and writes. `--force-new-cluster` keeps the entries up to an appended `HardState`, and keeps the member's old peer URL until it is updated. A limited range sets `more`. A transaction takes 128 deletions. | Observed in the tests; `isRPCSupportedForLearner` as quoted in etcd-defrag's issue 26; excerpts of `encodeFrameSize` |
 | etcd | The flags for pre-vote, reconfiguration, compaction, peer verification and a forced new cluster | `etcd --help` |
 | etcd | An `ETCD_` variable that repeats a flag is fatal | `pkg/flags/flag.go` |
 | etcd | A WAL frame has a 56-bit length and padding to 8 bytes; checksums chain across records | `wal/decoder.go`, excerpts of `decodeFrameSize` |

@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import fcntl
 import os
 import shutil
 import signal
@@ -118,9 +119,12 @@ class Deployment:
         for index in HOST_INDEXES:
             assert self.call_etcd(index, "range", key=key).get("count") == "1"
 
-    def wait_for_log_line(self, name: str, text: str) -> None:
-        path = self.directory / f"{name}.log"
-        wait_until(lambda: text in path.read_text(), f"{name} logs '{text}'")
+    def wait_for_log_line(self, pattern: str, text: str) -> None:
+        """Waits until a process whose name matches the glob `pattern` has logged `text`."""
+        paths = list(self.directory.glob(f"{pattern}.log"))
+        wait_until(
+            lambda: any(text in path.read_text() for path in paths), f"{pattern} logs '{text}'"
+        )
 
 
 @pytest.fixture
@@ -180,6 +184,24 @@ def test_member_votes_whenever_its_wiped_machine_becomes_ready(deployment):
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
 
 
+def test_wiped_machine_is_not_ready_before_its_member_starts(deployment):
+    deployment.kill_hosts(0)
+    deployment.remove_directories("etcd0", "n0")
+    (deployment.directory / "n0.log").unlink()
+    pid_path = deployment.directory / "etcd0.pid"
+    with pid_path.open("w") as pid_file:
+        # The lock makes scripts/deploy start only the node.
+        fcntl.flock(pid_file, fcntl.LOCK_EX)
+        exit_codes = deployment.start_hosts(0, timeout_s=2)
+    pid_path.unlink()
+    assert exit_codes == [1]
+    client = deployment.get_client(0)
+    deployment.wait_for_log_line("n0", "listens on")
+    wait_until(lambda: b"etcd member" in client.send("GET", "/readyz").content, "n0 awaits etcd0")
+    assert deployment.start_hosts(0) == [0]
+    assert deployment.list_voter_ports(0) == deployment.ports
+
+
 def test_readiness_follows_the_local_member_but_not_an_outage_of_etcd(deployment):
     collection = deployment.create_collection()
     clients = [deployment.get_client(index) for index in HOST_INDEXES]
@@ -207,11 +229,17 @@ def test_member_at_a_new_address_replaces_its_predecessor(deployment):
 
 
 @pytest.mark.parametrize("restarted_indexes", [(0,), (0, 1)])
-def test_two_members_restart_without_the_excluded_one(deployment, restarted_indexes):
+def test_two_machines_restart_without_the_excluded_one(deployment, restarted_indexes):
+    collection = deployment.create_collection()
     deployment.exclude_last_host()
+    deployment.wait_for_log_line("n[01]", "replica n2 is excluded")
+    collection.upsert([8], [[3.0, 4.0]])
     deployment.call_etcd(0, "put", key=b"new")
     deployment.kill_hosts(*restarted_indexes)
     assert set(deployment.start_hosts(*restarted_indexes)) == {0}
+    collection.upsert([9], [[5.0, 6.0]])
+    assert [hit["id"] for hit in collection.search([0.0, 0.0])["hits"]] == ["7", "8", "9"]
+
     assert deployment.start_hosts(2) == [0]
     assert deployment.list_voter_ports(2) == deployment.ports
     deployment.assert_key_on_all_members(b"new")
@@ -270,10 +298,7 @@ def test_nodes_restore_the_catalog_into_an_empty_etcd(deployment):
     assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
     assert deployment.get_client(2).call("GET", "/v1/collections")["collections"] == ["items"]
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
-    wait_until(
-        lambda: any("restoring" in log.read_text() for log in deployment.directory.glob("n?.log")),
-        "a node reports the loss",
-    )
+    deployment.wait_for_log_line("n?", "etcd has lost part of the catalog")
 
 
 def test_etcd_inherits_no_proxy_variable(stopped_deployment, monkeypatch):

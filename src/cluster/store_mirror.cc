@@ -15,8 +15,10 @@ constexpr Duration kWatchTimeout = 1s;
 // watches, and the next one yields the changes of that time together.
 constexpr Duration kWatchIntervalPerNode = 1ms;
 // Only a read reveals a regression of the store. It costs the store time
-// proportional to the node count, so the interval grows with that count.
+// proportional to the node count and the key count, so the interval grows with
+// both.
 constexpr Duration kReadIntervalPerNode = 200ms;
+constexpr Duration kReadIntervalPerKey = 10ms;
 
 KeyValueStore::Range ApplyChanges(KeyValueStore::Range range,
                                   KeyValueStore::Changes changes) {
@@ -121,7 +123,9 @@ Task<> StoreMirror::FollowStore() {
   while (true) {
     (co_await Refresh(MonotonicTime::max())).IgnoreError();
     // The random part spreads the reads of nodes that started together.
-    const Duration interval = kReadIntervalPerNode * (GetNodeCount() + 1);
+    const Duration interval =
+        (kReadIntervalPerNode * (GetNodeCount() + 1)) +
+        (kReadIntervalPerKey * std::ssize(range_.entries));
     const MonotonicTime next_read_time =
         loop_.GetTime() + interval / 2 +
         Duration(loop_.GenerateRandomBits() % interval.count());
