@@ -51,5 +51,6 @@ One run each of 500 sequential creations and drops through one of three local no
 | With copies and ranges, elapsed | 56 ms | 60 ms | 64 ms | 69 ms |
 | With copies and ranges, CPU | 147 ms | 163 ms | 165 ms | 153 ms |
 
-Four seconds after the last cycle, etcd held 8 keys. A creation still reads all live collections several times, and each node rewrites
+Four seconds after the last cycle, etcd held 8 keys instead of 1,507, and a search of an unknown collection took 3 ms instead of 26.
+A creation still reads all live collections several times, and each node rewrites
 its whole file after each change.
