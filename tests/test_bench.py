@@ -63,6 +63,8 @@ def test_bench_checks_embedding_against_the_truth_of_its_loaders(
     assert np.square(rows - query).sum(axis=1).argmin() in nearest_ids
     trial = ["--skip-load", "--rate", 100, "--write-rate", 20, "--duration", 1, "--mix", "zipf"]
     run_bench(*trial, "--exact-queries", 1)  # Fails if an answer is wrong.
+    last_process = ["--process-count", 1000, "--process-index", 999, "--rate", 10_000]
+    run_bench("--skip-load", "--duration", 1, "--mix", "uniform", *last_process)
     if process_count > 1:
         paths[3].unlink()
         assert paths[3].name in run_bench(*trial, check=False).stderr

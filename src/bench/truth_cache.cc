@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/strings/numbers.h"
 #include "bench/collection_setup.h"
 
 namespace sivf {
@@ -32,6 +33,21 @@ absl::Status TruthCache::WriteShare(const TruthIds& ids, uint64_t share_index,
                         ids);
 }
 
+std::set<uint64_t> TruthCache::ListShareCounts(
+    std::span<const std::string> file_names) const {
+  std::set<uint64_t> counts = {1};
+  for (const std::string& name : file_names) {
+    if (!name.starts_with(file_stem_ + "-share")) continue;
+    const std::string stem = Path(name).stem();
+    uint64_t count = 0;
+    if (absl::SimpleAtoi(stem.substr(stem.rfind('f') + 1), &count) &&
+        count >= 1 && count <= kMaxProcessCount) {
+      counts.insert(count);
+    }
+  }
+  return counts;
+}
+
 // Prefers a load whose shares are all present.
 absl::StatusOr<uint64_t> TruthCache::FindShareCount() const {
   SIVF_ASSIGN_OR_RETURN(std::vector<std::string> names,
@@ -39,7 +55,7 @@ absl::StatusOr<uint64_t> TruthCache::FindShareCount() const {
   std::ranges::sort(names);
   absl::Status status = absl::NotFoundError(absl::StrFormat(
       "%s has no truth file of %s", directory_.string(), file_stem_));
-  for (uint64_t count = 1; count <= kMaxProcessCount; ++count) {
+  for (const uint64_t count : ListShareCounts(names)) {
     std::vector<Path> missing_paths;
     for (uint64_t index = 0; index < count; ++index) {
       Path path = GetSharePath(index, count);

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
+#include <span>
 #include <string>
 
 #include "base/executor.h"
@@ -30,6 +32,9 @@ class TruthCache {
 
  private:
   Path GetSharePath(uint64_t share_index, uint64_t share_count) const;
+  // Returns 1, and the share counts in the names of this truth's shares.
+  std::set<uint64_t> ListShareCounts(
+      std::span<const std::string> file_names) const;
   absl::StatusOr<uint64_t> FindShareCount() const;
 
   FileSystem& file_system_;
