@@ -468,3 +468,18 @@ def test_damaged_backup_names_the_cause_and_creates_no_collection(collection, ta
         assert name in result.stderr
         assert message in result.stderr
         assert target.client.send("GET", target.path).status == 404
+
+
+def test_writes_during_a_restore_into_an_empty_collection_win(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+    target.create(DIMENSION, attributes=SCHEMA, segment_rows=1000, auto_compaction=False)
+
+    with suspend_command(target, "/imports", "restore", tmp_path / "backup") as process:
+        mirror = MirroredCollection(target)
+        mirror.upsert(*generate_rows([6], seed=4))
+        target.delete([7])
+
+    assert process.returncode == 0, process.error
+    del expected_rows[7]
+    assert_stored_rows_equal(target, expected_rows | get_row_bits(mirror.rows))

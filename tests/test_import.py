@@ -7,6 +7,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from support.cluster import run_sivf
+from support.http_proxy import HttpProxy
 from support.workload import get_fingerprints, import_vectors, run_client_command
 
 # Every numeric type represents these values exactly.
@@ -126,3 +128,25 @@ def test_invalid_first_import_creates_no_collection(collection, vectors):
 
     assert result.returncode != 0
     assert collection.client.send("GET", collection.path).status == 404
+
+
+def test_writes_after_the_creation_of_the_job_win(collection, tmp_path):
+    collection.create(VECTORS.shape[1])
+    collection.upsert([0, 1], [[0] * 5] * 2)
+    path = write_vector_file(tmp_path / "rows.npy", VECTORS)
+
+    def write_rows(method: str, request_path: str) -> bool:
+        if request_path.endswith("/imports"):
+            collection.delete([1, 2])
+            collection.upsert([3], [[0] * 5])
+            collection.post("compact", full=True)
+        return False
+
+    with HttpProxy(collection.client) as proxy:
+        proxy.drops_response = write_rows
+        arguments = ["--collection", collection.name, "--first-id", 0, path]
+        run_sivf("import", "--endpoint", proxy.endpoint, *arguments)
+
+    expected_rows = dict(enumerate(VECTORS.tolist())) | {3: [0] * 5}
+    del expected_rows[1], expected_rows[2]
+    assert collection.get_rows(range(100)) == expected_rows

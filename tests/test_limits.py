@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import random
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
@@ -41,7 +42,7 @@ def test_overload_is_refused_with_retry_after_and_ends(start_cluster):
     assert_rows_equal(collection, oracle)
 
 
-def test_retry_in_an_expired_session_is_refused_and_does_not_undo_a_delete(collection):
+def test_expired_session_acknowledges_a_retry_and_refuses_a_new_write(collection):
     collection.create(1)
     request = {"rows": encode_rows([1], [[5]]), **collection.create_write_identity()}
     collection.post("upsert", **request)
@@ -56,8 +57,29 @@ def test_retry_in_an_expired_session_is_refused_and_does_not_undo_a_delete(colle
     with ThreadPoolExecutor(50) as executor:
         list(executor.map(open_sessions, 50 * [MAX_SESSION_COUNT // 50]))
 
+    collection.post("upsert", **request)
+    request["sequence_number"] += 1
     assert_error(collection.send("upsert", **request), 400, "INVALID_ARGUMENT", "expired session")
+    request["sequence_number"] -= 2
+    assert_error(collection.send("upsert", **request), 500, "UNKNOWN", "has forgotten")
     assert collection.get_rows([1]) == {}
+
+
+def test_writes_with_random_sequence_numbers_apply_once(collection):
+    collection.create(1)
+    session_id = collection.post("sessions")["session_id"]
+    generator = random.Random(1)
+    numbers = [str(generator.getrandbits(64)) for _ in range(2500)]
+
+    def delete_row(number: str) -> None:
+        collection.post("delete", ids=[1], session_id=session_id, sequence_number=number)
+
+    with ThreadPoolExecutor(20) as executor:
+        list(executor.map(delete_row, numbers))
+    collection.post("upsert", rows=encode_rows([1], [[5]]))
+    delete_row(min(numbers, key=int))
+
+    assert list(collection.get_rows([1])) == [1]
 
 
 def test_cancelled_import_publishes_nothing_and_leaves_no_part(shared_cluster, collection):

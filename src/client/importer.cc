@@ -69,6 +69,7 @@ class Importer {
   Importer(const RowReader& rows, const ImportSettings& settings)
       : rows_(rows),
         settings_(settings),
+        job_id_(settings.share ? settings.share->job_id : settings.job_id),
         read_pool_("import",
                    std::min(GetAvailableCoreCount(), kMaxConcurrentParts)) {}
 
@@ -77,6 +78,7 @@ class Importer {
     SIVF_ASSIGN_OR_RETURN(collection_path_,
                           MakeCollectionPath(settings_.collection_name));
     SIVF_RETURN_IF_ERROR(CheckInput());
+    endpoints_ = endpoints;
     SIVF_ASSIGN_OR_RETURN(client_, ClusterClient::Create(loop_, endpoints));
     boost::asio::signal_set signals(loop_.GetIoContext(), SIGINT, SIGTERM);
     signals.async_wait([this](boost::system::error_code, int) {
@@ -192,8 +194,15 @@ class Importer {
     co_return co_await Call({"GET", collection_path_});
   }
 
-  // Changes nothing until all checks have passed.
-  Task<absl::StatusOr<TargetCollection>> PrepareCollection() {
+  // A retry may leave an unused job, which expires.
+  Task<absl::Status> CreateJobIfAbsent() {
+    if (!job_id_.empty()) co_return absl::OkStatus();
+    co_return co_await SubmitJob("/imports", "");
+  }
+
+  // Creates no collection until all checks have passed. The job of an existing
+  // collection precedes them, so that the writes during them rank above it.
+  Task<absl::StatusOr<TargetCollection>> PrepareJob() {
     const absl::StatusOr<json::value> existing =
         co_await Call({"GET", collection_path_}, kFirstCallTimeout);
     TargetCollection target{settings_.metric.value_or(Metric::kL2),
@@ -201,6 +210,8 @@ class Importer {
     if (!absl::IsNotFound(existing.status())) {
       SIVF_CO_RETURN_IF_ERROR(existing.status());
       SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(*existing));
+      SIVF_CO_RETURN_IF_ERROR(co_await CreateJobIfAbsent());
+      renewer_.emplace(endpoints_, job_id_, settings_.renewal_interval);
     }
     if (settings_.validates_rows_first) {
       for (const RowReader* reader : {settings_.centroids, &rows_}) {
@@ -212,7 +223,9 @@ class Importer {
     if (existing.ok()) co_return target;
     SIVF_CO_ASSIGN_OR_RETURN(const json::value created,
                              co_await CreateCollection(target.metric));
-    co_return CheckCollection(created);
+    SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(created));
+    SIVF_CO_RETURN_IF_ERROR(co_await CreateJobIfAbsent());
+    co_return target;
   }
 
   Task<absl::Status> ProcessPart(const Pass& pass, PlannedPart part) {
@@ -222,6 +235,7 @@ class Importer {
         co_await RunOn(loop_, read_pool_, [&]() -> absl::StatusOr<std::string> {
           SIVF_ASSIGN_OR_RETURN(const RowBatch rows,
                                 ReadValidRows(pass.reader, part, pass.metric));
+          if (!pass.uploads && renewer_.has_value()) renewer_->RenewIfDue();
           return pass.uploads ? EncodePartWithAttributes(rows, has_ids) : "";
         }));
     if (!pass.uploads) co_return absl::OkStatus();
@@ -307,10 +321,7 @@ class Importer {
  public:
   // The procedures that Run accepts.
 
-  Task<absl::Status> StartJob() {
-    SIVF_CO_RETURN_IF_ERROR((co_await PrepareCollection()).status());
-    co_return co_await SubmitJob("/imports", "");
-  }
+  Task<absl::Status> StartJob() { co_return (co_await PrepareJob()).status(); }
 
   Task<absl::Status> Compact() {
     SIVF_CO_RETURN_IF_ERROR(
@@ -320,13 +331,7 @@ class Importer {
 
   Task<absl::Status> Import() {
     SIVF_CO_ASSIGN_OR_RETURN(const TargetCollection target,
-                             co_await PrepareCollection());
-    if (settings_.share.has_value()) {
-      job_id_ = settings_.share->job_id;
-    } else {
-      // A retry may leave an unused job, which expires.
-      SIVF_CO_RETURN_IF_ERROR(co_await SubmitJob("/imports", ""));
-    }
+                             co_await PrepareJob());
     json::object counts = {{"trained_row_count", settings_.trained_row_count}};
     SIVF_CO_ASSIGN_OR_RETURN(
         counts["centroid_part_count"],
@@ -348,8 +353,10 @@ class Importer {
  private:
   const RowReader& rows_;
   const ImportSettings& settings_;
-  std::string collection_path_;
   std::string job_id_;
+  ClusterEndpoints endpoints_;
+  std::string collection_path_;
+  std::optional<ImportRenewer> renewer_;
   std::optional<absl::Status> result_;
   AsioEventLoop loop_;
   std::unique_ptr<ClusterClient> client_;

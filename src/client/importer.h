@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "client/import_renewer.h"
 #include "client/row_reader.h"
 #include "kernels/distance.h"
 #include "rpc/endpoint.h"
@@ -48,11 +49,17 @@ struct ImportSettings {
   // Refuses a collection that has rows.
   bool requires_empty_collection = false;
 
-  // Reads and checks every row before creating or uploading anything. Otherwise
-  // an invalid row fails the import during the upload.
+  // Reads and checks every row before creating the collection or uploading
+  // anything. Otherwise an invalid row fails the import during the upload.
   bool validates_rows_first = false;
 
   std::optional<ImportShare> share;
+
+  // Unless empty, the job that the caller has created for this import.
+  std::string job_id;
+
+  // While the rows are checked; see ImportRenewer.
+  Duration renewal_interval = ImportRenewer::kDefaultInterval;
 
   // Receives a one-line description of the current step, a few times a second.
   std::function<void(std::string_view)> report_progress;
@@ -60,7 +67,8 @@ struct ImportSettings {
 
 // Imports all `rows`, creating the collection if it is absent, and returns when
 // they are searchable. Spreads the segments over `endpoints`. Blocks the
-// calling thread, and reads `rows` on several others.
+// calling thread, and reads `rows` on several others. For an existing
+// collection it first creates the job, so that writes from then on win.
 //
 // Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
 // error it cancels the job, so that nothing is published, or else says so in

@@ -156,6 +156,20 @@ TEST_F(ImporterTest, FindsAnInvalidRowBeforeCreatingTheCollection) {
   EXPECT_THAT(Import(), IsError(kInvalid, "row 9 has the non-finite"));
 }
 
+TEST_F(ImporterTest, CreatesAndRenewsTheJobBeforeCheckingTheRows) {
+  ExpectJobStart();
+  EXPECT_CALL(service_, DescribeCluster)
+      .WillRepeatedly(testing::Return(ClusterDescription()));
+  EXPECT_CALL(service_, RenewJob("j")).WillOnce(Yield(absl::OkStatus()));
+  ExpectCancellation("failed");
+  const CountingRows centroids(2, kMaxDimension);
+  settings_.centroids = &centroids;
+  rows_.nan_row = 9;
+  settings_.validates_rows_first = true;
+  settings_.renewal_interval = Duration::zero();
+  EXPECT_THAT(Import(), IsError(kInvalid, "row 9 has the non-finite"));
+}
+
 TEST_F(ImporterTest, RetriesAPartAndCancelsAfterAPermanentError) {
   ExpectJobStart();
   EXPECT_CALL(service_, AddImportPart)

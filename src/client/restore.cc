@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/json/serialize.hpp>
+#include <utility>
 
 #include "base/thread_pool.h"
 #include "client/backup_reader.h"
@@ -17,15 +18,21 @@ namespace json = boost::json;
 constexpr size_t kMaxVerificationThreadCount = 16;
 constexpr Duration kCollectionCallTimeout = 60s;
 
-absl::Status CheckUnused(const ClusterEndpoints& endpoints,
-                         const std::string& collection_path) {
+struct BackupReaders {
+  BackupRowReader centroids;
+  BackupRowReader rows;
+};
+
+// Returns whether the collection exists, or an error if it has rows or a model.
+absl::StatusOr<bool> CheckUnused(const ClusterEndpoints& endpoints,
+                                 const std::string& collection_path) {
   const absl::StatusOr<json::value> collection =
       CallCluster(endpoints, {"GET", collection_path}, kCollectionCallTimeout);
-  if (absl::IsNotFound(collection.status())) return absl::OkStatus();
+  if (absl::IsNotFound(collection.status())) return false;
   SIVF_RETURN_IF_ERROR(collection.status());
   const uint64_t row_count = GetCountField(*collection, "row_count");
   if (row_count == 0 && GetCountField(*collection, "model_list_count") == 0) {
-    return absl::OkStatus();
+    return true;
   }
   return absl::AlreadyExistsError(absl::StrFormat(
       "collection %s exists with %d rows%s; delete it with `sivf collection "
@@ -43,6 +50,40 @@ std::string EncodeSettings(const OpenedBackup& backup,
   return json::serialize(settings);
 }
 
+// Verifies the files, then creates the collection or checks its settings.
+// `job_id` is empty unless the collection existed.
+absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
+                                            const RestoreSettings& settings,
+                                            const OpenedBackup& backup,
+                                            const std::string& collection_path,
+                                            const std::string& job_id) {
+  ImportRenewer renewer(endpoints, job_id);
+  const auto report_progress = [&](std::string_view step) {
+    if (!job_id.empty()) renewer.RenewIfDue();
+    settings.report_progress(step);
+  };
+  ThreadPool pool(
+      "verify", std::min(GetAvailableCoreCount(), kMaxVerificationThreadCount));
+  SIVF_ASSIGN_OR_RETURN(
+      BackupRowReader centroids,
+      BackupRowReader::Open(backup, kBackupCentroids, pool, report_progress));
+  SIVF_ASSIGN_OR_RETURN(
+      BackupRowReader rows,
+      BackupRowReader::Open(backup, kBackupRows, pool, report_progress));
+  // Without a job, the import would replace the rows of a collection that
+  // another client has created meanwhile.
+  if (job_id.empty()) {
+    SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path).status());
+  }
+  SIVF_RETURN_IF_ERROR(
+      CallCluster(endpoints,
+                  {"PUT", collection_path,
+                   EncodeSettings(backup, settings.replication_factor)},
+                  kCollectionCallTimeout)
+          .status());
+  return BackupReaders{std::move(centroids), std::move(rows)};
+}
+
 }  // namespace
 
 absl::StatusOr<BackupSummary> RestoreCollection(
@@ -53,37 +94,39 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       GetStringField(backup.manifest, "collection"));
   SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
                         MakeCollectionPath(name));
-  // Verification may take minutes, so the check precedes and follows it.
-  SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path));
-  ThreadPool pool(
-      "verify", std::min(GetAvailableCoreCount(), kMaxVerificationThreadCount));
-  SIVF_ASSIGN_OR_RETURN(const BackupRowReader centroids,
-                        BackupRowReader::Open(backup, kBackupCentroids, pool,
-                                              settings.report_progress));
-  SIVF_ASSIGN_OR_RETURN(const BackupRowReader rows,
-                        BackupRowReader::Open(backup, kBackupRows, pool,
-                                              settings.report_progress));
-  SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path));
-  SIVF_RETURN_IF_ERROR(
-      CallCluster(endpoints,
-                  {"PUT", collection_path,
-                   EncodeSettings(backup, settings.replication_factor)},
-                  kCollectionCallTimeout)
-          .status());
-
-  const bool has_model = centroids.GetRowCount() > 0;
-  if (has_model || rows.GetRowCount() > 0) {
+  SIVF_ASSIGN_OR_RETURN(const bool exists,
+                        CheckUnused(endpoints, collection_path));
+  // Verification may take minutes, and the writes during it rank above the job.
+  std::string job_id;
+  if (exists) {
+    SIVF_ASSIGN_OR_RETURN(
+        const json::value job,
+        CallCluster(endpoints, {"POST", collection_path + "/imports"},
+                    kCollectionCallTimeout));
+    job_id = GetStringField(job, "job_id");
+  }
+  const absl::StatusOr<BackupReaders> readers =
+      PrepareImport(endpoints, settings, backup, collection_path, job_id);
+  const bool has_model = readers.ok() && readers->centroids.GetRowCount() > 0;
+  if (has_model || (readers.ok() && readers->rows.GetRowCount() > 0)) {
     SIVF_RETURN_IF_ERROR(
-        ImportRows(endpoints, rows,
+        ImportRows(endpoints, readers->rows,
                    {.collection_name = name,
-                    .centroids = has_model ? &centroids : nullptr,
+                    .centroids = has_model ? &readers->centroids : nullptr,
                     .trained_row_count =
                         GetCountField(backup.manifest, "trained_row_count"),
+                    .job_id = job_id,
                     .report_progress = settings.report_progress}));
+  } else if (exists) {
+    // If this fails, the unused job expires.
+    CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id},
+                kCollectionCallTimeout)
+        .IgnoreError();
   }
+  SIVF_RETURN_IF_ERROR(readers.status());
   return BackupSummary{name,
                        GetStringField(backup.manifest, "snapshot_version"),
-                       rows.GetRowCount()};
+                       readers->rows.GetRowCount()};
 }
 
 }  // namespace sivf

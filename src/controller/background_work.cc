@@ -8,7 +8,6 @@
 #include "controller/policy/shard_policy.h"
 #include "controller/policy/training_policy.h"
 #include "controller/procedures/flush.h"
-#include "controller/procedures/fold.h"
 #include "controller/procedures/merge.h"
 #include "controller/procedures/move.h"
 #include "controller/procedures/shuffle.h"
@@ -118,16 +117,6 @@ Task<absl::Status> SegmentMerger::operator()(Term& term) {
     co_return absl::OkStatus();
   }
   co_return co_await MergeSegments(term, std::move(merges));
-}
-
-Task<absl::Status> FoldNextSegments(Term& term) {
-  const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
-  Segments inputs = SelectFoldInputs(
-      *snapshot.manifest,
-      [&](LogIndex index) { return snapshot.changes.CountChanges(index); },
-      [&](const NodeId& node_id) { return term.GetNodes().IsLive(node_id); });
-  if (inputs.empty()) co_return absl::OkStatus();
-  co_return co_await FoldChanges(term, GetSegmentIds(inputs));
 }
 
 Task<absl::Status> SegmentMover::operator()(Term& term) {

@@ -43,8 +43,6 @@ class SegmentMerger {
   std::shared_ptr<const proto::Manifest> idle_manifest_;
 };
 
-Task<absl::Status> FoldNextSegments(Term& term);
-
 // Restores `replication_factor` copies of segments on nodes that are neither
 // lost nor draining, or else evens out the workers' rows.
 class SegmentMover {

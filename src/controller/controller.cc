@@ -5,11 +5,13 @@
 
 #include "base/logging.h"
 #include "controller/background_work.h"
+#include "controller/history_trimming.h"
 #include "controller/jobs.h"
 #include "controller/procedures/extra_copies.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "controller/term.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -65,7 +67,8 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
   add_activity("merge", SegmentMerger());
-  add_activity("fold", FoldNextSegments);
+  add_activity("fold", ChangeFolder());
+  add_activity("import record", SpillNextImportRecord);
   co_await WaitForAll(term->GetLoop(), std::move(activities));
 }
 
@@ -74,7 +77,8 @@ class ControllerImpl final : public Controller {
   ControllerImpl(const NodeContext& node, ClusterDirectory& directory,
                  CollectionRegistry& registry, SearchFunction search,
                  ControllerOptions options)
-      : nodes_(node, directory, options.repair_delay),
+      : state_limits_(std::move(options.state_limits)),
+        nodes_(node, directory, options.repair_delay),
         context_{
             node.node_id, node.loop,         node.GetRpc(),           directory,
             nodes_,       std::move(search), node.background_executor},
@@ -105,7 +109,9 @@ class ControllerImpl final : public Controller {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
         Spawn(context_.loop, RunTerm(term));
-        while (term->IsActive()) {
+        // The end of a rolling upgrade needs another claim, for the limits.
+        while (term->IsActive() && (term->GetManifest()->has_limits() ||
+                                    HasOutdatedLiveNode(context_.directory))) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
         }
@@ -126,9 +132,13 @@ class ControllerImpl final : public Controller {
     if (!context_.IsElected()) {
       co_return absl::AbortedError("another node is the controller");
     }
+    if (!HasOutdatedLiveNode(context_.directory)) {
+      *command.mutable_claim_collection()->mutable_limits() = state_limits_;
+    }
     co_return co_await collection.Propose(command, deadline);
   }
 
+  const proto::StateLimits state_limits_;
   NodeTracker nodes_;
   ControllerContext context_;
   Notifier view_changed_;

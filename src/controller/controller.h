@@ -10,12 +10,15 @@
 #include "cluster/cluster_directory.h"
 #include "kernels/matrix.h"
 #include "metadata/collection_registry.h"
+#include "metadata/state_limits.h"
 
 namespace sivf {
 
 struct ControllerOptions {
   // How long a node must be absent before its data is rebuilt elsewhere.
   Duration repair_delay = 60s;
+  // Of each collection that this node claims. Only tests change them.
+  proto::StateLimits state_limits = GetDefaultStateLimits();
 };
 
 struct Neighbor {

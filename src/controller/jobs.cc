@@ -46,19 +46,6 @@ absl::Status MakeExpiryError(const proto::Job& job) {
                 kUploadTimeout / 1s));
 }
 
-Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
-  if (!status.ok()) {
-    LogWarning("collection %s: job %d failed: %s",
-               term.GetCollection()->GetName(), job_id, status.ToString());
-  }
-  proto::Command command;
-  proto::FinishJob& finish = *command.mutable_finish_job();
-  finish.set_job_id(job_id);
-  finish.set_error_code(status.raw_code());
-  finish.set_error_message(std::string(status.message()));
-  co_return (co_await term.Propose(std::move(command))).status();
-}
-
 Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
   if (scope.term.GetManifest()->flushed_index() < scope.job_id) {
     SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
@@ -87,6 +74,19 @@ Task<absl::Status> RunJob(Term& term, const proto::Job& job,
 }
 
 }  // namespace
+
+Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
+  if (!status.ok()) {
+    LogWarning("collection %s: job %d failed: %s",
+               term.GetCollection()->GetName(), job_id, status.ToString());
+  }
+  proto::Command command;
+  proto::FinishJob& finish = *command.mutable_finish_job();
+  finish.set_job_id(job_id);
+  finish.set_error_code(status.raw_code());
+  finish.set_error_message(std::string(status.message()));
+  co_return (co_await term.Propose(std::move(command))).status();
+}
 
 Task<absl::Status> JobExecutor::operator()(Term& term) {
   const auto manifest = term.GetManifest();

@@ -9,6 +9,9 @@
 
 namespace sivf {
 
+// Ends the job with `status`. A published job succeeds regardless.
+Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status);
+
 // Makes one attempt at the next job, or calibrates if there is none and the
 // calibration is stale. Every attempt starts from the manifest alone, so any
 // controller can resume a job.

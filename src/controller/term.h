@@ -57,6 +57,8 @@ class Term {
     std::map<LogIndex, LogIndex> job_ids;
     int pending_begin_count = 0;
     bool is_preempting = false;
+    // Set while a fold runs that no job may abort.
+    bool has_urgent_fold = false;
   };
   TransactionTable& GetTransactions() { return transactions_; }
 

@@ -79,6 +79,7 @@ class Coordinator final : public Service {
   Task<absl::Status> CommitImport(std::string job_id,
                                   ImportOptions options) override;
   Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) override;
+  Task<absl::Status> RenewJob(std::string job_id) override;
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
                                      Duration max_wait) override;

@@ -55,15 +55,31 @@ LogIndex Applier::GetAwaitedIndex() const {
   return waiter == waiters_.end() ? 0 : waiter->first;
 }
 
-Task<Checkpoint> Applier::CaptureCheckpoint() {
+Result<Checkpoint> Applier::CaptureCheckpoint() {
   const EntryLog& log = context_.replica.GetLog();
   auto serialize = [position = log.GetPositionAt(boundary_index_),
                     configuration = log.GetConfigurationAt(boundary_index_),
-                    get_data = state_machine_.CaptureCheckpoint()]() mutable {
-    return Checkpoint::Create(position, configuration, get_data());
+                    get_data = state_machine_.CaptureCheckpoint()]() mutable
+      -> absl::StatusOr<Checkpoint> {
+    SIVF_ASSIGN_OR_RETURN(std::string data, get_data());
+    return Checkpoint::Create(position, configuration, std::move(data));
   };
   co_return co_await RunOn(context_.node.loop, context_.node.disk_executor,
                            std::move(serialize));
+}
+
+Result<Checkpoint> Applier::CaptureLoadableCheckpoint() {
+  StateMachine::CheckpointParser parse = state_machine_.MakeCheckpointParser();
+  SIVF_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint, co_await CaptureCheckpoint());
+  SIVF_CO_RETURN_IF_ERROR(AddContext(
+      co_await RunOn(context_.node.loop, context_.node.disk_executor,
+                     [&] {
+                       return parse(checkpoint.header.position().index(),
+                                    checkpoint.data)
+                           .status();
+                     }),
+      "the serialized state does not load"));
+  co_return checkpoint;
 }
 
 Result<ParsedCheckpoint> Applier::ParseCheckpoint(Checkpoint checkpoint) {

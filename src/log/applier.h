@@ -43,7 +43,11 @@ class Applier {
 
   // Captures the applied state when awaited, and serializes it off the loop.
   // Requires that the log is not dropped.
-  Task<Checkpoint> CaptureCheckpoint();
+  Result<Checkpoint> CaptureCheckpoint();
+
+  // As CaptureCheckpoint, and fails unless the state machine can load the
+  // result. Only such a checkpoint may replace files.
+  Result<Checkpoint> CaptureLoadableCheckpoint();
 
   // Requires that the log is not dropped.
   size_t EstimateCheckpointBytes() const {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/logging.h"
+
 namespace sivf::replication {
 namespace {
 
@@ -80,10 +82,13 @@ bool FeedServer::HasCheckpointAfter(LogIndex index) const {
 Task<> FeedServer::CaptureCheckpoint() {
   is_capturing_ = true;
   context_.PinEntriesAfter(applier_.GetBoundaryIndex(), kCheckpointLifetime);
-  Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
+  absl::StatusOr<Checkpoint> checkpoint = co_await applier_.CaptureCheckpoint();
   checkpoint_expiry_time_ = context_.GetTime() + kCheckpointLifetime;
 
-  if (!std::exchange(checkpoint_, std::move(checkpoint))) {
+  if (!checkpoint.ok()) {
+    LogWarning("log %d: cannot serve a checkpoint: %s", context_.collection_id,
+               GetMessage(checkpoint.status()));
+  } else if (!std::exchange(checkpoint_, *std::move(checkpoint))) {
     context_.SpawnTask(ExpireCheckpoint());
   }
   is_capturing_ = false;

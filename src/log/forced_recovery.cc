@@ -114,7 +114,8 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   SIVF_CO_RETURN_IF_ERROR(co_await applier.WaitUntilApplied(
       last_index, context.GetTime() + kForceTimeout));
 
-  Checkpoint checkpoint = co_await applier.CaptureCheckpoint();
+  SIVF_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                           co_await applier.CaptureCheckpoint());
   Configuration configuration;
   *configuration.mutable_position() =
       Position{epoch, GetForcedIndex(epoch, last_index)}.ToProto();

@@ -31,7 +31,7 @@ class EmptyStateMachine final : public StateMachine {
                                 const std::string& /*payload*/) override {
     co_return absl::OkStatus();
   }
-  absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
+  CheckpointSerializer CaptureCheckpoint() override {
     return [] { return std::string(); };
   }
   CheckpointParser MakeCheckpointParser() override {

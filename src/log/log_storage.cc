@@ -184,19 +184,18 @@ Task<> LogStorage::WriteCheckpoint() {
   is_checkpoint_in_use_ = true;
   const bool is_rewrite = std::exchange(needs_new_checkpoint_, false);
   const size_t covered_byte_count = bytes_since_checkpoint_;
-  const Checkpoint checkpoint = co_await applier_.CaptureCheckpoint();
-  const absl::Status status =
-      co_await RunOnDisk([&] { return files_.WriteCheckpoint(checkpoint); });
-  if (status.ok()) {
-    checkpoint_index_ = checkpoint.header.position().index();
+  const absl::StatusOr<proto::LogCheckpointHeader> header =
+      co_await StoreCheckpoint();
+  if (header.ok()) {
+    checkpoint_index_ = header->position().index();
     // The index may be unchanged while more files have become redundant.
     if (is_rewrite) removed_index_ = 0;
-    checkpoint_byte_count_ = checkpoint.data.size();
+    checkpoint_byte_count_ = header->byte_count();
     bytes_since_checkpoint_ -= covered_byte_count;
     context_.replica.MarkCheckpointSynced(checkpoint_index_);
   } else {
     LogWarning("log %d: cannot write a checkpoint: %s", context_.collection_id,
-               GetMessage(status));
+               GetMessage(header.status()));
     needs_new_checkpoint_ |= is_rewrite;
     co_await SleepFor(context_.node.loop, kCheckpointRetryDelay);
   }
@@ -218,6 +217,16 @@ Task<> LogStorage::CheckFiles(std::function<absl::Status()> check,
   }
   if (!status.ok()) context_.changed.NotifyAll();
   context_.lost_files_status = std::move(status);
+}
+
+Result<proto::LogCheckpointHeader> LogStorage::StoreCheckpoint() {
+  SIVF_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
+                           co_await applier_.CaptureLoadableCheckpoint());
+  SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
+    SIVF_RETURN_IF_ERROR(files_.WriteCheckpoint(checkpoint));
+    return files_.VerifyCheckpoint();
+  }));
+  co_return checkpoint.header;
 }
 
 // One file per call, so that a write waits for at most one file's read.

@@ -39,6 +39,8 @@ class LogStorage {
   Task<> WriteCheckpoint();
   Task<> CheckFiles(std::function<absl::Status()> check,
                     uint64_t removal_count);
+  // Yields the header once the file is synced, read back and known to load.
+  Result<proto::LogCheckpointHeader> StoreCheckpoint();
   Task<> ScrubNextLogFile();
   Task<> ScrubCheckpoint();
   void RequestRewrite(const absl::Status& cause);

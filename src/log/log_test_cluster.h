@@ -6,6 +6,7 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct AppliedHistory {
   std::map<LogIndex, uint32_t> checksums;   // Of all entries up to the index.
   std::map<std::string, LogIndex> indexes;  // By payload, which is unique.
   size_t restore_count = 0;
+  // If set, the result of every serialization of a checkpoint.
+  std::optional<absl::StatusOr<std::string>> faulty_checkpoint;
 };
 
 // Its state is a checksum of the entries. Fails the test if nodes disagree, or
@@ -59,13 +62,15 @@ class CheckingStateMachine final : public StateMachine {
                                           : absl::OkStatus();
   }
 
-  absl::AnyInvocable<std::string()> CaptureCheckpoint() override {
-    return
-        [checksum = checksum_] { return absl::StrFormat("%100d", checksum); };
+  CheckpointSerializer CaptureCheckpoint() override {
+    return [data = history_.faulty_checkpoint.value_or(
+                absl::StrFormat("%100d", checksum_))] { return data; };
   }
 
   CheckpointParser MakeCheckpointParser() override {
-    return [this](LogIndex index, const std::string& checkpoint) {
+    return [this](LogIndex index, const std::string& checkpoint)
+               -> absl::StatusOr<RestoreFunction> {
+      if (checkpoint.empty()) return absl::DataLossError("empty checkpoint");
       uint32_t checksum = 0;
       EXPECT_TRUE(absl::SimpleAtoi(checkpoint, &checksum));
       return RestoreFunction([this, index, checksum] {

@@ -28,6 +28,8 @@ class StateMachine {
   // Replaces the state by a parsed one, whose index is greater than every index
   // applied so far.
   using RestoreFunction = absl::AnyInvocable<void()>;
+  using CheckpointSerializer =
+      absl::AnyInvocable<absl::StatusOr<std::string>()>;
   using CheckpointParser = absl::AnyInvocable<absl::StatusOr<RestoreFunction>(
       LogIndex, const std::string&)>;
 
@@ -43,7 +45,7 @@ class StateMachine {
 
   // Captures the state after the last applied entry in constant time. The
   // returned function serializes it, and may run later on any thread.
-  virtual absl::AnyInvocable<std::string()> CaptureCheckpoint() = 0;
+  virtual CheckpointSerializer CaptureCheckpoint() = 0;
 
   // Returns a lower bound on the size of a checkpoint captured now. The log
   // postpones a checkpoint that would not halve its files.

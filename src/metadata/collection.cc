@@ -188,7 +188,7 @@ Task<absl::Status> Collection::ApplyOffLoop(
   co_return outcome;
 }
 
-absl::AnyInvocable<std::string()> Collection::CaptureCheckpoint() {
+StateMachine::CheckpointSerializer Collection::CaptureCheckpoint() {
   return serialize_previous_state_ ? serialize_previous_state_
                                    : state_->CaptureCheckpoint();
 }

@@ -89,7 +89,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
 
   Task<absl::Status> ApplyEntry(LogIndex index,
                                 const std::string& payload) override;
-  absl::AnyInvocable<std::string()> CaptureCheckpoint() override;
+  CheckpointSerializer CaptureCheckpoint() override;
   size_t EstimateCheckpointBytes() const override;
   CheckpointParser MakeCheckpointParser() override;
 
@@ -105,7 +105,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   std::string name_;
   std::shared_ptr<CollectionState> state_;
   // Set while the executor changes `*state_`: serializes the state before that.
-  std::function<std::string()> serialize_previous_state_;
+  std::function<absl::StatusOr<std::string>()> serialize_previous_state_;
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
   SnapshotPins pins_;
   Notifier manifest_changed_;

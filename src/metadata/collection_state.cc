@@ -8,6 +8,7 @@
 #include "attributes/record.h"
 #include "base/bytes.h"
 #include "log/replicated_log.h"
+#include "metadata/import_edits.h"
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
 #include "metadata/repeated_field.h"
@@ -17,7 +18,10 @@
 namespace sivf {
 namespace {
 
-constexpr uint32_t kCheckpointFormatVersion = 1;
+// Version 2 has limits or the record of an import, which release 0.1.0 would
+// ignore.
+constexpr uint32_t kMinCheckpointFormatVersion = 1;
+constexpr uint32_t kCheckpointFormatVersion = 2;
 
 // The memory of a tail row besides its components.
 constexpr size_t kTailRowOverheadBytes = 64;
@@ -94,13 +98,16 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
   }
   if (command.has_write_rows()) return WriteRows(command.write_rows());
   if (command.has_open_session()) {
-    sessions_.OpenSession(index);
+    sessions_.OpenSession(index, GetStateLimits(*manifest_));
     return absl::OkStatus();
   }
   auto edited = std::make_shared<proto::Manifest>(*manifest_);
   SIVF_RETURN_IF_ERROR(EditManifest(command, *edited));
-  manifest_ = std::move(edited);
-  TrimChanges();
+  // Commit checks the size itself, before it changes the tail.
+  if (!command.has_commit_transactions()) {
+    SIVF_RETURN_IF_ERROR(CheckManifestSize(command, *manifest_, *edited));
+  }
+  SetManifest(std::move(edited));
   return absl::OkStatus();
 }
 
@@ -137,10 +144,12 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
   const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
                            manifest_->settings().dimension()};
   SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
+  SIVF_RETURN_IF_ERROR(
+      ReserveHistory(write.upsert_ids_size() + write.delete_ids_size()));
 
-  // A future segment has a later base index than any change so far.
+  // A future segment or import depends on no change so far.
   const bool is_history_needed =
-      !manifest_->segments().empty() || !manifest_->transactions().empty();
+      retention_.GetMinIndex() != HistoryRetention::kUnneeded;
   for (size_t row = 0; const RowId id : write.upsert_ids()) {
     tail_->UpsertRow(id, vectors.GetRow(row), index_,
                      GetAttributeRecord(write.upsert_attribute_records(), row));
@@ -152,7 +161,8 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
     if (is_history_needed) changes_.RecordChange(id, index_);
   }
   if (write.session_id() != 0) {
-    sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_);
+    sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_,
+                          GetStateLimits(*manifest_));
   }
   CompactTail();
   return absl::OkStatus();
@@ -186,6 +196,31 @@ absl::Status CollectionState::ValidateRows(const proto::WriteRows& write,
   return absl::OkStatus();
 }
 
+absl::Status CollectionState::ReserveHistory(size_t change_count) {
+  const proto::StateLimits& limits = GetStateLimits(*manifest_);
+  if (change_count > limits.max_changes_per_write()) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the write has %d IDs, expected at most %d",
+                        change_count, limits.max_changes_per_write()));
+  }
+  const ChangeSnapshot changes = changes_.GetSnapshot();
+  const size_t unfolded_count = changes.CountChanges(retention_.segment_index);
+  if (unfolded_count >= limits.max_change_count()) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the change history has %d changes and its limit is %d; retry after "
+        "they are folded into delete bitmaps, which needs replication_factor "
+        "live workers and a live holder of each segment",
+        unfolded_count, limits.max_change_count()));
+  }
+  if (changes.CountChanges(retention_.import_index) >=
+      limits.max_change_count()) {
+    auto edited = std::make_shared<proto::Manifest>(*manifest_);
+    FailUnspilledImports(changes, index_, *edited);
+    SetManifest(std::move(edited));
+  }
+  return absl::OkStatus();
+}
+
 absl::Status CollectionState::EditManifest(const proto::Command& command,
                                            proto::Manifest& manifest) {
   switch (command.action_case()) {
@@ -200,6 +235,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kClaimCollection:
       manifest.set_controller_token(index_);
       manifest.clear_transactions();
+      if (command.claim_collection().has_limits()) {
+        *manifest.mutable_limits() = command.claim_collection().limits();
+      }
       break;
     case proto::Command::kReportRestart:
       manifest.set_restart_index(index_);
@@ -210,7 +248,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       EndTransaction(command.abort_transaction().transaction_id(), manifest);
       break;
     case proto::Command::kCommitTransactions:
-      return Commit(command.commit_transactions(), manifest);
+      return Commit(command, manifest);
     case proto::Command::kDiscardSegments:
       manifest.set_commit_index(index_);
       return DiscardSegments(command.discard_segments(), manifest);
@@ -220,6 +258,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       return AddImportPart(command.add_import_part(), index_, manifest);
     case proto::Command::kCommitImport:
       return CommitImport(command.commit_import(), index_, manifest);
+    case proto::Command::kExtendImportRecord:
+      return ExtendImportRecord(command.extend_import_record(), index_,
+                                manifest);
     case proto::Command::kReportJobProgress:
       return ReportJobProgress(command.report_job_progress(), index_, manifest);
     case proto::Command::kFinishJob:
@@ -232,41 +273,41 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
   return absl::OkStatus();
 }
 
-absl::Status CollectionState::Commit(const proto::CommitTransactions& command,
+absl::Status CollectionState::Commit(const proto::Command& command,
                                      proto::Manifest& manifest) {
+  const proto::CommitTransactions& commit = command.commit_transactions();
   // A returning node may know other segments under the IDs that follow those of
   // the history that survived a forced recovery.
   manifest.set_last_segment_id(std::max(
       manifest.last_segment_id(), index_ - (index_ % kForcedRecoveryIndexGap)));
-  if (command.job_id() != 0) {
-    SIVF_RETURN_IF_ERROR(PublishJob(command.job_id(), index_, manifest));
+  if (commit.job_id() != 0) {
+    SIVF_RETURN_IF_ERROR(PublishJob(commit.job_id(), index_, manifest));
+    SIVF_RETURN_IF_ERROR(RecordPublishedImport(commit, index_, manifest));
   }
   SIVF_ASSIGN_OR_RETURN(const LogIndex tail_transaction_id,
-                        CommitTransactions(command, manifest));
+                        CommitTransactions(commit, manifest));
   manifest.set_commit_index(index_);
+  SIVF_RETURN_IF_ERROR(CheckManifestSize(command, *manifest_, manifest));
   // Nothing below can fail, so the tail changes together with the manifest.
-  for (const RowId id : command.hidden_tail_ids()) {
+  for (const RowId id : commit.hidden_tail_ids()) {
     tail_->RemoveRow(id, tail_transaction_id, index_);
   }
-  if (command.flush_tail()) tail_->DropRows(tail_transaction_id);
+  if (commit.flush_tail()) tail_->DropRows(tail_transaction_id);
   return absl::OkStatus();
 }
 
-void CollectionState::TrimChanges() {
-  LogIndex min_base_index = index_;
-  for (const proto::SegmentInfo& segment : manifest_->segments()) {
-    min_base_index = std::min(min_base_index, segment.base_index());
-  }
-  for (const proto::Transaction& transaction : manifest_->transactions()) {
-    min_base_index = std::min(min_base_index, transaction.transaction_id());
-  }
-  changes_.DropChanges(min_base_index);
+void CollectionState::SetManifest(
+    std::shared_ptr<const proto::Manifest> manifest) {
+  manifest_ = std::move(manifest);
+  retention_ = HistoryRetention(*manifest_);
+  changes_.DropChanges(retention_.GetMinIndex());
 }
 
 size_t CollectionState::GetMaxTailRowCount(size_t attribute_bytes) const {
   const size_t row_bytes = (manifest_->settings().dimension() * sizeof(float)) +
                            kTailRowOverheadBytes;
-  return (kMaxTailBytes - std::min(attribute_bytes, kMaxTailBytes)) / row_bytes;
+  const size_t max_bytes = GetStateLimits(*manifest_).max_tail_bytes();
+  return (max_bytes - std::min(attribute_bytes, max_bytes)) / row_bytes;
 }
 
 bool CollectionState::NeedsTailCompaction(size_t change_count) const {
@@ -295,41 +336,49 @@ std::unique_ptr<Tail> CollectionState::CreateTail() const {
                                 manifest_->settings().dimension());
 }
 
-std::function<std::string()> CollectionState::CaptureCheckpoint() const {
+CollectionState::CheckpointSerializer CollectionState::CaptureCheckpoint()
+    const {
   proto::Checkpoint checkpoint;
+  const bool has_new_fields =
+      manifest_->has_limits() ||
+      retention_.import_index != HistoryRetention::kUnneeded;
+  checkpoint.set_format_version(has_new_fields ? kCheckpointFormatVersion
+                                               : kMinCheckpointFormatVersion);
   sessions_.SaveSessions(checkpoint);
-  return
-      [checkpoint = std::move(checkpoint), snapshot = GetSnapshot()]() mutable {
-        checkpoint.set_format_version(kCheckpointFormatVersion);
-        *checkpoint.mutable_manifest() = *snapshot.manifest;
-        snapshot.changes.VisitChanges(0, [&](RowId id, LogIndex index) {
-          checkpoint.add_changed_ids(id);
-          checkpoint.add_change_indexes(index);
+  return [checkpoint = std::move(checkpoint), snapshot = GetSnapshot(),
+          retained_index = retention_.GetMinIndex()]() mutable {
+    *checkpoint.mutable_manifest() = *snapshot.manifest;
+    snapshot.changes.VisitChanges(retained_index,
+                                  [&](RowId id, LogIndex index) {
+                                    checkpoint.add_changed_ids(id);
+                                    checkpoint.add_change_indexes(index);
+                                  });
+    checkpoint.mutable_tail_vectors()->reserve(
+        snapshot.tail.GetRowCount() *
+        snapshot.manifest->settings().dimension() * sizeof(float));
+    snapshot.tail.VisitRowsWithAttributes(
+        [&](RowId id, LogIndex index, std::span<const float> row,
+            std::string_view attribute_record) {
+          SetAttributeRecord(*checkpoint.mutable_tail_attribute_records(),
+                             checkpoint.tail_ids_size(), attribute_record);
+          checkpoint.add_tail_ids(id);
+          checkpoint.add_tail_indexes(index);
+          checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
         });
-        checkpoint.mutable_tail_vectors()->reserve(
-            snapshot.tail.GetRowCount() *
-            snapshot.manifest->settings().dimension() * sizeof(float));
-        snapshot.tail.VisitRowsWithAttributes(
-            [&](RowId id, LogIndex index, std::span<const float> row,
-                std::string_view attribute_record) {
-              SetAttributeRecord(*checkpoint.mutable_tail_attribute_records(),
-                                 checkpoint.tail_ids_size(), attribute_record);
-              checkpoint.add_tail_ids(id);
-              checkpoint.add_tail_indexes(index);
-              checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
-            });
-        return std::exchange(checkpoint, {}).SerializeAsString();
-      };
+    return SerializeMessage(std::exchange(checkpoint, {}));
+  };
 }
 
 absl::StatusOr<std::unique_ptr<CollectionState>>
 CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
   SIVF_ASSIGN_OR_RETURN(const proto::Checkpoint checkpoint,
                         ParseMessage<proto::Checkpoint>(bytes));
-  if (checkpoint.format_version() != kCheckpointFormatVersion) {
-    return absl::DataLossError(
-        absl::StrFormat("the checkpoint has format version %d, expected %d",
-                        checkpoint.format_version(), kCheckpointFormatVersion));
+  if (checkpoint.format_version() < kMinCheckpointFormatVersion ||
+      checkpoint.format_version() > kCheckpointFormatVersion) {
+    return absl::DataLossError(absl::StrFormat(
+        "the checkpoint has format version %d, expected %d to %d",
+        checkpoint.format_version(), kMinCheckpointFormatVersion,
+        kCheckpointFormatVersion));
   }
   const size_t dimension = checkpoint.manifest().settings().dimension();
   const size_t row_bytes = dimension * sizeof(float);
@@ -344,7 +393,7 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
   auto state =
       std::make_unique<CollectionState>(checkpoint.manifest().settings());
   state->index_ = index;
-  state->manifest_ = std::make_shared<proto::Manifest>(checkpoint.manifest());
+  state->SetManifest(std::make_shared<proto::Manifest>(checkpoint.manifest()));
   state->sessions_ = SessionTable::RestoreSessions(checkpoint);
   for (int i = 0; i < checkpoint.changed_ids_size(); ++i) {
     state->changes_.RecordChange(checkpoint.changed_ids(i),

@@ -9,6 +9,7 @@
 #include "metadata/change_history.h"
 #include "metadata/session_table.h"
 #include "metadata/snapshot.h"
+#include "metadata/state_limits.h"
 #include "sivf/command.pb.h"
 #include "tail/tail.h"
 
@@ -18,9 +19,7 @@ namespace sivf {
 // performs no I/O and reads no clock. Not thread-safe.
 class CollectionState {
  public:
-  // Upserts are refused beyond this estimate of the live tail rows' size. It
-  // also keeps a checkpoint below protobuf's limit of 2 GiB.
-  static constexpr size_t kMaxTailBytes = size_t{3} << 29;
+  using CheckpointSerializer = std::function<absl::StatusOr<std::string>()>;
 
   explicit CollectionState(const proto::CollectionSettings& settings);
 
@@ -37,22 +36,26 @@ class CollectionState {
 
   Snapshot GetSnapshot() const;
 
-  // Returns a function that serializes the present state, on any thread.
-  std::function<std::string()> CaptureCheckpoint() const;
+  // Returns a function that serializes the present state, on any thread. It
+  // fails only for a state that grew before a controller set its limits.
+  CheckpointSerializer CaptureCheckpoint() const;
 
  private:
   absl::Status WriteRows(const proto::WriteRows& write);
   absl::Status ValidateRows(const proto::WriteRows& write,
                             MatrixView vectors) const;
 
+  // Returns an error if the change history has no room for `change_count` more
+  // changes. Otherwise fails the imports that alone would leave none.
+  absl::Status ReserveHistory(size_t change_count);
+
   // Applies a command other than WriteRows and OpenSession to `manifest`.
   absl::Status EditManifest(const proto::Command& command,
                             proto::Manifest& manifest);
-  absl::Status Commit(const proto::CommitTransactions& command,
-                      proto::Manifest& manifest);
+  absl::Status Commit(const proto::Command& command, proto::Manifest& manifest);
 
-  // Releases the changes that no segment or transaction depends on.
-  void TrimChanges();
+  // Also releases the changes that `manifest` does not depend on.
+  void SetManifest(std::shared_ptr<const proto::Manifest> manifest);
 
   // Returns the most live rows that the tail may have with `attribute_bytes`.
   size_t GetMaxTailRowCount(size_t attribute_bytes) const;
@@ -71,6 +74,7 @@ class CollectionState {
   std::shared_ptr<const proto::Manifest> manifest_;
   std::unique_ptr<Tail> tail_;
   ChangeHistory changes_;
+  HistoryRetention retention_;  // Of `manifest_`.
   SessionTable sessions_;
 };
 

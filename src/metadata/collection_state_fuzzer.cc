@@ -24,7 +24,7 @@ void RunFuzzInput(std::string_view input) {
     state->ApplyCommand(index, command).IgnoreError();
     if (generator.ChooseIndex(8) < 7) continue;
 
-    const std::string bytes = state->CaptureCheckpoint()();
+    const std::string bytes = state->CaptureCheckpoint()().value();
     SIVF_CHECK(CollectionState::RestoreCheckpoint(index, bytes).ok());
     proto::Checkpoint checkpoint;
     SIVF_CHECK(checkpoint.ParseFromString(bytes));

@@ -10,6 +10,7 @@
 #include "base/bytes.h"
 #include "base/test_support.h"
 #include "metadata/manifest.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -55,6 +56,35 @@ class CollectionStateTest : public testing::Test {
         "added_segments { fingerprint: 'f' base_index: %1$d node_ids: %2$s } "
         "%3$s }",
         transaction_id, holders, fields));
+  }
+
+  // Claims the collection with the default limits, changed by `fields`.
+  void SetLimits(const std::string& fields) {
+    proto::Command command;
+    proto::StateLimits& limits =
+        *command.mutable_claim_collection()->mutable_limits();
+    limits = GetDefaultStateLimits();
+    ASSERT_TRUE(google::protobuf::TextFormat::MergeFromString(fields, &limits));
+    ASSERT_OK(state_->ApplyCommand(++index_, command));
+  }
+
+  void RestoreFromCheckpoint() {
+    ASSERT_OK_AND_ASSIGN(const std::string bytes,
+                         state_->CaptureCheckpoint()());
+    ASSERT_OK_AND_ASSIGN(state_,
+                         CollectionState::RestoreCheckpoint(index_, bytes));
+  }
+
+  // Returns the ID of an import with a record, which is ready to publish.
+  LogIndex SubmitImport() {
+    EXPECT_OK(Apply("submit_job { job { kind: IMPORT import_record {} } }"));
+    const LogIndex job_id = index_;
+    EXPECT_OK(Apply(absl::StrFormat("commit_import { job_id: %d }", job_id)));
+    return job_id;
+  }
+
+  proto::Job::State GetJobState(LogIndex job_id) const {
+    return FindJob(GetManifest(), job_id)->state();
   }
 
   TailRows GetTailRows() const {
@@ -224,11 +254,163 @@ TEST_F(CollectionStateTest, CheckpointHoldsStateAtCapture) {
   ASSERT_OK(UpsertRow(2, 2));
 
   ASSERT_OK_AND_ASSIGN(state_, CollectionState::RestoreCheckpoint(
-                                   checkpoint_index, serialize()));
+                                   checkpoint_index, *serialize()));
   ASSERT_OK(UpsertRow(1, 10, /*session_id=*/1));
   EXPECT_EQ(GetTailRows(), (TailRows{{1, 1}}));
   EXPECT_TRUE(state_->GetSnapshot().changes.HasChanged(
       5, GetManifest().segments(0).base_index()));
+}
+
+TEST_F(CollectionStateTest, DefaultLimitsKeepEveryCheckpointSerializable) {
+  EXPECT_LE(ComputeMaxCheckpointBytes(GetDefaultStateLimits()),
+            kMaxProtobufBytes);
+}
+
+TEST_F(CollectionStateTest, FullHistoryRefusesWritesUntilAFold) {
+  SetLimits("max_change_count: 3 max_changes_per_write: 3");
+  ASSERT_OK(CommitSegment(BeginTransaction(""), ""));
+  ASSERT_OK(Apply("open_session {}"));
+  const LogIndex session_id = index_;
+  EXPECT_THAT(Apply("write_rows { delete_ids: [1, 2, 3, 4] }"),
+              IsError(StatusCode::kInvalidArgument, "4 IDs"));
+  ASSERT_OK(Apply("write_rows { delete_ids: [1, 2] }"));
+  ASSERT_OK(UpsertRow(3, 3, session_id));
+  RestoreFromCheckpoint();
+
+  EXPECT_THAT(Apply("write_rows { delete_ids: 3 }"),
+              IsError(StatusCode::kResourceExhausted, "has 3 changes"));
+  EXPECT_THAT(UpsertRow(4, 4),
+              IsError(StatusCode::kResourceExhausted, "limit"));
+  EXPECT_OK(UpsertRow(3, 3, session_id));
+  EXPECT_EQ(GetTailRows(), (TailRows{{3, 3}}));
+
+  ASSERT_OK(Apply(absl::StrFormat(
+      "commit_transactions { transaction_ids: %1$d updated_segments { "
+      "segment_id: 1 base_index: %1$d node_ids: ['a', 'b'] } }",
+      BeginTransaction("segment_ids: 1"))));
+  EXPECT_OK(UpsertRow(4, 4));
+}
+
+TEST_F(CollectionStateTest, KeepsTheOutcomesOfRelease010UntilLimitsAreSet) {
+  ASSERT_OK(Apply("claim_collection {}"));
+  ASSERT_OK(Apply("open_session {}"));
+  const auto delete_row = [&](uint64_t number) {
+    return Apply(absl::StrFormat(
+        "write_rows { session_id: 2 sequence_number: %d delete_ids: 7 }",
+        number));
+  };
+  for (uint64_t i = 1; i <= 1025; ++i) ASSERT_OK(delete_row(2 * i));
+  ASSERT_OK(UpsertRow(7, 1));
+  EXPECT_FALSE(delete_row(1).ok());
+  EXPECT_EQ(GetTailRows(), (TailRows{{7, 1}}));
+}
+
+TEST_F(CollectionStateTest, CheckpointStaysWithinItsBoundWhenAllTablesAreFull) {
+  SetLimits(
+      "max_change_count: 500 max_changes_per_write: 1 max_tail_bytes: 10000 "
+      "max_manifest_bytes: 8000 max_job_text_bytes: 9 max_session_count: 3 "
+      "max_sequence_range_count: 20");
+  ASSERT_OK(Apply("submit_job { job { kind: IMPORT } }"));
+  // The largest indexes take the most bytes.
+  index_ = uint64_t{1} << 63;
+  std::string text;
+  while (text.size() < 1000) text += "é";
+  LogIndex session_id = 0;
+  for (uint64_t i = 0; i < 3000; ++i) {
+    if (i % 50 == 0 && Apply("open_session {}").ok()) session_id = index_;
+    for (const std::string& command :
+         {absl::StrFormat("write_rows { session_id: %d sequence_number: %d }",
+                          session_id, index_),
+          absl::StrFormat("write_rows { delete_ids: %d }", index_),
+          absl::StrFormat(
+              "add_import_part { job_id: 2 part { part_index: %d } }", i),
+          absl::StrFormat("report_job_progress { job_id: 2 progress: '%s' }",
+                          text),
+          std::string("begin_transaction {}")}) {
+      Apply(command).IgnoreError();
+    }
+    UpsertRow(i, 1).IgnoreError();
+  }
+
+  EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 500);
+  EXPECT_EQ(GetTailRows().size(), 10'000 / 68);
+  EXPECT_LE(GetManifest().ByteSizeLong(), 8000);
+  EXPECT_EQ(FindJob(GetManifest(), 2)->progress(), "éééé");
+  EXPECT_LE(state_->CaptureCheckpoint()()->size(),
+            ComputeMaxCheckpointBytes(GetManifest().limits()));
+  RestoreFromCheckpoint();
+  EXPECT_OK(Apply("finish_job { job_id: 2 error_code: 1 }"));
+}
+
+TEST_F(CollectionStateTest, FullManifestRefusesSegmentsButCanShrink) {
+  SetLimits("max_manifest_bytes: 1000");
+  absl::Status status;
+  RowId id = 0;
+  while (status.ok()) {
+    ASSERT_OK(UpsertRow(++id, 1));
+    status =
+        CommitSegment(BeginTransaction("lock_tail: true"), "flush_tail: true");
+  }
+  EXPECT_THAT(status, IsError(StatusCode::kResourceExhausted, "at most 750"));
+  EXPECT_EQ(GetTailRows(), (TailRows{{id, 1}}));
+  EXPECT_OK(CommitSegment(BeginTransaction("lock_all_segments: true"),
+                          "removed_segment_ids: [1, 2]"));
+}
+
+TEST_F(CollectionStateTest, ImportRetainsWritesUntilTheyAreSpilled) {
+  SetLimits("max_record_file_count: 1");
+  const LogIndex job_id = SubmitImport();
+  ASSERT_OK(Apply("write_rows { delete_ids: 5 }"));
+  const LogIndex delete_index = index_;
+  SetLimits("max_record_file_count: 1");
+  RestoreFromCheckpoint();
+  EXPECT_TRUE(state_->GetSnapshot().changes.HasChanged(5, job_id));
+
+  const auto spill = [&](LogIndex previous_index) {
+    return Apply(absl::StrFormat(
+        "extend_import_record { job_id: %1$d files { file { owner_id: %1$d } } "
+        "previous_index: %2$d last_index: %3$d }",
+        job_id, previous_index, delete_index));
+  };
+  EXPECT_THAT(Apply(absl::StrFormat(
+                  "extend_import_record { job_id: %d files {} }", job_id)),
+              IsError(StatusCode::kAborted, "has ended"));
+  ASSERT_OK(spill(job_id));
+  EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 0);
+  EXPECT_THAT(spill(job_id), IsError(StatusCode::kAborted, "expected a range"));
+  EXPECT_EQ(GetJobState(job_id), proto::Job::RUNNING);
+  ASSERT_OK(spill(delete_index));
+  EXPECT_EQ(GetJobState(job_id), proto::Job::FAILED);
+}
+
+TEST_F(CollectionStateTest, ImportThatFillsTheHistoryFailsInsteadOfTheWrite) {
+  SetLimits("max_change_count: 3");
+  const LogIndex old_job_id = SubmitImport();
+  ASSERT_OK(Apply("write_rows { delete_ids: [1, 2] }"));
+  const LogIndex new_job_id = SubmitImport();
+  ASSERT_OK(UpsertRow(3, 3));
+  ASSERT_OK(UpsertRow(4, 4));
+
+  EXPECT_EQ(GetJobState(old_job_id), proto::Job::FAILED);
+  EXPECT_EQ(GetJobState(new_job_id), proto::Job::RUNNING);
+  EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 2);
+}
+
+TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {
+  const LogIndex recorded_id = SubmitImport();
+  const LogIndex unrecorded_id = SubmitImport();
+  const LogIndex published_id = SubmitImport();
+  const LogIndex later_id = SubmitImport();
+  ASSERT_OK(CommitSegment(
+      BeginTransaction("lock_tail: true"),
+      absl::StrFormat("job_id: %1$d earlier_imports { job_id: %2$d "
+                      "files { file { owner_id: %1$d } } }",
+                      published_id, recorded_id)));
+
+  EXPECT_EQ(FindJob(GetManifest(), recorded_id)->import_record().files_size(),
+            1);
+  EXPECT_EQ(GetJobState(unrecorded_id), proto::Job::FAILED);
+  EXPECT_EQ(GetJobState(later_id), proto::Job::RUNNING);
 }
 
 }  // namespace

@@ -1,11 +1,13 @@
 #include "metadata/job_edits.h"
 
 #include <algorithm>
+#include <string>
 #include <string_view>
 #include <utility>
 
 #include "metadata/manifest.h"
 #include "metadata/repeated_field.h"
+#include "metadata/state_limits.h"
 
 namespace sivf {
 namespace {
@@ -60,6 +62,20 @@ absl::Status StartDownloading(const proto::BackupOptions& options,
   return absl::OkStatus();
 }
 
+// Cuts between UTF-8 characters, since protobuf parses no other string.
+std::string TruncateText(const std::string& text,
+                         const proto::Manifest& manifest) {
+  constexpr uint8_t kTypeMask = 0xC0;
+  constexpr uint8_t kContinuationType = 0x80;
+  size_t size =
+      std::min(text.size(), GetStateLimits(manifest).max_job_text_bytes());
+  while (size > 0 &&
+         (static_cast<uint8_t>(text[size]) & kTypeMask) == kContinuationType) {
+    --size;
+  }
+  return text.substr(0, size);
+}
+
 void ExpireOldestFinishedJob(proto::Manifest& manifest) {
   auto& jobs = *manifest.mutable_jobs();
   if (std::cmp_less_equal(std::ranges::count_if(jobs, IsFinished),
@@ -90,6 +106,9 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
   job.set_list_count(command.job().list_count());
   job.set_state(job.kind() == proto::Job::IMPORT ? proto::Job::UPLOADING
                                                  : proto::Job::RUNNING);
+  if (job.kind() == proto::Job::IMPORT && command.job().has_import_record()) {
+    job.mutable_import_record()->set_spilled_index(index);
+  }
   if (job.kind() != proto::Job::BACKUP) return absl::OkStatus();
   return StartDownloading(command.job().backup_options(), manifest, job);
 }
@@ -138,7 +157,9 @@ absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
                                LogIndex index, proto::Manifest& manifest) {
   SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
                         EditJob(command.job_id(), index, manifest));
-  if (!IsFinished(*job)) job->set_progress(command.progress());
+  if (!IsFinished(*job)) {
+    job->set_progress(TruncateText(command.progress(), manifest));
+  }
   return absl::OkStatus();
 }
 
@@ -151,6 +172,7 @@ absl::Status PublishJob(LogIndex job_id, LogIndex index,
         absl::StrFormat("job %d is not running or is published", job_id));
   }
   (*job)->set_is_published(true);
+  (*job)->clear_import_record();
   return absl::OkStatus();
 }
 
@@ -164,11 +186,12 @@ absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
   } else {
     job->set_state(proto::Job::FAILED);
     job->set_error_code(command.error_code());
-    job->set_error_message(command.error_message());
+    job->set_error_message(TruncateText(command.error_message(), manifest));
   }
   job->clear_parts();
   job->clear_centroid_parts();
   job->clear_progress();
+  job->clear_import_record();
   ExpireOldestFinishedJob(manifest);
   return absl::OkStatus();
 }

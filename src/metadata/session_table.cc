@@ -2,14 +2,14 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 namespace sivf {
 
-void SessionTable::OpenSession(LogIndex index) {
-  if (sessions_.size() == kMaxSessionCount) {
-    sessions_.erase(std::ranges::min_element(
-        sessions_, {},
-        [](const auto& entry) { return entry.second.last_used_index; }));
+void SessionTable::OpenSession(LogIndex index,
+                               const proto::StateLimits& limits) {
+  while (!sessions_.empty() && sessions_.size() >= limits.max_session_count()) {
+    ExpireOldestSession(limits);
   }
   sessions_[index].last_used_index = index;
 }
@@ -18,14 +18,16 @@ absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
                                              uint64_t sequence_number) const {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) {
-    return absl::InvalidArgumentError(
-        "session_id names an unknown or expired session; open a new session");
+    return IsAppliedInExpiredSession(session_id, sequence_number);
   }
   const Session& session = found->second;
   if (sequence_number < session.min_sequence_number) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("sequence_number %d has expired, expected at least %d",
-                        sequence_number, session.min_sequence_number));
+    return absl::UnknownError(absl::StrFormat(
+        "sequence_number is %d, expected at least %d: the session has "
+        "forgotten "
+        "whether lower numbers were applied. Number a session's writes in "
+        "increasing order, such as 1, 2, 3, or open a new session",
+        sequence_number, session.min_sequence_number));
   }
   const auto next = session.applied_ranges.upper_bound(sequence_number);
   return next != session.applied_ranges.begin() &&
@@ -33,10 +35,12 @@ absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
 }
 
 void SessionTable::MarkApplied(uint64_t session_id, uint64_t sequence_number,
-                               LogIndex index) {
+                               LogIndex index,
+                               const proto::StateLimits& limits) {
   Session& session = sessions_.at(session_id);
   session.last_used_index = index;
   auto& ranges = session.applied_ranges;
+  range_count_ -= ranges.size();
 
   uint64_t last = sequence_number;
   auto next = ranges.upper_bound(sequence_number);
@@ -50,10 +54,61 @@ void SessionTable::MarkApplied(uint64_t session_id, uint64_t sequence_number,
   } else {
     ranges.emplace_hint(next, sequence_number, last);
   }
+  range_count_ += ranges.size();
 
-  if (ranges.size() > kMaxRangeCount) {
+  ForgetRanges(session, limits.max_ranges_per_session());
+  if (range_count_ <= limits.max_sequence_range_count()) return;
+  Session& largest =
+      std::ranges::max_element(sessions_, {}, [](const auto& entry) {
+        return entry.second.applied_ranges.size();
+      })->second;
+  // Forgetting half of the ranges amortizes the search.
+  ForgetRanges(largest, largest.applied_ranges.size() / 2);
+}
+
+absl::StatusOr<bool> SessionTable::IsAppliedInExpiredSession(
+    uint64_t session_id, uint64_t sequence_number) const {
+  bool may_be_applied = session_id <= max_forgotten_id_;
+  if (const auto found = expired_sessions_.find(session_id);
+      found != expired_sessions_.end()) {
+    const auto [first, last] = found->second;
+    if (first <= sequence_number && sequence_number <= last) return true;
+    may_be_applied = sequence_number < first && first <= last;
+  }
+  if (may_be_applied) {
+    return absl::UnknownError(absl::StrFormat(
+        "session_id names an expired session, which has forgotten whether "
+        "sequence_number %d was applied; open a new session",
+        sequence_number));
+  }
+  return absl::InvalidArgumentError(
+      "session_id names an unknown or expired session; open a new session");
+}
+
+void SessionTable::ExpireOldestSession(const proto::StateLimits& limits) {
+  const auto oldest = sessions_.extract(std::ranges::min_element(
+      sessions_, {},
+      [](const auto& entry) { return entry.second.last_used_index; }));
+  const auto& ranges = oldest.mapped().applied_ranges;
+  range_count_ -= ranges.size();
+  ExpiredSession& expired = expired_sessions_[oldest.key()];
+  if (!ranges.empty()) {
+    expired = {ranges.rbegin()->first, ranges.rbegin()->second};
+  }
+  while (expired_sessions_.size() >
+         kExpiredPerOpenSession * limits.max_session_count()) {
+    max_forgotten_id_ =
+        std::max(max_forgotten_id_, expired_sessions_.begin()->first);
+    expired_sessions_.erase(expired_sessions_.begin());
+  }
+}
+
+void SessionTable::ForgetRanges(Session& session, size_t kept_count) {
+  auto& ranges = session.applied_ranges;
+  while (ranges.size() > std::max<size_t>(kept_count, 1)) {
     session.min_sequence_number = ranges.begin()->second + 1;
     ranges.erase(ranges.begin());
+    --range_count_;
   }
 }
 
@@ -68,6 +123,13 @@ void SessionTable::SaveSessions(proto::Checkpoint& checkpoint) const {
       state.add_applied_ranges(last);
     }
   }
+  proto::ExpiredSessions& expired = *checkpoint.mutable_expired_sessions();
+  expired.set_max_forgotten_id(max_forgotten_id_);
+  for (const auto& [session_id, session] : expired_sessions_) {
+    expired.add_entries(session_id);
+    expired.add_entries(session.first_number);
+    expired.add_entries(session.last_number);
+  }
 }
 
 SessionTable SessionTable::RestoreSessions(
@@ -81,6 +143,17 @@ SessionTable SessionTable::RestoreSessions(
       session.applied_ranges[state.applied_ranges(i)] =
           state.applied_ranges(i + 1);
     }
+    table.range_count_ += session.applied_ranges.size();
+  }
+  const proto::ExpiredSessions& expired = checkpoint.expired_sessions();
+  for (int i = 0; i + 2 < expired.entries_size(); i += 3) {
+    table.expired_sessions_[expired.entries(i)] = {expired.entries(i + 1),
+                                                   expired.entries(i + 2)};
+  }
+  table.max_forgotten_id_ = expired.max_forgotten_id();
+  // Release 0.1.0 forgot a session when it expired.
+  if (!checkpoint.has_expired_sessions() && !table.sessions_.empty()) {
+    table.max_forgotten_id_ = table.sessions_.rbegin()->first;
   }
   return table;
 }

@@ -14,22 +14,23 @@ namespace sivf {
 // is not applied again. Expiry depends on the log alone, never on a clock.
 class SessionTable {
  public:
-  // Opening one more session expires the least recently used one.
-  static constexpr size_t kMaxSessionCount = 10'000;
-  // One more gap between applied sequence numbers expires the lowest numbers.
-  static constexpr size_t kMaxRangeCount = 1024;
+  // The table keeps the highest range of this many expired sessions per
+  // `max_session_count`.
+  static constexpr size_t kExpiredPerOpenSession = 4;
 
   // Opens the session whose ID is `index`.
-  void OpenSession(LogIndex index);
+  void OpenSession(LogIndex index, const proto::StateLimits& limits);
 
-  // Returns whether the write was applied, or InvalidArgument if the session or
-  // the sequence number has expired.
+  // Returns whether the write was applied. An error means that it cannot be
+  // applied now: InvalidArgument if it never was, and Unknown if the table has
+  // forgotten whether it was.
   absl::StatusOr<bool> IsApplied(uint64_t session_id,
                                  uint64_t sequence_number) const;
 
-  // Requires that IsApplied returns false.
+  // Requires that IsApplied returns false. Beyond `limits`, forgets the lowest
+  // numbers of the session with the most ranges.
   void MarkApplied(uint64_t session_id, uint64_t sequence_number,
-                   LogIndex index);
+                   LogIndex index, const proto::StateLimits& limits);
 
   void SaveSessions(proto::Checkpoint& checkpoint) const;
   static SessionTable RestoreSessions(const proto::Checkpoint& checkpoint);
@@ -42,7 +43,24 @@ class SessionTable {
     std::map<uint64_t, uint64_t> applied_ranges;
   };
 
+  // The highest applied range; empty by default.
+  struct ExpiredSession {
+    uint64_t first_number = 1;
+    uint64_t last_number = 0;
+  };
+
+  absl::StatusOr<bool> IsAppliedInExpiredSession(
+      uint64_t session_id, uint64_t sequence_number) const;
+  void ExpireOldestSession(const proto::StateLimits& limits);
+
+  // Forgets the lowest ranges beyond `kept_count`, but never the highest.
+  void ForgetRanges(Session& session, size_t kept_count);
+
   std::map<uint64_t, Session> sessions_;
+  size_t range_count_ = 0;  // Of all `sessions_`.
+  // These two decide only how a write is answered, never whether it is applied.
+  std::map<uint64_t, ExpiredSession> expired_sessions_;
+  uint64_t max_forgotten_id_ = 0;
 };
 
 }  // namespace sivf

@@ -2,54 +2,121 @@
 
 #include <rapidcheck.h>
 
+#include <random>
 #include <set>
 #include <vector>
 
 #include "base/test_support.h"
+#include "metadata/state_limits.h"
 
 namespace sivf {
 namespace {
 
-constexpr auto kInvalidArgument = absl::StatusCode::kInvalidArgument;
+constexpr auto kNotApplied = absl::StatusCode::kInvalidArgument;
+constexpr auto kUnknown = absl::StatusCode::kUnknown;
 
-TEST(SessionTableTest, MatchesSetOfAppliedNumbersInAnyOrderAndAfterRestore) {
-  EXPECT_TRUE(rc::check([](const std::vector<int8_t>& offsets) {
+SessionTable SaveAndRestore(const SessionTable& table) {
+  proto::Checkpoint checkpoint;
+  table.SaveSessions(checkpoint);
+  return SessionTable::RestoreSessions(checkpoint);
+}
+
+class SessionTableTest : public testing::Test {
+ protected:
+  void MarkApplied(uint64_t session_id, uint64_t number) {
+    ASSERT_EQ(table_.IsApplied(session_id, number),
+              absl::StatusOr<bool>(false));
+    table_.MarkApplied(session_id, number, ++index_, limits_);
+  }
+
+  uint64_t OpenSession() {
+    table_.OpenSession(++index_, limits_);
+    return index_;
+  }
+
+  proto::StateLimits limits_ = GetDefaultStateLimits();
+  SessionTable table_;
+  LogIndex index_ = 0;
+};
+
+TEST_F(SessionTableTest, MatchesSetOfAppliedNumbersInAnyOrderAndAfterRestore) {
+  EXPECT_TRUE(rc::check([&](const std::vector<int8_t>& offsets) {
     SessionTable table;
-    table.OpenSession(1);
+    table.OpenSession(1, limits_);
     std::set<uint64_t> expected;
     for (const int8_t offset : offsets) {
       // Negative offsets wrap, which covers both ends of the range.
       const auto number = static_cast<uint64_t>(offset % 16);
       const bool is_new = expected.insert(number).second;
       RC_ASSERT(*table.IsApplied(1, number) == !is_new);
-      if (is_new) table.MarkApplied(1, number, 2);
-      proto::Checkpoint checkpoint;
-      table.SaveSessions(checkpoint);
-      table = SessionTable::RestoreSessions(checkpoint);
+      if (is_new) table.MarkApplied(1, number, 2, limits_);
+      table = SaveAndRestore(table);
     }
   }));
 }
 
-TEST(SessionTableTest, ExpiresLeastRecentlyUsedSession) {
-  SessionTable table;
-  constexpr LogIndex kCount = SessionTable::kMaxSessionCount;
-  for (LogIndex index = 1; index <= kCount; ++index) table.OpenSession(index);
-  table.MarkApplied(1, 5, kCount + 1);
-  table.OpenSession(kCount + 2);
-
-  EXPECT_EQ(table.IsApplied(1, 5), absl::StatusOr<bool>(true));
-  EXPECT_THAT(table.IsApplied(2, 5), IsError(kInvalidArgument, "expired"));
+TEST_F(SessionTableTest, NeverCallsAnAppliedWriteNotAppliedUnderAnyLimits) {
+  limits_.set_max_session_count(2);
+  limits_.set_max_ranges_per_session(3);
+  limits_.set_max_sequence_range_count(4);
+  std::mt19937_64 random(1);
+  std::vector<uint64_t> session_ids = {OpenSession()};
+  std::set<std::pair<uint64_t, uint64_t>> applied;
+  for (int step = 0; step < 20'000; ++step) {
+    if (random() % 100 == 0) session_ids.push_back(OpenSession());
+    const uint64_t id =
+        session_ids
+            .rbegin()[random() % std::min<size_t>(session_ids.size(), 12)];
+    const uint64_t number = random() % 24;
+    const absl::StatusOr<bool> is_applied = table_.IsApplied(id, number);
+    if (absl::IsUnknown(is_applied.status())) continue;
+    ASSERT_EQ(is_applied.value_or(false), applied.contains({id, number}));
+    if (!is_applied.ok() || *is_applied) continue;
+    MarkApplied(id, number);
+    applied.emplace(id, number);
+    table_ = SaveAndRestore(table_);
+  }
 }
 
-TEST(SessionTableTest, RefusesForgottenSequenceNumbers) {
-  SessionTable table;
-  table.OpenSession(1);
-  for (uint64_t i = 0; i <= SessionTable::kMaxRangeCount; ++i) {
-    table.MarkApplied(1, 2 * i, 2);
+TEST_F(SessionTableTest, ExpiredSessionAnswersRetriesUntilItIsForgotten) {
+  limits_.set_max_session_count(2);
+  const uint64_t recent_id = OpenSession();
+  const uint64_t id = OpenSession();
+  for (const uint64_t number : {1, 5, 6}) MarkApplied(id, number);
+  MarkApplied(recent_id, 1);
+  OpenSession();
+  table_ = SaveAndRestore(table_);
+
+  EXPECT_EQ(table_.IsApplied(recent_id, 2), absl::StatusOr<bool>(false));
+  EXPECT_EQ(table_.IsApplied(id, 6), absl::StatusOr<bool>(true));
+  EXPECT_THAT(table_.IsApplied(id, 7), IsError(kNotApplied, "expired"));
+  EXPECT_THAT(table_.IsApplied(id, 1), IsError(kUnknown, "forgotten"));
+
+  for (size_t i = 0; i < 20; ++i) OpenSession();
+  EXPECT_THAT(table_.IsApplied(id, 6), IsError(kUnknown, "forgotten"));
+  EXPECT_THAT(table_.IsApplied(index_ + 1, 6), IsError(kNotApplied, "unknown"));
+}
+
+TEST_F(SessionTableTest, AcceptsRandomNumbersUpToTheLimitAndThenNamesTheRule) {
+  const uint64_t id = OpenSession();
+  std::mt19937_64 random(1);
+  for (uint64_t i = 0; i <= limits_.max_ranges_per_session(); ++i) {
+    MarkApplied(id, random());
   }
-  EXPECT_THAT(table.IsApplied(1, 0), IsError(kInvalidArgument, "expired"));
-  EXPECT_EQ(table.IsApplied(1, 1), absl::StatusOr<bool>(false));
-  EXPECT_EQ(table.IsApplied(1, 2), absl::StatusOr<bool>(true));
+  EXPECT_THAT(table_.IsApplied(id, 0), IsError(kUnknown, "increasing order"));
+}
+
+TEST_F(SessionTableTest, LargestSessionForgetsWhenAllHaveTooManyRanges) {
+  limits_.set_max_sequence_range_count(10);
+  const uint64_t small_id = OpenSession();
+  const uint64_t large_id = OpenSession();
+  for (const uint64_t number : {2, 4}) MarkApplied(small_id, number);
+  for (uint64_t number = 0; number < 200; number += 2) {
+    MarkApplied(large_id, number);
+  }
+  EXPECT_EQ(table_.IsApplied(small_id, 2), absl::StatusOr<bool>(true));
+  EXPECT_EQ(table_.IsApplied(large_id, 198), absl::StatusOr<bool>(true));
+  EXPECT_THAT(table_.IsApplied(large_id, 182), IsError(kUnknown, "forgotten"));
 }
 
 }  // namespace

@@ -16,7 +16,8 @@ struct Snapshot {
   // The pointer is equal for snapshots with no manifest change between them.
   std::shared_ptr<const proto::Manifest> manifest;
   TailSnapshot tail;
-  // Complete after the base index of each segment and open transaction.
+  // Complete after the base index of each segment and open transaction, and
+  // after the `spilled_index` of each import.
   ChangeSnapshot changes;
   CollectionId collection_id = 0;
 };

@@ -30,6 +30,10 @@ inline constexpr Method<proto::CountListRowsRequest,
                         proto::CountListRowsResponse>
     kCountListRows{{116, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::BuildRecordFilesRequest,
+                        proto::BuildRecordFilesResponse>
+    kBuildRecordFiles{{137, TrafficClass::kBulk}};
+
 inline constexpr Method<proto::TakeShardLoadsRequest, proto::ShardLoads>
     kTakeShardLoads{{130, TrafficClass::kBulk}};
 

@@ -29,14 +29,16 @@ class MaintainedCollection {
     bool auto_compaction = false;
     uint64_t min_tail_part_bytes = CoordinatorOptions().min_tail_part_bytes;
     uint64_t max_extra_list_count = CoordinatorOptions().max_extra_list_count;
+    ControllerOptions controller;
   };
 
-  explicit MaintainedCollection(Options options)
+  explicit MaintainedCollection(const Options& options)
       : nodes_(
             options.seed, options.node_count,
             {.coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
-                                 options.max_extra_list_count}}),
+                                 options.max_extra_list_count},
+             .controller = options.controller}),
         next_seed_(options.seed) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SIVF_CHECK(

@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "metadata/state_version.h"
+
 namespace sivf {
 namespace {
 
@@ -28,6 +30,12 @@ Task<absl::StatusOr<std::vector<NeighborList>>> FindNeighbors(
   co_return lists;
 }
 
+proto::NodeRegistration MakeRegistration(const NodeOptions& options) {
+  proto::NodeRegistration registration = options.registration;
+  registration.set_state_version(kStateVersion);
+  return registration;
+}
+
 LogOptions MakeLogOptions(const NodeOptions& options) {
   LogOptions log_options = options.log;
   log_options.scrub_period = options.worker.scrub_period;
@@ -37,7 +45,7 @@ LogOptions MakeLogOptions(const NodeOptions& options) {
 }  // namespace
 
 Node::Node(const NodeContext& context, const NodeOptions& options)
-    : directory_(ClusterDirectory::Start(context, options.registration)),
+    : directory_(ClusterDirectory::Start(context, MakeRegistration(options))),
       registry_(context, *directory_, MakeLogOptions(options)),
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
       coordinator_(context, *directory_, registry_, *worker_, *worker_,

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <algorithm>
 #include <cstring>
 #include <map>
 #include <optional>
@@ -65,6 +66,14 @@ inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
     if (!IsHolder(segment, SimulatedNodes::GetNodeId(node_index))) continue;
     expect_file(segment.file());
     if (segment.has_delete_bitmap()) expect_file(segment.delete_bitmap());
+  }
+  for (const proto::Job& job : manifest.jobs()) {
+    for (const proto::ImportRecordFile& info : job.import_record().files()) {
+      if (std::ranges::count(info.node_ids(),
+                             nodes.GetMachineNodeId(node_index)) > 0) {
+        expect_file(info.file());
+      }
+    }
   }
   return {missing_count, files.size()};
 }

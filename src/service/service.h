@@ -319,6 +319,9 @@ class Service {
   // a collection too few nodes.
   virtual Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) = 0;
 
+  // Restarts the timeout after which a job that waits for its client expires.
+  virtual Task<absl::Status> RenewJob(std::string job_id) = 0;
+
   // Fails the job unless it has finished. A failed job publishes nothing more.
   virtual Task<absl::Status> CancelJob(std::string job_id) = 0;
 

@@ -12,6 +12,7 @@
 #include "worker/files/garbage_collector.h"
 #include "worker/files/memory_locker.h"
 #include "worker/files/reconciler.h"
+#include "worker/files/record_repair.h"
 #include "worker/files/scrubber.h"
 #include "worker/peer_methods.h"
 #include "worker/read/row_access.h"
@@ -84,6 +85,7 @@ class WorkerImpl final : public Worker {
     ServeTask(kTakeShardLoads, TakeShardLoads);
     ServeTask(kSampleRows, SampleRows, &short_task_slots_);
     ServeTask(kBuildBitmaps, BuildBitmaps, &short_task_slots_);
+    ServeTask(kBuildRecordFiles, BuildRecordFiles, &short_task_slots_);
     ServeTask(kAssignTailRows, AssignTailRows, &short_task_slots_);
     ServeTask(kCountListRows, CountListRows, &short_task_slots_);
     ServeTask(kBuildModel, BuildModel, &build_slots_);
@@ -148,6 +150,7 @@ class WorkerImpl final : public Worker {
     reconciler->Start();
     Spawn(node_.loop, RunGarbageCollector(context));
     Spawn(node_.loop, RunScrubber(context, options_));
+    Spawn(node_.loop, RunRecordRepair(context, options_.scrub_period));
     if (options_.max_locked_bytes > 0) {
       Spawn(node_.loop, RunMemoryLocker(context, locked_bytes_));
     }

@@ -2,7 +2,8 @@
 
 Each group is a register. A write takes effect once, between its first attempt and the earliest
 proof of its effect: an acknowledgment, or a `get` that returned its vectors. Without such a
-proof it may take effect at any later time, or never.
+proof it may take effect at any later time, or never. An import becomes visible in the same way,
+but ranks below every write that began after its job was created.
 """
 
 import bisect
@@ -27,6 +28,8 @@ class Write:
     proof_time: float = math.inf
     # The lowest acknowledged snapshot version.
     version: float = math.inf
+    # When the job of an import was known to exist.
+    creation_time: float = math.inf
 
 
 def collect_writes(calls: list[Call]) -> list[Write]:
@@ -47,6 +50,7 @@ def collect_writes(calls: list[Call]) -> list[Write]:
                 is_rejected=all(c.status == NOT_SENT or 400 <= c.status < 500 for c in attempts),
                 proof_time=min((call.end for call in successes), default=math.inf),
                 version=min((c.get_version() or math.inf for c in successes), default=math.inf),
+                creation_time=attempts[0].request.get("creation_time", math.inf),
             )
         )
     return writes
@@ -93,13 +97,15 @@ class History:
     def _derive_replacements(self, observations: list[tuple[Call, int]]) -> None:
         """Finds the time and the version by which each state has certainly been replaced.
 
-        The evidence is a write of another state, or a read of one, that began after the proof.
+        The evidence is a write of another state, or a read of one, that began after the proof. For
+        an import, it is also a write that began after the creation of its job.
         """
         events = defaultdict(list)
         for state, write in enumerate(self.writes):
             if write.proof_time < math.inf:
                 event = (write.start, write.proof_time, write.version, state)
                 events[self.groups[state]].append(event)
+        write_events = {group: sorted(group_events) for group, group_events in events.items()}
         for call, state in observations:
             events[self.groups[state]].append((call.start, call.end, math.inf, state))
         for group_events in events.values():
@@ -110,10 +116,14 @@ class History:
         for state, write in enumerate(self.writes):
             group_events = events[self.groups[state]]
             time = version = math.inf
-            first_index = bisect.bisect_right(group_events, write.proof_time, key=lambda e: e[0])
-            for start, end, other_version, other_state in group_events[first_index:]:
-                if start > time:
-                    break
-                if other_state != state:
-                    time, version = min(time, end), min(version, other_version)
+            for candidates, min_start in (
+                (group_events, write.proof_time),
+                (write_events.get(self.groups[state], []), write.creation_time),
+            ):
+                first_index = bisect.bisect_right(candidates, min_start, key=lambda e: e[0])
+                for start, end, other_version, other_state in candidates[first_index:]:
+                    if start > time:
+                        break
+                    if other_state != state:
+                        time, version = min(time, end), min(version, other_version)
             self.replacement_times[state], self.replacement_versions[state] = time, version

@@ -332,6 +332,7 @@ class Recorder:
         start, write_id = time.monotonic(), next(self._write_ids)
         path = f"{client.collection_path}/imports"
         job_id = self._send_job_request(client, generator, "POST", path).response.get("job_id")
+        request = {"groups": groups, "creation_time": time.monotonic()}
         requests = []
         for index in range(IMPORT_PART_COUNT):
             part_groups = groups[index::IMPORT_PART_COUNT]
@@ -346,7 +347,7 @@ class Recorder:
         for method, name, body in [*requests, ("POST", "commit", commit)]:
             if not self._is_stopped.is_set():
                 self._send_job_request(client, generator, method, f"/v1/jobs/{job_id}/{name}", body)
-        return self._finish_job(client, generator, "import", start, job_id, write_id, groups)
+        return self._finish_job(client, generator, "import", start, job_id, write_id, request)
 
     def _finish_job(
         self,
@@ -356,7 +357,7 @@ class Recorder:
         start: float,
         job_id: str | None,
         write_id: int | None = None,
-        groups: list[int] | None = None,
+        request: dict | None = None,
     ) -> Call:
         """Waits for the job and records it as one call: 200 if it succeeded, 400 if it failed."""
         job, status = {}, NO_RESPONSE
@@ -367,8 +368,7 @@ class Recorder:
                 break
             job = poll.response
             status = {"succeeded": 200, "failed": 400}.get(job["state"], NO_RESPONSE)
-        request = {"groups": groups} if groups else {}
-        call = Call(operation, 0, start, time.monotonic(), status, request, job, write_id)
+        call = Call(operation, 0, start, time.monotonic(), status, request or {}, job, write_id)
         self._writer.append_event(call)
         self._remember_call(call)
         return call

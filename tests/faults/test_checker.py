@@ -187,6 +187,17 @@ def test_detects_replay_that_undoes_delete(builder, add_read):
     assert builder.get_violated_promises() == {Promise.DELETION}
 
 
+@pytest.mark.parametrize(
+    ("contents", "expected"), [({1: 2}, set()), ({0: 2, 1: 2}, {Promise.DELETION})]
+)
+def test_delete_after_the_creation_of_an_import_must_win(builder, add_read, contents, expected):
+    import_call = builder.add_write("import", 2, [0, 1])
+    import_call.request["creation_time"] = import_call.end
+    import_call.end = builder.add_write("delete", 3, [0]).end + STEP_S / 4
+    add_read(contents)
+    assert builder.get_violated_promises() == expected
+
+
 @pytest.mark.parametrize(("operation", "status"), [("upsert", 429), ("import", 400)])
 def test_detects_applied_rejection(builder, add_read, operation, status):
     builder.add_write(operation, 2, [0], status)

@@ -8,6 +8,7 @@ import pytest
 
 import sivf
 from sivf._dispatcher import Dispatcher, Response
+from sivf._operations import CollectionOperations
 from support.client import BRUTE_FORCE
 from support.waiting import wait_until
 from support.workload import DIMENSION
@@ -56,6 +57,29 @@ def test_invalid_session_is_replaced_only_if_no_attempt_can_have_applied(proxy, 
         products.upsert([3], [[3]])
     assert raised.value.outcome_unknown
     assert products.describe()["row_count"] == 0
+
+
+def test_forgotten_session_is_replaced_only_if_no_attempt_can_have_applied():
+    error = {"code": "UNKNOWN", "retryable": False, "message": "forgotten; open a new session"}
+    forgotten = Response(500, json.dumps({"error": error}).encode(), None)
+    session = Response(200, b'{"session_id": "1-2"}', None)
+    success = Response(200, b'{"snapshot_version": "3"}', None)
+    operations = CollectionOperations(Dispatcher("http://127.0.0.1:1"), "products")
+
+    def delete_row(*outcomes: Response | Exception) -> list[str]:
+        """Answers the attempts without any I/O, and returns the last part of their paths."""
+        operation = operations.delete([1])
+        attempts = [next(operation), *map(operation.send, outcomes[:-1])]
+        with pytest.raises(StopIteration):
+            operation.send(outcomes[-1])
+        return [attempt.path.rpartition("/")[2] for attempt in attempts]
+
+    delete_row(session, success)
+    assert delete_row(forgotten, session, success) == ["delete", "sessions", "delete"]
+    with pytest.raises(sivf.SivfError, match="forgotten") as raised:
+        delete_row(TimeoutError(), forgotten)
+    assert raised.value.outcome_unknown
+    assert delete_row(session, success) == ["sessions", "delete"]
 
 
 def test_batches_of_one_call_do_not_continue_in_a_recreated_collection(proxy, client, name):

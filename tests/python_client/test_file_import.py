@@ -376,3 +376,19 @@ def test_file_modified_during_the_upload_publishes_nothing(run_import, proxy, cl
     output = run_import(*SHARD_ARGUMENTS, expected_status=1)
     assert "modified during the import\nNo row was imported." in output
     assert client.get_collection(name).describe()["row_count"] == 0
+
+
+def test_delete_during_the_check_wins_and_the_job_is_renewed(proxy, name, monkeypatch):
+    monkeypatch.setattr("sivf.importer.job.JOB_RENEWAL_INTERVAL_S", 0)
+    with sivf.Client(proxy.endpoint) as client:
+        products = client.create_collection(name, 4)
+
+        def delete_row(progress) -> None:
+            if progress.stage == "checking":
+                products.delete([7])
+
+        dataset = open_dataset("vectors", first_id=0)
+        import_dataset(client, name, dataset, ImportOptions(report_progress=delete_row))
+
+        assert products.get([6, 7, 8]).ids.tolist() == [6, 8]
+    assert proxy.get_bodies("/renew")

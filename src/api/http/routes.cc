@@ -54,6 +54,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", "/v1/collections", kRead, BindListCollections},
     {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, /*accepts_wait=*/true},
     {"DELETE", "/v1/jobs/{job_id}", kWrite, BindCancelJob},
+    {"POST", "/v1/jobs/{job_id}/renew", kWrite, BindRenewJob},
     {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
     {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
      BindAddCentroidPart},

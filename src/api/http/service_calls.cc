@@ -141,6 +141,15 @@ BoundCall BindReadPart(CallArguments arguments, bool has_centroids) {
       });
 }
 
+// Binds a call whose only argument is the job in its path.
+BoundCall BindJobCall(const CallArguments& arguments,
+                      Task<absl::Status> (Service::*method)(std::string)) {
+  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  return MakeStatusCall([job_id = arguments.name, method](Service& service) {
+    return (service.*method)(job_id);
+  });
+}
+
 }  // namespace
 
 ServiceCall MakeFixedCall(ApiResponse response) {
@@ -397,11 +406,12 @@ BoundCall BindSetNodeState(CallArguments arguments) {
       EncodeNodeAssignments);
 }
 
+BoundCall BindRenewJob(CallArguments arguments) {
+  return BindJobCall(arguments, &Service::RenewJob);
+}
+
 BoundCall BindCancelJob(CallArguments arguments) {
-  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
-  return MakeStatusCall([job_id = arguments.name](Service& service) {
-    return service.CancelJob(job_id);
-  });
+  return BindJobCall(arguments, &Service::CancelJob);
 }
 
 }  // namespace sivf

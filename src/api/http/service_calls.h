@@ -56,6 +56,7 @@ BoundCall BindStartBackup(CallArguments arguments);
 BoundCall BindReadRowPart(CallArguments arguments);
 BoundCall BindReadCentroidPart(CallArguments arguments);
 BoundCall BindDescribeJob(CallArguments arguments);
+BoundCall BindRenewJob(CallArguments arguments);
 BoundCall BindCancelJob(CallArguments arguments);
 
 }  // namespace sivf

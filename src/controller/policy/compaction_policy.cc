@@ -9,6 +9,7 @@
 #include "controller/policy/shards.h"
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
+#include "metadata/state_limits.h"
 
 namespace sivf {
 namespace {
@@ -303,9 +304,10 @@ std::vector<Segments> PlanFullCompaction(const Segments& segments,
 Segments SelectFoldInputs(const proto::Manifest& manifest,
                           absl::FunctionRef<uint64_t(LogIndex)> count_changes,
                           absl::FunctionRef<bool(const NodeId&)> is_live) {
-  const uint64_t threshold =
+  const uint64_t threshold = std::min(
       std::clamp<uint64_t>(kMaxDeletedFraction * CountUnmarkedRows(manifest),
-                           kMinFoldChangeCount, kMaxFoldChangeCount);
+                           kMinFoldChangeCount, kMaxFoldChangeCount),
+      (GetStateLimits(manifest).max_change_count() / 4) + 1);
   Segments segments;
   bool is_due = false;
   for (const proto::SegmentInfo& segment : manifest.segments()) {

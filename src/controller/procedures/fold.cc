@@ -13,21 +13,30 @@ namespace {
 constexpr uint64_t kIdBytesPerSecond = 80'000'000;
 constexpr uint64_t kBitmapBytesPerSecond = 2'000'000;
 
-}  // namespace
-
-Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids) {
-  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
-                           co_await LockSegments(term, std::move(segment_ids)));
-  const Scope& scope = transaction->GetScope();
+Task<absl::StatusOr<Segments>> ReplaceBitmapsSlowly(const Scope& scope,
+                                                    Segments targets) {
   SIVF_CO_ASSIGN_OR_RETURN(
       std::vector<SegmentCopy> copies,
       co_await BuildBitmaps(scope,
-                            {.targets = transaction->GetSegments(),
+                            {.targets = std::move(targets),
                              .max_bytes_per_second = kIdBytesPerSecond}));
+  co_return co_await InstallSegments(
+      scope, std::move(copies),
+      {.max_bytes_per_second = kBitmapBytesPerSecond});
+}
+
+}  // namespace
+
+Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids,
+                               bool is_urgent) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, std::move(segment_ids)));
+  const Scope& scope = transaction->GetScope();
+  const Segments& targets = transaction->GetSegments();
   SIVF_CO_ASSIGN_OR_RETURN(
-      Segments segments, co_await InstallSegments(
-                             scope, std::move(copies),
-                             {.max_bytes_per_second = kBitmapBytesPerSecond}));
+      Segments segments,
+      co_await (is_urgent ? ReplaceBitmaps(scope, {.targets = targets})
+                          : ReplaceBitmapsSlowly(scope, targets)));
   proto::CommitTransactions edit;
   transaction->UpdateSegments(std::move(segments), edit);
   co_return co_await transaction->Commit(std::move(edit));

@@ -7,8 +7,10 @@
 namespace sivf {
 
 // Marks the segments' changed rows in new delete bitmaps and advances their
-// base index, so that every node can trim its change history. Fails unless all
-// holders respond, and copies no segment.
-Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids);
+// base index, so that every node can trim its change history. Unless
+// `is_urgent`, it is paced, fails unless all holders respond, and copies no
+// segment.
+Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids,
+                               bool is_urgent);
 
 }  // namespace sivf

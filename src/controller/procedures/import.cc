@@ -8,6 +8,7 @@
 #include "controller/policy/training_policy.h"
 #include "controller/steps/bitmap_step.h"
 #include "controller/steps/build_step.h"
+#include "controller/steps/record_step.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
@@ -141,13 +142,20 @@ Task<absl::Status> HideSegmentRows(const Transaction& transaction,
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> PublishSegments(const Scope& job, const Segments& imported,
-                                   const proto::ModelInfo& model) {
+// The transaction's ID becomes the base index of the segments, so later writes
+// supersede their rows as usual. The record has the earlier ones. The remaining
+// rows rank above every published row with their ID.
+Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
+                                   const proto::ModelInfo& model,
+                                   proto::CommitTransactions edit) {
   job.ReportProgress("publishing the segments");
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto transaction,
       co_await LockForJob(job, {.tail = true, .segments = true}));
-  proto::CommitTransactions edit;
+  SIVF_CO_ASSIGN_OR_RETURN(built,
+                           co_await ApplyImportRecord(transaction->GetScope(),
+                                                      std::move(built), model));
+  const Segments& imported = built.segments;
   SIVF_CO_RETURN_IF_ERROR(
       co_await HideSegmentRows(*transaction, imported, edit));
   SIVF_CO_RETURN_IF_ERROR(
@@ -187,10 +195,25 @@ Task<absl::Status> ImportRows(const Scope& scope, const proto::Job& job) {
           placement));
   SIVF_CO_ASSIGN_OR_RETURN(
       segments, co_await HideRepeatedIds(scope, std::move(segments), *model));
+  proto::CommitTransactions edit;
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RecordIdsForEarlierImports(scope, segments, edit));
+  // Reading the record's files may take long, so it precedes the locks.
+  ImportedSegments built{std::move(segments)};
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  if (!FindJob(*term.GetManifest(), job.job_id())
+           ->import_record()
+           .files()
+           .empty()) {
+    scope.ReportProgress(
+        "applying the writes that followed the job's creation");
+    SIVF_CO_ASSIGN_OR_RETURN(
+        built, co_await ApplyImportRecord(scope, std::move(built), *model));
+  }
 
   for (int attempt = 1;; ++attempt) {
     const absl::Status status =
-        co_await PublishSegments(scope, segments, *model);
+        co_await PublishSegments(scope, built, *model, edit);
     SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
     if (FindJob(*term.GetManifest(), job.job_id())->is_published()) {
       co_return absl::OkStatus();

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "controller/steps/worker_calls.h"
+#include "metadata/manifest.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -20,7 +21,17 @@ proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
   request.mutable_overriding_segments()->Add(plan.overriding_segments.begin(),
                                              plan.overriding_segments.end());
   request.set_max_bytes_per_second(plan.max_bytes_per_second);
+  request.set_import_job_id(plan.import_job_id);
+  request.set_skipped_record_file_count(plan.skipped_record_file_count);
   return request;
+}
+
+Duration EstimateRecordReadTime(const Scope& scope, const BitmapPlan& plan) {
+  constexpr Duration kTimePerFile = 5s;
+  const auto manifest = scope.term.GetManifest();
+  const proto::Job* job = FindJob(*manifest, plan.import_job_id);
+  return kTimePerFile *
+         (job == nullptr ? 0 : job->import_record().files_size());
 }
 
 Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
@@ -53,7 +64,8 @@ Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
   SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
                            AssignToHolders(scope.term, plan.targets));
   const Duration timeout =
-      EstimateTaskTimeout(scope, CountUnmarkedRows(plan.targets), 0);
+      EstimateTaskTimeout(scope, CountUnmarkedRows(plan.targets), 0) +
+      EstimateRecordReadTime(scope, plan);
   std::vector<Task<absl::StatusOr<proto::BuildBitmapsResponse>>> tasks;
   for (const auto& [node_id, indexes] : assignments) {
     tasks.push_back(CallWorker(scope, node_id, kBuildBitmaps,

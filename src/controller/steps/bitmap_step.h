@@ -11,7 +11,7 @@
 namespace sivf {
 
 // The rows that the bitmaps of `targets` mark: those that are not live, and
-// those whose ID is in an overriding segment.
+// those whose ID is in an overriding segment or in the record of an import.
 struct BitmapPlan {
   Segments targets;
   Segments overriding_segments;
@@ -21,6 +21,9 @@ struct BitmapPlan {
   const proto::ModelInfo* model = nullptr;
   // Per worker, of the IDs of `targets` that it reads; 0 for no limit.
   uint64_t max_bytes_per_second = 0;
+  // As in BuildBitmapsRequest.
+  LogIndex import_job_id = 0;
+  uint32_t skipped_record_file_count = 0;
 };
 
 // Makes one attempt to write each bitmap on one holder of its segment. Yields

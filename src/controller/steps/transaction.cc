@@ -17,6 +17,8 @@ constexpr Duration kCommitRetryDelay = 200ms;
 // Only background proposals that were already in flight can take a lock first.
 constexpr int kMaxPreemptionAttempts = 8;
 
+constexpr Duration kUrgentFoldPollInterval = 10ms;
+
 Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
                                          proto::BeginTransaction locks) {
   Term::TransactionTable& table = term.GetTransactions();
@@ -41,19 +43,14 @@ Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
   co_return std::make_unique<Transaction>(scope, std::move(segments));
 }
 
-Task<absl::Status> AbortTransaction(Term& term, LogIndex transaction_id) {
-  proto::Command command;
-  command.mutable_abort_transaction()->set_transaction_id(transaction_id);
-  co_return (co_await term.Propose(std::move(command))).status();
-}
-
 bool IsOwnedByJob(Term& term, const proto::Transaction& transaction) {
   const auto& job_ids = term.GetTransactions().job_ids;
   const auto entry = job_ids.find(transaction.transaction_id());
   return entry != job_ids.end() && entry->second != 0;
 }
 
-// A transaction without locks is a calibration, which a job invalidates.
+// A transaction without locks is a calibration, which a job invalidates, or the
+// spill of an import's record, which is short.
 bool HasConflict(const proto::Transaction& transaction, JobLocks locks) {
   if (!transaction.locks_tail()) return locks.segments;
   return locks.tail || (locks.segments && !transaction.segment_ids().empty());
@@ -186,6 +183,9 @@ Task<TransactionResult> LockTail(Term& term,
 
 Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks) {
   for (int attempt = 1;; ++attempt) {
+    while (locks.segments && job.term.GetTransactions().has_urgent_fold) {
+      co_await SleepFor(job.term.GetLoop(), kUrgentFoldPollInterval);
+    }
     SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
     job.term.GetTransactions().is_preempting = true;
     TransactionResult result = co_await PreemptAndBegin(job, locks);
@@ -195,6 +195,12 @@ Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks) {
       co_return result;
     }
   }
+}
+
+Task<absl::Status> AbortTransaction(Term& term, LogIndex transaction_id) {
+  proto::Command command;
+  command.mutable_abort_transaction()->set_transaction_id(transaction_id);
+  co_return (co_await term.Propose(std::move(command))).status();
 }
 
 Task<absl::Status> AbortOrphanedTransactions(Term& term) {

@@ -53,8 +53,10 @@ struct JobLocks {
 };
 
 // Begins a transaction of the job, and first aborts the background work that
-// holds one of `locks`.
+// holds one of `locks`. Waits for an urgent fold instead.
 Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks);
+
+Task<absl::Status> AbortTransaction(Term& term, LogIndex transaction_id);
 
 // Aborts the open transactions that no procedure owns: those of a failed
 // procedure, and those whose proposal had an unknown outcome.

@@ -9,6 +9,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 #include "metadata/worker_methods.h"
 
 namespace sivf {
@@ -75,8 +76,14 @@ Service::Result<std::string> Coordinator::StartTraining(std::string name,
 }
 
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
-  return CreateEntryHandle(std::move(name),
-                           MakeSubmitCommand(proto::Job::IMPORT));
+  if (HasOutdatedLiveNode(directory_)) {
+    co_return absl::UnavailableError(
+        "a node of an older release is running, which would let an import undo "
+        "later writes; retry once all nodes are upgraded");
+  }
+  proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
+  command.mutable_submit_job()->mutable_job()->mutable_import_record();
+  co_return co_await CreateEntryHandle(std::move(name), std::move(command));
 }
 
 Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
@@ -130,6 +137,16 @@ Task<absl::Status> Coordinator::CommitImport(std::string job_id,
   encoded.set_list_count(options.list_count);
   encoded.set_segment_rows(options.segment_rows);
   encoded.set_trained_row_count(options.trained_row_count);
+  co_return (co_await job.collection->Propose(command, deadline)).status();
+}
+
+Task<absl::Status> Coordinator::RenewJob(std::string job_id) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
+                           co_await ResolveJob(job_id, deadline));
+  // Any update of a job restarts its timeout.
+  proto::Command command;
+  command.mutable_report_job_progress()->set_job_id(job.job_id);
   co_return (co_await job.collection->Propose(command, deadline)).status();
 }
 

@@ -10,7 +10,7 @@ namespace {
 
 // Indexed by FileReference::Kind.
 constexpr std::array<std::string_view, proto::FileReference::Kind_ARRAYSIZE>
-    kExtensions = {"segment", "bitmap", "model", "part"};
+    kExtensions = {"segment", "bitmap", "model", "part", "record"};
 
 }  // namespace
 

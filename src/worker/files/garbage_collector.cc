@@ -28,6 +28,11 @@ void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
       files.erase(GetFileKey(segment.delete_bitmap()));
     }
   }
+  for (const proto::Job& job : manifest.jobs()) {
+    for (const proto::ImportRecordFile& info : job.import_record().files()) {
+      files.erase(GetFileKey(info.file()));
+    }
+  }
 }
 
 std::set<FileKey> SelectGarbage(const CollectionContext& context,

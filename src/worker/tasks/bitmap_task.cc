@@ -1,11 +1,14 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <ranges>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "metadata/import_edits.h"
+#include "worker/tasks/record_files.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
 
@@ -16,6 +19,9 @@ namespace {
 // Its table takes about 140 MB.
 constexpr size_t kOverridingIdsPerBatch = size_t{4} << 20;
 
+// The segment index of IDs that override every target.
+constexpr uint32_t kLastSegmentIndex = std::numeric_limits<uint32_t>::max();
+
 struct IdRange {
   bool Overlaps(const proto::SegmentInfo& segment) const {
     return min_id <= segment.max_row_id() && segment.min_row_id() <= max_id;
@@ -25,7 +31,7 @@ struct IdRange {
   RowId max_id = 0;
 };
 
-// Some of the IDs of the overriding segments.
+// Some of the IDs of the overriding segments, or of the record of an import.
 class OverridingIds {
  public:
   // Requires ascending values of `segment_index`.
@@ -67,6 +73,9 @@ class BitmapBuilder {
     SIVF_CO_RETURN_IF_ERROR(
         co_await RunConcurrently(loop, targets_.size(), concurrency,
                                  [&](int index) { return LoadTarget(index); }));
+    if (request_.import_job_id() != 0) {
+      SIVF_CO_RETURN_IF_ERROR(co_await ApplyImportRecord());
+    }
     SIVF_CO_RETURN_IF_ERROR(co_await MarkOverriddenRows());
     SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
         loop, targets_.size(), concurrency, [&](size_t index) {
@@ -115,6 +124,41 @@ class BitmapBuilder {
       co_return task_.ReportCorruption(target.live, dead_rows.status());
     }
     target.dead_rows = *std::move(dead_rows);
+    co_return absl::OkStatus();
+  }
+
+  // The record's files and the change history are of one snapshot, so together
+  // they have every write up to it, whatever is spilled meanwhile.
+  Task<absl::Status> ApplyImportRecord() {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const proto::ImportRecord* record,
+        GetImportRecord(*snapshot_.manifest, request_.import_job_id()));
+    OverridingIds batch;
+    for (const proto::ImportRecordFile& file :
+         record->files() |
+             std::views::drop(request_.skipped_record_file_count())) {
+      SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
+      SIVF_CO_ASSIGN_OR_RETURN(const proto::ImportRecordContents contents,
+                               co_await ReadRecordFile(task_, file, throttle_));
+      co_await task_.RunInBackground([&] {
+        const auto& ids = contents.superseded_ids();
+        batch.AddIds({ids.data(), static_cast<size_t>(ids.size())},
+                     kLastSegmentIndex);
+        if (batch.GetSize() >= kOverridingIdsPerBatch) {
+          ApplyBatch(std::exchange(batch, {}));
+        }
+      });
+    }
+    co_await task_.RunInBackground([&] {
+      ApplyBatch(std::exchange(batch, {}));
+      ParallelFor(
+          task_.context.node.background_executor, targets_.size(),
+          [&](size_t index) {
+            Target& target = targets_[index];
+            target.status.Update(target.live.MarkChangedRows(
+                snapshot_.changes, record->spilled_index(), target.dead_rows));
+          });
+    });
     co_return absl::OkStatus();
   }
 

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "worker/files/part_file.h"
+#include "worker/files/record_repair.h"
 #include "worker/tasks/tasks.h"
 #include "worker/tasks/wire_rows.h"
 
@@ -35,7 +36,12 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
                                                      *manifest, throttle),
                            loaded);
       }));
-  if (!request.models().empty() || !request.segments().empty()) {
+  for (const proto::ImportRecordFile& file : request.record_files()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await InstallRecordFile(context, file, throttle));
+  }
+  if (!request.models().empty() || !request.segments().empty() ||
+      !request.record_files().empty()) {
     SIVF_CO_RETURN_IF_ERROR(co_await context.store.SyncDirectory());
   }
   co_return proto::InstallFilesResponse();

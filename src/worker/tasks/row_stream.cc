@@ -87,8 +87,6 @@ void RowStream::AddUnpublishedSegment(const proto::SegmentInfo& segment) {
   proto::SegmentInfo& added = *sources_.emplace_back(MakeSegmentSource(segment))
                                    .request.mutable_unpublished_segment();
   added = segment;
-  // A holder may not have the bitmap yet.
-  added.clear_delete_bitmap();
   added.clear_segment_id();
 }
 

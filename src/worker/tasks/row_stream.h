@@ -34,7 +34,8 @@ class RowStream {
   Task<> AddTailRows(LogIndex max_index,
                      std::function<bool(RowId)> is_selected);
 
-  // Requires SelectOnlyIds.
+  // Adds the rows that the segment's bitmap does not mark. Requires
+  // SelectOnlyIds.
   void AddUnpublishedSegment(const proto::SegmentInfo& segment);
 
   // Selects each row with the probability `fraction`. The sample is stratified,

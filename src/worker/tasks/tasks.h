@@ -29,6 +29,10 @@ Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
 Task<absl::StatusOr<proto::BuildBitmapsResponse>> BuildBitmaps(
     const TaskContext& task, const proto::BuildBitmapsRequest& request);
 
+// In record_files.cc.
+Task<absl::StatusOr<proto::BuildRecordFilesResponse>> BuildRecordFiles(
+    const TaskContext& task, const proto::BuildRecordFilesRequest& request);
+
 // In file_tasks.cc.
 Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
     const TaskContext& task, const proto::InstallFilesRequest& request);

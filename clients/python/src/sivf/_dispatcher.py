@@ -42,6 +42,8 @@ MIN_EXCLUSION_S = 1.0
 MAX_EXCLUSION_S = 120.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
+# Ends the server's messages about an expired session or one of a dropped collection.
+INVALID_SESSION_SUFFIX = "open a new session"
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,7 +120,8 @@ class Dispatcher:
                 untrusted_endpoints.add(endpoint)
                 if len(untrusted_endpoints) == len(self.endpoints):
                     result = UnauthenticatedError(str(result))
-            else:
+            # With UNKNOWN, the server refuses this attempt and cannot tell about earlier ones.
+            elif result.code != "UNKNOWN" or not str(result).endswith(INVALID_SESSION_SUFFIX):
                 outcome_unknown |= isinstance(outcome, Exception) or outcome.status >= 500
             if not result.retryable:
                 break

@@ -8,7 +8,7 @@ from typing import Any, Unpack, cast
 
 from sivf import _encoding as encoding
 from sivf import _validation as validation
-from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, Dispatcher, Operation
+from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, INVALID_SESSION_SUFFIX, Dispatcher, Operation
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
 from sivf.types import (
     AttributeRows,
@@ -30,8 +30,6 @@ MAX_IDS_PER_GET = 1000
 DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
-# Ends the server's messages about an expired session or one of a dropped collection.
-INVALID_SESSION_SUFFIX = "open a new session"
 
 
 class ClusterOperations:
@@ -218,9 +216,12 @@ class CollectionOperations:
         if session is not None and session.process_id == os.getpid():
             try:
                 return session, (yield from self._write_in_session(session, action, fields))
-            except InvalidArgumentError as error:
+            except SivfError as error:
+                if not str(error).endswith(INVALID_SESSION_SUFFIX):
+                    raise
+                self._session = None
                 # A new session cannot deduplicate an attempt that may have been applied.
-                if error.outcome_unknown or not str(error).endswith(INVALID_SESSION_SUFFIX):
+                if error.outcome_unknown:
                     raise
         response = yield from self._post("sessions", {})
         self._session = session = _Session(response["session_id"])

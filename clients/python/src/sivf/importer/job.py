@@ -4,6 +4,7 @@ import collections
 import contextlib
 import hashlib
 import os
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
@@ -26,6 +27,8 @@ MAX_PART_VECTOR_BYTES = 24 << 20
 MAX_PART_ROWS_WITH_ATTRIBUTES = 8192
 CONCURRENT_UPLOAD_COUNT = 4
 PART_SERVER_TIMEOUT_S = 60.0
+# A job expires after an hour without a part, and checking the rows may take longer.
+JOB_RENEWAL_INTERVAL_S = 600.0
 
 
 @dataclass(frozen=True)
@@ -62,8 +65,9 @@ def import_dataset(
 ) -> None:
     """Publishes all rows atomically, and returns when they are searchable.
 
-    Creates the collection if it is absent. A row replaces one with the same ID. Invalid input
-    raises InvalidArgumentError before anything is created or uploaded.
+    Creates the collection if it is absent. A row replaces one with the same ID, unless that ID
+    was upserted or deleted after the import began. Invalid input raises InvalidArgumentError
+    before a collection is created or a row is uploaded.
     """
     _Importer(client, collection_name, dataset, options or ImportOptions()).run()
 
@@ -160,9 +164,19 @@ class _Importer:
                 list_count=options.list_count,
                 segment_rows=options.segment_rows,
             )
-        else:
-            self._check_collection(info, metric)
-            self._check_rows(info["metric"], info["attributes"])
+            return self._create_job(digest)
+        self._check_collection(info, metric)
+        # The job precedes the check, so that the writes during it rank above the import. It is
+        # not saved yet, because a resumed import skips the check.
+        state = self._create_job(digest)
+        try:
+            self._check_rows(info["metric"], info["attributes"], state.job_id)
+        except BaseException:
+            self._cancel_job(state)
+            raise
+        return state
+
+    def _create_job(self, digest: str) -> _State:
         return _State(
             self._call("POST", f"{make_collection_path(self._name)}/imports")["job_id"], digest
         )
@@ -189,8 +203,12 @@ class _Importer:
                 " overwrite; give --id-column or --first-id"
             )
 
-    def _check_rows(self, metric: Metric, schema: dict[str, AttributeType]) -> None:
+    def _check_rows(
+        self, metric: Metric, schema: dict[str, AttributeType], job_id: str | None = None
+    ) -> None:
+        """Keeps the job `job_id` from expiring meanwhile."""
         dataset = self._dataset
+        renewal_time = time.monotonic()
         checks_ids = dataset.id_column is not None and not self._options.allow_repeated_ids
         ids = np.empty(dataset.row_count if checks_ids else 0, np.uint64)
         row_count = 0
@@ -203,6 +221,9 @@ class _Importer:
                 ids[row_count : row_count + len(rows.ids)] = rows.ids
             row_count += len(rows.ids)
             self._options.report_progress(Progress("checking", row_count))
+            if job_id is not None and time.monotonic() - renewal_time >= JOB_RENEWAL_INTERVAL_S:
+                renewal_time = time.monotonic()
+                self._call("POST", f"/v1/jobs/{job_id}/renew")
         # IDs that restart in each shard would otherwise discard all shards but the last.
         ids.sort()
         if (is_repeated := ids[1:] == ids[:-1]).any():

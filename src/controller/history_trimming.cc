@@ -1,0 +1,135 @@
+#include "controller/history_trimming.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "controller/jobs.h"
+#include "controller/procedures/fold.h"
+#include "controller/steps/record_step.h"
+#include "controller/steps/transaction.h"
+#include "controller/steps/worker_calls.h"
+#include "metadata/manifest.h"
+#include "metadata/state_limits.h"
+
+namespace sivf {
+namespace {
+
+// Lets a short transaction finish although the history fills quickly.
+constexpr Duration kMaxBlockedTime = 10s;
+
+// An import's writes are spilled at this fraction of `max_change_count`.
+constexpr uint64_t kSpillDivisor = 16;
+
+// Returns whether the changes after `index` nearly fill the history.
+bool IsOverdue(const Snapshot& snapshot, LogIndex index) {
+  const uint64_t max_count =
+      GetStateLimits(*snapshot.manifest).max_change_count();
+  return snapshot.changes.CountChanges(index) >= max_count - (max_count / 4);
+}
+
+// Returns the transactions that are overdue or lock an overdue segment.
+std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
+  std::vector<LogIndex> transaction_ids;
+  if (!IsOverdue(snapshot, 0)) return transaction_ids;
+  for (const proto::Transaction& transaction :
+       snapshot.manifest->transactions()) {
+    LogIndex index = transaction.transaction_id();
+    for (const SegmentId id : transaction.segment_ids()) {
+      index =
+          std::min(index, FindSegment(*snapshot.manifest, id)->base_index());
+    }
+    if (IsOverdue(snapshot, index)) {
+      transaction_ids.push_back(transaction.transaction_id());
+    }
+  }
+  return transaction_ids;
+}
+
+// Another attempt of the job would fill the history again, so the job fails.
+Task<absl::Status> EndBlockingTransaction(Term& term, LogIndex transaction_id) {
+  const auto& job_ids = term.GetTransactions().job_ids;
+  if (const auto entry = job_ids.find(transaction_id);
+      entry != job_ids.end() && entry->second != 0) {
+    SIVF_CO_RETURN_IF_ERROR(co_await FinishJob(
+        term, entry->second,
+        absl::ResourceExhaustedError(absl::StrFormat(
+            "the job kept the change history from being trimmed until that "
+            "neared its limit of %d changes; repeat it at a lower write rate",
+            GetStateLimits(*term.GetManifest()).max_change_count()))));
+  }
+  co_return co_await AbortTransaction(term, transaction_id);
+}
+
+Task<absl::Status> FoldNextSegments(Term& term) {
+  const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
+  const auto is_live = [&](const NodeId& node_id) {
+    return term.GetNodes().IsLive(node_id);
+  };
+  Segments inputs = SelectFoldInputs(
+      *snapshot.manifest,
+      [&](LogIndex index) { return snapshot.changes.CountChanges(index); },
+      is_live);
+  const auto is_overdue = [&](const proto::SegmentInfo& segment) {
+    return IsOverdue(snapshot, segment.base_index());
+  };
+  if (IsOverdue(snapshot, 0) && SelectWorkers(term).ok()) {
+    // Repair may be far off, so one live holder suffices now.
+    for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+      if (is_overdue(segment) &&
+          !IsSegmentLocked(*snapshot.manifest, segment.segment_id()) &&
+          !std::ranges::all_of(segment.node_ids(), is_live) &&
+          std::ranges::any_of(segment.node_ids(), is_live)) {
+        inputs.push_back(segment);
+      }
+    }
+  }
+  if (inputs.empty()) co_return absl::OkStatus();
+  const bool is_urgent = std::ranges::any_of(inputs, is_overdue);
+  term.GetTransactions().has_urgent_fold = is_urgent;
+  const absl::Status status =
+      co_await FoldChanges(term, GetSegmentIds(inputs), is_urgent);
+  term.GetTransactions().has_urgent_fold = false;
+  co_return status;
+}
+
+}  // namespace
+
+Task<absl::Status> ChangeFolder::operator()(Term& term) {
+  const std::vector<LogIndex> blocking_ids =
+      FindBlockingTransactions(term.GetCollection()->GetLatestSnapshot());
+  const MonotonicTime now = term.GetLoop().GetTime();
+  if (blocking_ids.empty()) {
+    blocked_time_.reset();
+  } else if (!blocked_time_.has_value()) {
+    blocked_time_ = now;
+  } else if (now - *blocked_time_ >= kMaxBlockedTime) {
+    for (const LogIndex transaction_id : blocking_ids) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await EndBlockingTransaction(term, transaction_id));
+    }
+  }
+  co_return co_await FoldNextSegments(term);
+}
+
+Task<absl::Status> SpillNextImportRecord(Term& term) {
+  const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
+  // The import that holds back the history the most.
+  const LogIndex spilled_index =
+      HistoryRetention(*snapshot.manifest).import_index;
+  if (snapshot.changes.CountChanges(spilled_index) <=
+      GetStateLimits(*snapshot.manifest).max_change_count() / kSpillDivisor) {
+    co_return absl::OkStatus();
+  }
+  const LogIndex job_id =
+      std::ranges::find(snapshot.manifest->jobs(), spilled_index,
+                        [](const proto::Job& job) {
+                          return job.import_record().spilled_index();
+                        })
+          ->job_id();
+  // An attempt that cannot succeed would still add two log entries.
+  SIVF_CO_RETURN_IF_ERROR(SelectWorkers(term).status());
+  co_return co_await SpillWrites(term, job_id);
+}
+
+}  // namespace sivf

@@ -1,0 +1,152 @@
+#include "controller/steps/record_step.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "controller/steps/bitmap_step.h"
+#include "controller/steps/transaction.h"
+#include "controller/steps/worker_calls.h"
+#include "metadata/import_edits.h"
+#include "metadata/manifest.h"
+#include "metadata/state_limits.h"
+#include "metadata/task_methods.h"
+
+namespace sivf {
+namespace {
+
+// One task reads about this many IDs, so that most of its files are full.
+constexpr uint64_t kIdsPerTask = 8 * kMaxIdsPerRecordFile;
+
+using Extension = absl::StatusOr<proto::ExtendImportRecord>;
+
+// Makes one attempt to write files for the record of the import `job_id`.
+Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
+                                 const Segments& segments) {
+  SIVF_CO_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(scope.term));
+  // A random rotation spreads the files, and the attempts, over the workers.
+  std::ranges::rotate(
+      workers, workers.begin() + static_cast<ptrdiff_t>(
+                                     scope.term.GetLoop().GenerateRandomBits() %
+                                     workers.size()));
+  workers.resize(scope.term.GetManifest()->settings().replication_factor());
+  const Duration timeout = EstimateTaskTimeout(scope, 0, 0);
+
+  proto::BuildRecordFilesRequest build;
+  build.set_import_job_id(job_id);
+  build.mutable_segments()->Add(segments.begin(), segments.end());
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const proto::BuildRecordFilesResponse built,
+      co_await CallWorker(scope, workers.front(), kBuildRecordFiles,
+                          std::move(build), timeout));
+  proto::InstallFilesRequest install;
+  *install.mutable_record_files() = built.files();
+  std::vector<Task<absl::StatusOr<proto::InstallFilesResponse>>> tasks;
+  for (const NodeId& node_id : std::span(workers).subspan(1)) {
+    tasks.push_back(
+        CallWorker(scope, node_id, kInstallFiles, install, timeout));
+  }
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await CollectResults(scope.term.GetLoop(), std::move(tasks)))
+          .status());
+
+  proto::ExtendImportRecord extension;
+  extension.set_job_id(job_id);
+  extension.set_previous_index(built.previous_index());
+  extension.set_last_index(built.last_index());
+  for (const proto::ImportRecordFile& file : built.files()) {
+    (*extension.add_files() = file)
+        .mutable_node_ids()
+        ->Assign(workers.begin(), workers.end());
+  }
+  co_return extension;
+}
+
+Task<Extension> WriteRecordFilesWithRetries(const Scope& scope, LogIndex job_id,
+                                            Segments segments) {
+  co_return co_await RetryStep(
+      scope, [&] { return WriteRecordFiles(scope, job_id, segments); });
+}
+
+Task<Extension> RecordSegmentIds(const Scope& scope, LogIndex job_id,
+                                 const Segments& segments) {
+  std::vector<Task<Extension>> tasks;
+  Segments group;
+  uint64_t row_count = 0;
+  for (const proto::SegmentInfo& segment : segments) {
+    group.push_back(segment);
+    row_count += CountUnmarkedRows(segment);
+    if (row_count < kIdsPerTask && &segment != &segments.back()) continue;
+    tasks.push_back(
+        WriteRecordFilesWithRetries(scope, job_id, std::exchange(group, {})));
+    row_count = 0;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto results,
+      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
+  proto::ExtendImportRecord extension;
+  extension.set_job_id(job_id);
+  for (const auto& result : results) extension.MergeFrom(result);
+  co_return extension;
+}
+
+}  // namespace
+
+Task<absl::Status> SpillWrites(Term& term, LogIndex job_id) {
+  // The transaction owns the files, so those of a failed attempt are removed.
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await LockSegments(term, {}));
+  proto::Command command;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *command.mutable_extend_import_record(),
+      co_await WriteRecordFiles(transaction->GetScope(), job_id, {}));
+  SIVF_CO_RETURN_IF_ERROR((co_await term.Propose(std::move(command))).status());
+  co_return co_await AbortTransaction(term, transaction->GetId());
+}
+
+Task<absl::Status> RecordIdsForEarlierImports(const Scope& job,
+                                              const Segments& segments,
+                                              proto::CommitTransactions& edit) {
+  const auto manifest = job.term.GetManifest();
+  const uint64_t file_count =
+      CountUnmarkedRows(segments) / kMaxIdsPerRecordFile;
+  for (const LogIndex job_id : ListEarlierImports(*manifest, job.job_id)) {
+    // The commit fails an import without an extension.
+    if (FindJob(*manifest, job_id)->import_record().files_size() + file_count >
+        GetStateLimits(*manifest).max_record_file_count()) {
+      continue;
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(*edit.add_earlier_imports(),
+                             co_await RecordSegmentIds(job, job_id, segments));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::StatusOr<ImportedSegments>> ApplyImportRecord(
+    const Scope& scope, ImportedSegments imported,
+    const proto::ModelInfo& model) {
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  const Snapshot snapshot = scope.term.GetCollection()->GetLatestSnapshot();
+  const proto::Job& job = *FindJob(*snapshot.manifest, scope.job_id);
+  const uint32_t file_count = job.import_record().files_size();
+  if (!job.has_import_record() ||
+      (file_count == imported.applied_file_count &&
+       snapshot.changes.CountChanges(job.import_record().spilled_index()) ==
+           0)) {
+    co_return imported;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      Segments segments,
+      co_await ReplaceBitmaps(
+          scope, {.targets = std::move(imported.segments),
+                  .model = &model,
+                  .import_job_id = scope.job_id,
+                  .skipped_record_file_count = imported.applied_file_count}));
+  std::erase_if(segments, [](const proto::SegmentInfo& segment) {
+    return CountUnmarkedRows(segment) == 0;
+  });
+  co_return ImportedSegments{std::move(segments), file_count};
+}
+
+}  // namespace sivf

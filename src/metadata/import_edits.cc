@@ -1,0 +1,117 @@
+#include "metadata/import_edits.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+#include "metadata/job_edits.h"
+#include "metadata/manifest.h"
+#include "metadata/state_limits.h"
+
+namespace sivf {
+namespace {
+
+// Requires that the job exists.
+void FailImport(LogIndex job_id, const std::string& cause, LogIndex index,
+                proto::Manifest& manifest) {
+  proto::FinishJob finish;
+  finish.set_job_id(job_id);
+  finish.set_error_code(static_cast<int>(absl::StatusCode::kResourceExhausted));
+  finish.set_error_message(absl::StrFormat(
+      "too many rows were written since the import was created: %s; repeat the "
+      "import",
+      cause));
+  SIVF_CHECK(FinishJob(finish, index, manifest).ok());
+}
+
+}  // namespace
+
+absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
+    const proto::Manifest& manifest, LogIndex job_id) {
+  const proto::Job* job = FindJob(manifest, job_id);
+  if (job != nullptr && job->has_import_record()) return &job->import_record();
+  return absl::AbortedError(
+      absl::StrFormat("job %d is not an unpublished import", job_id));
+}
+
+std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
+                                         LogIndex job_id) {
+  std::vector<LogIndex> job_ids;
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.has_import_record() && job.job_id() < job_id) {
+      job_ids.push_back(job.job_id());
+    }
+  }
+  return job_ids;
+}
+
+absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
+                                LogIndex index, proto::Manifest& manifest) {
+  SIVF_RETURN_IF_ERROR(GetImportRecord(manifest, command.job_id()).status());
+  for (const proto::ImportRecordFile& file : command.files()) {
+    if (!IsOwnerActive(manifest, file.file().owner_id())) {
+      return absl::AbortedError(absl::StrFormat(
+          "owner_id %d of a record file has ended", file.file().owner_id()));
+    }
+  }
+  // The job's `update_index` stays, so that an abandoned upload still expires.
+  proto::ImportRecord& record =
+      *std::ranges::find(*manifest.mutable_jobs(), command.job_id(),
+                         &proto::Job::job_id)
+           ->mutable_import_record();
+  if (command.last_index() != 0) {
+    if (command.previous_index() != record.spilled_index() ||
+        command.last_index() < command.previous_index() ||
+        command.last_index() >= index) {
+      return absl::AbortedError(absl::StrFormat(
+          "the files have the writes (%d, %d], expected a range from %d",
+          command.previous_index(), command.last_index(),
+          record.spilled_index()));
+    }
+    record.set_spilled_index(command.last_index());
+  }
+  record.mutable_files()->MergeFrom(command.files());
+  const uint64_t max_count = GetStateLimits(manifest).max_record_file_count();
+  if (std::cmp_greater(record.files_size(), max_count)) {
+    FailImport(command.job_id(),
+               absl::StrFormat("their IDs fill %d files, expected at most %d",
+                               record.files_size(), max_count),
+               index, manifest);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
+                                   LogIndex index, proto::Manifest& manifest) {
+  const proto::Job* job = FindJob(manifest, command.job_id());
+  if (job == nullptr || job->kind() != proto::Job::IMPORT) {
+    return absl::OkStatus();
+  }
+  for (const LogIndex job_id : ListEarlierImports(manifest, command.job_id())) {
+    const auto extension = std::ranges::find(
+        command.earlier_imports(), job_id, &proto::ExtendImportRecord::job_id);
+    if (extension != command.earlier_imports().end()) {
+      SIVF_RETURN_IF_ERROR(ExtendImportRecord(*extension, index, manifest));
+    } else {
+      FailImport(job_id, "the IDs of a later import could not be recorded",
+                 index, manifest);
+    }
+  }
+  return absl::OkStatus();
+}
+
+void FailUnspilledImports(const ChangeSnapshot& changes, LogIndex index,
+                          proto::Manifest& manifest) {
+  const uint64_t max_count = GetStateLimits(manifest).max_change_count();
+  for (const LogIndex job_id : ListEarlierImports(manifest, index)) {
+    const size_t change_count = changes.CountChanges(
+        FindJob(manifest, job_id)->import_record().spilled_index());
+    if (change_count < max_count) continue;
+    FailImport(job_id,
+               absl::StrFormat("%d IDs are not in files yet, the maximum",
+                               change_count),
+               index, manifest);
+  }
+}
+
+}  // namespace sivf

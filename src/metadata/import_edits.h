@@ -1,0 +1,45 @@
+// The records that make an import rank as of the creation of its job.
+//
+// A record holds everything that ranks above an unpublished import: the later
+// writes, in the change history and then in files, and the IDs of the later
+// imports that were published first. An import whose record cannot be kept
+// complete fails. After an error the manifest is unspecified, so callers edit a
+// copy.
+
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "metadata/change_history.h"
+#include "sivf/command.pb.h"
+
+namespace sivf {
+
+// A record file of this many IDs has 8 MB.
+inline constexpr size_t kMaxIdsPerRecordFile = 1'000'000;
+
+// Returns the record of the import `job_id`, or Aborted if it has none.
+absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
+    const proto::Manifest& manifest, LogIndex job_id);
+
+// Returns the IDs of the imports with a record that were created before
+// `job_id`.
+std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
+                                         LogIndex job_id);
+
+absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
+                                LogIndex index, proto::Manifest& manifest);
+
+// If `command` publishes an import, adds its IDs to the records of the earlier
+// imports.
+absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
+                                   LogIndex index, proto::Manifest& manifest);
+
+// Fails the imports with at least `max_change_count` unspilled changes.
+void FailUnspilledImports(const ChangeSnapshot& changes, LogIndex index,
+                          proto::Manifest& manifest);
+
+}  // namespace sivf

@@ -1,0 +1,133 @@
+#include "metadata/state_limits.h"
+
+#include "metadata/job_edits.h"
+#include "metadata/session_table.h"
+
+namespace sivf {
+namespace {
+
+constexpr uint64_t kMebibyte = uint64_t{1} << 20;
+constexpr uint64_t kUnlimited = UINT64_MAX;
+
+proto::StateLimits MakeInitialLimits() {
+  proto::StateLimits limits;
+  limits.set_max_change_count(kUnlimited);
+  limits.set_max_changes_per_write(kUnlimited);
+  limits.set_max_tail_bytes(1536 * kMebibyte);
+  limits.set_max_manifest_bytes(kUnlimited);
+  limits.set_max_job_text_bytes(kUnlimited);
+  limits.set_max_record_file_count(1024);
+  limits.set_max_session_count(10'000);
+  limits.set_max_ranges_per_session(1024);
+  limits.set_max_sequence_range_count(kUnlimited);
+  return limits;
+}
+
+// See journal/bounded-state.md.
+proto::StateLimits MakeDefaultLimits() {
+  proto::StateLimits limits = MakeInitialLimits();
+  limits.set_max_change_count(16'000'000);
+  limits.set_max_changes_per_write(500'000);
+  limits.set_max_manifest_bytes(128 * kMebibyte);
+  limits.set_max_job_text_bytes(1024);
+  limits.set_max_ranges_per_session(uint64_t{1} << 16);
+  limits.set_max_sequence_range_count(uint64_t{1} << 20);
+  return limits;
+}
+
+// Returns the size up to which `command` may enlarge the manifest.
+uint64_t GetMaxManifestBytes(const proto::Command& command,
+                             const proto::Manifest& original,
+                             const proto::Manifest& edited) {
+  const uint64_t max_bytes = GetStateLimits(edited).max_manifest_bytes();
+  switch (command.action_case()) {
+    case proto::Command::kSubmitJob:
+      // A compaction is how a user shrinks the manifest.
+      return command.submit_job().job().kind() == proto::Job::IMPORT
+                 ? max_bytes / 2
+                 : max_bytes;
+    case proto::Command::kAddImportPart:
+    case proto::Command::kCommitImport:
+    case proto::Command::kExtendImportRecord:
+      return max_bytes / 2;
+    case proto::Command::kCommitTransactions:
+      return edited.segments_size() > original.segments_size()
+                 ? max_bytes - (max_bytes / 4)
+                 : max_bytes;
+    case proto::Command::kBeginTransaction:
+    case proto::Command::kReportJobProgress:
+      return max_bytes;
+    default:
+      // The others set only scalar fields and the error message of a job.
+      return kUnlimited;
+  }
+}
+
+}  // namespace
+
+const proto::StateLimits& GetDefaultStateLimits() {
+  static const auto* const limits = new proto::StateLimits(MakeDefaultLimits());
+  return *limits;
+}
+
+const proto::StateLimits& GetStateLimits(const proto::Manifest& manifest) {
+  static const auto* const limits = new proto::StateLimits(MakeInitialLimits());
+  return manifest.has_limits() ? manifest.limits() : *limits;
+}
+
+uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
+  constexpr uint64_t kMaxVarintBytes = 10;
+  // Covers the scalar fields, tags and lengths of a checkpoint and its
+  // manifest, of a job, or of a session.
+  constexpr uint64_t kScalarBytes = 512;
+  const uint64_t job_count = kMaxUnfinishedJobCount + kMaxFinishedJobCount;
+  const uint64_t manifest_bytes =
+      limits.max_manifest_bytes() +
+      (job_count * (limits.max_job_text_bytes() + kScalarBytes));
+  const uint64_t history_bytes =
+      (limits.max_change_count() + limits.max_changes_per_write()) *
+      (sizeof(RowId) + kMaxVarintBytes);
+  const uint64_t session_bytes =
+      (limits.max_session_count() * kScalarBytes) +
+      (limits.max_sequence_range_count() * 2 * kMaxVarintBytes) +
+      (limits.max_session_count() * SessionTable::kExpiredPerOpenSession * 3 *
+       kMaxVarintBytes);
+  // The estimate of a tail row's size exceeds its serialized size.
+  return kScalarBytes + manifest_bytes + history_bytes + session_bytes +
+         limits.max_tail_bytes();
+}
+
+absl::Status CheckManifestSize(const proto::Command& command,
+                               const proto::Manifest& original,
+                               const proto::Manifest& edited) {
+  const uint64_t max_bytes = GetMaxManifestBytes(command, original, edited);
+  if (max_bytes == kUnlimited) return absl::OkStatus();
+  const uint64_t byte_count = edited.ByteSizeLong();
+  if (byte_count <= max_bytes || byte_count <= original.ByteSizeLong()) {
+    return absl::OkStatus();
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the manifest would have %d bytes, expected at most %d; cancel unused "
+      "imports, upload larger parts, or compact the collection",
+      byte_count, max_bytes));
+}
+
+HistoryRetention::HistoryRetention(const proto::Manifest& manifest) {
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    segment_index = std::min(segment_index, segment.base_index());
+  }
+  for (const proto::Transaction& transaction : manifest.transactions()) {
+    segment_index = std::min(segment_index, transaction.transaction_id());
+  }
+  for (const proto::Job& job : manifest.jobs()) {
+    if (!job.has_import_record()) continue;
+    import_index = std::min(import_index, job.import_record().spilled_index());
+  }
+}
+
+uint64_t CountRetainedChanges(const Snapshot& snapshot) {
+  return snapshot.changes.CountChanges(
+      HistoryRetention(*snapshot.manifest).GetMinIndex());
+}
+
+}  // namespace sivf

@@ -1,0 +1,47 @@
+// The limits that keep a collection's state, and so its checkpoint, bounded.
+
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/status.h"
+#include "metadata/snapshot.h"
+#include "sivf/command.pb.h"
+
+namespace sivf {
+
+// Returns the limits that a controller sets.
+const proto::StateLimits& GetDefaultStateLimits();
+
+// Returns the limits in force. Until a controller sets any, they are those of
+// release 0.1.0, so that its log entries have the outcomes that they had.
+const proto::StateLimits& GetStateLimits(const proto::Manifest& manifest);
+
+// Returns an upper bound on the checkpoint of a state within `limits`.
+uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits);
+
+// Returns ResourceExhausted if `command`, which changed `original` to `edited`,
+// may not enlarge the manifest that far. Requests of clients are refused first
+// and new segments next, which leaves room for the work that shrinks it.
+absl::Status CheckManifestSize(const proto::Command& command,
+                               const proto::Manifest& original,
+                               const proto::Manifest& edited);
+
+// The log indexes after which the change history must be complete.
+struct HistoryRetention {
+  static constexpr LogIndex kUnneeded = UINT64_MAX;
+
+  HistoryRetention() = default;
+  explicit HistoryRetention(const proto::Manifest& manifest);
+
+  LogIndex GetMinIndex() const { return std::min(segment_index, import_index); }
+
+  LogIndex segment_index = kUnneeded;  // For segments and open transactions.
+  LogIndex import_index = kUnneeded;   // For the records of imports.
+};
+
+// Returns the number of changes that `max_change_count` limits.
+uint64_t CountRetainedChanges(const Snapshot& snapshot);
+
+}  // namespace sivf
