@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "cluster/record_file.h"
 #include "cluster/tombstone_cleaner.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -96,7 +97,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     }
     entry.set_collection_id(next_collection_id_++);
     co_await mirror_.AttemptWrite({MakeClusterKey(KeyKind::kName, entry.name()),
-                                   entry.SerializeAsString()},
+                                   SerializeMessage(entry).value()},
                                   deadline);
   }
 }
@@ -109,7 +110,8 @@ Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
     const proto::NodeIntent known = copy_.GetIntent(intent.node_id());
     if (known.state() == intent.state()) break;
     intent.set_version(known.version() + 1);
-    co_await mirror_.AttemptWrite({key, intent.SerializeAsString()}, deadline);
+    co_await mirror_.AttemptWrite({key, SerializeMessage(intent).value()},
+                                  deadline);
   }
   co_await WaitForTwoCopies(deadline);
   co_return absl::OkStatus();
@@ -129,7 +131,7 @@ Task<absl::Status> Catalog::MarkCollectionDropped(CollectionId collection_id,
     }
     proto::CatalogEntry tombstone = known->second;
     tombstone.set_is_dropped(true);
-    co_await mirror_.AttemptWrite({key, tombstone.SerializeAsString()},
+    co_await mirror_.AttemptWrite({key, SerializeMessage(tombstone).value()},
                                   deadline);
   }
   co_await WaitForTwoCopies(deadline);
@@ -163,7 +165,8 @@ Task<> Catalog::LoadAndSaveFile() {
     }
     const uint64_t change_count = change_count_;
     proto::CatalogFile file = copy_.ToProto();
-    if (!status.ok() || file.SerializeAsString() != saved.SerializeAsString()) {
+    if (!status.ok() ||
+        SerializeMessage(file).value() != SerializeMessage(saved).value()) {
       const bool was_ok = status.ok();
       status = co_await RunOn(loop_, context_.disk_executor, [&] {
         return WriteRecordFile(context_.file_system, path, file);

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "base/logging.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -58,7 +59,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(
     DroppedIds restored = dropped_ids_;
     restored.AdvanceGeneration();
     repairs.push_back({{MakeClusterKey(KeyKind::kDroppedIds, ""),
-                        restored.ToProto().SerializeAsString()}});
+                        SerializeMessage(restored.ToProto()).value()}});
   }
   for (const auto& [node_id, member] : stored.view.members) {
     members_[node_id] = member.registration;
@@ -119,7 +120,7 @@ void CatalogCopy::MergeIntents(const StoredCluster& stored,
   for (const auto& [node_id, intent] : intents_) {
     if (current_node_ids.contains(node_id)) continue;
     repairs.push_back({{MakeClusterKey(KeyKind::kIntent, node_id),
-                        intent.SerializeAsString()}});
+                        SerializeMessage(intent).value()}});
   }
 }
 
@@ -142,7 +143,7 @@ void CatalogCopy::AssignNames(const StoredCluster& stored,
     }
     if (owner_ids.contains(entry.name())) continue;
     repairs.push_back({{MakeClusterKey(KeyKind::kName, entry.name()),
-                        entry.SerializeAsString()},
+                        SerializeMessage(entry).value()},
                        started_log_ids_.contains(id) ? id : 0});
   }
 }

@@ -11,6 +11,7 @@
 #include "cluster/cluster_keys.h"
 #include "cluster/registration_claim.h"
 #include "cluster/store_mirror.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -180,7 +181,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
     if (view_ == nullptr || is_stopped_) return std::nullopt;
     const NodeId& node_id = registration_.node_id();
     std::vector<Write> writes = {{MakeClusterKey(KeyKind::kMember, node_id),
-                                  registration_.SerializeAsString()}};
+                                  SerializeMessage(registration_).value()}};
     if (lease_id_ != 0) {
       // These also replace the keys of this node's previous process.
       const std::string holder = EncodeLeaseHolder(node_id, lease_id_);

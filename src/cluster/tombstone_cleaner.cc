@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "cluster/cluster_keys.h"
+#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -79,7 +80,7 @@ Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
   for (const CollectionId id : ids) folded.Add(id);
   folded.AdvanceGeneration();
   return mirror.AttemptWrite({MakeClusterKey(KeyKind::kDroppedIds, ""),
-                              folded.ToProto().SerializeAsString()},
+                              SerializeMessage(folded.ToProto()).value()},
                              MonotonicTime::max());
 }
 

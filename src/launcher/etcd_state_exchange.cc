@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "cluster/record_file.h"
 #include "rpc/rpc.h"
+#include "rpc/serialization.h"
 #include "rpc/tcp_transport.h"
 
 namespace sivf {
@@ -70,7 +71,7 @@ void EtcdStateExchange::SetProcessState(bool is_running, bool is_log_usable) {
 
 absl::Status EtcdStateExchange::SaveRecord(proto::EtcdMembershipRecord record) {
   record.set_peer_url(peer_url_);
-  if (record.SerializeAsString() == record_.SerializeAsString()) {
+  if (SerializeMessage(record).value() == SerializeMessage(record_).value()) {
     return absl::OkStatus();
   }
   SIVF_RETURN_IF_ERROR(

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "rpc/rpc.h"
+#include "rpc/serialization.h"
 #include "sivf/launcher.pb.h"
 
 namespace sivf {
@@ -65,9 +66,9 @@ class WalScanner {
     state.set_commit(position_.index);
     proto::EtcdWalRecord record;
     record.set_type(kHardStateRecord);
-    record.set_data(state.SerializeAsString());
+    record.set_data(SerializeMessage(state).value());
     record.set_checksum(ComputeCrc32c(record.data(), checksum_));
-    std::string body = record.SerializeAsString();
+    std::string body = SerializeMessage(record).value();
     uint64_t word = body.size();
     const uint64_t padding = AddPadding(word) - word;
     if (padding != 0) word |= (kPaddingFlag | padding) << kLengthBitCount;

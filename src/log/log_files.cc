@@ -40,7 +40,8 @@ uint32_t ComputeHeaderChecksum(const FrameHeader& header, uint64_t offset) {
 std::string EncodeFrame(const google::protobuf::MessageLite& message,
                         uint64_t offset) {
   std::string frame(sizeof(FrameHeader), '\0');
-  message.AppendToString(&frame);
+  // A record has a few batches, far below protobuf's limit.
+  SIVF_CHECK(message.AppendToString(&frame));
   const auto body = std::string_view(frame).substr(sizeof(FrameHeader));
   FrameHeader header{static_cast<uint32_t>(body.size()), ComputeCrc32c(body)};
   header.header_checksum = ComputeHeaderChecksum(header, offset);

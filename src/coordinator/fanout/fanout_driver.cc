@@ -147,8 +147,9 @@ void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
                                MonotonicTime deadline,
                                std::shared_ptr<Inbox> inbox) {
   tracker_.RecordRequest(attempt.node_id, attempt.work, attempt.start_time);
-  transport_.Call(
-      attempt.node_id, kReadSegments, request.SerializeAsString(), deadline,
+  absl::StatusOr<std::string> payload =
+      SerializeMessage(request, kMaxMessageBytes);
+  Transport::ResponseCallback receive =
       [this, node_id = attempt.node_id, attempt_index, work = attempt.work,
        start_time = attempt.start_time,
        inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
@@ -160,7 +161,14 @@ void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
         }
         inbox->replies.push_back({attempt_index, std::move(bytes)});
         inbox->reply_arrived.NotifyAll();
-      });
+      };
+  if (!payload.ok()) {
+    return loop_.Post([receive = std::move(receive), payload]() mutable {
+      receive(payload);
+    });
+  }
+  transport_.Call(attempt.node_id, kReadSegments, *std::move(payload), deadline,
+                  std::move(receive));
 }
 
 }  // namespace sivf
