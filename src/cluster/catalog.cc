@@ -18,6 +18,7 @@ constexpr Method<proto::Ping, proto::Ping> kSynchronizeCopy{{150}};
 // Bounds the delay that a failed node adds.
 constexpr Duration kSynchronizationTimeout = 1s;
 constexpr Duration kFileRetryDelay = 1s;
+constexpr Duration kFileCheckInterval = 1s;
 constexpr size_t kMinCopyCount = 2;
 
 absl::Status MakeUnconfirmedError(const std::string& node_ids) {
@@ -147,9 +148,20 @@ void Catalog::MarkLogStarted(CollectionId collection_id) {
 Task<> Catalog::LoadAndSaveFile() {
   const Path path = context_.data_directory / "catalog";
   proto::CatalogFile saved;
-  absl::Status status = co_await RunOn(loop_, context_.disk_executor, [&] {
-    return ReadRecordFile(context_.file_system, path, saved);
-  });
+  const auto access_file = [&](auto access) -> Task<absl::Status> {
+    file_version_.reset();
+    SIVF_CO_ASSIGN_OR_RETURN(
+        file_version_,
+        co_await RunOn(loop_, context_.disk_executor,
+                       [&]() -> absl::StatusOr<FileVersion> {
+                         SIVF_RETURN_IF_ERROR(access());
+                         return context_.file_system.GetFileVersion(path);
+                       }));
+    co_return absl::OkStatus();
+  };
+  Spawn(loop_, WatchFile(path));
+  absl::Status status = co_await access_file(
+      [&] { return ReadRecordFile(context_.file_system, path, saved); });
   if (!status.ok() && !absl::IsNotFound(status)) {
     LogWarning("replacing this node's copy of the catalog: %s",
                status.message());
@@ -165,18 +177,34 @@ Task<> Catalog::LoadAndSaveFile() {
     }
     const uint64_t change_count = change_count_;
     proto::CatalogFile file = copy_.ToProto();
-    if (!status.ok() ||
+    if (std::exchange(is_file_lost_, false) || !status.ok() ||
         SerializeMessage(file).value() != SerializeMessage(saved).value()) {
       const bool was_ok = status.ok();
-      status = co_await RunOn(loop_, context_.disk_executor, [&] {
-        return WriteRecordFile(context_.file_system, path, file);
-      });
+      status = co_await access_file(
+          [&] { return WriteRecordFile(context_.file_system, path, file); });
       if (was_ok && !status.ok()) {
         LogWarning("cannot save the catalog, retrying: %s", status.message());
       }
       saved = std::move(file);
     }
     written_change_count_ = change_count;
+    changed_.NotifyAll();
+  }
+}
+
+Task<> Catalog::WatchFile(Path path) {
+  while (true) {
+    co_await SleepFor(loop_, kFileCheckInterval);
+    const std::optional<FileVersion> expected = file_version_;
+    if (!expected.has_value()) continue;
+    const auto version = co_await RunOn(loop_, context_.disk_executor, [&] {
+      return context_.file_system.GetFileVersion(path);
+    });
+    if (file_version_ != expected || (version.ok() && *version == expected))
+      continue;
+    LogError("%s was removed or changed; saving it again", path.string());
+    is_file_lost_ = true;
+    ++change_count_;
     changed_.NotifyAll();
   }
 }

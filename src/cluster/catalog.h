@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -56,6 +57,10 @@ class Catalog {
   using NodeIdSet = std::set<NodeId>;
 
   Task<> LoadAndSaveFile();
+
+  // Has the file saved again if another process removes or changes it.
+  Task<> WatchFile(Path path);
+
   void UpdateView();
   Task<> RepairStore();
 
@@ -90,6 +95,9 @@ class Catalog {
   // These count the changes of `copy_`.
   uint64_t change_count_ = 0;
   uint64_t written_change_count_ = 0;
+
+  std::optional<FileVersion> file_version_;  // Absent during a write.
+  bool is_file_lost_ = false;
 
   uint64_t loss_count_ = 0;  // The merges that found the store to lack data.
   bool is_confirming_ = false;

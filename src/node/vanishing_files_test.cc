@@ -131,6 +131,7 @@ TEST_F(VanishingFilesSimulationTest, RemovingAllDirectoriesAtOnceLosesNoRow) {
   EXPECT_TRUE(WaitUntilUnready(0));
   nodes_.RunFor(2s);
   ASSERT_TRUE(nodes_.WaitUntilReady(10s));
+  EXPECT_OK(nodes_.GetFileSystem(0).GetFileVersion("/data/catalog"));
   ASSERT_NO_FATAL_FAILURE(RestartAllNodes());
   collection_.VerifyRows();
 }
