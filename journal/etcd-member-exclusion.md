@@ -57,6 +57,10 @@ had stored a commit index that covered the promotion. The two that restarted wer
 for a learner, and waited for the third, which the plan held back. etcd syncs its commit index only with a later entry. The
 supervisor now commits an entry without effect after the promotion, and until then reports its log as unusable.
 
+After that fix, a one-off run applied 87 random faults to two deployments and read the last acknowledged key from every member
+after each: wiped machines, restarts of two or all, a lost directory with a restart of all, a second failure 2.8 to 4.5 s after the first,
+and moves of all hosts. None lost a key or stalled. A rolling upgrade from release 0.1.0, with creations and drops at each step, passed too.
+
 ## Changed addresses
 
 Each record holds the member's peer URL. If one differs and no quorum runs, the most recent of the three logs starts with

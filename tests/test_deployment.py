@@ -245,6 +245,19 @@ def test_two_machines_restart_without_the_excluded_one(deployment, restarted_ind
     deployment.assert_key_on_all_members(b"new")
 
 
+def test_member_that_was_excluded_during_a_pause_joins_again(deployment):
+    supervisor_pid = int((deployment.directory / "etcd2.pid").read_text())
+    pids = [supervisor_pid, *list_child_pids(supervisor_pid)]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    deployment.wait_for_log_line("etcd0", "records that etcd2 is excluded")
+    deployment.call_etcd(0, "put", key=b"new")
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    deployment.assert_key_on_all_members(b"new")
+    assert deployment.list_voter_ports(2) == deployment.ports
+
+
 def test_older_disk_with_a_revoked_exclusion_waits_for_the_third_member(deployment):
     deployment.exclude_last_host()
     older_copy = deployment.copy_member_directory(0)

@@ -1,5 +1,6 @@
 // The catalog of simulated nodes after etcd lost data, and after many drops.
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -120,6 +121,40 @@ TEST_P(CatalogRecoveryTest,
     EXPECT_EQ(ListLogDirectories(2).size(), 2);
     Drop("new");
     Drop("recreated");
+  }
+}
+
+TEST_P(CatalogRecoveryTest,
+       KeepsEveryAcknowledgedChangeThroughRandomRollbacks) {
+  Random& random = nodes_.GetRandom();
+  std::vector<SimulatedStore::Image> images = {{}};
+  std::map<std::string, uint64_t> expected_row_counts;
+  for (uint64_t round = 1; round <= 12; ++round) {
+    SCOPED_TRACE(testing::Message() << "round=" << round);
+    const MemoryFileSystem::Image disk = nodes_.GetFileSystem(2).SaveImage();
+    const bool misses_changes = random.GenerateBool();
+    for (int step = 0; step < 3; ++step) {
+      const std::string name = std::to_string(random.GenerateIndex(4));
+      if (expected_row_counts.erase(name) != 0) {
+        Drop(name);
+      } else {
+        CreateWithRows(random.GenerateIndex(2), name,
+                       expected_row_counts[name] = round);
+      }
+      nodes_.RunFor(random.GenerateDuration({100ms, 2s}));
+      images.push_back(nodes_.GetStore().GetImage());
+    }
+    CrashAllAndRestoreStore(images[random.GenerateIndex(images.size())]);
+    if (misses_changes) nodes_.GetFileSystem(2).RestoreImage(disk);
+    nodes_.StartNode(random.GenerateIndex(3));
+    nodes_.RunFor(random.GenerateDuration({0s, 5s}));
+    ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+    std::map<std::string, uint64_t> row_counts;
+    const std::vector<std::string> names = ListNames(2).value();
+    for (const std::string& name : names)
+      row_counts[name] = CountRows(2, name).value();
+    ASSERT_EQ(row_counts, expected_row_counts);
+    ASSERT_TRUE(nodes_.WaitUntilReady());
   }
 }
 
