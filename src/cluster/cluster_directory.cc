@@ -55,9 +55,17 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   Task<absl::Status> RefreshView(MonotonicTime deadline) override {
     SIVF_CO_RETURN_IF_ERROR(co_await catalog_.Refresh(deadline));
-    if (view_ != nullptr) co_return absl::OkStatus();
-    co_return absl::UnavailableError(claim_.MakeRefusal().message());
+    while (view_ == nullptr) {
+      if (!co_await state_changed_.WaitUntil(deadline)) {
+        co_return absl::UnavailableError(
+            absl::StrFormat("this process has not registered as node %s",
+                            registration_.node_id()));
+      }
+    }
+    co_return absl::OkStatus();
   }
+
+  bool IsReplacement() const override { return claim_.IsReplacement(); }
 
   void Subscribe(std::function<void()> callback) override {
     subscribers_.push_back(std::move(callback));
@@ -89,7 +97,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
     }
     StopOnError(claim_.HandleStoredRegistration(
         stored, view.IsLive(node_id) && !stored.node_id().empty()));
-    if (claim_.IsClaimed() && !is_stopped_) PublishView(std::move(view));
+    state_changed_.NotifyAll();
+    if (claim_.IsEffective() && !is_stopped_) PublishView(std::move(view));
   }
 
   void StopOnError(const absl::Status& status) {
@@ -149,7 +158,6 @@ class StoreBackedDirectory final : public ClusterDirectory {
     for (const auto& [node_id, member] : view_->members) {
       transport_.SetAddress(node_id, member.registration.rpc_address());
     }
-    state_changed_.NotifyAll();
     for (const auto& subscriber : subscribers_) subscriber();
   }
 
@@ -178,11 +186,11 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   // Returns the next write that the store needs from this node, if any.
   std::optional<Write> FindMissingWrite() const {
-    if (view_ == nullptr || is_stopped_) return std::nullopt;
+    if (!claim_.IsClaimed() || is_stopped_) return std::nullopt;
     const NodeId& node_id = registration_.node_id();
     std::vector<Write> writes = {{MakeClusterKey(KeyKind::kMember, node_id),
                                   SerializeMessage(registration_).value()}};
-    if (lease_id_ != 0) {
+    if (lease_id_ != 0 && view_ != nullptr) {
       // These also replace the keys of this node's previous process.
       const std::string holder = EncodeLeaseHolder(node_id, lease_id_);
       writes.push_back(
@@ -217,7 +225,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
              co_await state_changed_.WaitUntil(GetStoreDeadline()))) {
           continue;
         }
-        (co_await RefreshView(MonotonicTime::max())).IgnoreError();
+        (co_await catalog_.Refresh(MonotonicTime::max())).IgnoreError();
       } else {
         co_await state_changed_.WaitUntil(MonotonicTime::max());
       }

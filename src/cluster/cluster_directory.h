@@ -68,6 +68,10 @@ class ClusterDirectory {
   // Concurrent calls share reads.
   virtual Task<absl::Status> RefreshView(MonotonicTime deadline) = 0;
 
+  // Returns whether this node's previous process may still run at another
+  // address. Requires a view.
+  virtual bool IsReplacement() const = 0;
+
   // Calls `callback` after each change of the view.
   virtual void Subscribe(std::function<void()> callback) = 0;
 

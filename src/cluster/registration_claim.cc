@@ -31,6 +31,7 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
   }
   // The write of a process that has ended may arrive after this one's claim.
   const bool follows_stored = !was_stored_ && HasEnded(stored, registration_);
+  follows_ended_process_ |= follows_stored;
   if (follows_stored || (!IsClaimed() && !is_live)) {
     registration_.set_generation(
         std::max(registration_.generation(), stored.generation() + 1));

@@ -28,10 +28,17 @@ class RegistrationClaim {
   // Returns the error for a claim that the last stored registration prevents.
   absl::Status MakeRefusal() const;
 
-  // Whether this process acts as the node, and must store GetRegistration.
+  // Whether this process must store GetRegistration.
   bool IsClaimed() const { return registration_.generation() > 0; }
   // Whether the store has ever had this process's registration.
   bool WasStored() const { return was_stored_; }
+  // Whether this process may act as the node. An ordinary restart waits for no
+  // write.
+  bool IsEffective() const { return was_stored_ || follows_ended_process_; }
+  // Whether the process that it replaces may still run at another address.
+  bool IsReplacement() const {
+    return registration_.generation() > 1 && !follows_ended_process_;
+  }
   const proto::NodeRegistration& GetRegistration() const {
     return registration_;
   }
@@ -40,6 +47,7 @@ class RegistrationClaim {
   proto::NodeRegistration registration_;
   std::string stored_rpc_address_;
   bool was_stored_ = false;
+  bool follows_ended_process_ = false;
 };
 
 }  // namespace sivf

@@ -61,6 +61,7 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("progress report", PublishJobProgress);
   add_activity("job expiry", JobExpirer());
   add_activity("transaction abort", AbortOrphanedTransactions);
+  add_activity("address refresh", &Term::RefreshAddresses);
   add_activity("log repair", RepairLog);
   add_activity("segment repair", SegmentMover());
   add_activity("extra copies", ExtraCopyBalancer());

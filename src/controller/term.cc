@@ -1,5 +1,6 @@
 #include "controller/term.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "controller/policy/training_policy.h"
@@ -31,6 +32,18 @@ Task<absl::StatusOr<LogIndex>> Term::Propose(proto::Command command) {
   command.set_controller_token(token_);
   co_return co_await collection_->Propose(
       command, GetLoop().GetTime() + kProposalTimeout);
+}
+
+Task<absl::Status> Term::RefreshAddresses() {
+  while (refreshed_restart_index_ < GetManifest()->restart_index()) {
+    const LogIndex restart_index = GetManifest()->restart_index();
+    SIVF_CO_RETURN_IF_ERROR(co_await context_.directory.RefreshView(
+        GetLoop().GetTime() + kProposalTimeout));
+    refreshed_restart_index_ =
+        std::max(refreshed_restart_index_, restart_index);
+    address_index_ = collection_->GetLatestSnapshot().index;
+  }
+  co_return absl::OkStatus();
 }
 
 absl::Status Scope::CheckActive() const {

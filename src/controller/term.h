@@ -51,6 +51,14 @@ class Term {
   // Appends `command` with this term's token, at most once.
   Task<absl::StatusOr<LogIndex>> Propose(proto::Command command);
 
+  // Yields OK once this node knows the address of every process that has
+  // reported its restart. Reads the store only after a new report.
+  Task<absl::Status> RefreshAddresses();
+
+  // Returns the applied index when that read last finished. A call of an older
+  // transaction or job may have reached a replaced process.
+  LogIndex GetAddressIndex() const { return address_index_; }
+
   // The bookkeeping of transaction.h.
   struct TransactionTable {
     // The job of each transaction that a procedure owns; 0 for background work.
@@ -70,6 +78,8 @@ class Term {
   const std::shared_ptr<Collection> collection_;
   const LogIndex token_;
   bool is_active_ = true;
+  LogIndex refreshed_restart_index_ = 0;
+  LogIndex address_index_ = 0;
   TransactionTable transactions_;
   std::string job_progress_;
 };

@@ -120,16 +120,19 @@ Task<absl::StatusOr<LogIndex>> Collection::Propose(
   return log_->Append(*std::move(payload), deadline);
 }
 
-Task<> Collection::FenceEarlierProcess() {
+Task<> Collection::FenceEarlierProcess(bool is_replacement) {
   proto::Command report;
   report.mutable_report_restart();
   while (!is_closed_) {
     const MonotonicTime deadline = loop_.GetTime() + kFenceAttemptTimeout;
     const absl::StatusOr<Snapshot> snapshot =
         co_await GetFreshSnapshot(deadline);
+    const bool needs_report =
+        is_replacement ||
+        (snapshot.ok() && HasUncommittedFiles(*snapshot->manifest));
     has_fenced_earlier_process_ =
-        snapshot.ok() && (!HasUncommittedFiles(*snapshot->manifest) ||
-                          (co_await Propose(report, deadline)).ok());
+        snapshot.ok() &&
+        (!needs_report || (co_await Propose(report, deadline)).ok());
     if (has_fenced_earlier_process_) break;
     co_await SleepFor(loop_, kFenceRetryDelay);
   }

@@ -72,8 +72,9 @@ class Collection final : public std::enable_shared_from_this<Collection>,
 
   // Ensures that no later commit counts on files that an earlier process of
   // this node confirmed, since its disk may have lost them. Retries until it
-  // succeeds or the collection is closed.
-  Task<> FenceEarlierProcess();
+  // succeeds or the collection is closed. With `is_replacement`, that process
+  // may still confirm files.
+  Task<> FenceEarlierProcess(bool is_replacement);
   bool HasFencedEarlierProcess() const { return has_fenced_earlier_process_; }
 
   // Stops following the log and deletes its files. Tasks that serve the

@@ -151,9 +151,10 @@ void CollectionRegistry::OpenCollection(const proto::CatalogEntry& entry) {
       std::make_shared<Collection>(loop_, disk_executor_, *log_service_, entry);
   Spawn(loop_, ResumeDrop(collection));
   // The fence ends once the log has served a read, or has been dropped.
-  Spawn(loop_, collection->FenceEarlierProcess(), [this, collection] {
-    directory_.GetCatalog().MarkLogStarted(collection->GetId());
-  });
+  Spawn(loop_, collection->FenceEarlierProcess(directory_.IsReplacement()),
+        [this, collection] {
+          directory_.GetCatalog().MarkLogStarted(collection->GetId());
+        });
   for (const Listener& listener : listeners_) {
     if (listener.on_open) listener.on_open(collection);
   }

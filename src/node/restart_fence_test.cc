@@ -61,5 +61,60 @@ TEST(RestartFenceSimulationTest, CommitCountsNoFileThatAReadyNodeHasLost) {
   EXPECT_GT(checked_count, 0);
 }
 
+// Replaces a node that is no log replica. Its former process still runs, and
+// the controller loses the store before it learns the new address. Returns
+// whether a later commit names the node as a holder.
+bool ReplaceNodeBeforeFlush(uint64_t seed) {
+  MaintainedCollection collection(
+      {.seed = seed, .node_count = kNodeCount, .segment_rows = 4});
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t controller_index = collection.FindController().value();
+  const std::vector<NodeId> replica_ids =
+      collection.GetCollection().GetLog().GetStatus().replica_node_ids;
+  size_t old_index = 0;
+  while (old_index < kNodeCount &&
+         (old_index == controller_index ||
+          old_index == collection.GetClientIndex() ||
+          std::ranges::count(replica_ids, nodes.GetNodeId(old_index)) > 0)) {
+    ++old_index;
+  }
+  if (old_index == kNodeCount) return false;
+  const NodeId node_id = nodes.GetNodeId(old_index);
+  collection.UpsertRows(0, 40);
+
+  nodes.GetStore().SetReachable(nodes.GetHostName(old_index), false);
+  const size_t new_index = nodes.AddMachine(node_id);
+  nodes.StartNode(new_index);
+  nodes.RunFor(2300ms);
+  nodes.GetStore().SetReachable(nodes.GetHostName(controller_index), false);
+  EXPECT_TRUE(nodes.WaitUntilReady());
+  EXPECT_OK(collection.Call(&Service::StartCompaction,
+                            MaintainedCollection::kName, false));
+  EXPECT_TRUE(collection.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return manifest.segments_size() > 0;
+      },
+      5min));
+
+  const auto files = ReadWorkerFiles(nodes, new_index);
+  return std::ranges::count_if(collection.GetManifest().segments(),
+                               [&](const proto::SegmentInfo& segment) {
+                                 if (!IsHolder(segment, node_id)) return false;
+                                 EXPECT_TRUE(files.contains(
+                                     GetFileKey(segment.file()).GetFileName()))
+                                     << "seed " << seed;
+                                 return true;
+                               }) > 0;
+}
+
+TEST(RestartFenceSimulationTest, CommitCountsNoFileOfAReplacedProcess) {
+  SetMinimumSeverity(Severity::kError);
+  size_t checked_count = 0;
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    checked_count += ReplaceNodeBeforeFlush(seed) ? 1 : 0;
+  }
+  EXPECT_GT(checked_count, 0);
+}
+
 }  // namespace
 }  // namespace sivf

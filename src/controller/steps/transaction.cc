@@ -151,7 +151,10 @@ Task<absl::Status> Transaction::Commit(proto::CommitTransactions edit) const {
   };
   for (int attempt = 1;; ++attempt) {
     SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
-    if (needs_confirmation()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await scope_.term.RefreshAddresses());
+    if (needs_confirmation() ||
+        (attempt == 1 &&
+         scope_.term.GetAddressIndex() >= commit.confirmation_index())) {
       commit.set_confirmation_index(scope_.term.GetManifest()->restart_index());
       SIVF_CO_RETURN_IF_ERROR(co_await ConfirmFiles(scope_, commit));
     }
