@@ -95,6 +95,39 @@ TEST_P(LogInstancesTest, LeaderWithStaleAddressDoesNotReadmitFormerProcess) {
   EXPECT_OK(cluster_->GetStopReason(replacement));
 }
 
+TEST_P(LogInstancesTest, ProcessReplacedBeforeTheFirstElectionFormsNoQuorum) {
+  cluster_ = std::make_unique<LogTestCluster>(GetParam(), 3);
+  cluster_->CrashNode(0);
+  SimulatedStore& store = cluster_->GetStore();
+  // Nodes 1 and 2 find that the log is new, but claim no epoch.
+  for (const size_t node : {1, 2})
+    store.SetReachable(cluster_->GetHostName(node), false);
+  for (const size_t node : {1, 2}) {
+    store.SetReachable(cluster_->GetHostName(node), true);
+    const size_t byte_count = GetStoredByteCount(node);
+    ASSERT_TRUE(cluster_->RunUntil(
+        [&] { return GetStoredByteCount(node) > byte_count; }, 5s));
+    store.SetReachable(cluster_->GetHostName(node), false);
+    cluster_->RunFor(1s);
+  }
+  ASSERT_THAT(store.GetImage().entries, ::testing::IsEmpty());
+
+  const size_t replacement = StartReplacement(1, {});
+  cluster_->StartNode(0);
+  cluster_->PartitionNodes({0, replacement});
+  // The other side claims an epoch, but cannot publish its configuration.
+  ASSERT_TRUE(cluster_->RunUntil(
+      [&] { return !store.GetImage().entries.empty(); }, 5s));
+  cluster_->RunFor(2ms);
+  store.SetAvailable(false);
+  AppendEntries(0, 1);
+  store.SetAvailable(true);
+  for (size_t node = 0; node <= replacement; ++node) {
+    store.SetReachable(cluster_->GetHostName(node), node == 1 || node == 2);
+  }
+  ExpectNoReadOrWrite(2);
+}
+
 TEST_P(LogInstancesTest, RemainingPairSurvivesRestartsOfEitherAndOfBoth) {
   StartCluster(3, kSmallLogOptions);
   ExcludeOtherFollower();
@@ -123,6 +156,19 @@ TEST_P(LogInstancesTest, RunningReplicaOfThePairRecoversAnEmptyOne) {
     AppendEntries(node, 1);
     ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
   }
+}
+
+TEST_P(LogInstancesTest, PairWaitsIfOneDiskLacksTheExclusion) {
+  StartCluster(3);
+  const auto image = cluster_->GetFileSystem(follower_).SaveImage();
+  ExcludeOtherFollower();
+  cluster_->CrashNode(follower_);
+  cluster_->GetFileSystem(follower_).RestoreImage(image);
+  cluster_->RestartNode(leader_);
+  cluster_->StartNode(follower_);
+  ExpectNoReadOrWrite(leader_);
+  cluster_->StartNode(other_follower_);
+  ExpectFreshRead(follower_);
 }
 
 TEST_P(LogInstancesTest, PairWaitsIfOneDiskIsRolledBackToARevokedExclusion) {

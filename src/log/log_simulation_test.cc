@@ -4,6 +4,7 @@
 #include <array>
 #include <iostream>
 #include <map>
+#include <tuple>
 #include <vector>
 
 #include "base/test_support.h"
@@ -49,7 +50,11 @@ class DirectedFaultRun : public FaultRun {
       if (random_.GenerateBool(0.8)) cluster_.PauseNode(old_node);
       const size_t new_node = StartReplacement(old_node);
       if (random_.GenerateBool(0.3)) RestartNode();
-      RunForRandomDuration();
+      if (random_.GenerateBool(0.3)) {
+        RestartAndWaitForElection(new_peer, new_node);
+      } else {
+        RunForRandomDuration();
+      }
       Trace("partition the replacement and", new_peer);
       cluster_.HealPartitions();
       cluster_.PartitionNodes({new_node, new_peer});
@@ -78,6 +83,8 @@ class DirectedFaultRun : public FaultRun {
       if (random_.GenerateBool(0.7)) {
         Trace("heal");
         cluster_.HealPartitions();
+        // The store's record would reveal a rollback, too.
+        cluster_.GetStore().SetAvailable(random_.GenerateBool(0.3));
         cluster_.RunFor(random_.GenerateDuration({0ms, 200ms}));
         Trace("isolate", intact);
         cluster_.IsolateNode(intact);
@@ -92,6 +99,7 @@ class DirectedFaultRun : public FaultRun {
         cluster_.RestartNode(intact, PickCrashMode());
       }
       RestartWithDamagedDisk(damaged);
+      cluster_.GetStore().SetAvailable(true);
       cluster_.RunFor(2s);
     }
     HealAndCheck();
@@ -105,6 +113,25 @@ class DirectedFaultRun : public FaultRun {
     if (!IsRepaired()) StopFormerProcesses();
     for (int i = 0; i < 100 && !IsRepaired(); ++i) cluster_.RunFor(200ms);
     ASSERT_TRUE(IsRepaired());
+  }
+
+  // Returns before the first entry of the next epoch has reached the third
+  // replica, if either node wins the election.
+  void RestartAndWaitForElection(size_t node, size_t other_node) {
+    const uint64_t epoch = GetStoredRecord().epoch();
+    Trace("restart", node);
+    cluster_.RestartNode(node, PickCrashMode());
+    const auto has_new_configuration = [&](size_t replica) {
+      return cluster_.IsRunning(replica) &&
+             !cluster_.GetLog(replica).GetStatus().is_stable;
+    };
+    std::ignore = cluster_.RunUntil(
+        [&] {
+          return GetStoredRecord().epoch() > epoch &&
+                 (has_new_configuration(node) ||
+                  has_new_configuration(other_node));
+        },
+        2s);
   }
 
   void RunForRandomDuration() {
