@@ -75,15 +75,6 @@ bool IsCounted(const Configuration& configuration, const NodeId& node_id,
 bool HasOtherInstance(const Configuration& configuration, const NodeId& node_id,
                       uint64_t instance_id);
 
-// Returns whether the process that sent `report`, a status or an append
-// response, has counted for `node_id` and has since been replaced.
-template <typename Report>
-bool IsFormerProcess(const Configuration& configuration, const NodeId& node_id,
-                     const Report& report) {
-  return report.has_counted() &&
-         HasOtherInstance(configuration, node_id, report.instance_id());
-}
-
 // Returns whether `predicate` holds for a majority of each replica set, without
 // the suspended replicas. The predicate must check the instance.
 bool HasQuorum(const Configuration& configuration, NodePredicate predicate);

@@ -420,8 +420,7 @@ void Leader::HandleAppendResponse(
   context_.changed.NotifyAll();
   if (!IsActive()) return;
   const bool is_current = generation == peer.generation;
-  if (!response.ok() ||
-      IsFormerProcess(replica_.GetConfiguration(), node_id, *response)) {
+  if (!response.ok() || replica_.IsFormerProcess(node_id, *response)) {
     if (is_current) peer.is_probing = true;
     peer.failure_time = std::min(peer.failure_time, context_.GetTime());
     return;

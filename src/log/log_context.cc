@@ -64,8 +64,7 @@ std::shared_ptr<LogContext::ResponseCollection> LogContext::CollectResponses(
                       status->committed_configuration());
                   changed.NotifyAll();
                 }
-                if (status.ok() && !IsFormerProcess(replica.GetConfiguration(),
-                                                    node_id, *status)) {
+                if (status.ok() && !replica.IsFormerProcess(node_id, *status)) {
                   collection->statuses[node_id] = *std::move(status);
                 }
                 --collection->pending_count;

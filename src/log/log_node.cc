@@ -229,7 +229,7 @@ Task<> LogNode::StopWhenReplaced() {
       "another process has replaced this one as node %s in log %d, at index "
       "%d",
       node.node_id, context_.collection_id,
-      replica.GetConfiguration().position().index())));
+      replica.GetCommittedConfiguration().position().index())));
 }
 
 Task<absl::Status> LogNode::ApplyReadIndex(MonotonicTime deadline) {

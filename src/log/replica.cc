@@ -154,6 +154,13 @@ void Replica::LearnCommittedConfiguration(const Configuration& configuration) {
   if (GetPosition(configuration) > GetPosition(committed_configuration_)) {
     committed_configuration_ = configuration;
     ObserveEpoch(configuration.position().epoch());
+    // An exclusion commits only with both other replicas, so a disk that lacks
+    // it was rolled back. The copy of a peer must not stand in for it.
+    if (!has_reached_target_ && !GetExcludedNodeId(configuration).empty() &&
+        !IsSuspended(configuration, node_id_) &&
+        log_.GetLast() < GetPosition(configuration)) {
+      is_complete_ = false;
+    }
   }
   UpdateRole();
 }
@@ -198,9 +205,11 @@ bool Replica::IsAdmitted() const {
          IsCounted(GetConfiguration(), node_id_, instance_id_);
 }
 
-bool Replica::IsFormerProcess() const {
-  return has_counted_ &&
-         HasOtherInstance(GetConfiguration(), node_id_, instance_id_);
+bool Replica::NamesOtherInstance(const NodeId& node_id,
+                                 uint64_t instance_id) const {
+  // Either alone may be one that is overwritten or outdated.
+  return HasOtherInstance(committed_configuration_, node_id, instance_id) &&
+         HasOtherInstance(GetConfiguration(), node_id, instance_id);
 }
 
 proto::LogReplicaState Replica::GetState() const {
@@ -239,7 +248,6 @@ bool Replica::IsReplaced() const {
 void Replica::StopStoring() {
   is_storing_ = false;
   is_complete_ = false;
-  has_counted_ = false;
   ResetRecovery();
   synced_index_ = 0;
 }

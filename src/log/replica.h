@@ -105,8 +105,18 @@ class Replica {
   // Whether a committed and the newest configuration count this instance.
   bool IsAdmitted() const;
 
-  // Whether another instance has replaced this process after it counted.
-  bool IsFormerProcess() const;
+  // Whether the process that sent `report`, a status or an append response, has
+  // counted for `node_id`, and a committed configuration has replaced it.
+  template <typename Report>
+  bool IsFormerProcess(const NodeId& node_id, const Report& report) const {
+    return report.has_counted() &&
+           NamesOtherInstance(node_id, report.instance_id());
+  }
+
+  // Whether that holds for this process.
+  bool IsFormerProcess() const {
+    return has_counted_ && NamesOtherInstance(node_id_, instance_id_);
+  }
 
   // Storage
 
@@ -132,6 +142,7 @@ class Replica {
 
  private:
   bool IsComplete() const;
+  bool NamesOtherInstance(const NodeId& node_id, uint64_t instance_id) const;
   bool MergeBatch(proto::LogBatch batch);
   void RaiseCommitIndex(LogIndex index);
   void RaiseStableIndex(LogIndex index);
