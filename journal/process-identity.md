@@ -89,6 +89,8 @@ Failing tests per injected defect, with 200 seeds per simulation in ten shards, 
   now marks its disk as incomplete.
 - At seed 17,377 of 20,000, an uncommitted configuration made the current process count as a former one, and no election
   succeeded. Only a committed one does so now.
+- A replica that was excluded while it was paused or cut off stayed ready, so the next machine could be taken down for good.
+  The cluster simulation found this in 2 of 1,000 seeds. Readiness now expires before an exclusion can happen.
 - A relay was probed only when used, so the first write after a quiet period took a stale route and 1.05 s.
 - Seeds 6,619 and 7,604 stalled because the harness damaged a disk while a leader with a stale address made a former process
   a replica. Those are two losses, so the harness now waits until all nodes know the address.

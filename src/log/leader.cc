@@ -33,11 +33,6 @@ constexpr Duration kPublishInterval = 2s;
 
 constexpr Duration kReplacementTimeout = 3s;
 
-// How long the calls to a replica fail before it is excluded. An exclusion
-// makes both other replicas necessary for its return, so it outlasts a restart
-// and the search for a relay.
-constexpr Duration kExclusionDelay = 3s;
-
 }  // namespace
 
 std::shared_ptr<Leader> Leader::Start(LogContext& context) {

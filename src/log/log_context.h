@@ -24,6 +24,11 @@ inline constexpr Duration kHeartbeatInterval = 100ms;
 // loaded machine rarely delays seven heartbeats in a row.
 inline constexpr Duration kFailureTimeout = 700ms;
 
+// How long the calls to a replica fail before it is excluded. An exclusion
+// makes both other replicas necessary for its return, so it outlasts a restart
+// and the search for a relay.
+inline constexpr Duration kExclusionDelay = 3s;
+
 // How long a node's last message retains the entries that it lacks.
 inline constexpr Duration kLagPinDuration = 1s;
 

@@ -201,6 +201,20 @@ TEST_P(LogInstancesTest, ExcludedReplicaCountsOnlyAfterBothOthersRevoke) {
   ExpectFreshRead(other_follower_);
 }
 
+TEST_P(LogInstancesTest, ExcludedReplicaIsNotCaughtUpBeforeItLearnsOfThat) {
+  StartCluster(3);
+  for (const size_t node : {follower_, leader_}) {
+    cluster_->IsolateNode(node);
+    ASSERT_TRUE(cluster_->RunUntil(
+        [&] { return !GetExcludedNodeId(other_follower_).empty(); }, 10s));
+    EXPECT_FALSE(cluster_->GetLog(node).GetStatus().is_caught_up);
+    cluster_->HealPartitions();
+    ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+    cluster_->RunFor(10ms);
+    EXPECT_EQ(GetExcludedNodeId(other_follower_), "");
+  }
+}
+
 TEST_P(LogInstancesTest, ContinuesThroughAnotherNodeWhenALinkToTheLeaderIsCut) {
   for (const bool is_replica : {false, true}) {
     StartCluster(is_replica ? 3 : 4);

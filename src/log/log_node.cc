@@ -12,6 +12,11 @@ namespace {
 // A reachable replica of a new log recovers within a few syncs.
 constexpr Duration kRecoveryPollInterval = 10ms;
 
+// A replica that is paused or cut off cannot learn of its exclusion, so a read
+// index shows that it counts for less time than an exclusion takes.
+constexpr Duration kAdmissionLifetime = kExclusionDelay - 500ms;
+constexpr Duration kAdmissionCheckInterval = 1s;
+
 Configuration MakeInitialConfiguration(const std::vector<NodeId>& node_ids) {
   SIVF_CHECK(node_ids.size() == kLogReplicaCount);
   Configuration configuration;
@@ -143,10 +148,11 @@ LogStatus LogNode::GetStatus() const {
                          GetPosition(replica.GetCommittedConfiguration());
   status.excluded_node_id =
       GetExcludedNodeId(replica.GetCommittedConfiguration());
-  status.is_caught_up =
-      catch_up_status_.ok() && context_.lost_files_status.ok() &&
-      (!IsMember(configuration, context_.node.node_id) ||
-       (replica.IsRecovered() && replica.IsReadable() && replica.IsAdmitted()));
+  status.is_caught_up = catch_up_status_.ok() &&
+                        context_.lost_files_status.ok() &&
+                        (!IsMember(configuration, context_.node.node_id) ||
+                         (replica.IsRecovered() && replica.IsReadable() &&
+                          replica.IsAdmitted() && IsAdmissionRecent()));
   status.waiting_reason = GetWaitingReason();
   return status;
 }
@@ -214,9 +220,25 @@ Task<> LogNode::Run() {
 
 Task<> LogNode::CatchUp() {
   while (!context_.is_dropped && !catch_up_status_.ok()) {
-    catch_up_status_ =
-        co_await ApplyReadIndex(context_.GetTime() + kCallTimeout);
+    read_start_time_ = context_.GetTime();
+    catch_up_status_ = co_await ApplyReadIndex(read_start_time_ + kCallTimeout);
   }
+  const auto is_member = [this] {
+    return IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
+  };
+  while (co_await context_.WaitUntil(MonotonicTime::max(), is_member)) {
+    const MonotonicTime start_time = context_.GetTime();
+    if ((co_await GetReadIndex(start_time + kCallTimeout)).ok()) {
+      read_start_time_ = start_time;
+      co_await SleepFor(
+          context_.node.loop,
+          start_time + kAdmissionCheckInterval - context_.GetTime());
+    }
+  }
+}
+
+bool LogNode::IsAdmissionRecent() const {
+  return context_.GetTime() < read_start_time_ + kAdmissionLifetime;
 }
 
 Task<> LogNode::StopWhenReplaced() {
@@ -260,6 +282,9 @@ std::string LogNode::GetWaitingReason() const {
     if (!replica.IsAdmitted()) {
       return "this log replica counts once both other replicas have stored "
              "that it has returned";
+    }
+    if (catch_up_status_.ok() && !IsAdmissionRecent()) {
+      return "this log replica reaches no quorum, and may have been excluded";
     }
   }
   return std::string(GetMessage(catch_up_status_));

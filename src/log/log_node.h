@@ -58,7 +58,9 @@ class LogNode final : public ReplicatedLog,
 
  private:
   Task<> Run();
+  // Applies one read index. A replica then obtains one periodically.
   Task<> CatchUp();
+  bool IsAdmissionRecent() const;
   Task<> StopWhenReplaced();
   Task<absl::Status> ApplyReadIndex(MonotonicTime deadline);
   std::string GetWaitingReason() const;
@@ -77,6 +79,8 @@ class LogNode final : public ReplicatedLog,
   Proposer proposer_;
   // OK once a read index obtained by this process is applied.
   absl::Status catch_up_status_;
+  MonotonicTime
+      read_start_time_;  // Of the last read index that CatchUp obtained.
 };
 
 }  // namespace sivf::replication
