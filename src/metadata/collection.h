@@ -74,7 +74,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // this node confirmed, since its disk may have lost them. Retries until it
   // succeeds or the collection is closed. With `is_replacement`, that process
   // may still confirm files.
-  Task<> FenceEarlierProcess(bool is_replacement);
+  Task<> FenceEarlierProcess(bool is_replacement = false);
   bool HasFencedEarlierProcess() const { return has_fenced_earlier_process_; }
 
   // Stops following the log and deletes its files. Tasks that serve the
