@@ -27,8 +27,8 @@ inline constexpr Method<proto::LogReplaceRequest, proto::LogReplaceResponse>
 inline constexpr Method<proto::LogForceRequest, proto::LogForceResponse>
     kForceLeadership{{9}};
 
-// These belong to no log. A ping's request and response are empty. A relay's
-// request is a LogRelayRequest, and its traffic class is that of the inner
+// These belong to no log. A ping's request is the recipient's node ID. A
+// relay's is a LogRelayRequest, and its traffic class is that of the inner
 // call.
 inline constexpr MethodInfo kPing{10};
 inline constexpr MethodInfo kRelay{11};

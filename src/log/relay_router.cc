@@ -22,8 +22,11 @@ constexpr size_t kRelayCandidateCount = 2;
 RelayRouter::RelayRouter(const NodeContext& node,
                          LogService::GetLiveNodeIds get_live_node_ids)
     : node_(node), get_live_node_ids_(std::move(get_live_node_ids)) {
-  node_.transport.RegisterHandler(
-      kPing, [](IncomingCall call) { call.respond(std::string()); });
+  node_.transport.RegisterHandler(kPing, [this](IncomingCall call) {
+    if (call.request == node_.node_id) return call.respond(std::string());
+    call.respond(absl::InvalidArgumentError(absl::StrFormat(
+        "the ping names another node, expected %s", node_.node_id)));
+  });
   for (const MethodInfo method : {kRelay, kRelayBulk}) {
     node_.transport.RegisterHandler(method, [this, method](IncomingCall call) {
       HandleRelay(method.traffic_class, std::move(call));
@@ -113,7 +116,8 @@ Task<NodeId> RelayRouter::SelectRelay(NodeId node_id, NodeId relay_node_id) {
   }
   std::vector<Promise<bool>> results;
   for (const NodeId& candidate : candidates) {
-    Send(candidate, node_id, kPing, "", node_.loop.GetTime() + kProbeTimeout,
+    Send(candidate, node_id, kPing, node_id,
+         node_.loop.GetTime() + kProbeTimeout,
          [result = results.emplace_back(node_.loop)](
              const absl::StatusOr<std::string>& response) {
            result.Resolve(response.ok());
