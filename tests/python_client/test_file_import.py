@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import threading
+import urllib.request
 from decimal import Decimal
 from pathlib import Path
 
@@ -392,3 +393,26 @@ def test_delete_during_the_check_wins_and_the_job_is_renewed(proxy, name, monkey
 
         assert products.get([6, 7, 8]).ids.tolist() == [6, 8]
     assert proxy.get_bodies("/renew")
+
+
+def test_delete_while_the_files_are_opened_wins(client, name):
+    products = client.create_collection(name, 4)
+
+    def open_files():
+        products.delete([7])
+        return open_dataset("vectors", first_id=0)
+
+    import_dataset(client, name, open_files)
+
+    assert products.get([6, 7, 8]).ids.tolist() == [6, 8]
+
+
+def test_file_that_does_not_open_leaves_no_unfinished_job(run_import, proxy, client, name):
+    client.create_collection(name, 4)
+    Path("broken.npy").write_bytes(b"not an array")
+
+    assert "broken.npy" in run_import("broken.npy", expected_status=1)
+
+    (job_path,) = (path for path, _ in proxy.requests if path.startswith("/v1/jobs/"))
+    with urllib.request.urlopen(proxy.endpoint + job_path) as response:
+        assert json.load(response)["state"] == "failed"

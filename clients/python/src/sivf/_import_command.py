@@ -2,9 +2,11 @@
 
 import argparse
 import contextlib
+import functools
 import os
 import signal
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
 
@@ -17,7 +19,7 @@ from sivf.types import Metric
 try:
     from tqdm import tqdm
 
-    from sivf.importer import ImportOptions, Progress, import_dataset, open_dataset
+    from sivf.importer import Dataset, ImportOptions, Progress, import_dataset, open_dataset
 except ModuleNotFoundError as error:
     sys.exit(f"error: {error}; install this package with its extra, as sivf[import]")
 
@@ -63,8 +65,8 @@ def parse_arguments() -> argparse.Namespace:
 class ProgressDisplay:
     """Shows one progress bar per stage on standard error."""
 
-    def __init__(self, row_count: int) -> None:
-        self._row_count = row_count
+    def __init__(self, get_row_count: Callable[[], int]) -> None:
+        self._get_row_count = get_row_count
         self._stage = ""
         self._bar = tqdm(disable=True)
 
@@ -74,7 +76,7 @@ class ProgressDisplay:
             self._stage = progress.stage
             self._bar = tqdm(
                 desc=progress.stage,
-                total=self._row_count,
+                total=self._get_row_count(),
                 initial=progress.row_count,
                 unit=" rows",
                 miniters=0,
@@ -91,15 +93,19 @@ class ProgressDisplay:
 def run_import(arguments: argparse.Namespace) -> None:
     # The name becomes part of a path.
     make_collection_path(arguments.collection)
-    dataset = open_dataset(
-        arguments.files,
-        arguments.metadata,
-        vector_column=arguments.vector_column,
-        id_column=arguments.id_column,
-        first_id=arguments.first_id,
-        attribute_columns=arguments.attributes,
-    )
-    display = ProgressDisplay(dataset.row_count)
+
+    @functools.cache
+    def get_dataset() -> Dataset:
+        return open_dataset(
+            arguments.files,
+            arguments.metadata,
+            vector_column=arguments.vector_column,
+            id_column=arguments.id_column,
+            first_id=arguments.first_id,
+            attribute_columns=arguments.attributes,
+        )
+
+    display = ProgressDisplay(lambda: get_dataset().row_count)
     options = ImportOptions(
         metric=arguments.metric,
         list_count=arguments.list_count,
@@ -112,7 +118,8 @@ def run_import(arguments: argparse.Namespace) -> None:
     api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)
     client = Client(arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file)
     with client, contextlib.closing(display):
-        import_dataset(client, arguments.collection, dataset, options)
+        import_dataset(client, arguments.collection, get_dataset, options)
+    dataset = get_dataset()
     ids = f"column {dataset.id_column!r}" if dataset.id_column else dataset.first_id or 0
     print(
         f"Imported {dataset.row_count} rows of dimension {dataset.dimension} into"

@@ -61,19 +61,59 @@ class _State:
 
 
 def import_dataset(
-    client: Client, collection_name: str, dataset: Dataset, options: ImportOptions | None = None
+    client: Client,
+    collection_name: str,
+    dataset: Dataset | Callable[[], Dataset],
+    options: ImportOptions | None = None,
 ) -> None:
     """Publishes all rows atomically, and returns when they are searchable.
 
     Creates the collection if it is absent. A row replaces one with the same ID, unless that ID
     was upserted or deleted after the import began. Invalid input raises InvalidArgumentError
     before a collection is created or a row is uploaded.
+
+    `dataset` may be a function that opens it. The import then begins before any file is read.
     """
-    _Importer(client, collection_name, dataset, options or ImportOptions()).run()
+    with contextlib.closing(_ReservedJob(client, collection_name)) as job:
+        if callable(dataset):
+            job.reserve()
+            dataset = dataset()
+        _Importer(client, collection_name, dataset, options or ImportOptions(), job).run()
+
+
+class _ReservedJob:
+    """Creates the job of an import, whose creation fixes the rank of its rows."""
+
+    def __init__(self, client: Client, name: str) -> None:
+        self._transport = client._transport
+        self._path = f"{make_collection_path(name)}/imports"
+        self._job_id: str | None = None
+
+    def reserve(self) -> None:
+        """Creates the job now, if the collection exists."""
+        with contextlib.suppress(NotFoundError):
+            self._job_id = self.take()
+
+    def take(self) -> str:
+        """Returns the reserved job or a new one, which the caller must finish."""
+        job_id, self._job_id = self._job_id, None
+        return job_id or str(self._call("POST", self._path)["job_id"])
+
+    def close(self) -> None:
+        """Cancels a reserved job. If that fails, the job expires."""
+        if self._job_id is not None:
+            with contextlib.suppress(SivfError):
+                self._call("DELETE", f"/v1/jobs/{self.take()}")
+
+    def _call(self, method: str, path: str) -> Any:
+        return self._transport.run(self._transport.dispatcher.call(method, path))
 
 
 class _Importer:
-    def __init__(self, client: Client, name: str, dataset: Dataset, options: ImportOptions) -> None:
+    def __init__(
+        self, client: Client, name: str, dataset: Dataset, options: ImportOptions, job: _ReservedJob
+    ) -> None:
+        self._job = job
         self._client = client
         self._transport = client._transport
         self._name = name
@@ -94,6 +134,7 @@ class _Importer:
         digest = self._compute_input_digest()
         state = self._resume_job(digest) or self._start_job(digest)
         try:
+            self._job.close()  # A resumed import keeps its own job.
             self._save_state(state)
             if self._get_job_state(state) == "uploading":
                 self._upload_parts(state)
@@ -155,6 +196,7 @@ class _Importer:
         try:
             info = self._client.get_collection(self._name).describe()
         except NotFoundError:
+            self._job.close()
             self._check_rows(metric or "l2", dataset.attribute_types)
             self._client.create_collection(
                 self._name,
@@ -164,22 +206,17 @@ class _Importer:
                 list_count=options.list_count,
                 segment_rows=options.segment_rows,
             )
-            return self._create_job(digest)
+            return _State(self._job.take(), digest)
         self._check_collection(info, metric)
         # The job precedes the check, so that the writes during it rank above the import. It is
         # not saved yet, because a resumed import skips the check.
-        state = self._create_job(digest)
+        state = _State(self._job.take(), digest)
         try:
             self._check_rows(info["metric"], info["attributes"], state.job_id)
         except BaseException:
             self._cancel_job(state)
             raise
         return state
-
-    def _create_job(self, digest: str) -> _State:
-        return _State(
-            self._call("POST", f"{make_collection_path(self._name)}/imports")["job_id"], digest
-        )
 
     def _check_collection(self, info: CollectionInfo, metric: Metric | None) -> None:
         dataset = self._dataset
