@@ -7,7 +7,9 @@ string, and that passed the checksum. Every replica would have stored it and del
 bound: deletes were never refused, and folds skipped locked segments and those with a dead holder. The session table could
 reach 195 MiB (10,000 × 1,024 ranges × 20 bytes), and 64 imports could list a million parts each.
 
-All sizes here are computed, not measured. `ComputeMaxCheckpointBytes` gives 1,974 MiB for the defaults.
+`ComputeMaxCheckpointBytes` gives 1,974 MiB for the defaults. In one run, a state of dimension 768 was written to until it
+refused upserts (513,000 rows) and deletes (16,003,000 changes). Its checkpoint had 1,807,160,094 bytes and loaded. The other
+sizes here are computed.
 
 ## Where the limits live
 
