@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import re
 import subprocess
 from collections.abc import Iterator
 
@@ -104,6 +105,10 @@ def test_dashboard_follows_the_cluster(start_cluster, dashboard):
     for row in dashboard.get_rows("latencies"):
         assert 0 < float(row[2].replace(",", "")) <= float(row[3].replace(",", ""))
     assert dashboard.browser.find_element(By.ID, "chart-p99").get_attribute("d").startswith("M")
+    wait_until(
+        lambda: re.fullmatch(r"[01]\.\d{3} \(\d+\)", dashboard.get_rows("collections")[0][4]),
+        "the measured recall is shown",
+    )
 
     cluster.kill("n2")
     dashboard.wait_for_text("summary", "2 of 3 nodes live")

@@ -128,6 +128,7 @@ def test_collection_lifecycle_agrees_with_http(stub, collection):
             preserving_proto_field_name=True,
         )
         del description["settings"]
+        description["measured_recall"].setdefault("mean_recall", None)
         # Protobuf's JSON has all 64-bit integers as strings.
         actual, expected = json.loads(
             json.dumps([description, collection.describe()]), parse_int=str

@@ -84,7 +84,7 @@ def test_retrain_replaces_the_model_that_status_shows(collection):
     columns = [line for line in lines if line.startswith(collection.name)][-1].split()
     largest = description["max_list_row_count"]
     assert columns[1:4] == ["37", str(largest), f"{largest * 37 / ROW_COUNT:.1f}"]
-    assert columns[5:] == ["0.95", f"{fingerprint[:12]}:", str(len(description["segments"]))]
+    assert columns[5:] == ["0.95", "-", f"{fingerprint[:12]}:", str(len(description["segments"]))]
 
 
 def test_recall_uses_one_snapshot_under_writes(collection, tmp_path):

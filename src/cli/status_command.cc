@@ -112,9 +112,18 @@ std::string FormatFingerprints(const json::value& description) {
       });
 }
 
+std::string FormatMeasuredRecall(const json::value& description) {
+  const json::value& recall = GetField(description, "measured_recall");
+  const uint64_t sample_count = GetCountField(recall, "sample_count");
+  if (sample_count == 0) return "-";
+  return absl::StrFormat("%.3f (%d)", GetNumberField(recall, "mean_recall"),
+                         sample_count);
+}
+
 std::string FormatModels(const json::value& cluster) {
   Table table = {{"COLLECTION", "LISTS", "LARGEST LIST", "SKEW", "NPROBE",
-                  "TARGET RECALL", "SEGMENTS PER FINGERPRINT"}};
+                  "TARGET RECALL", "MEASURED (SAMPLES)",
+                  "SEGMENTS PER FINGERPRINT"}};
   for (const json::value& collection : GetArrayField(cluster, "collections")) {
     const json::value& description = GetField(collection, "description");
     if (GetField(description, "model_list_count").is_null()) continue;
@@ -125,7 +134,7 @@ std::string FormatModels(const json::value& cluster) {
          FormatListSkew(description),
          FormatCount(description, "default_nprobe"),
          absl::StrFormat("%g", GetNumberField(description, "target_recall")),
-         FormatFingerprints(description)});
+         FormatMeasuredRecall(description), FormatFingerprints(description)});
   }
   return table.size() == 1 ? "" : "\n" + FormatTable(table);
 }

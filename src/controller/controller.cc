@@ -8,6 +8,7 @@
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
 #include "controller/procedures/extra_copies.h"
+#include "controller/recall_collector.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "controller/term.h"
@@ -52,7 +53,7 @@ Task<absl::Status> RunActivity(Term& term, std::string_view name,
 
 // The activities exclude each other only through the locks of transactions, so
 // a long merge or job delays no flush.
-Task<> RunTerm(std::shared_ptr<Term> term) {
+Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
   std::vector<Task<absl::Status>> activities;
   const auto add_activity = [&](std::string_view name, Activity activity) {
     activities.push_back(RunActivity(*term, name, std::move(activity)));
@@ -70,6 +71,8 @@ Task<> RunTerm(std::shared_ptr<Term> term) {
   add_activity("merge", SegmentMerger());
   add_activity("fold", ChangeFolder());
   add_activity("import record", SpillNextImportRecord);
+  add_activity("miss factor",
+               std::bind_front(&RecallCollector::UpdateMissFactor, &recall));
   co_await WaitForAll(term->GetLoop(), std::move(activities));
 }
 
@@ -83,6 +86,7 @@ class ControllerImpl final : public Controller {
         context_{
             node.node_id, node.loop,         node.GetRpc(),           directory,
             nodes_,       std::move(search), node.background_executor},
+        recall_(context_, registry),
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
     registry.AddListener(
@@ -109,7 +113,7 @@ class ControllerImpl final : public Controller {
       if (token.ok()) {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
-        Spawn(context_.loop, RunTerm(term));
+        Spawn(context_.loop, RunTerm(term, recall_));
         // The end of a rolling upgrade needs another claim, for the limits.
         while (term->IsActive() && (term->GetManifest()->has_limits() ||
                                     HasOutdatedLiveNode(context_.directory))) {
@@ -142,6 +146,7 @@ class ControllerImpl final : public Controller {
   const proto::StateLimits state_limits_;
   NodeTracker nodes_;
   ControllerContext context_;
+  RecallCollector recall_;
   Notifier view_changed_;
 };
 

@@ -9,6 +9,7 @@
 
 #include "cluster/cluster_directory.h"
 #include "coordinator/fanout/fanout_driver.h"
+#include "coordinator/recall/recall_sampler.h"
 #include "coordinator/search/search_batcher.h"
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
@@ -188,6 +189,7 @@ class Coordinator final : public Service {
   MatchCountCache match_counts_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
+  RecallSampler recall_sampler_;
   bool is_measuring_recall_ = false;
   std::set<std::string> renewed_backup_ids_;
   std::optional<uint64_t> available_disk_bytes_;

@@ -62,8 +62,9 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
 }
 
 Task<SearchBatcher::Results> CheckAndSearch(
-    SearchBatcher& batcher, std::shared_ptr<Collection> collection,
-    const SearchRequest& request, MonotonicTime deadline) {
+    SearchBatcher& batcher, RecallSampler& sampler,
+    std::shared_ptr<Collection> collection, const SearchRequest& request,
+    MonotonicTime deadline) {
   const proto::CollectionSettings& settings = GetSettings(*collection);
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
   const MatrixView queries{request.queries.values, settings.dimension()};
@@ -74,8 +75,11 @@ Task<SearchBatcher::Results> CheckAndSearch(
         CompileFilter(settings.attributes(), *request.filter));
     SIVF_CO_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
   }
-  co_return co_await batcher.Search(std::move(collection), queries, options,
-                                    deadline, request.has_successor);
+  SearchBatcher::Results results = co_await batcher.Search(
+      collection, queries, options, deadline, request.has_successor);
+  if (results.ok())
+    sampler.RecordSearch(collection, queries, options, *results);
+  co_return results;
 }
 
 }  // namespace
@@ -153,7 +157,8 @@ Service::Result<std::vector<SearchResult>> Coordinator::Search(
   const MonotonicTime deadline = request.arrival_time + request.options.timeout;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return CheckAndSearch(batcher_, collection, request, deadline);
+        return CheckAndSearch(batcher_, recall_sampler_, collection, request,
+                              deadline);
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(result.status(), request.queries.sizes.size(),

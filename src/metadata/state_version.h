@@ -10,7 +10,8 @@
 
 namespace sivf {
 
-// Version 1 adds StateLimits and ImportRecord to release 0.1.0, which has 0.
+// Version 1 adds StateLimits, ImportRecord, target_recall and the miss factor
+// to release 0.1.0, which has 0.
 inline constexpr uint32_t kStateVersion = 1;
 
 inline bool HasOutdatedLiveNode(const ClusterDirectory& directory) {

@@ -121,6 +121,13 @@ struct SegmentDescription {
   ListId list_end = 0;
 };
 
+// The recall of a sample of the recent default searches on all nodes.
+struct MeasuredRecall {
+  double mean_recall = 0;  // Meaningful only with samples.
+  uint64_t sample_count = 0;
+  double miss_factor = 1;  // That of the manifest.
+};
+
 struct CollectionDescription {
   std::string name;
   proto::CollectionSettings settings;
@@ -132,6 +139,7 @@ struct CollectionDescription {
   uint32_t default_probe_count = 0;  // 0 before the first model.
   uint32_t model_list_count = 0;     // Likewise.
   std::vector<SegmentDescription> segments;
+  MeasuredRecall recall;
 };
 
 struct SettingsUpdate {
@@ -204,8 +212,9 @@ struct CollectionHealth {
   std::vector<SegmentId> unavailable_segment_ids;  // Without a live holder.
   std::vector<NodeId> awaited_node_ids;  // The holders of those segments.
   uint64_t tail_row_count = 0;
-  uint64_t change_count = 0;       // In the change history.
-  std::string waiting_reason;      // Empty if the node is ready for it.
+  uint64_t change_count = 0;   // In the change history.
+  std::string waiting_reason;  // Empty if the node is ready for it.
+  MeasuredRecall recall;
   uint64_t segment_row_count = 0;  // Without those in delete bitmaps.
 };
 

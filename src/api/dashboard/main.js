@@ -53,12 +53,16 @@ function createHealthStatus(collection) {
   return createStatus(collection.waiting_reason || "healthy", collection.ready);
 }
 
+const formatRecall = ({ mean_recall, sample_count }) =>
+  sample_count === 0 ? "–" : `${mean_recall.toFixed(3)} (${formatCount(sample_count)})`;
+
 function renderCollections(collections) {
   renderTable("collections", collections, {
     Collection: (collection) => collection.name,
     Segments: (collection) => collection.segment_count,
     Fingerprints: (collection) => collection.fingerprint_count,
     "Tail rows": (collection) => collection.tail_row_count,
+    "Recall (samples)": (collection) => formatRecall(collection.measured_recall),
     "Log nodes": (collection) => collection.log_node_ids.join(", "),
     State: createHealthStatus,
   });
@@ -70,7 +74,7 @@ function renderCollections(collections) {
     );
   }
   const selected = collections.find(({ name }) => name === selector.value);
-  const health = JSON.stringify({ ...selected, tail_row_count: 0 });
+  const health = JSON.stringify({ ...selected, tail_row_count: 0, measured_recall: null });
   if (health !== describedHealth) describeCollection();
   describedHealth = health;
 }
@@ -102,6 +106,7 @@ function describeCollection() {
     getElement("settings").textContent =
       `${formatCount(collection.row_count)} rows · dimension ${collection.dimension} · ` +
       `${collection.metric} · ${collection.replication_factor} copies · ` +
+      `target recall ${collection.target_recall} · ` +
       `default nprobe ${collection.default_nprobe ?? "not calibrated"}`;
     renderSegments(collection.segments);
   });

@@ -107,6 +107,11 @@ void EncodeMessage(const CollectionDescription& collection,
   message.set_max_list_row_count(collection.max_list_row_count);
   message.set_model_list_count(collection.model_list_count);
   message.set_default_nprobe(collection.default_probe_count);
+  v1::MeasuredRecall& recall = *message.mutable_measured_recall();
+  if (collection.recall.sample_count > 0)
+    recall.set_mean_recall(collection.recall.mean_recall);
+  recall.set_sample_count(collection.recall.sample_count);
+  recall.set_miss_factor(collection.recall.miss_factor);
   for (const SegmentDescription& segment : collection.segments) {
     EncodeSegment(segment, *message.add_segments());
   }

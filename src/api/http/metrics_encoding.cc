@@ -28,6 +28,10 @@ class MetricsWriter {
     AppendLine("", labels, std::to_string(value));
   }
 
+  void AddFractionalSample(Labels labels, double value) {
+    AppendLine("", labels, absl::StrFormat("%.15g", value));
+  }
+
   // Adds one sample per pair of a value of `label_name` and a count.
   void AddSamples(
       std::string_view label_name,
@@ -213,6 +217,28 @@ void WriteCollectionMetrics(const std::vector<CollectionHealth>& collections,
               });
 }
 
+void WriteRecallMetrics(const std::vector<CollectionHealth>& collections,
+                        MetricsWriter& writer) {
+  writer.StartFamily("collection_measured_recall", "gauge",
+                     "Mean recall of the sampled default searches.");
+  for (const CollectionHealth& health : collections) {
+    if (health.recall.sample_count == 0) continue;
+    writer.AddFractionalSample({{"collection", health.name}},
+                               health.recall.mean_recall);
+  }
+  writer.StartFamily("collection_recall_samples", "gauge",
+                     "Queries in the measured recall.");
+  for (const CollectionHealth& health : collections) {
+    writer.AddSample({{"collection", health.name}}, health.recall.sample_count);
+  }
+  writer.StartFamily("collection_miss_factor", "gauge",
+                     "Correction of the default searches for low recall.");
+  for (const CollectionHealth& health : collections) {
+    writer.AddFractionalSample({{"collection", health.name}},
+                               health.recall.miss_factor);
+  }
+}
+
 void WriteClusterMetrics(const ClusterDescription& cluster,
                          MetricsWriter& writer) {
   const auto live_count = static_cast<size_t>(
@@ -229,6 +255,7 @@ void WriteClusterMetrics(const ClusterDescription& cluster,
     writer.AddSample({}, *cluster.available_disk_bytes);
   }
   WriteCollectionMetrics(cluster.collections, writer);
+  WriteRecallMetrics(cluster.collections, writer);
 }
 
 }  // namespace

@@ -186,6 +186,14 @@ json::object ConvertSettings(const proto::CollectionSettings& settings) {
                                                               : "list_range"}};
 }
 
+json::object ConvertMeasuredRecall(const MeasuredRecall& recall) {
+  return {{"mean_recall", recall.sample_count == 0
+                              ? json::value()
+                              : json::value(recall.mean_recall)},
+          {"sample_count", recall.sample_count},
+          {"miss_factor", recall.miss_factor}};
+}
+
 json::object ConvertSegment(const SegmentDescription& segment) {
   return {{"segment_id", std::to_string(segment.segment_id)},
           {"row_count", segment.row_count},
@@ -225,6 +233,7 @@ json::object ConvertHealth(const CollectionHealth& health) {
       {"unavailable_segment_ids",
        ConvertSegmentIds(health.unavailable_segment_ids)},
       {"awaited_node_ids", ConvertStrings(health.awaited_node_ids)},
+      {"measured_recall", ConvertMeasuredRecall(health.recall)},
       {"tail_row_count", health.tail_row_count}};
 }
 
@@ -359,6 +368,7 @@ std::string EncodeCollection(const CollectionDescription& collection) {
        {"max_list_row_count", collection.max_list_row_count},
        {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
        {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
+       {"measured_recall", ConvertMeasuredRecall(collection.recall)},
        {"segments", ConvertArray(collection.segments, ConvertSegment)}});
   return json::serialize(object);
 }

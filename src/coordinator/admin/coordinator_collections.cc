@@ -12,6 +12,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -114,7 +115,8 @@ Coordinator::Coordinator(const NodeContext& context,
                       options.seeds_thresholds,
                       options.predicts_thresholds},
       batcher_(search_context_, options.max_batch_delay,
-               options.target_latency) {
+               options.target_latency),
+      recall_sampler_(context, search_context_) {
   Spawn(context.loop, MonitorDiskSpace());
 }
 
@@ -165,6 +167,7 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
     std::string name) {
   const MonotonicTime deadline = GetRequestDeadline();
   std::vector<NodeId> log_node_ids;
+  MeasuredRecall recall;
   SIVF_CO_ASSIGN_OR_RETURN(
       CollectionDescription description,
       co_await CallWithCollection(
@@ -173,11 +176,13 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
                 fanout_, *collection, deadline, [&](const ReadScope& scope) {
                   log_node_ids =
                       collection->GetLog().GetStatus().replica_node_ids;
+                  recall = recall_sampler_.GetMeasuredRecall(scope.snapshot);
                   return DescribeSnapshot(search_context_, scope);
                 });
           }));
   description.name = std::move(name);
   description.log_node_ids = std::move(log_node_ids);
+  description.recall = recall;
   co_return description;
 }
 
@@ -190,7 +195,14 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
     settings.set_auto_compaction(*update.auto_compaction);
   }
   if (update.layout) settings.set_layout(*update.layout);
-  if (update.target_recall) settings.set_target_recall(*update.target_recall);
+  if (update.target_recall) {
+    if (HasOutdatedLiveNode(directory_)) {
+      co_return absl::UnavailableError(
+          "a node of an older release is running, which would ignore "
+          "target_recall; retry once all nodes are upgraded");
+    }
+    settings.set_target_recall(*update.target_recall);
+  }
   if (update.replication_factor) {
     SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
     SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,
@@ -243,6 +255,8 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
          .change_count = snapshot.changes.CountChanges(0),
          .waiting_reason = readiness.ok() ? log.waiting_reason
                                           : std::string(readiness.message())});
+    cluster.collections.back().recall =
+        recall_sampler_.GetMeasuredRecall(snapshot);
     AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());
   }
   cluster.available_disk_bytes = available_disk_bytes_;

@@ -7,16 +7,11 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "coordinator/fanout/scan_cost.h"
 #include "metadata/candidate_encoding.h"
 
 namespace sivf {
 namespace {
-
-// Rough scan costs per vector component. They affect only replica choice and
-// the delay of hedges.
-using Picoseconds = std::chrono::duration<double, std::pico>;
-constexpr Picoseconds kQuantizedComponentTime{12};
-constexpr Picoseconds kExactComponentTime{200};
 
 bool HasRoutedLists(SearchStep step) {
   return step == SearchStep::kScanSeedLists || step == SearchStep::kScanLists;
@@ -56,10 +51,9 @@ std::vector<double> EstimateGroupRowCounts(const ScanRound& round,
 ReadTargets SelectTargets(const ScanRound& round,
                           std::span<QueryPlan* const> plans) {
   const SegmentLayout& layout = round.setup.layout;
-  const Picoseconds row_time =
-      (round.setup.options.is_exact ? kExactComponentTime
-                                    : kQuantizedComponentTime) *
-      round.scope.snapshot.manifest->settings().dimension();
+  const Picoseconds row_time = EstimateRowScanTime(
+      round.setup.options.is_exact,
+      round.scope.snapshot.manifest->settings().dimension());
   const std::vector<double> row_counts = EstimateGroupRowCounts(round, plans);
   ReadTargets targets;
   for (size_t i = 0; i < row_counts.size(); ++i) {
@@ -175,6 +169,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_scans_outliers(round_.step == SearchStep::kScanOutliers);
   scan.set_includes_attributes(options.includes_attributes);
   scan.set_is_calibration(options.is_calibration);
+  scan.set_is_background(options.is_background);
   if (!options.compiled_filter.empty())
     scan.set_filter(options.compiled_filter);
 

@@ -92,6 +92,8 @@ TailFanout::QueryCandidates CollectCandidates(const TailParts& scan,
 Task<absl::StatusOr<TailFanout::QueryCandidates>> TailFanout::ScanBacklog(
     const Snapshot& snapshot, const SearchOptions& options,
     std::span<QueryPlan* const> plans, MonotonicTime deadline) {
+  // The parts would run on the query threads.
+  if (options.is_background) co_return QueryCandidates();
   const std::vector<NodeId> peers = SelectPeers(snapshot);
   const size_t max_candidate_count = peers.size() * plans.size() * options.k;
   if (max_candidate_count == 0 || max_candidate_count > kMaxCandidateCount) {

@@ -30,6 +30,11 @@ TEST(LoadCounterTest, ChargesTheShardOfTheProbedListUnlessCalibrating) {
   request.set_is_calibration(true);
   counter.RecordScan(shard_map, request, results);
   EXPECT_EQ(counter.TakeLoads(start_time + 2s).shards_size(), 0);
+
+  request.set_is_calibration(false);
+  request.set_is_background(true);
+  counter.RecordScan(shard_map, request, results);
+  EXPECT_EQ(counter.TakeLoads(start_time + 3s).shards_size(), 0);
 }
 
 }  // namespace

@@ -47,7 +47,12 @@ struct ReadOperation {
         segment.info->segment_id(), node.node_id, GetMessage(error)));
   }
 
+  Executor& GetExecutor() const {
+    return is_background ? node.background_executor : node.query_executor;
+  }
+
   const NodeContext& node;
+  bool is_background = false;  // See SearchOptions.
   Snapshot snapshot;
   std::vector<LiveSegment> segments;
   std::atomic<bool> is_expired = false;
@@ -68,7 +73,7 @@ class TimeSlice {
   Task<absl::Status> BeginStep(uint64_t byte_count) {
     if (used_byte_count_ > 0 && used_byte_count_ + byte_count > kMaxBytes) {
       used_byte_count_ = 0;
-      co_await ResumeOnExecutor(operation_.node.query_executor);
+      co_await ResumeOnExecutor(operation_.GetExecutor());
     }
     used_byte_count_ += byte_count;
     if (!operation_.is_expired) co_return absl::OkStatus();
@@ -81,12 +86,12 @@ class TimeSlice {
   uint64_t used_byte_count_ = 0;
 };
 
-// Awaits `task` on the query executor and yields its result on the loop.
+// Awaits `task` on the executor of `read` and yields its result on the loop.
 template <typename T>
-Task<T> AwaitOnQueryExecutor(const NodeContext& node, Task<T> task) {
-  co_await ResumeOnExecutor(node.query_executor);
+Task<T> AwaitOnExecutor(const ReadOperation& read, Task<T> task) {
+  co_await ResumeOnExecutor(read.GetExecutor());
   T result = co_await task;
-  co_await ResumeOnLoop(node.loop);
+  co_await ResumeOnLoop(read.node.loop);
   co_return result;
 }
 

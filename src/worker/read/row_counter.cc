@@ -43,8 +43,7 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
     dead_rows.push_back(is_usable ? cached : nullptr);
   }
   const UnreadablePageCheck page_check(read.node.file_system);
-  auto counts =
-      co_await AwaitOnQueryExecutor(read.node, UpdateAndCount(read, dead_rows));
+  auto counts = co_await AwaitOnExecutor(read, UpdateAndCount(read, dead_rows));
   SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
   // Keeps the progress of an expired request too, so that retries converge.
   for (size_t index = 0; index < dead_rows.size(); ++index) {

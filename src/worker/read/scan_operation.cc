@@ -152,7 +152,7 @@ Task<absl::StatusOr<proto::ScanResults>> ScanOperation::Run() {
   std::vector<Task<bool>> tasks;
   tasks.reserve(shards_.size());
   for (Shard& shard : shards_) {
-    tasks.push_back(AwaitOnQueryExecutor(read_.node, RunShard(shard)));
+    tasks.push_back(AwaitOnExecutor(read_, RunShard(shard)));
   }
   if (tasks.size() == 1) {
     co_await tasks.front();
@@ -281,7 +281,7 @@ void ScanOperation::GroupSegments() {
 }
 
 void ScanOperation::PlanShards() {
-  const uint64_t thread_count = read_.node.query_executor.GetConcurrency();
+  const uint64_t thread_count = read_.GetExecutor().GetConcurrency();
   const uint64_t query_range_count =
       std::clamp<uint64_t>(GetWorkBytes() / kMinShardBytes, 1,
                            std::min<uint64_t>(thread_count, query_count_));

@@ -93,7 +93,7 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
       const Semaphore::Permit request_permit,
       Reserve(buffer_bytes_, request.ByteSizeLong() + kRequestOverheadBytes,
               "read buffers"));
-  ReadOperation read{node_};
+  ReadOperation read{node_, request.scan().is_background()};
   SIVF_CO_ASSIGN_OR_RETURN(read.snapshot,
                            co_await context.collection->GetSnapshotAt(
                                request.snapshot_index(), deadline));
@@ -141,24 +141,26 @@ Task<absl::Status> SegmentReader::RunOperation(
 Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
     ReadOperation& read, const proto::ScanQueries& request) {
   if (request.has_filter()) {
-    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
-        node_, CreateRowMatchers(read, request.filter())));
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnExecutor(
+        read, CreateRowMatchers(read, request.filter())));
   }
   ScanOperation scan(read, request);
   SIVF_CO_RETURN_IF_ERROR(scan.Prepare());
   SIVF_CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit result_permit,
       Reserve(buffer_bytes_, scan.GetResultBytes(), "read buffers"));
+  // A background scan is not in the queue of the query threads.
+  const uint64_t work_bytes = read.is_background ? 0 : scan.GetWorkBytes();
   SIVF_CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit work_permit,
       Reserve(scan_bytes_,
-              std::min(scan.GetWorkBytes(),
+              std::min(work_bytes,
                        scan_bytes_.GetCapacity() / kMinAdmittedScanCount),
               "queued scans"));
   SIVF_CO_ASSIGN_OR_RETURN(proto::ScanResults results, co_await scan.Run());
   if (request.includes_attributes()) {
-    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnQueryExecutor(
-        node_, AddCandidateAttributes(read, results)));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await AwaitOnExecutor(read, AddCandidateAttributes(read, results)));
   }
   co_return results;
 }
@@ -178,7 +180,7 @@ Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
   SIVF_CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit result_permit,
       Reserve(buffer_bytes_, result_bytes, "read buffers"));
-  co_return co_await AwaitOnQueryExecutor(node_, FindLiveRows(read, request));
+  co_return co_await AwaitOnExecutor(read, FindLiveRows(read, request));
 }
 
 absl::StatusOr<Semaphore::Permit> SegmentReader::Reserve(

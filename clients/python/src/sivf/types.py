@@ -67,6 +67,12 @@ class SegmentInfo(TypedDict):
     node_ids: list[str]
 
 
+class MeasuredRecall(TypedDict):
+    mean_recall: float | None
+    sample_count: int
+    miss_factor: float
+
+
 class CollectionInfo(TypedDict):
     name: str
     dimension: int
@@ -85,6 +91,7 @@ class CollectionInfo(TypedDict):
     max_list_row_count: int
     model_list_count: int | None
     default_nprobe: int | None
+    measured_recall: MeasuredRecall
     segments: list[SegmentInfo]
 
 

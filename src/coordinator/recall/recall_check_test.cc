@@ -1,0 +1,66 @@
+#include "coordinator/recall/recall_check.h"
+
+#include <gtest/gtest.h>
+
+#include <string>
+#include <vector>
+
+namespace sivf {
+namespace {
+
+TEST(RecallCheckTest, ReferenceIsExhaustiveOrMuchWider) {
+  struct Case {
+    uint64_t row_count;
+    uint32_t probe_count;
+    uint32_t expected_probe_count;
+    bool expected_is_exact;
+  };
+  const std::vector<Case> cases = {{1 << 17, 1, 1024, true},
+                                   {1 << 21, 1, 1024, false},
+                                   {1 << 25, 1, 64, false},
+                                   {1 << 25, 10, 160, false},
+                                   {1 << 25, 100, 1024, false}};
+  for (const Case& test_case : cases) {
+    const auto manifest = std::make_shared<proto::Manifest>();
+    manifest->add_models()->set_list_count(1024);
+    proto::SegmentInfo& segment = *manifest->add_segments();
+    segment.set_row_count(test_case.row_count);
+    segment.set_list_end(1024);
+    const SearchOptions expected{.k = 7,
+                                 .probe_count = test_case.expected_probe_count,
+                                 .is_exact = test_case.expected_is_exact,
+                                 .is_background = true,
+                                 .compiled_filter = "filter"};
+    EXPECT_EQ(MakeReferenceOptions(
+                  {.k = 7, .allow_partial = true, .compiled_filter = "filter"},
+                  test_case.probe_count, SegmentLayout(manifest), 128),
+              expected)
+        << test_case.row_count << " rows, " << test_case.probe_count
+        << " lists";
+  }
+}
+
+TEST(RecallCheckTest, ComparesWithTheNearestRowsOfBothSearches) {
+  struct Case {
+    std::string name;
+    std::vector<Hit> hits;
+    std::vector<Hit> reference_hits;
+    std::optional<double> expected;
+  };
+  const std::vector<Case> cases = {
+      {"equal", {{1, 1}, {2, 2}}, {{1, 1}, {2, 2}}, 1},
+      {"one is missed", {{2, 2}, {3, 3}}, {{1, 1}, {2, 2}}, 0.5},
+      {"all are missed", {{3, 3}, {4, 4}}, {{1, 1}, {2, 2}}, 0},
+      {"tie", {{1, 1}, {3, 2}}, {{1, 1}, {2, 2}}, 1},
+      {"both miss one", {{1, 1}, {3, 3}}, {{2, 2}, {3, 3}}, 0.5},
+      {"fewer than k rows", {{1, 1}}, {{1, 1}}, 1},
+      {"no row", {}, {}, std::nullopt}};
+  for (const Case& test_case : cases) {
+    EXPECT_EQ(ComputeSampleRecall(test_case.hits, test_case.reference_hits, 2),
+              test_case.expected)
+        << test_case.name;
+  }
+}
+
+}  // namespace
+}  // namespace sivf

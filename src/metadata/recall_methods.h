@@ -1,0 +1,31 @@
+// The RPC by which the controller collects the coordinators' recall samples.
+
+#pragma once
+
+#include "metadata/manifest.h"
+#include "rpc/rpc.h"
+#include "sivf/recall.pb.h"
+
+namespace sivf {
+
+inline constexpr Method<proto::ExchangeRecallRequest,
+                        proto::ExchangeRecallResponse>
+    kExchangeRecall{{160, TrafficClass::kBulk}};
+
+inline proto::RecallConditions GetRecallConditions(
+    const proto::Manifest& manifest) {
+  proto::RecallConditions conditions;
+  conditions.set_fingerprint(manifest.current_fingerprint());
+  conditions.set_target_recall(GetTargetRecall(manifest.settings()));
+  conditions.set_miss_factor(GetMissFactor(manifest));
+  return conditions;
+}
+
+inline bool AreConditionsEqual(const proto::RecallConditions& left,
+                               const proto::RecallConditions& right) {
+  return left.fingerprint() == right.fingerprint() &&
+         left.target_recall() == right.target_recall() &&
+         left.miss_factor() == right.miss_factor();
+}
+
+}  // namespace sivf
