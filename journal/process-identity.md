@@ -73,11 +73,13 @@ Failing tests per injected defect, with 200 seeds per simulation in ten shards, 
 
 | Defect | Simulation shards | Scripted tests |
 |---|---|---|
-| Any instance counts (`count-node-ids`) | 10, with diverged logs and stale reads | 2 |
+| Any instance counts (`count-node-ids`) | 10, with diverged logs and stale reads | 3 |
 | No revocation (`skip-revocation`) | 5, with diverged logs and stale reads | 1 |
 | A unanimous vote resets no recovery | 2 | 0 |
 | A former process is readmitted | 0 | 1 |
 | No shared list for the first election, or reads before it | 0 | 1 each |
+
+Without a defect, 20,000 seeds of random faults and 4,000 each of replacements and exclusions pass.
 
 ## Wrong guesses
 
