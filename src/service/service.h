@@ -138,6 +138,8 @@ struct CollectionDescription {
   uint64_t max_list_row_count = 0;
   uint32_t default_probe_count = 0;  // 0 before the first model.
   uint32_t model_list_count = 0;     // Likewise.
+  // Why the loss of one zone could lose data or stop a collection.
+  std::vector<std::string> zone_warnings;
   std::vector<SegmentDescription> segments;
   MeasuredRecall recall;
 };
