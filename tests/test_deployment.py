@@ -13,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from support.client import CONNECTION_ERRORS, Client, Collection, create_secure_client
-from support.cluster import BINARY, is_running, run_sivf
+from support.cluster import BINARY, is_running, list_child_pids, run_sivf
 from support.ports import reserve_ports
 from support.waiting import wait_until
 
@@ -21,10 +21,6 @@ DEPLOY = Path(__file__).parents[1] / "scripts/deploy"
 HOST_INDEXES = (0, 1, 2)
 PORTS_PER_HOST = 10
 ETCD_PORT_OFFSET = 2
-
-
-def list_child_pids(pid: int) -> list[int]:
-    return [int(text) for text in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
 
 
 class Deployment:

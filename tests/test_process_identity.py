@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from support.client import CONNECTION_ERRORS, Client, Collection, encode_vector, get_hit_ids
-from support.cluster import FATAL_MESSAGE, Cluster, is_running
+from support.cluster import FATAL_MESSAGE, is_running
 from support.ports import reserve_ports
 from support.waiting import wait_until
 from support.workload import DIMENSION, populate_collection
@@ -24,10 +24,6 @@ class SecondProcess:
     process: subprocess.Popen[bytes]
     client: Client
     log_path: Path
-
-
-def read_command(cluster: Cluster, node_id: str) -> list[str]:
-    return Path(f"/proc/{cluster.get_pid(node_id)}/cmdline").read_text().split("\0")[:-1]
 
 
 def get_option(command: list[str], name: str) -> str:
@@ -58,7 +54,7 @@ def start_second_process(command: list[str], data_directory: Path) -> Iterator[S
 
 def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):
     cluster = start_cluster()
-    command = read_command(cluster, "n1")
+    command = cluster.read_command("n1")
     shutil.copytree(cluster.get_data_directory("n1"), tmp_path / "copy")
 
     with start_second_process(command, tmp_path / "copy") as second:
@@ -76,7 +72,7 @@ def test_replaced_process_forms_no_quorum_and_exits(start_cluster, tmp_path):
     populate_collection(cluster.get_collection("items"), 1)
     leader_id, replaced_id, third_id = cluster.get_collection("items").describe()["log_node_ids"]
     deleted_ids = get_hit_ids(cluster.get_collection("items").search(QUERY, k=10))
-    command = read_command(cluster, replaced_id)
+    command = cluster.read_command(replaced_id)
     cluster.pause(replaced_id)
 
     with start_second_process(command, tmp_path / "empty") as second:

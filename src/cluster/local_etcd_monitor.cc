@@ -1,11 +1,11 @@
 #include "cluster/local_etcd_monitor.h"
 
 #include <algorithm>
-#include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
 #include <utility>
 
 #include "base/async.h"
+#include "rpc/host_resolver.h"
 
 namespace sivf {
 namespace {
@@ -18,17 +18,22 @@ constexpr Duration kUnhealthyPollInterval = 50ms;
 // From the HTTP port to etcd's client port, by default and in scripts/deploy.
 constexpr int kEtcdPortOffset = 2;
 
+// The name of a dead host may time out, which must not delay a node for long.
+constexpr Duration kResolutionTimeout = 2s;
+
 // A socket binds only to an address of this machine.
-bool IsLocalHost(const std::string& host) {
-  boost::asio::io_context io_context;
-  boost::system::error_code error;
-  return std::ranges::any_of(
-      ip::tcp::resolver(io_context).resolve(host, "0", error),
-      [&](const auto& entry) {
-        const ip::udp::endpoint endpoint(entry.endpoint().address(), 0);
-        ip::udp::socket socket(io_context);
-        return !socket.open(endpoint.protocol(), error) &&
-               !socket.bind(endpoint, error);
+Task<bool> IsLocalUrl(AsioEventLoop& loop, std::string url) {
+  const absl::StatusOr<ParsedEndpoint> endpoint = ParseEndpoint(url, {});
+  if (!endpoint.ok()) co_return false;
+  const absl::StatusOr<IpAddresses> addresses = co_await ResolveHost(
+      loop, endpoint->address.host, loop.GetTime() + kResolutionTimeout);
+  co_return addresses.ok() &&
+      std::ranges::any_of(*addresses, [&](const ip::address& address) {
+        const ip::udp::endpoint local_endpoint(address, 0);
+        ip::udp::socket socket(loop.GetIoContext());
+        boost::system::error_code error;
+        return !socket.open(local_endpoint.protocol(), error) &&
+               !socket.bind(local_endpoint, error);
       });
 }
 
@@ -53,8 +58,15 @@ std::vector<std::string> FindLocalEtcdUrls(
   urls = select_urls(
       [&](const auto& address) { return address.host == http_address.host; });
   if (!urls.empty()) return urls;
-  return select_urls(
-      [](const auto& address) { return IsLocalHost(address.host); });
+  AsioEventLoop loop;
+  std::vector<Task<bool>> checks;
+  for (const std::string& url : etcd_urls)
+    checks.push_back(IsLocalUrl(loop, url));
+  const auto are_local = loop.RunTask(WaitForAll(loop, std::move(checks)));
+  for (size_t i = 0; i < etcd_urls.size(); ++i) {
+    if (are_local[i]) urls.push_back(etcd_urls[i]);
+  }
+  return urls;
 }
 
 absl::StatusOr<std::unique_ptr<LocalEtcdMonitor>> LocalEtcdMonitor::Start(

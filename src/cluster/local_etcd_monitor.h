@@ -15,7 +15,7 @@ namespace sivf {
 // the node's advertised `http_address`, or resolves to an address of a local
 // interface. Among several, returns only the one whose port follows the node's
 // two, if that exists, since the hosts of a deployment may share one address.
-// Blocks while it resolves names.
+// Blocks for up to 2 s while it resolves names.
 std::vector<std::string> FindLocalEtcdUrls(
     const std::vector<std::string>& etcd_urls,
     const NetworkAddress& http_address);

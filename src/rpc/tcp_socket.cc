@@ -5,8 +5,10 @@
 #include <memory>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/async.h"
+#include "rpc/host_resolver.h"
 
 namespace sivf {
 namespace {
@@ -14,44 +16,13 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-// Shared with the completion handlers, which may run after the deadline.
-struct ConnectAttempt : std::enable_shared_from_this<ConnectAttempt> {
+// Shared with the completion handler, which may run after the deadline.
+struct ConnectAttempt {
   explicit ConnectAttempt(AsioEventLoop& loop)
-      : resolver(loop.GetIoContext()),
-        socket(loop.GetIoContext()),
-        result(loop) {}
+      : socket(loop.GetIoContext()), result(loop) {}
 
-  void Start(const NetworkAddress& address) {
-    error_code parse_error;
-    const auto ip_address =
-        boost::asio::ip::make_address(address.host, parse_error);
-    if (!parse_error) {
-      return Connect(tcp::resolver::results_type::create(
-          tcp::endpoint(ip_address, address.port), "", ""));
-    }
-    resolver.async_resolve(
-        address.host, std::to_string(address.port),
-        tcp::resolver::numeric_service,
-        [self = shared_from_this()](error_code error, const auto& endpoints) {
-          if (error || self->is_finished) return self->result.Resolve(error);
-          self->Connect(endpoints);
-        });
-  }
-
-  void Connect(const tcp::resolver::results_type& endpoints) {
-    boost::asio::async_connect(
-        socket, endpoints,
-        [self = shared_from_this()](error_code error, const tcp::endpoint&) {
-          if (!error)
-            error = self->socket.set_option(tcp::no_delay(true), error);
-          self->result.Resolve(error);
-        });
-  }
-
-  tcp::resolver resolver;
   TcpSocket socket;
   Promise<error_code> result;
-  bool is_finished = false;
 };
 
 }  // namespace
@@ -59,19 +30,34 @@ struct ConnectAttempt : std::enable_shared_from_this<ConnectAttempt> {
 Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
                                            NetworkAddress address,
                                            MonotonicTime deadline) {
+  const auto make_error = [&](std::string_view reason) {
+    return absl::Status(loop.GetTime() >= deadline
+                            ? absl::StatusCode::kDeadlineExceeded
+                            : absl::StatusCode::kUnavailable,
+                        absl::StrFormat("cannot connect to %s: %s",
+                                        address.ToString(), reason));
+  };
+  const absl::StatusOr<IpAddresses> ip_addresses =
+      co_await ResolveHost(loop, address.host, deadline);
+  if (!ip_addresses.ok())
+    co_return make_error(GetMessage(ip_addresses.status()));
+  std::vector<tcp::endpoint> endpoints;
+  for (const auto& ip_address : *ip_addresses) {
+    endpoints.emplace_back(ip_address, address.port);
+  }
   const auto attempt = std::make_shared<ConnectAttempt>(loop);
-  attempt->Start(address);
+  boost::asio::async_connect(attempt->socket, endpoints,
+                             [attempt](error_code error, const tcp::endpoint&) {
+                               if (!error)
+                                 error = attempt->socket.set_option(
+                                     tcp::no_delay(true), error);
+                               attempt->result.Resolve(error);
+                             });
   const error_code error = co_await attempt->result.WaitUntil(
       deadline, boost::asio::error::timed_out);
   if (!error) co_return std::move(attempt->socket);
-  attempt->is_finished = true;
-  attempt->resolver.cancel();
   CloseSocket(attempt->socket);
-  co_return absl::Status(loop.GetTime() >= deadline
-                             ? absl::StatusCode::kDeadlineExceeded
-                             : absl::StatusCode::kUnavailable,
-                         absl::StrFormat("cannot connect to %s: %s",
-                                         address.ToString(), error.message()));
+  co_return make_error(error.message());
 }
 
 absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,

@@ -21,7 +21,7 @@ using TcpAcceptor =
                                        TcpSocket::executor_type>;
 
 // Yields a connected socket with TCP_NODELAY, Unavailable, or DeadlineExceeded.
-// Resolves a host name without blocking the loop.
+// Resolves a host name with ResolveHost.
 Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
                                            NetworkAddress address,
                                            MonotonicTime deadline);

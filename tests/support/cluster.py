@@ -46,6 +46,10 @@ def get_thread_states(pid: int) -> set[str]:
     return states - {"Z", "X"}
 
 
+def list_child_pids(pid: int) -> list[int]:
+    return [int(text) for text in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
 def is_running(pid: int) -> bool:
     """Uses a pidfd, because a listing of threads may skip live ones while others exit."""
     try:
@@ -106,6 +110,9 @@ class Cluster:
 
     def get_pid(self, name: str) -> int:
         return self.get_processes()[name]["pid"]
+
+    def read_command(self, name: str) -> list[str]:
+        return Path(f"/proc/{self.get_pid(name)}/cmdline").read_text().split("\0")[:-1]
 
     def get_data_directory(self, name: str) -> Path:
         return self.directory / name
