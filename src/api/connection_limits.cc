@@ -20,23 +20,21 @@ absl::Status MakeOverloadError(std::string_view resource, size_t limit) {
 }  // namespace
 
 ConnectionAccount::ConnectionAccount(HttpServerContext& context)
-    : context_(&context),
-      is_admitted_(++context.connection_count <=
-                   context.limits.max_connection_count) {}
+    : context_(&context), entry_(context.connections.AddEntry()) {}
 
 ConnectionAccount::ConnectionAccount(ConnectionAccount&& other) noexcept
     : context_(std::exchange(other.context_, nullptr)),
-      is_admitted_(other.is_admitted_),
+      entry_(other.entry_),
       in_flight_bytes_(other.in_flight_bytes_) {}
 
 ConnectionAccount::~ConnectionAccount() {
   if (context_ == nullptr) return;
   context_->in_flight_bytes -= in_flight_bytes_;
-  --context_->connection_count;
+  context_->connections.RemoveEntry(entry_);
 }
 
 absl::Status ConnectionAccount::CheckAdmission() const {
-  if (is_admitted_) return absl::OkStatus();
+  if (entry_->IsAdmitted()) return absl::OkStatus();
   return MakeOverloadError("connections",
                            context_->limits.max_connection_count);
 }

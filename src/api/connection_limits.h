@@ -2,7 +2,9 @@
 
 #pragma once
 
+#include <boost/asio/post.hpp>
 #include <cstddef>
+#include <memory>
 
 #include "api/http/http_connection.h"
 
@@ -21,6 +23,23 @@ class ConnectionAccount {
   // Returns ResourceExhausted if the connection was one too many.
   absl::Status CheckAdmission() const;
 
+  // Makes an eviction post `Evict` of `connection` to `executor`.
+  template <typename Connection>
+  void EnableEviction(std::weak_ptr<Connection> connection,
+                      TcpSocket::executor_type executor) {
+    context_->connections.SetEvictionHandler(entry_, [connection, executor] {
+      boost::asio::post(executor, [connection] {
+        if (const auto live_connection = connection.lock()) {
+          live_connection->Evict();
+        }
+      });
+    });
+  }
+
+  // See ConnectionTable::Entry.
+  void MarkIdle() { entry_->MarkIdle(); }
+  [[nodiscard]] bool MarkBusy() { return entry_->MarkBusy(); }
+
   // Accounts for `byte_count` bytes in place of the previous value, unless they
   // are small. Returns ResourceExhausted if the value has grown and the
   // server's total exceeds the limit.
@@ -30,7 +49,7 @@ class ConnectionAccount {
 
  private:
   HttpServerContext* context_;  // Null after a move.
-  const bool is_admitted_;
+  const ConnectionTable::Handle entry_;
   size_t in_flight_bytes_ = 0;
 };
 

@@ -75,8 +75,15 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         session_(context.security.keys, account_.CheckAdmission()) {}
 
   void Start(std::string_view received_bytes) {
+    account_.EnableEviction(weak_from_this(), executor_);
     StartTimer();
     session_.Receive(received_bytes, Clock::now());
+    AdvanceSession();
+  }
+
+  // GOAWAY tells the client that it may repeat its later calls.
+  void Evict() {
+    session_.Terminate();
     AdvanceSession();
   }
 
@@ -107,6 +114,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         [this, self = shared_from_this()](ErrorCode error, size_t byte_count) {
           is_reading_ = false;
           if (error) return Close();
+          if (!account_.MarkBusy()) return Evict();
           deadline_.RecordProgress(byte_count);
           session_.Receive({input_.data(), byte_count}, Clock::now());
           AdvanceSession();
@@ -218,6 +226,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
       deadline_.Disable();
     } else {
       deadline_.StartIdleTimeout();
+      account_.MarkIdle();
     }
     if (session_.GetNextDeadline() < timer_.expiry()) StartTimer();
   }

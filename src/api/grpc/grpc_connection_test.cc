@@ -35,13 +35,29 @@ TEST(GrpcConnectionTest, RecognizesThePrefaceByteByByte) {
   EXPECT_OK(client.GetPeer().GetStatus(stream_id));
 }
 
-TEST(GrpcConnectionTest, RefusesCallsBeyondTheConnectionLimit) {
+TEST(GrpcConnectionTest, RefusesCallsBeyondTheConnectionLimitWhileNoneIsIdle) {
   MockNode node({.max_connection_count = 1});
   ExpectListCall(node);
   GrpcTestSocket admitted(node.GetPort());
+  // The unfinished message keeps the connection busy.
+  const Http2StreamId stream_id = admitted.GetPeer().StartCall("Stream");
+  admitted.GetPeer().GetSession().SendData(stream_id, MakeGrpcPrefix(10));
   EXPECT_OK(admitted.Call("ListCollections"));
   EXPECT_THAT(GrpcTestSocket(node.GetPort()).Call("ListCollections"),
               IsError(absl::StatusCode::kResourceExhausted, "1 connections"));
+}
+
+TEST(GrpcConnectionTest, NewConnectionReplacesTheLongestIdleOne) {
+  MockNode node({.max_connection_count = 2});
+  EXPECT_CALL(node.GetService(), ListCollections())
+      .WillRepeatedly(Yield(Names()));
+  GrpcTestSocket first(node.GetPort());
+  EXPECT_OK(first.Call("ListCollections"));
+  GrpcTestSocket second(node.GetPort());
+  EXPECT_OK(second.Call("ListCollections"));
+  EXPECT_OK(GrpcTestSocket(node.GetPort()).Call("ListCollections"));
+  EXPECT_FALSE(first.Call("ListCollections").ok());
+  EXPECT_OK(second.Call("ListCollections"));
 }
 
 TEST(GrpcConnectionTest, RefusesMessageBeyondTheMemoryLimitAndContinues) {

@@ -75,6 +75,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         deadline_(context.limits) {}
 
   void Start() {
+    account_.EnableEviction(weak_from_this(), executor_);
     asio::post(executor_, [this, self = shared_from_this()] {
       deadline_.StartHandshakeTimeout();
       ScheduleDeadlineCheck();
@@ -83,6 +84,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
       });
     });
   }
+
+  void Evict() { Close(); }
 
  private:
   void HandleHandshake(const absl::Status& status) {
@@ -135,6 +138,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     } else {
       deadline_.StartTransferTimeout();
     }
+    account_.MarkIdle();
     ReadRequest();
   }
 
@@ -143,6 +147,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         buffer_.prepare(account_.HasLargeBody() ? kLargeReadBytes
                                                 : kSmallReadBytes),
         MakeHandler([this](size_t byte_count) {
+          if (!account_.MarkBusy()) return Close();
           if (!parser_->got_some() && buffer_.size() == 0)
             deadline_.StartTransferTimeout();
           deadline_.RecordProgress(byte_count);
@@ -295,6 +300,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (keeps_alive_) return BeginRequest();
     stream_.ShutDownWriting();
     buffer_.clear();
+    account_.MarkIdle();
     DiscardInput();
   }
 

@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "api/access_control.h"
+#include "api/connection_table.h"
 #include "api/http/http_server.h"
 #include "base/executor.h"
 #include "rpc/tcp_socket.h"
@@ -19,7 +20,7 @@ struct HttpServerContext {
   Executor* large_body_executor = nullptr;
   HttpLimits limits;
   ApiSecurity security;
-  std::atomic<size_t> connection_count = 0;
+  ConnectionTable connections{limits.max_connection_count};
   std::atomic<size_t> call_count = 0;  // Requests that await their reply.
   std::atomic<size_t> in_flight_bytes = 0;
 };

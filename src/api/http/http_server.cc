@@ -34,9 +34,7 @@ class BeastHttpServer final : public HttpServer {
 
   absl::Status Listen(const std::string& address) {
     const auto serve = [this](TcpSocket socket) {
-      // Connections that are being refused are bounded too.
-      if (context_.connection_count <
-          2 * context_.limits.max_connection_count) {
+      if (context_.connections.ReserveSocket()) {
         ServeHttpConnection(std::move(socket), context_);
       }
     };

@@ -13,7 +13,12 @@
 namespace sivf {
 
 struct HttpLimits {
-  // Further connections are answered with 429 and closed.
+  // The server holds at most this many sockets per `max_connection_count`,
+  // including those that it is refusing or closing.
+  static constexpr size_t kSocketsPerConnectionSlot = 2;
+
+  // A further connection replaces the one that has been idle for the longest
+  // time. If none is idle, it is answered with 429 and closed.
   size_t max_connection_count = 8192;
   // The total size of the large bodies in flight, above which a request with a
   // large body is answered with 429. The connection count bounds small bodies.

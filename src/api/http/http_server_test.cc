@@ -243,12 +243,29 @@ TEST(HttpServerTest, LimitsBytesInFlightButServesSmallRequests) {
   EXPECT_EQ(second.Exchange(MakeDeleteBody(kLargeBodyBytes)).result_int(), 200);
 }
 
-TEST(HttpServerTest, RefusesConnectionsAboveTheLimit) {
-  const MockNode node({.max_connection_count = 1});
+TEST(HttpServerTest, RefusesConnectionsAboveTheLimitWhileNoneIsIdle) {
+  MockNode node({.max_connection_count = 1});
+  ExpectDeletes(node, 1);
   RawConnection first(node);
-  ASSERT_EQ(first.Exchange(kLivenessRequest).result_int(), 200);
+  ASSERT_EQ(first.Exchange(MakeDeleteHeader(20, "Expect: 100-continue\r\n"))
+                .result_int(),
+            100);
   EXPECT_EQ(RawConnection(node).Exchange(kLivenessRequest).result_int(), 429);
+  EXPECT_EQ(first.Exchange(MakeDeleteBody(20)).result_int(), 200);
+}
+
+TEST(HttpServerTest, NewConnectionReplacesTheLongestIdleOne) {
+  const MockNode node({.max_connection_count = 3});
+  RawConnection first(node);
+  RawConnection second(node);
+  RawConnection third(node);
+  for (RawConnection* connection : {&second, &third, &first}) {
+    ASSERT_EQ(connection->Exchange(kLivenessRequest).result_int(), 200);
+  }
+  EXPECT_EQ(RawConnection(node).Exchange(kLivenessRequest).result_int(), 200);
+  EXPECT_TRUE(second.WaitForClose());
   EXPECT_EQ(first.Exchange(kLivenessRequest).result_int(), 200);
+  EXPECT_EQ(third.Exchange(kLivenessRequest).result_int(), 200);
 }
 
 TEST(HttpServerTest, ClosesIdleAndStalledConnections) {
