@@ -7,8 +7,6 @@
 
 #include <utility>
 
-#include "base/status.h"
-
 namespace sivf {
 namespace {
 
@@ -61,12 +59,6 @@ void ThreadPool::RunClosures() {
     lock.unlock();
     closure();
   }
-}
-
-size_t GetAvailableCoreCount() {
-  cpu_set_t cores;
-  SIVF_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  return CPU_COUNT(&cores);
 }
 
 }  // namespace sivf

@@ -36,7 +36,4 @@ class ThreadPool final : public Executor {
   std::vector<std::jthread> threads_;
 };
 
-// Returns the number of cores in the CPU affinity mask of this process.
-size_t GetAvailableCoreCount();
-
 }  // namespace sivf

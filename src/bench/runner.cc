@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "api/http/routes.h"
+#include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "bench/collection_setup.h"
 #include "bench/exact_comparison.h"

@@ -6,7 +6,7 @@
 #include <optional>
 #include <utility>
 
-#include "base/thread_pool.h"
+#include "base/resource_limits.h"
 #include "bench/collection_setup.h"
 #include "bench/runner.h"
 #include "cli/generate_command.h"

@@ -1,4 +1,5 @@
 #include <sys/resource.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <string>
@@ -21,6 +22,7 @@
 #include "cli/status_command.h"
 #include "cli/toml_config.h"
 #include "cli/up_command.h"
+#include "launcher/init_process.h"
 
 // The options of jemalloc. By default it unmaps a freed buffer of 8 MiB at
 // once, so every import part would fault in new pages. The thread releases
@@ -62,6 +64,7 @@ std::string DescribeUsageError(const CLI::App& root, const CLI::Error& error) {
 }  // namespace
 
 int main(int argc, char** argv) {
+  if (getpid() == 1) return sivf::RunInitProcess(argv);
   RaiseOpenFileLimit();
   CLI::App app("A distributed vector search engine.", "sivf");
   app.set_version_flag("--version", SIVF_VERSION);

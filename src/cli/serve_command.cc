@@ -8,7 +8,7 @@
 #include <set>
 #include <string>
 
-#include "base/thread_pool.h"
+#include "base/resource_limits.h"
 #include "cli/command.h"
 #include "kernels/instruction_set.h"
 #include "node/server.h"

@@ -8,6 +8,7 @@
 
 #include "api/http/response_encoding.h"
 #include "base/async.h"
+#include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "client/cluster_client.h"
 #include "client/import_plan.h"

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <utility>
 
+#include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "client/backup_reader.h"
 #include "client/cluster_client.h"

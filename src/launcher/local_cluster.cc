@@ -4,7 +4,7 @@
 #include <limits>
 
 #include "absl/strings/str_join.h"
-#include "base/thread_pool.h"
+#include "base/resource_limits.h"
 #include "cluster/key_file.h"
 #include "launcher/local_etcd.h"
 #include "launcher/process_table.h"

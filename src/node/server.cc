@@ -14,12 +14,14 @@
 #include "api/http/http_server.h"
 #include "base/crc32c.h"
 #include "base/logging.h"
+#include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "cluster/etcd_store.h"
 #include "cluster/local_etcd_monitor.h"
 #include "kernels/instruction_set.h"
 #include "node/node_security.h"
 #include "node/process_identity.h"
+#include "node/resource_budgets.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
@@ -164,12 +166,16 @@ absl::Status RunServer(ServerOptions options) {
       disk_pool,
       ComputeInstanceId(options.rpc_address, registration.rpc_address()),
       ExitWithError};
+  HttpLimits http_limits;
+  const uint64_t memory_bytes = GetAvailableMemoryBytes();
+  FitBudgetsToMemory(memory_bytes, options.node, http_limits);
+  FitConnectionsToDescriptors(GetDescriptorLimit(), http_limits);
   Node node(context, options.node);
   const absl::StatusOr<std::unique_ptr<HttpServer>> http_server =
       HttpServer::Start(options.http_address,
                         std::max<size_t>(1, options.thread_count /
                                                 kQueryThreadsPerHttpThread),
-                        loop, node.GetService(), HttpLimits(), security.api);
+                        loop, node.GetService(), http_limits, security.api);
   if (!http_server.ok()) {
     ExitWithError(http_server.status());
   }
@@ -177,6 +183,12 @@ absl::Status RunServer(ServerOptions options) {
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,
           GetInstructionSetName(GetInstructionSet()));
+  LogInfo(
+      "with %d MiB of memory, the limits are %d MiB of bodies in flight, %d "
+      "concurrent builds and %d client connections",
+      memory_bytes >> 20, http_limits.max_in_flight_bytes >> 20,
+      options.node.worker.max_concurrent_builds,
+      http_limits.max_connection_count);
   while (true) loop.Run();
 }
 

@@ -1,0 +1,89 @@
+#include "base/resource_limits.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <string>
+#include <vector>
+
+#include "absl/strings/str_split.h"
+#include "base/status.h"
+
+namespace sivf {
+namespace {
+
+// Returns the leading positive numbers of the file at `path`. An absent limit
+// is a missing file, "max" or -1, so it yields none.
+std::vector<uint64_t> ReadPositiveNumbers(const Path& path) {
+  std::ifstream file(path);
+  std::vector<uint64_t> numbers;
+  for (int64_t number = 0; file >> number && number > 0;) {
+    numbers.push_back(number);
+  }
+  return numbers;
+}
+
+// Lowers `limits` to those of the cgroup at `directory`.
+void ApplyCgroup(const Path& directory, CgroupLimits& limits) {
+  std::vector<uint64_t> quota_and_period;
+  for (const char* name :
+       {"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"}) {
+    std::ranges::copy(ReadPositiveNumbers(directory / name),
+                      std::back_inserter(quota_and_period));
+  }
+  if (quota_and_period.size() == 2) {
+    limits.core_count =
+        std::min(limits.core_count,
+                 ((quota_and_period[0] - 1) / quota_and_period[1]) + 1);
+  }
+  for (const char* name :
+       {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
+    for (const uint64_t byte_count : ReadPositiveNumbers(directory / name)) {
+      limits.memory_bytes = std::min(limits.memory_bytes, byte_count);
+    }
+  }
+}
+
+}  // namespace
+
+CgroupLimits ReadCgroupLimits(const Path& root) {
+  CgroupLimits limits;
+  std::ifstream memberships(root / "proc/self/cgroup");
+  // A line is "hierarchy:controllers:path", without controllers in version 2.
+  for (std::string line; std::getline(memberships, line);) {
+    const std::vector<std::string> fields =
+        absl::StrSplit(line, absl::MaxSplits(':', 2));
+    for (const absl::string_view controller :
+         absl::StrSplit(fields.at(1), ',')) {
+      // A container may see only its own cgroup, at the mount point.
+      Path directory = root / "sys/fs/cgroup" / std::string(controller);
+      ApplyCgroup(directory, limits);
+      for (const Path& component : Path(fields.at(2)).relative_path()) {
+        ApplyCgroup(directory /= component, limits);
+      }
+    }
+  }
+  return limits;
+}
+
+size_t GetAvailableCoreCount() {
+  cpu_set_t cores;
+  SIVF_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
+  return std::min<uint64_t>(CPU_COUNT(&cores), ReadCgroupLimits().core_count);
+}
+
+uint64_t GetAvailableMemoryBytes() {
+  return std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
+                            ReadCgroupLimits().memory_bytes);
+}
+
+uint64_t GetDescriptorLimit() {
+  rlimit limit{};
+  SIVF_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return limit.rlim_cur;
+}
+
+}  // namespace sivf

@@ -1,0 +1,66 @@
+#include "base/resource_limits.h"
+
+#include <fstream>
+#include <map>
+#include <string>
+
+#include "base/temporary_directory.h"
+#include "base/test_support.h"
+
+namespace sivf {
+namespace {
+
+using testing::FieldsAre;
+
+constexpr uint64_t kUnlimited = CgroupLimits::kUnlimited;
+
+// `files` has paths below /sys/fs/cgroup.
+CgroupLimits ReadMockLimits(const std::string& memberships,
+                            const std::map<Path, std::string>& files) {
+  const TemporaryDirectory root;
+  const auto write_file = [&](const Path& path, const std::string& text) {
+    std::filesystem::create_directories((root.GetPath() / path).parent_path());
+    std::ofstream(root.GetPath() / path) << text << '\n';
+  };
+  write_file("proc/self/cgroup", memberships);
+  for (const auto& [path, text] : files) {
+    write_file("sys/fs/cgroup" / path, text);
+  }
+  return ReadCgroupLimits(root.GetPath());
+}
+
+TEST(CgroupLimitsTest, TakesTheLowestLimitsOfAllAncestorsInVersion2) {
+  EXPECT_THAT(ReadMockLimits("0::/a/b:c", {{"a/cpu.max", "150000 100000"},
+                                           {"a/memory.max", "9000"},
+                                           {"a/b:c/cpu.max", "max 100000"},
+                                           {"a/b:c/memory.max", "7000"},
+                                           {"a/d/memory.max", "1"}}),
+              FieldsAre(2, 7000));
+}
+
+TEST(CgroupLimitsTest, ReadsTheRootOfACgroupNamespace) {
+  EXPECT_THAT(ReadMockLimits("0::/", {{"cpu.max", "10000 100000"},
+                                      {"memory.max", "max"},
+                                      {"memory.high", "5000"}}),
+              FieldsAre(1, 5000));
+}
+
+TEST(CgroupLimitsTest, ReadsVersion1WhoseMountPointIsTheProcessCgroup) {
+  EXPECT_THAT(
+      ReadMockLimits("4:memory:/docker/1\n2:cpu,cpuacct:/docker/1\n0::/",
+                     {{"cpu/cpu.cfs_quota_us", "300000"},
+                      {"cpu/cpu.cfs_period_us", "100000"},
+                      {"memory/memory.limit_in_bytes", "4096"}}),
+      FieldsAre(3, 4096));
+}
+
+TEST(CgroupLimitsTest, IsUnlimitedWithoutAQuotaOrCgroups) {
+  EXPECT_THAT(ReadMockLimits("1:cpu:/", {{"cpu/cpu.cfs_quota_us", "-1"},
+                                         {"cpu/cpu.cfs_period_us", "100000"}}),
+              FieldsAre(kUnlimited, kUnlimited));
+  EXPECT_THAT(ReadCgroupLimits(TemporaryDirectory().GetPath()),
+              FieldsAre(kUnlimited, kUnlimited));
+}
+
+}  // namespace
+}  // namespace sivf
