@@ -59,7 +59,7 @@ absl::Status Scope::CheckActive() const {
   if (yields_to_jobs && FindNextJob(*term.GetManifest()) != nullptr) {
     return absl::AbortedError("a job is waiting");
   }
-  return absl::OkStatus();
+  return check_inputs ? check_inputs() : absl::OkStatus();
 }
 
 void Scope::ReportProgress(std::string progress) const {

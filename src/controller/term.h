@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -86,7 +87,8 @@ class Term {
 
 // Names the transaction or job that owns the files of a step.
 struct Scope {
-  // Returns Aborted if the term, the owner or the job has ended.
+  // Returns Aborted if the term, the owner or the job has ended, or the error
+  // of `check_inputs`.
   absl::Status CheckActive() const;
 
   // Has no effect on background work.
@@ -97,6 +99,8 @@ struct Scope {
   LogIndex job_id = 0;    // 0 for background work.
   // The scope also ends as soon as a job is waiting to run.
   bool yields_to_jobs = false;
+  // If set, returns an error once the work cannot succeed any more.
+  std::function<absl::Status()> check_inputs;
 };
 
 }  // namespace sivf

@@ -20,18 +20,34 @@ namespace {
 // Repeating the publication is far cheaper than building the segments again.
 constexpr int kMaxPublicationAttempts = 3;
 
-absl::Status CheckPartHolders(const NodeTracker& nodes,
-                              const ImportParts& parts) {
-  for (const proto::ImportPartInfo& part : parts) {
-    if (nodes.IsLive(part.node_id())) continue;
-    const bool is_lost = ContainsNode(nodes.GetLostNodes(), part.node_id());
-    return {
-        is_lost ? absl::StatusCode::kDataLoss : absl::StatusCode::kUnavailable,
-        absl::StrFormat("part %d of the import is only on node %s, which "
-                        "is down; repeat the import",
-                        part.part_index(), part.node_id())};
+// Returns DataLoss if the holder of a part is lost, or else Unavailable if one
+// is down.
+absl::Status CheckPartHolders(const NodeTracker& nodes, const proto::Job& job) {
+  absl::Status status;
+  for (const ImportParts* parts : {&job.parts(), &job.centroid_parts()}) {
+    for (const proto::ImportPartInfo& part : *parts) {
+      if (nodes.IsLive(part.node_id())) continue;
+      const bool is_lost = ContainsNode(nodes.GetLostNodes(), part.node_id());
+      status = {is_lost ? absl::StatusCode::kDataLoss
+                        : absl::StatusCode::kUnavailable,
+                absl::StrFormat("part %d of the import is only on node %s, "
+                                "which is down; repeat the import",
+                                part.part_index(), part.node_id())};
+      if (is_lost) return status;
+    }
   }
-  return absl::OkStatus();
+  return status;
+}
+
+// Returns `scope` for the steps that read the parts. They outlast a holder's
+// short absence, but stop retrying once it is lost, since later jobs wait.
+Scope MakePartScope(Scope scope, const proto::Job& job) {
+  scope.check_inputs = [&nodes = scope.term.GetNodes(), &job] {
+    if (nodes.GetLostNodes().empty()) return absl::OkStatus();
+    absl::Status status = CheckPartHolders(nodes, job);
+    return absl::IsDataLoss(status) ? status : absl::OkStatus();
+  };
+  return scope;
 }
 
 // Yields nullopt if the import has no centroids, no rows and no model to use.
@@ -176,10 +192,10 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
 
 Task<absl::Status> ImportRows(const Scope& scope, const proto::Job& job) {
   Term& term = scope.term;
-  SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(term.GetNodes(), job.parts()));
-  SIVF_CO_RETURN_IF_ERROR(
-      CheckPartHolders(term.GetNodes(), job.centroid_parts()));
-  SIVF_CO_ASSIGN_OR_RETURN(const auto model, co_await ChooseModel(scope, job));
+  SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(term.GetNodes(), job));
+  const Scope part_scope = MakePartScope(scope, job);
+  SIVF_CO_ASSIGN_OR_RETURN(const auto model,
+                           co_await ChooseModel(part_scope, job));
   if (!model.has_value()) co_return absl::OkStatus();
 
   uint32_t segment_rows = term.GetManifest()->settings().segment_rows();
@@ -190,7 +206,7 @@ Task<absl::Status> ImportRows(const Scope& scope, const proto::Job& job) {
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,
       co_await BuildSegments(
-          scope,
+          part_scope,
           {SplitImportParts(job.parts(), segment_rows), *model, segment_rows},
           placement));
   SIVF_CO_ASSIGN_OR_RETURN(
