@@ -117,6 +117,10 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   // If the job has ended, the log rejects the command and states why.
   if (response.ok()) {
     *info.mutable_file() = response->file();
+  } else if (absl::IsNotFound(response.status())) {
+    // The worker's directory has vanished, which must not read as a missing
+    // job.
+    co_return absl::UnavailableError(response.status().message());
   } else if (!absl::IsAborted(response.status())) {
     co_return response.status();
   }
