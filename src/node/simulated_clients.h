@@ -1,92 +1,72 @@
-// Test support: clients that record their history in a simulation, and the
-// check of that history.
-//
-// Each writer owns kRowsPerWriter IDs and performs one write at a time. A row's
-// vector encodes its ID and the number of the write that stored it, so a read
-// of all rows must equal, for each writer, the state after a prefix of its
-// writes. Most versions of a row also have attributes, which filters select by.
+// Test support: clients that write, import, compact, train, back up and read
+// the main collection, and record a SimulatedHistory. A row's vector encodes
+// its ID and the number of the write that stored it.
 
 #pragma once
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <cmath>
 #include <functional>
-#include <map>
 #include <numeric>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "attributes/test_support.h"
-#include "base/async.h"
+#include "node/simulated_caller.h"
 #include "node/simulated_files.h"
-#include "node/simulated_nodes.h"
+#include "node/simulated_history.h"
 
 namespace sivf {
 
 class SimulatedClients {
  public:
-  static constexpr const char* kName = "rows";
   static constexpr size_t kDimension = 2;
-  static constexpr size_t kWriterCount = 3;
-  static constexpr RowId kRowsPerWriter = 12;
+  // Enough changes to make the controller fold them into delete bitmaps.
+  static constexpr RowId kBulkDeleteRowCount = 1000;
 
-  // The number of the write that stored each live row.
-  using RowVersions = std::map<RowId, size_t>;
-
-  struct Counts {
-    size_t write_count = 0;
-    size_t import_count = 0;
-    size_t read_count = 0;
-    size_t partial_read_count = 0;
-    size_t audited_partial_read_count = 0;
-    size_t job_count = 0;
-    size_t backup_count = 0;
-    // Those that took longer than nodes retain other snapshots.
-    size_t long_backup_count = 0;
-  };
-
-  SimulatedClients(SimulatedNodes& nodes, Counts& counts)
-      : nodes_(nodes), loop_(nodes.GetLoop()), counts_(counts) {}
-
-  // Without an operator, only the controller schedules maintenance.
-  void StartClients(bool has_operator) {
-    for (size_t writer = 0; writer < kWriterCount; ++writer) {
-      StartClient(RunWriter(writer));
-      StartClient(RunReader());
-    }
-    if (has_operator) StartClient(RunOperator());
-    StartClient(RunBackups());
-  }
+  SimulatedClients(SimulatedDeployment& nodes, SimulatedCaller& caller)
+      : nodes_(nodes),
+        caller_(caller),
+        loop_(nodes.GetLoop()),
+        random_(nodes.GetRandom()) {}
 
   static AttributeSchema GetSchema() {
     return MakeSchema({{"name", "keyword"}, {"version", "integer"}});
   }
 
-  // Each client ends once its current write or job has a definite outcome.
-  void StopClients() { is_stopping_ = true; }
-  bool HaveClientsEnded() const { return running_client_count_ == 0; }
+  // An operator requests jobs until `operator_end_time`. Afterwards only the
+  // controller schedules maintenance, so segments last.
+  void StartClients(MonotonicTime operator_end_time) {
+    for (size_t writer = 0; writer < kWriterCount; ++writer) {
+      caller_.StartClient(RunWriter(writer));
+      caller_.StartClient(RunReader());
+    }
+    caller_.StartClient(RunOperator(operator_end_time));
+    caller_.StartClient(RunBackups());
+  }
 
   // Records a search for all rows, or for those whose attribute "version" is at
   // least `min_version`. Yields whether it was complete.
-  Task<bool> SearchAllRows(size_t node_index, SearchOptions options,
+  Task<bool> SearchAllRows(size_t machine, SearchOptions options,
                            std::optional<int64_t> min_version = std::nullopt) {
-    options.k = 2 * kWriterCount * kRowsPerWriter;
+    options.k = 2 * kRowCount;
     std::optional<FilterExpression> filter;
     if (min_version.has_value()) {
       filter = MakeComparison("version", FilterOperator::kGte, *min_version);
     }
     Read read{.start_time = loop_.GetTime(), .min_version = min_version};
-    const auto results = co_await CallNode<std::vector<SearchResult>>(
-        node_index, [options, filter](Service& service, MonotonicTime now) {
+    const auto results = co_await caller_.CallNode<std::vector<SearchResult>>(
+        machine, [options, filter](Service& service, MonotonicTime now) {
           const std::vector<float> origin(kDimension);
           return service.Search(
               kName,
               {MakeRequestVectors({origin, kDimension}), options, now, filter});
         });
-    if (!results.ok()) co_return false;
+    if (!CheckReadStatus(results.status())) co_return false;
     const SearchResult& result = results->front();
     for (size_t i = 0; const Hit& hit : result.hits) {
       const auto id = static_cast<double>(hit.id);
@@ -98,77 +78,55 @@ class SimulatedClients {
     read.is_partial = !result.missing_segment_ids.empty();
     EXPECT_TRUE(options.allow_partial || !read.is_partial);
     if (read.is_partial && options.probe_count == kMaxListCount) {
-      read.missing_rows = FindRows(node_index, result.missing_segment_ids);
-      counts_.audited_partial_read_count += read.missing_rows ? 1 : 0;
+      read.missing_rows = FindRows(machine, result.missing_segment_ids);
+      if (read.missing_rows) nodes_.CountCoverage("audited partial reads");
     }
     if (!read.is_partial && !filter.has_value()) {
-      RecordSnapshot(result.snapshot_version, read.rows);
+      history_.AddSnapshot(result.snapshot_version, read.rows);
     }
     RecordRead(read);
     co_return !read.is_partial;
   }
 
-  void CheckHistory() const {
-    for (const Read& read : reads_) {
-      for (size_t writer = 0; writer < kWriterCount; ++writer) {
-        ASSERT_TRUE(IsExplained(read, writer))
-            << "no state of writer " << writer << " explains the read from "
-            << read.start_time.time_since_epoch().count() << " to "
-            << read.end_time.time_since_epoch().count() << " of "
-            << testing::PrintToString(read.rows);
-      }
-    }
-  }
+  void CheckHistory() const { history_.CheckReads(); }
 
  private:
-  static constexpr Duration kClientTimeout = 1500ms;
-  // Enough changes to make the controller fold them into delete bitmaps.
-  static constexpr RowId kBulkDeleteRowCount = 1000;
+  using Read = SimulatedHistory::Read;
+  using Write = SimulatedHistory::Write;
 
-  using RowSet = std::set<std::pair<const RowId, size_t>>;
-
-  struct Write {
-    MonotonicTime start_time;
-    MonotonicTime end_time = MonotonicTime::max();
-    RowVersions rows;  // The writer's rows afterwards.
-  };
-
-  struct Read {
-    MonotonicTime start_time;
-    MonotonicTime end_time;
-    bool is_partial = false;
-    std::optional<int64_t> min_version;
-    RowVersions rows;
-    // Of a partial read of all lists: the rows of the segments that it names.
-    std::optional<RowSet> missing_rows;
-  };
-
-  template <typename T>
-  using Request = std::function<Service::Result<T>(Service&, MonotonicTime)>;
-
-  static Service::Result<bool> YieldTrueIfOk(Task<absl::Status> task) {
-    SIVF_CO_RETURN_IF_ERROR(co_await task);
-    co_return true;
-  }
-
-  static bool HasAttributes(size_t version) { return version % 3 != 0; }
+  static constexpr const char* kName = SimulatedDeployment::kCollectionName;
+  static constexpr size_t kWriterCount = SimulatedHistory::kWriterCount;
+  static constexpr RowId kRowsPerWriter = SimulatedHistory::kRowsPerWriter;
+  static constexpr RowId kRowCount = kWriterCount * kRowsPerWriter;
+  static constexpr size_t kMaxRacingImportCount = 3;  // Per writer.
 
   static std::string MakeRowRecord(RowId id, size_t version) {
-    if (!HasAttributes(version)) return "";
+    if (!SimulatedHistory::HasAttributes(version)) return "";
     return MakeRecord({{"name", std::to_string(id)},
                        {"version", static_cast<int64_t>(version)}});
   }
 
-  static RowVersions SelectMatches(const Read& read, RowVersions rows) {
-    std::erase_if(rows, [&](const auto& row) {
-      return read.min_version.has_value() &&
-             (!HasAttributes(row.second) ||
-              std::cmp_less(row.second, *read.min_version));
-    });
+  static RowBatch MakeRows(const Write& write) {
+    RowBatch rows{kDimension};
+    for (const RowId id : write.ids) {
+      rows.AppendRow(id,
+                     std::vector{static_cast<float>(id),
+                                 static_cast<float>(write.version)},
+                     MakeRowRecord(id, write.version));
+    }
     return rows;
   }
 
+  // Returns status.ok(). A node that has not caught up must not answer
+  // NotFound.
+  static bool CheckReadStatus(const absl::Status& status) {
+    EXPECT_TRUE(status.ok() || SimulatedCaller::IsRetryable(status))
+        << "a valid read was refused: " << status;
+    return status.ok();
+  }
+
   static void AddRow(Read& read, RowId id, double version) {
+    EXPECT_LT(id, kRowCount);
     EXPECT_EQ(version, std::floor(version)) << "row " << id;
     EXPECT_TRUE(read.rows.emplace(id, version).second) << "duplicate " << id;
   }
@@ -181,23 +139,19 @@ class SimulatedClients {
     }
   }
 
-  void RecordSnapshot(LogIndex version, const RowVersions& rows) {
-    EXPECT_EQ(snapshots_.emplace(version, rows).first->second, rows)
-        << "results differ at snapshot " << version;
-  }
-
   void RecordRead(Read read) {
-    ++(read.is_partial ? counts_.partial_read_count : counts_.read_count);
+    nodes_.CountCoverage(read.is_partial ? "partial reads" : "complete reads");
     read.end_time = loop_.GetTime();
-    reads_.push_back(std::move(read));
+    history_.AddRead(std::move(read));
   }
 
-  std::optional<RowSet> FindRows(size_t node_index,
-                                 const std::vector<SegmentId>& segment_ids) {
-    if (!nodes_.IsRunning(node_index)) return std::nullopt;
-    RowSet found;
+  std::optional<SimulatedHistory::RowSet> FindRows(
+      size_t machine, const std::vector<SegmentId>& segment_ids) {
+    Collection* collection = nodes_.FindCollection(machine);
+    if (collection == nullptr) return std::nullopt;
+    SimulatedHistory::RowSet found;
     for (const SegmentId segment_id : segment_ids) {
-      const auto rows = FindStoredRows(nodes_, node_index, segment_id);
+      const auto rows = FindStoredRows(nodes_, *collection, segment_id);
       if (!rows.has_value()) return std::nullopt;
       for (size_t i = 0; i < rows->ids.size(); ++i) {
         found.emplace(rows->ids[i], rows->GetVectors().GetRow(i)[1]);
@@ -206,167 +160,113 @@ class SimulatedClients {
     return found;
   }
 
-  // Returns whether `read` may see `seen` of a writer whose rows are `state`.
-  static bool IsConsistent(const Read& read, const RowVersions& seen,
-                           const RowVersions& state) {
-    if (!read.is_partial) return state == seen;
-    return std::ranges::includes(state, seen) &&
-           std::ranges::all_of(state, [&](const auto& row) {
-             return seen.contains(row.first) || !read.missing_rows ||
-                    read.missing_rows->contains(row);
-           });
+  // A read that starts right after an acknowledgment is the strictest test.
+  Task<> AcknowledgeWrite(Write& write) {
+    write.end_time = loop_.GetTime();
+    nodes_.CountCoverage(write.is_import ? "imports" : "writes");
+    co_await SleepFor(loop_, 1ns);
+    co_await SearchAllRows(nodes_.ChooseMachine(), {.timeout = 200ms});
   }
 
-  bool IsExplained(const Read& read, size_t writer) const {
-    const RowVersions seen(
-        read.rows.lower_bound(writer * kRowsPerWriter),
-        read.rows.lower_bound((writer + 1) * kRowsPerWriter));
-    const std::vector<Write>& writes = writes_[writer];
-    for (size_t i = 0; i < writes.size(); ++i) {
-      const bool is_outdated =
-          i + 1 < writes.size() && writes[i + 1].end_time < read.start_time;
-      if (is_outdated || writes[i].start_time > read.end_time) continue;
-      if (IsConsistent(read, seen, SelectMatches(read, writes[i].rows))) {
-        return true;
+  // Counts the later writes of an import's IDs that preceded its commit.
+  void CountRaces(size_t writer, const Write& import) {
+    for (const Write& write : history_.GetWrites(writer)) {
+      if (write.version > import.version &&
+          write.end_time < import.start_time &&
+          std::ranges::find_first_of(write.ids, import.ids) !=
+              write.ids.end()) {
+        nodes_.CountCoverage(write.is_import   ? "imports during an import"
+                             : write.is_delete ? "deletes during an import"
+                                               : "upserts during an import");
       }
     }
-    return false;
   }
 
-  void StartClient(Task<> client) {
-    ++running_client_count_;
-    Spawn(loop_, std::move(client), [this] { --running_client_count_; });
+  // A job that has ended refuses the request, but it still exists.
+  Task<> SendJobRequest(std::function<Task<absl::Status>(Service&)> send) {
+    const auto result = co_await caller_.CallCluster<bool>(
+        [send](Service& service, MonotonicTime) {
+          return SimulatedCaller::YieldTrueIfOk(send(service));
+        });
+    EXPECT_FALSE(absl::IsNotFound(result.status()))
+        << "a valid request was refused: " << result.status();
   }
 
-  size_t ChooseNode() {
-    return nodes_.GetRandom().GenerateIndex(nodes_.GetNodeCount());
-  }
-
-  Task<> SleepUpTo(Duration maximum) {
-    return SleepFor(loop_, nodes_.GetRandom().GenerateDuration({1ms, maximum}));
-  }
-
-  // A request that times out still waits in a paused node, as in a socket.
-  template <typename T>
-  Service::Result<T> CallNode(size_t node_index, Request<T> request) {
-    if (!nodes_.IsRunning(node_index)) co_return absl::UnavailableError("down");
-    const Promise<absl::StatusOr<T>> response(loop_);
-    EventLoop& node_loop = nodes_.GetContext(node_index).loop;
-    node_loop.Post([&node_loop, &service = nodes_.GetService(node_index),
-                    request, response] {
-      Spawn(node_loop, request(service, node_loop.GetTime()),
-            [response](absl::StatusOr<T> result) {
-              response.Resolve(std::move(result));
-            });
+  // Sleeps up to `max_delay` before each of the two remaining requests.
+  Task<> FinishImport(size_t writer, Write& write, std::string job_id,
+                      Duration max_delay) {
+    ++import_counts_[writer];
+    co_await caller_.SleepUpTo(max_delay);
+    const ImportPart part{job_id, 0, false, MakeRows(write)};
+    co_await SendJobRequest(
+        [part](Service& service) { return service.AddImportPart(part); });
+    co_await caller_.SleepUpTo(max_delay);
+    write.start_time = loop_.GetTime();
+    co_await SendJobRequest([job_id](Service& service) {
+      return service.CommitImport(job_id, {.part_count = 1, .segment_rows = 3});
     });
-    co_return co_await response.WaitUntil(
-        loop_.GetTime() + kClientTimeout,
-        absl::DeadlineExceededError("client"));
-  }
-
-  // Repeats `request` on random nodes until the outcome is not retryable.
-  template <typename T>
-  Service::Result<T> CallCluster(Request<T> request) {
-    while (true) {
-      absl::StatusOr<T> result = co_await CallNode(ChooseNode(), request);
-      if (result.ok() || absl::IsInvalidArgument(result.status()) ||
-          absl::IsNotFound(result.status())) {
-        co_return result;
-      }
-      co_await SleepUpTo(100ms);
+    if (co_await caller_.WaitForJob(job_id)) {
+      CountRaces(writer, write);
+      co_await AcknowledgeWrite(write);
+    } else {
+      write.start_time = MonotonicTime::max();
+      nodes_.CountCoverage("failed imports");
     }
+    --import_counts_[writer];
   }
 
-  // Yields whether the job succeeded.
-  Task<bool> WaitForJob(std::string job_id) {
-    while (true) {
-      const auto job = co_await CallCluster<JobDescription>(
-          [job_id](Service& service, MonotonicTime) {
-            return service.DescribeJob(job_id, 1s);
-          });
-      EXPECT_EQ(job.status(), absl::OkStatus());
-      if (!job.ok() || job->state == "failed") co_return false;
-      if (job->state == "succeeded") co_return true;
-    }
-  }
-
-  Task<bool> ImportRows(RowBatch rows) {
-    const std::string job_id =
-        *co_await CallCluster<std::string>([](Service& service, MonotonicTime) {
+  // Yields once the job exists if the import races, or else once it has ended.
+  Task<> ImportRows(size_t writer, Write& write) {
+    const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
+        [](Service& service, MonotonicTime) {
           return service.StartImport(kName);
         });
-    (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
-      return YieldTrueIfOk(service.AddImportPart({job_id, 0, false, rows}));
-    })).IgnoreError();
-    (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
-      return YieldTrueIfOk(
-          service.CommitImport(job_id, {.part_count = 1, .segment_rows = 3}));
-    })).IgnoreError();
-    co_return co_await WaitForJob(job_id);
+    if (random_.GenerateBool() &&
+        import_counts_[writer] < kMaxRacingImportCount &&
+        !IsFaultOmitted("racing_imports")) {
+      caller_.StartClient(FinishImport(writer, write, job_id, 1500ms));
+    } else {
+      co_await FinishImport(writer, write, job_id, 1ms);
+    }
   }
 
   Task<> RunWriter(size_t writer) {
-    Random& random = nodes_.GetRandom();
-    std::vector<Write>& writes = writes_[writer];
-    const std::string session_id =
-        *co_await CallCluster<std::string>([](Service& service, MonotonicTime) {
-          return service.CreateSession(kName);
-        });
-    for (size_t version = 1; !is_stopping_; ++version) {
-      const bool is_delete = random.GenerateBool(0.35);
-      const bool is_import = !is_delete && random.GenerateBool(0.1);
-      Write write{.start_time = loop_.GetTime(), .rows = writes.back().rows};
-      RowBatch rows{kDimension};
-      for (size_t i = random.GenerateIndex(is_import ? 8 : 3) + 1; i > 0; --i) {
-        const RowId id =
-            (writer * kRowsPerWriter) + random.GenerateIndex(kRowsPerWriter);
-        rows.AppendRow(
-            id,
-            std::vector{static_cast<float>(id), static_cast<float>(version)},
-            MakeRowRecord(id, version));
-        write.rows[id] = version;
-        if (is_delete) write.rows.erase(id);
+    const std::string session_id = co_await caller_.OpenSession();
+    while (!caller_.IsStopping()) {
+      Write& write = history_.AddWrite(writer);
+      write.is_delete = random_.GenerateBool(0.35);
+      write.is_import = !write.is_delete && random_.GenerateBool(0.1);
+      write.ids.resize(random_.GenerateIndex(write.is_import ? 8 : 3) + 1);
+      for (RowId& id : write.ids) {
+        id = (writer * kRowsPerWriter) + random_.GenerateIndex(kRowsPerWriter);
       }
-      if (is_delete && random.GenerateBool(0.03)) {
-        for (RowId i = 0; i < kBulkDeleteRowCount; ++i) {
-          rows.ids.push_back((kWriterCount * kRowsPerWriter) + i);
+      if (write.is_import) {
+        co_await ImportRows(writer, write);
+      } else {
+        RowBatch rows = MakeRows(write);
+        if (write.is_delete && random_.GenerateBool(0.03)) {
+          for (RowId i = 0; i < kBulkDeleteRowCount; ++i) {
+            rows.ids.push_back(kRowCount + i);
+          }
         }
+        write.start_time = loop_.GetTime();
+        const WriteIdentity identity{session_id, write.version};
+        co_await caller_.WriteRows(rows, write.is_delete, identity);
+        co_await AcknowledgeWrite(write);
       }
-      writes.push_back(write);
-
-      if (is_import && !co_await ImportRows(rows)) {
-        writes.pop_back();
-        continue;
-      }
-      if (!is_import) {
-        const WriteIdentity identity{session_id, version};
-        const auto index = co_await CallCluster<LogIndex>(
-            [=](Service& service, MonotonicTime) {
-              return is_delete
-                         ? service.DeleteRows(kName, rows.ids, identity)
-                         : service.UpsertRows(kName, rows.ids,
-                                              MakeRequestRows(rows), identity);
-            });
-        EXPECT_EQ(index.status(), absl::OkStatus());
-      }
-      writes.back().end_time = loop_.GetTime();
-      ++(is_import ? counts_.import_count : counts_.write_count);
-      // A read that starts right after an acknowledgment is the strictest test.
-      co_await SleepFor(loop_, 1ns);
-      co_await SearchAllRows(ChooseNode(), {.timeout = 200ms});
-      co_await SleepUpTo(400ms);
+      co_await caller_.SleepUpTo(400ms);
     }
   }
 
-  Task<> GetAllRows(size_t node_index) {
+  Task<> GetAllRows(size_t machine) {
     Read read{.start_time = loop_.GetTime()};
-    const auto rows = co_await CallNode<RowBatch>(
-        node_index, [](Service& service, MonotonicTime) {
-          std::vector<RowId> ids(kWriterCount * kRowsPerWriter);
+    const auto rows = co_await caller_.CallNode<RowBatch>(
+        machine, [](Service& service, MonotonicTime) {
+          std::vector<RowId> ids(kRowCount);
           std::iota(ids.begin(), ids.end(), 0);
           return service.GetRows(kName, ids);
         });
-    if (!rows.ok()) co_return;
+    if (!CheckReadStatus(rows.status())) co_return;
     AddRows(read, *rows);
     RecordRead(read);
   }
@@ -377,16 +277,16 @@ class SimulatedClients {
     constexpr int kMaxFailureCount = 20;
     int failure_count = 0;
     for (uint32_t index = 0; index < backup.part_node_ids.size();) {
-      co_await SleepUpTo(2s);
-      const auto rows = co_await CallNode<RowBatch>(
-          ChooseNode(), [=](Service& service, MonotonicTime) {
+      co_await caller_.SleepUpTo(2s);
+      const auto rows = co_await caller_.CallNode<RowBatch>(
+          nodes_.ChooseMachine(), [=](Service& service, MonotonicTime) {
             return service.ReadBackupPart(backup.job_id, index,
                                           /*has_centroids=*/false);
           });
       if (rows.ok()) {
         AddRows(read, *rows);
         ++index;
-      } else if (is_stopping_ || ++failure_count == kMaxFailureCount) {
+      } else if (caller_.IsStopping() || ++failure_count == kMaxFailureCount) {
         co_return false;
       }
     }
@@ -398,77 +298,73 @@ class SimulatedClients {
     proto::BackupOptions options;
     options.set_idle_timeout_ms(8000);
     options.set_part_rows(5);
-    while (!is_stopping_) {
-      co_await SleepUpTo(2s);
+    while (!caller_.IsStopping()) {
+      co_await caller_.SleepUpTo(2s);
       Read read{.start_time = loop_.GetTime()};
-      const BackupDescription backup = *co_await CallCluster<BackupDescription>(
+      const auto backup = co_await caller_.CallUntilSuccess<BackupDescription>(
           [options](Service& service, MonotonicTime) {
             return service.StartBackup(kName, options);
           });
       read.end_time = loop_.GetTime();
       // The job of a failed backup must expire.
       if (!co_await ReadBackupParts(backup, read)) continue;
-      RecordSnapshot(backup.snapshot_version, read.rows);
+      history_.AddSnapshot(backup.snapshot_version, read.rows);
       EXPECT_EQ(read.rows.size(), backup.row_count);
-      reads_.push_back(read);
-      ++counts_.backup_count;
+      history_.AddRead(read);
+      nodes_.CountCoverage("backups");
+      // Nodes retain other snapshots for a shorter time.
       if (loop_.GetTime() - read.end_time >
           2 * Collection::kSnapshotRetention) {
-        ++counts_.long_backup_count;
+        nodes_.CountCoverage("long backups");
       }
-      (co_await CallCluster<bool>([=](Service& service, MonotonicTime) {
-        return YieldTrueIfOk(service.CancelJob(backup.job_id));
+      (co_await caller_.CallCluster<bool>([=](Service& service, MonotonicTime) {
+        return SimulatedCaller::YieldTrueIfOk(service.CancelJob(backup.job_id));
       })).IgnoreError();
     }
   }
 
   Task<> RunReader() {
-    Random& random = nodes_.GetRandom();
-    while (!is_stopping_) {
-      if (random.GenerateBool(0.2)) {
-        co_await GetAllRows(ChooseNode());
+    while (!caller_.IsStopping()) {
+      if (random_.GenerateBool(0.2)) {
+        co_await GetAllRows(nodes_.ChooseMachine());
       } else {
         std::optional<int64_t> min_version;
-        if (random.GenerateBool(0.4)) {
-          min_version = random.GenerateIndex(writes_[0].size());
+        if (random_.GenerateBool(0.4)) {
+          min_version = random_.GenerateIndex(history_.GetWrites(0).size() + 1);
         }
-        co_await SearchAllRows(
-            ChooseNode(),
-            {.probe_count = random.GenerateBool() ? 1 : uint32_t{kMaxListCount},
-             .timeout = 300ms,
-             .allow_partial = random.GenerateBool(),
-             .force_per_segment_routing = random.GenerateBool(),
-             .is_exact = random.GenerateBool(),
-             .includes_attributes = random.GenerateBool()},
-            min_version);
+        const SearchOptions options{
+            .probe_count = random_.GenerateBool() ? 1 : uint32_t{kMaxListCount},
+            .timeout = 300ms,
+            .allow_partial = random_.GenerateBool(),
+            .force_per_segment_routing = random_.GenerateBool(),
+            .is_exact = random_.GenerateBool(),
+            .includes_attributes = random_.GenerateBool()};
+        co_await SearchAllRows(nodes_.ChooseMachine(), options, min_version);
       }
-      co_await SleepUpTo(500ms);
+      co_await caller_.SleepUpTo(500ms);
     }
   }
 
   // Requests flushes, merges and training.
-  Task<> RunOperator() {
-    while (!is_stopping_) {
-      const uint64_t choice = nodes_.GetRandom().GenerateIndex(5);
-      const std::string job_id = *co_await CallCluster<std::string>(
+  Task<> RunOperator(MonotonicTime end_time) {
+    while (!caller_.IsStopping() && loop_.GetTime() < end_time) {
+      const uint64_t choice = random_.GenerateIndex(5);
+      const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
           [choice](Service& service, MonotonicTime) {
             return choice == 0 ? service.StartTraining(kName, 3)
                                : service.StartCompaction(kName, choice == 1);
           });
-      if (co_await WaitForJob(job_id)) ++counts_.job_count;
-      co_await SleepUpTo(1s);
+      if (co_await caller_.WaitForJob(job_id)) nodes_.CountCoverage("jobs");
+      co_await caller_.SleepUpTo(1s);
     }
   }
 
-  SimulatedNodes& nodes_;
+  SimulatedDeployment& nodes_;
+  SimulatedCaller& caller_;
   EventLoop& loop_;
-  Counts& counts_;
-  bool is_stopping_ = false;
-  size_t running_client_count_ = 0;
-  // Each writer's history starts with the empty state.
-  std::vector<std::vector<Write>> writes_{kWriterCount, {Write{}}};
-  std::vector<Read> reads_;
-  std::map<LogIndex, RowVersions> snapshots_;
+  Random& random_;
+  SimulatedHistory history_;
+  std::array<size_t, kWriterCount> import_counts_{};  // Of those in progress.
 };
 
 }  // namespace sivf

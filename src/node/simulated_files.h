@@ -52,30 +52,47 @@ inline std::optional<std::string> TakeIntactFile(
 struct FileAudit {
   size_t missing_count = 0;  // Assigned files that are absent or corrupt.
   size_t unassigned_count = 0;
+  // Of imports' records, which readiness does not cover. Excludes the files
+  // without any intact copy, whose import can only fail.
+  size_t missing_record_count = 0;
 };
+
+inline bool HasIntactCopy(SimulatedNodes& nodes,
+                          const proto::ImportRecordFile& info) {
+  for (size_t i = 0; i < nodes.GetNodeCount(); ++i) {
+    if (!nodes.IsRunning(i) ||
+        std::ranges::count(info.node_ids(), nodes.GetMachineNodeId(i)) == 0)
+      continue;
+    auto files = ReadWorkerFiles(nodes, i);
+    if (TakeIntactFile(files, info.file())) return true;
+  }
+  return false;
+}
 
 inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
                             const proto::Manifest& manifest) {
   auto files = ReadWorkerFiles(nodes, node_index);
   size_t missing_count = 0;
+  size_t missing_record_count = 0;
   const auto expect_file = [&](const proto::FileReference& file) {
     if (!TakeIntactFile(files, file)) ++missing_count;
   };
   for (const auto& model : manifest.models()) expect_file(model.file());
   for (const proto::SegmentInfo& segment : manifest.segments()) {
-    if (!IsHolder(segment, SimulatedNodes::GetNodeId(node_index))) continue;
+    if (!IsHolder(segment, nodes.GetMachineNodeId(node_index))) continue;
     expect_file(segment.file());
     if (segment.has_delete_bitmap()) expect_file(segment.delete_bitmap());
   }
   for (const proto::Job& job : manifest.jobs()) {
     for (const proto::ImportRecordFile& info : job.import_record().files()) {
       if (std::ranges::count(info.node_ids(),
-                             nodes.GetMachineNodeId(node_index)) > 0) {
-        expect_file(info.file());
+                             nodes.GetMachineNodeId(node_index)) > 0 &&
+          !TakeIntactFile(files, info.file()) && HasIntactCopy(nodes, info)) {
+        ++missing_record_count;
       }
     }
   }
-  return {missing_count, files.size()};
+  return {missing_count, files.size(), missing_record_count};
 }
 
 // Returns all rows of an intact segment file, including the deleted ones.
@@ -99,13 +116,12 @@ inline RowBatch ParseStoredRows(const std::string& bytes) {
   return rows;
 }
 
-// Returns the stored rows of a segment that the running node `node_index`
-// knows, or nothing if no disk has an intact copy.
+// Returns the stored rows of a segment that `collection` knows, or nothing if
+// no disk has an intact copy.
 inline std::optional<RowBatch> FindStoredRows(SimulatedNodes& nodes,
-                                              size_t node_index,
+                                              Collection& collection,
                                               SegmentId segment_id) {
-  for (const auto& manifest :
-       GetOnlyCollection(nodes, node_index).GetRetainedManifests()) {
+  for (const auto& manifest : collection.GetRetainedManifests()) {
     const proto::SegmentInfo* segment = FindSegment(*manifest, segment_id);
     for (size_t i = 0; segment != nullptr && i < nodes.GetNodeCount(); ++i) {
       auto files = ReadWorkerFiles(nodes, i);

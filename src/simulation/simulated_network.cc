@@ -1,5 +1,7 @@
 #include "simulation/simulated_network.h"
 
+#include <algorithm>
+
 namespace sivf {
 namespace {
 
@@ -30,6 +32,13 @@ std::vector<Duration> SimulatedNetwork::DrawDelays(const HostName& source,
             : conditions_.delay);
   }
   return delays;
+}
+
+void SimulatedNetwork::RecordMessageSize(uint16_t method_id,
+                                         size_t byte_count) {
+  SIVF_CHECK(byte_count <= kMaxMessageBytes);
+  size_t& max_byte_count = max_message_byte_counts_[method_id];
+  max_byte_count = std::max(max_byte_count, byte_count);
 }
 
 struct SimulatedTransport::Request {
@@ -92,7 +101,7 @@ void SimulatedTransport::SetAddress(const NodeId& node_id,
 void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
                               std::string request, MonotonicTime deadline,
                               ResponseCallback callback) {
-  SIVF_CHECK(request.size() <= kMaxMessageBytes);
+  network_.RecordMessageSize(method.id, request.size());
   PendingCalls& calls =
       pending_calls_.try_emplace(node_id, loop_, node_id).first->second;
   const std::shared_ptr<const Request> message(
@@ -137,6 +146,9 @@ void SimulatedTransport::DeliverRequest(
 
 void SimulatedTransport::SendResponse(
     const Request& request, const absl::StatusOr<std::string>& response) {
+  if (response.ok()) {
+    request.network.RecordMessageSize(request.method_id, response->size());
+  }
   for (const Duration delay :
        request.network.DrawDelays(request.target, request.source)) {
     request.has_response = true;

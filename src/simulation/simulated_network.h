@@ -47,8 +47,15 @@ class SimulatedNetwork {
   }
   void UnblockAllLinks() { blocked_links_.clear(); }
 
+  // Returns the size of the largest request or response so far, by method ID.
+  const std::map<uint16_t, size_t>& GetMaxMessageByteCounts() const {
+    return max_message_byte_counts_;
+  }
+
  private:
   friend class SimulatedTransport;
+
+  void RecordMessageSize(uint16_t method_id, size_t byte_count);
 
   // Returns the delay of each copy of a message that arrives: 0, 1 or 2.
   std::vector<Duration> DrawDelays(const HostName& source,
@@ -56,6 +63,7 @@ class SimulatedNetwork {
 
   Simulator& simulator_;
   NetworkConditions conditions_;
+  std::map<uint16_t, size_t> max_message_byte_counts_;
   std::set<std::pair<HostName, HostName>> blocked_links_;
   std::map<HostName, class SimulatedTransport*> transports_;
 };
