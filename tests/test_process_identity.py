@@ -3,53 +3,20 @@
 import contextlib
 import shutil
 import signal
-import subprocess
-from collections.abc import Iterator
-from dataclasses import dataclass
-from pathlib import Path
 
 import numpy as np
 
-from support.client import CONNECTION_ERRORS, Client, Collection, encode_vector, get_hit_ids
-from support.cluster import FATAL_MESSAGE, is_running
-from support.ports import reserve_ports
+from support.client import CONNECTION_ERRORS, Collection, encode_vector, get_hit_ids
+from support.cluster import is_running
+from support.second_process import start_second_process
 from support.waiting import wait_until
 from support.workload import DIMENSION, populate_collection
 
 QUERY = np.ones(DIMENSION)
 
 
-@dataclass
-class SecondProcess:
-    process: subprocess.Popen[bytes]
-    client: Client
-    log_path: Path
-
-
 def get_option(command: list[str], name: str) -> str:
     return command[command.index(name) + 1]
-
-
-@contextlib.contextmanager
-def start_second_process(command: list[str], data_directory: Path) -> Iterator[SecondProcess]:
-    """Runs a node's `command` again, with `data_directory` and other ports."""
-    with contextlib.ExitStack() as stack:
-        port = reserve_ports(2, stack)
-        options = {
-            "--data-dir": str(data_directory),
-            "--http-address": f"127.0.0.1:{port}",
-            "--rpc-address": f"127.0.0.1:{port + 1}",
-        }
-        command = command.copy()
-        for name, value in options.items():
-            command[command.index(name) + 1] = value
-        log_path = data_directory.with_suffix(".second.log")
-        log = stack.enter_context(log_path.open("wb"))
-        process = stack.enter_context(subprocess.Popen(command, stdout=log, stderr=log))
-        stack.callback(process.kill)
-        client = Client(f"http://{options['--http-address']}")
-        yield SecondProcess(process, client, log_path)
-        assert not FATAL_MESSAGE.search(log_path.read_text())
 
 
 def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import random
 import shutil
+import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -13,15 +14,25 @@ from pathlib import Path
 from loaded_cluster import LoadedCluster
 from partition_proxy import PartitionProxy
 
+from support.cluster import is_running
+from support.second_process import SecondProcess, start_second_process
+from support.waiting import wait_until
+
 ETCD_MEMBERS = ("etcd0", "etcd1", "etcd2")
 # The shortest ends before an election. The longest outlasts a client's timeout and a node's lease.
 FAULT_DURATIONS_S = (0.2, 1.0, 2.5, 4.5)
 ROLLBACK_AGE_S = 1.5
+# A node must notice a missing file "within seconds".
+MISSING_FILE_DETECTION_S = 6.0
+# Long enough for an election, and for the expiry of a lease.
+SPLIT_DURATION_S = 3.5
+SECOND_PROCESS = "second"
 # etcd preallocates its files, and only their beginning holds data.
 CORRUPTED_PREFIX_SIZE = 1 << 20
 
 # Faults during which the cluster may refuse requests.
 STOPS_READS = {"kill all", "kill nodes", "pause two_replicas", "pause non_replicas"}
+STOPS_READS |= {"replace follower", "wipe_catalog all"}
 STOPS_WRITES = STOPS_READS - {"pause non_replicas"}
 
 
@@ -60,9 +71,9 @@ class FaultSchedule:
         for round_index in range(round_count):
             durations_s = FAULT_DURATIONS_S if round_index > 0 else FAULT_DURATIONS_S[-1:]
             for kind in self._random.sample(kinds, len(kinds)):
-                self._run_fault(kind, self._random.choice(durations_s))
+                self.run_fault(kind, self._random.choice(durations_s))
 
-    def _run_fault(self, kind: str, duration_s: float) -> None:
+    def run_fault(self, kind: str, duration_s: float) -> None:
         parts = [part.split() for part in kind.split(" + ")]
         faults = [(action, self._select_names(target)) for action, target in parts]
         print(f"{time.monotonic():.3f} {kind} for {duration_s} s: {faults}")
@@ -88,18 +99,22 @@ class FaultSchedule:
         self._loaded.wait_for_recovery()
 
     def _select_names(self, target: str) -> list[str]:
+        if target in self._cluster.node_ids:
+            return [target]
         if target == "controller":
             return [self._loaded.get_controller_id()]
         node_ids = self._cluster.node_ids
         replica_ids = self._loaded.get_description()["log_node_ids"]
+        non_replica_ids = [node_id for node_id in node_ids if node_id not in replica_ids]
         return {
             "node": [self._random.choice(node_ids)],
             "nodes": node_ids,
             "leader": replica_ids[:1],
             "follower": replica_ids[1:2],
             "last_follower": replica_ids[2:],
+            "leader_and_non_replica": [replica_ids[0], *non_replica_ids[:1]],
             "two_replicas": replica_ids[:2],
-            "non_replicas": [node_id for node_id in node_ids if node_id not in replica_ids],
+            "non_replicas": non_replica_ids,
             "other_replicas": replica_ids[1:],
             "etcd_member": [self._random.choice(ETCD_MEMBERS)],
             "etcd": list(ETCD_MEMBERS),
@@ -110,11 +125,11 @@ class FaultSchedule:
         return self._cluster.keep_paused(*names)
 
     @contextlib.contextmanager
-    def _kill(self, *names: str) -> Iterator[None]:
+    def _kill(self, *names: str, up_arguments: Sequence[str] = ()) -> Iterator[None]:
         self._cluster.kill(*names)
         yield
         # `sivf up` waits for readiness, which may require the end of an enclosing fault.
-        self._restarts.append(self._restart_pool.submit(self._cluster.start))
+        self._restarts.append(self._restart_pool.submit(self._cluster.start, *up_arguments))
 
     @contextlib.contextmanager
     def _wipe(self, name: str) -> Iterator[None]:
@@ -145,6 +160,72 @@ class FaultSchedule:
                     if size > 0:
                         flip_byte(path, generator.randrange(size))
             yield
+
+    @contextlib.contextmanager
+    def _remove_files(self, name: str) -> Iterator[None]:
+        """Empties the directory of a running node. The fault lasts until the node is ready."""
+        with self._cluster.keep_paused(name):
+            for path in self._cluster.get_data_directory(name).iterdir():
+                if path.is_dir():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+        yield
+        time.sleep(MISSING_FILE_DETECTION_S)
+        wait_until(self._cluster.get_client(name).is_ready, f"{name} is ready")
+
+    @contextlib.contextmanager
+    def _wipe_catalog(self, *names: str) -> Iterator[None]:
+        """Kills `names`, which include all etcd members, and wipes those members."""
+        with self._kill(*names, up_arguments=["--accept-etcd-data-loss"]):
+            for name in ETCD_MEMBERS:
+                self._cluster.wipe(name)
+            yield
+
+    @contextlib.contextmanager
+    def _start_second_process(self, name: str) -> Iterator[SecondProcess]:
+        directory = self._cluster.directory / SECOND_PROCESS
+        with (
+            start_second_process(self._cluster.read_command(name), directory) as second,
+            self._proxy.add_process(SECOND_PROCESS, second.process.pid, second.rpc_port),
+        ):
+            yield second
+        shutil.rmtree(directory, ignore_errors=True)
+
+    @contextlib.contextmanager
+    def _duplicate(self, name: str) -> Iterator[None]:
+        with self._start_second_process(name) as second:
+            yield
+            is_first_ready = self._cluster.get_client(name).is_ready()
+            assert not (is_first_ready and second.client.is_ready()), f"{name} is ready twice"
+
+    @contextlib.contextmanager
+    def _replace(self, name: str) -> Iterator[None]:
+        """Replaces a paused follower, and then lets each of its processes try to form a quorum.
+
+        The leader and the replacement are cut off from the other nodes. They run only while etcd is
+        paused, which stands for a partition from it.
+        """
+        leader_id = self._select_names("leader")[0]
+        other_ids = [node_id for node_id in self._cluster.node_ids if node_id != leader_id]
+        links = list(itertools.product([leader_id, SECOND_PROCESS], other_ids))
+        self._cluster.expect_exit(name)
+        self._cluster.pause(name)
+        with self._start_second_process(name) as second:
+            wait_until(second.client.is_ready, f"the replacement of {name} is ready")
+            with self._proxy.block_links(links + [link[::-1] for link in links]):
+                with self._cluster.keep_paused(leader_id):
+                    second.process.send_signal(signal.SIGSTOP)
+                    self._cluster.resume(name)
+                    time.sleep(SPLIT_DURATION_S)
+                    self._cluster.pause(*ETCD_MEMBERS)
+                    second.process.send_signal(signal.SIGCONT)
+                yield
+                self._cluster.resume(*ETCD_MEMBERS)
+        # The node returns to its former address and directory.
+        if is_running(self._cluster.get_pid(name)):
+            self._cluster.kill(name)
+        self._restarts.append(self._restart_pool.submit(self._cluster.start))
 
     def _list_outgoing_links(self, name: str) -> list[tuple[str, str]]:
         return [(name, other) for other in self._cluster.node_ids if other != name]

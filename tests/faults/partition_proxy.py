@@ -62,6 +62,7 @@ class PartitionProxy:
         self._is_stopped = asyncio.Event()
         self._thread = threading.Thread(target=lambda: self._runner.run(self._is_stopped.wait()))
         self._servers = []
+        self._extra_pids: dict[str, int] = {}
 
     def __enter__(self) -> "PartitionProxy":
         for index, node_id in enumerate(self._cluster.node_ids):
@@ -87,12 +88,28 @@ class PartitionProxy:
         finally:
             self._blocked_links = set()
 
+    @contextlib.contextmanager
+    def add_process(self, name: str, pid: int, port: int) -> Iterator[None]:
+        """Also serves a process outside of the cluster's table, which links refer to as `name`."""
+        loop = self._runner.get_loop()
+        start = asyncio.start_server(
+            partial(self._forward_connection, name, port), PROXY_HOST, port
+        )
+        server = asyncio.run_coroutine_threadsafe(start, loop).result()
+        self._extra_pids[name] = pid
+        try:
+            yield
+        finally:
+            del self._extra_pids[name]
+            loop.call_soon_threadsafe(server.close)
+
     def _find_source_node(self, source: tuple[str, int], target_port: int) -> str | None:
         """Returns the node that owns the connection, or None if it has been closed."""
         inode = find_client_inode(source, (PROXY_HOST, target_port))
-        for node_id in self._cluster.node_ids:
-            if f"socket:[{inode}]" in list_descriptor_targets(self._cluster.get_pid(node_id)):
-                return node_id
+        pids = {node_id: self._cluster.get_pid(node_id) for node_id in self._cluster.node_ids}
+        for name, pid in (pids | self._extra_pids).items():
+            if f"socket:[{inode}]" in list_descriptor_targets(pid):
+                return name
         return None
 
     async def _forward_connection(

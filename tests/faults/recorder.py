@@ -61,6 +61,7 @@ SESSIONLESS_DELETE_GROUPS = range(GROUP_COUNT // 8)
 # More rows than one segment holds.
 IMPORT_GROUP_COUNT = 80
 IMPORT_PART_COUNT = 2
+RACING_GROUP_COUNT = 8
 # The first full compaction makes shards of one fingerprint, and the second meets two.
 JOB_CYCLE = ("full_compact", "compact", "import", "import_with_centroids", "full_compact", "train")
 
@@ -292,7 +293,8 @@ class Recorder:
                 return
             if job.startswith("import"):
                 groups = generator.sample(range(GROUP_COUNT), IMPORT_GROUP_COUNT)
-                self._import_groups(client, generator, groups, job != "import")
+                racing_groups = groups[:RACING_GROUP_COUNT] if job == "import" else None
+                self._import_groups(client, generator, groups, job != "import", racing_groups)
                 continue
             start = time.monotonic()
             body = {"wait": False} | ({"full": True} if job == "full_compact" else {})
@@ -328,11 +330,15 @@ class Recorder:
         generator: random.Random,
         groups: list[int],
         has_centroids: bool,
+        racing_groups: list[int] | None = None,
     ) -> Call:
+        """Imports `racing_groups` in another job, which begins later and commits earlier."""
         start, write_id = time.monotonic(), next(self._write_ids)
         path = f"{client.collection_path}/imports"
         job_id = self._send_job_request(client, generator, "POST", path).response.get("job_id")
         request = {"groups": groups, "creation_time": time.monotonic()}
+        if racing_groups:
+            self._import_groups(client, generator, racing_groups, has_centroids=False)
         requests = []
         for index in range(IMPORT_PART_COUNT):
             part_groups = groups[index::IMPORT_PART_COUNT]

@@ -5,13 +5,15 @@ SIVF_FAULT_SEED and SIVF_FAULT_ROUNDS select other and longer schedules.
 
 import contextlib
 import os
+import time
 
 import pytest
 from availability import MAX_OUTAGE_S
-from fault_schedule import FaultSchedule
+from fault_schedule import FAULT_DURATIONS_S, FaultSchedule
 from loaded_cluster import COLLECTION, LoadedCluster
 from partition_proxy import PROXY_HOST, PartitionProxy
 from record import LIST_COUNT
+from static_collection import create_static_collection, search_all_rows
 
 from support.metrics import scrape_metrics
 from support.waiting import wait_until
@@ -49,6 +51,8 @@ FAULT_KINDS = {
         "drop_incoming follower",
         "separate two_replicas",
     ],
+    "identity": ["duplicate leader", "replace follower"],
+    "catalog": ["wipe_catalog etcd", "wipe_catalog all"],
     # A replica loses writes that only it and one other have, and then meets the stale third.
     "combinations": [
         "isolate leader + roll_back follower",
@@ -63,7 +67,7 @@ FAULT_KINDS = {
 
 @pytest.mark.parametrize("name", FAULT_KINDS)
 def test_keeps_promises_under_faults(start_cluster, name):
-    has_proxy = name in ("partitions", "combinations")
+    has_proxy = name in ("partitions", "identity", "combinations")
     arguments = ["--advertised-host", PROXY_HOST] if has_proxy else []
     cluster = start_cluster(node_count=CLUSTER_SIZE, serve_arguments=arguments)
     with (
@@ -99,6 +103,33 @@ def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
         FaultSchedule(loaded, SEED, check_fault=wait_for_seed_round).run_faults(kinds, ROUND_COUNT)
         loaded.recorder.start_jobs()
         FaultSchedule(loaded, SEED).run_faults(kinds, ROUND_COUNT)
+
+
+def test_keeps_promises_when_a_disk_is_lost_after_files_vanished(start_cluster):
+    cluster = start_cluster()
+    create_static_collection(cluster)
+    expected_hits = search_all_rows(cluster, "n0")
+    with LoadedCluster(cluster) as loaded:
+        schedule = FaultSchedule(loaded, SEED)
+        # The restart closes the files that were removed.
+        for kind in ("remove_files n0", "wipe n1", "kill n0"):
+            schedule.run_fault(kind, min(FAULT_DURATIONS_S))
+        assert search_all_rows(cluster, "n0") == expected_hits
+
+
+def test_both_ends_of_a_cut_link_write(start_cluster):
+    cluster = start_cluster(node_count=4, serve_arguments=["--advertised-host", PROXY_HOST])
+
+    def wait_for_writes(node_ids: set[str]) -> None:
+        start, indexes = time.monotonic(), set(map(cluster.node_ids.index, node_ids))
+        wait_until(
+            lambda: indexes <= set(loaded.recorder.list_responding_nodes("write", start)),
+            f"{node_ids} acknowledge a write",
+        )
+
+    with PartitionProxy(cluster) as proxy, LoadedCluster(cluster) as loaded:
+        schedule = FaultSchedule(loaded, SEED, proxy, check_fault=wait_for_writes)
+        schedule.run_faults(["separate leader_and_non_replica"], ROUND_COUNT)
 
 
 def test_rolling_restart_causes_no_long_outage(start_cluster):

@@ -1,8 +1,4 @@
-"""Repair without an operator, under the recorded load.
-
-The load's jobs keep rewriting its own collection, which would hide a missing repair. So these
-tests observe a second collection, which never changes.
-"""
+"""Repair without an operator, under the recorded load."""
 
 import contextlib
 import os
@@ -14,35 +10,18 @@ from pathlib import Path
 
 import pytest
 from fault_schedule import flip_byte
-from loaded_cluster import LoadedCluster, list_endpoints
-from record import DIMENSION, ROW_COUNT, RecordWriter
-from recorder import Recorder
+from loaded_cluster import LoadedCluster
+from static_collection import STATIC_COLLECTION, create_static_collection, search_all_rows
 
-from support.client import BRUTE_FORCE
 from support.cluster import Cluster
 from support.waiting import wait_until
 
-STATIC_COLLECTION = "static"
 REPAIR_DELAY_S = 3
 # Longer than a node's lease in etcd, and shorter than the default repair delay.
 SHORT_ABSENCE_S = 10
 FULL_DISK_DURATION_S = 5
 TMPFS_SIZE = "96m"
 REFILL_INTERVAL_S = 0.005
-
-
-def create_static_collection(cluster: Cluster) -> None:
-    with contextlib.closing(RecordWriter(Path(os.devnull))) as writer:
-        Recorder(list_endpoints(cluster), writer, 1, STATIC_COLLECTION).create_collection()
-    collection = cluster.get_collection(STATIC_COLLECTION)
-    collection.client.call("PATCH", collection.path, {"auto_compaction": False})
-
-
-def search_all_rows(cluster: Cluster, node_id: str) -> list[dict]:
-    collection = cluster.get_collection(STATIC_COLLECTION, node_id)
-    hits = collection.search([0] * DIMENSION, k=ROW_COUNT, **BRUTE_FORCE)["hits"]
-    assert len(hits) == ROW_COUNT
-    return hits
 
 
 def get_placement(loaded: LoadedCluster) -> dict[str, set[str]]:
