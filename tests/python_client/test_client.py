@@ -142,7 +142,7 @@ def test_search_batch_beyond_the_server_limits_keeps_the_order(client, name, que
         ({"attributes": {"colour": "red"}}, "row 10000 has the attribute 'colour'"),
         ({"attributes": {"stock": 2.5}}, "'stock' of row 10000 is 2.5"),
         ({"attributes": {"price": True}}, "'price' of row 10000 is True"),
-        ({"attributes": {"price": np.inf}}, "inf is not finite"),
+        ({"attributes": {"price": np.inf}}, "'price' of row 10000 is inf"),
         ({"attributes": {"category": "é" * 513}}, "'category' of row 10000 has 1026 bytes"),
         ({"attributes": "red"}, r"attributes\[10000\] is 'red'"),
     ],

@@ -159,7 +159,7 @@ def test_arguments_without_a_position_or_a_value_are_refused(client, name):
         ((IDS, VECTORS, dict(enumerate(ATTRIBUTES))), "its type is dict"),
         ((IDS, VECTORS, pd.Series([1.5, 2.5, 3.5])), r"attributes\[0\] is 1.5"),
         ((IDS, VECTORS, pd.DataFrame(VECTORS, columns=["price"] * 2)), "are not unique"),
-        ((IDS, VECTORS, [{"price": np.inf}] * 3), "inf is not finite"),
+        ((IDS, VECTORS, [{"price": np.inf}] * 3), "'price' of row 0 is inf"),
         ((IDS, VECTORS, [{"stock": np.datetime64(1, "ns")}] * 3), "is a time"),
     ]:
         with pytest.raises(sivf.InvalidArgumentError, match=message):
@@ -169,6 +169,8 @@ def test_arguments_without_a_position_or_a_value_are_refused(client, name):
         products.search(masked[1])
     with pytest.raises(sivf.InvalidArgumentError, match=r"filter.not.in\[1\] is None, NaN"):
         products.search([1, 2], filter={"not": {"field": "price", "in": pd.Series([1, None])}})
+    with pytest.raises(sivf.InvalidArgumentError, match=r"filter.in\[0\] is -inf"):
+        products.search([1, 2], filter={"field": "price", "in": np.float32([-np.inf])})
 
 
 @pytest.mark.parametrize("make_number", [np.float32, np.float16, Decimal])
@@ -185,6 +187,25 @@ def test_narrow_number_matches_the_decimal_that_it_prints_as(client, name, make_
     ]:
         result = products.search([0, 0], filter={"field": "price", **condition})
         assert result.ids.tolist() == expected_ids, condition
+
+
+@pytest.mark.parametrize("price", [4.1, 4.3])  # As a float32, one is smaller and one is larger.
+def test_narrow_filter_value_matches_a_widened_attribute_too(client, name, price):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    frame = pd.DataFrame({"price": np.float32([4.0, price, 5.0])})
+    products.upsert([0, 1, 2], VECTORS, frame)
+    products.upsert([3, 4, 5], VECTORS, frame.to_dict("records"))
+    value = frame.price.iloc[1]
+    for condition, expected_ids in [
+        ({"eq": value}, {1, 4}),
+        ({"in": frame.price[:2]}, {0, 1, 3, 4}),
+        ({"gt": value}, {2, 5}),
+        ({"gte": value}, {1, 2, 4, 5}),
+        ({"lt": value}, {0, 3}),
+        ({"lte": value}, {0, 1, 3, 4}),
+    ]:
+        result = products.search([0, 0], filter={"or": [{"field": "price", **condition}]})
+        assert set(result.ids.tolist()) == expected_ids, condition
 
 
 def test_null_in_a_float32_dictionary_is_absent(client, name):

@@ -173,13 +173,12 @@ def test_unwritable_state_file_cancels_the_job(run_import):
     "vector_type", [pa.list_(pa.float32()), pa.large_list(pa.float64()), pa.list_(pa.float16(), 4)]
 )
 def test_parquet_vectors(client, name, vector_type):
+    Path("data").mkdir()
     for index in range(3):
         values = VECTORS[100 * index : 100 * (index + 1)]
         column = pa.FixedSizeListArray.from_arrays(values.ravel(), 4).cast(vector_type)
-        write_metadata(Path(f"train-{index}-of-3.parquet"), 100 * index, emb=column)
-    import_dataset(
-        client, name, open_dataset(sorted(Path().glob("train-*"))), ImportOptions(max_part_rows=16)
-    )
+        write_metadata(Path(f"data/train-{index}-of-3.parquet"), 100 * index, emb=column)
+    import_dataset(client, name, open_dataset("data"), ImportOptions(max_part_rows=16))
     assert_imported(client.get_collection(name))
 
 

@@ -94,12 +94,24 @@ def test_unrelated_names_are_paired_only_in_an_explicit_order():
         (["e_0", "e_1"], ["m_1", "m_2"], "shard '0' is in the names of 1 vector files and 0"),
         (["en_0", "de_1"], ["de_0", "en_1"], "shard 'en 0'"),
         (["shoes", "bags"], ["bags", "hats"], "shard 'shoes'"),
+        (["k=en/0", "k=en/1"], ["k=de/0", "k=de/1"], "partition is k=de, expected k=en"),
         (["img_emb_0"], ["train-00001-of-00002"], "shard index is 1, expected 0"),
     ],
 )
 def test_names_that_contradict_the_pairing_are_refused(vector_stems, metadata_stems, message):
     with pytest.raises(sivf.InvalidArgumentError, match=message):
         open_dataset(*write_pairs(vector_stems, metadata_stems))
+
+
+def test_single_pair_is_refused_if_a_sibling_has_the_matching_shard():
+    vector_paths, metadata_paths = write_pairs(
+        ["vit_l14_3_768d", "vit_l14_4_768d", "sift_64", "sift_128"],
+        ["items_2027_03", "items_2027_04"],
+    )
+    with pytest.raises(sivf.InvalidArgumentError, match=r"768d\.npy matches m/items_2027_03"):
+        open_dataset(vector_paths[0], metadata_paths[1])
+    assert read_rows(vector_paths[1], metadata_paths[1]) == {1: (1,)}
+    assert read_rows(vector_paths[2], metadata_paths[0]) == {0: (2,)}
 
 
 def test_ids_in_the_vector_file_are_used_and_verified():
@@ -150,18 +162,37 @@ def test_every_parquet_file_below_a_directory_is_read(caplog):
 def test_partitions_of_npy_shards_are_columns():
     write_shard("v/language=de/0.npy", 0)
     write_shard("v/language=en/0.npy", 1)
-    assert read_rows("v") == {0: (0, {"language": "de"}), 1: (1, {"language": "en"})}
+    expected = {0: (0, {"language": "de"}), 1: (1, {"language": "en"})}
+    assert read_rows("v") == expected
+    write_shard("m/language=de/0.parquet", 0)
+    write_shard("m/language=en/0.parquet", 1)
+    assert read_rows("v", "m") == expected
 
 
 @pytest.mark.parametrize(
     ("file_name", "message"),
-    [("1.fvecs", r"formats \['.fvecs', '.npy'\]"), ("_delta_log", "may contain deleted rows")],
+    [
+        ("1.fvecs", r"formats \['.fvecs', '.npy'\]"),
+        ("_delta_log", "may contain deleted rows"),
+        ("metadata/v2.metadata.json", "may contain deleted rows"),
+    ],
 )
 def test_directory_that_cannot_be_read_completely_is_refused(file_name, message):
     write_shard("v/0.npy", 0)
+    Path("v/metadata").mkdir()
     Path("v", file_name).touch()
     with pytest.raises(sivf.InvalidArgumentError, match=message):
         open_dataset("v")
+
+
+def test_directory_that_is_reached_twice_is_refused():
+    write_shard("v/2027/0.npy", 0)
+    with pytest.raises(sivf.InvalidArgumentError, match="would be imported twice"):
+        open_dataset(["v", "v/2027"])
+    Path("v/latest").symlink_to("2027")
+    with pytest.raises(sivf.InvalidArgumentError, match="v/2027 is the same directory as v/latest"):
+        open_dataset("v")
+    assert read_rows("v/latest") == {0: (0,)}
 
 
 CSV_TEXT = f""",id,zip,country,price,day,active
@@ -196,6 +227,8 @@ def test_text_metadata_keeps_ids_and_codes(file_name):
         ("m.csv", b"id,name\n0,\xe9\n", "expected UTF-8"),
         ("m.csv", b"id,id\n0,1\n", "are not unique"),
         ("m.csv", b"id, name\n0, hat\n", "spaces around its delimiters"),
+        ("m.csv", b'id,price\n0,"1,200"\n', "'price' has the number '1,200'"),
+        ("m.tsv", b"id\tprice\n0\t-4,5\n", "'price' has the number '-4,5'"),
         ("m.xlsx", b"", "the extension is '.xlsx'"),
     ],
 )
@@ -203,3 +236,12 @@ def test_ambiguous_text_metadata_names_the_cause(file_name, content, message):
     Path(file_name).write_bytes(content)
     with pytest.raises(sivf.InvalidArgumentError, match=message):
         open_dataset(write_shard("vectors.npy", 0), file_name)
+
+
+def test_only_a_selected_column_of_numbers_is_refused_for_its_commas():
+    np.save("vectors.npy", [[0], [1], [2]])
+    Path("m.csv").write_text('price,sizes\n950,"1,200"\n,"38,40,42"\n"1,200.50",\n')
+    with pytest.raises(sivf.InvalidArgumentError, match=r"'price' has the number '1,200\.50'"):
+        open_dataset("vectors.npy", "m.csv")
+    expected = {0: (0, {"sizes": "1,200"}), 1: (1, {"sizes": "38,40,42"}), 2: (2, {})}
+    assert read_rows("vectors.npy", "m.csv", attribute_columns=["sizes"]) == expected

@@ -55,10 +55,10 @@ def list_values(container: Any) -> list[Any]:
                 row[name] = value
         return rows
     # Each element is converted before the next is requested, since a generator may reuse one.
-    return list(map(convert_value, _get_elements(container)))
+    return list(map(convert_value, get_elements(container)))
 
 
-def _get_elements(container: Any) -> Any:
+def get_elements(container: Any) -> Any:
     """Returns an iterable whose elements have the precision of the container's."""
     if isinstance(container, (*_TEXT_TYPES, Mapping)):
         raise TypeError(f"its type is {type(container).__name__}")
@@ -103,7 +103,7 @@ def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | fl
     if math.isnan(number):
         return None
     if math.isinf(number):
-        raise TypeError(f"{number} is not finite")
+        return float(number)
     if isinstance(number, Decimal) and abs(number) < 2**64 and number == int(number):
         return int(number)
     if not isinstance(number, np.float16 | np.float32):

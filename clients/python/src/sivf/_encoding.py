@@ -10,7 +10,7 @@ import orjson
 from numpy.typing import NDArray
 
 from sivf._containers import convert_value
-from sivf._validation import convert_filter
+from sivf._filters import convert_filter
 from sivf.errors import InvalidArgumentError
 from sivf.types import Attributes, Rows, SearchResult
 

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from sivf._containers import convert_value, list_values
+from sivf._containers import list_values
 from sivf.errors import InvalidArgumentError
 from sivf.types import (
     AttributeRows,
@@ -63,36 +63,23 @@ def check_row_order(**arguments: object) -> None:
             )
 
 
-def convert_attributes(attributes: AttributeRows) -> list[dict[str, AttributeValue]]:
+def convert_attributes(
+    attributes: AttributeRows, first_row: int = 0
+) -> list[dict[str, AttributeValue]]:
     """Returns one dict per row, without the missing values. A missing row has no attributes."""
     rows = _list_argument("attributes", attributes, "mappings, or a table")
     for index, row in enumerate(rows):
         if not isinstance(row, dict | None):
             raise InvalidArgumentError(f"attributes[{index}] is {row!r:.80}, expected a mapping")
         rows[index] = {name: value for name, value in (row or {}).items() if value is not None}
+        for name, value in rows[index].items():
+            # JSON would carry an infinity as null, which means absent.
+            if isinstance(value, float) and math.isinf(value):
+                raise InvalidArgumentError(
+                    f"attribute {name!r} of row {first_row + index} is {value}, expected a finite"
+                    " number"
+                )
     return rows
-
-
-def convert_filter(condition: object) -> object:
-    """Converts the filter's values as those of attributes, so that equal values match."""
-    try:
-        converted = convert_value(condition)
-    except TypeError as error:
-        raise InvalidArgumentError(f"filter has an invalid value: {error}") from None
-    _check_no_missing_value(converted, "filter")
-    return converted
-
-
-def _check_no_missing_value(value: object, path: str) -> None:
-    if value is None:
-        raise InvalidArgumentError(f"{path} is None, NaN or null, which no attribute equals")
-    if isinstance(value, dict):
-        for name, element in value.items():
-            _check_no_missing_value(element, f"{path}.{name}")
-    elif isinstance(value, list):
-        for index, element in enumerate(value):
-            if not isinstance(element, str | int | float):
-                _check_no_missing_value(element, f"{path}[{index}]")
 
 
 def _list_argument(name: str, container: object, expected_elements: str) -> list[Any]:

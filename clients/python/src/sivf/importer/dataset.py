@@ -18,6 +18,7 @@ from sivf.importer.discovery import list_files, read_partitions
 from sivf.importer.parquet import (
     ColumnSource,
     ParquetFile,
+    Partition,
     PartitionColumns,
     convert_id_column,
     is_parquet_file,
@@ -161,7 +162,7 @@ class Dataset:
             else:
                 ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
             with report_file_errors(shard.paths[-1]):
-                attributes = _merge_attributes(tables, attribute_columns)
+                attributes = _merge_attributes(tables, attribute_columns, first_row)
             yield Rows(ids, vectors, attributes)
         # A suspended reader would close its file in a finalizer, which ignores KeyboardInterrupt.
         with report_file_errors(shard.vectors.path):
@@ -189,10 +190,10 @@ def _read_ids(
 
 
 def _merge_attributes(
-    tables: dict[ColumnSource, pa.Table], columns: dict[ColumnSource, list[str]]
+    tables: dict[ColumnSource, pa.Table], columns: dict[ColumnSource, list[str]], first_row: int
 ) -> list[dict[str, AttributeValue]]:
     arrays = {name: tables[source][name] for source, names in columns.items() for name in names}
-    return convert_attributes(pa.table(arrays))
+    return convert_attributes(pa.table(arrays), first_row)
 
 
 def open_dataset(
@@ -275,15 +276,26 @@ def _open_shards(
                 f"{path}: the dimension is {vectors.shape[1]}, expected {first.shape[1]} as in"
                 f" {first.path}"
             )
-        partitions = [
-            PartitionColumns(path, vectors.shape[0], partition_list[index])
-            for partition_list in partition_lists
-            if partition_list[index]
-        ]
-        shards.append(Shard(vectors, metadata, partitions))
+        partitions = [partition_list[index] for partition_list in partition_lists]
+        if metadata_paths:
+            with report_file_errors(metadata_paths[index]):
+                _check_equal_partitions(partitions[0], partitions[1], path)
+        columns = [PartitionColumns(path, vectors.shape[0], keys) for keys in partitions if keys]
+        shards.append(Shard(vectors, metadata, columns))
     if not shards:
         raise InvalidArgumentError(f"the {len(vector_paths)} vector files have no rows")
     return shards
+
+
+def _check_equal_partitions(actual: Partition, expected: Partition, vector_path: Path) -> None:
+    """Pairing by name ignores a key whose value is equal in all files of a list."""
+    for key in sorted(actual.keys() & expected.keys()):
+        # The types are inferred per list of files.
+        if str(actual[key]) != str(expected[key]):
+            raise InvalidArgumentError(
+                f"the partition is {key}={actual[key]}, expected {key}={expected[key]} as in"
+                f" {vector_path}"
+            )
 
 
 def _open_metadata(path: Path, vectors: VectorFile) -> ColumnSource:

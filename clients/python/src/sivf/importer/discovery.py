@@ -20,8 +20,8 @@ from sivf.importer.vector_files import SUFFIXES
 UNSUPPORTED_VECTOR_SUFFIXES = (".npz", ".fvecs", ".bvecs", ".fbin", ".u8bin", ".i8bin", ".arrow")
 # Spark's summaries and uncommitted output, which `pyarrow.dataset` omits too.
 WRITER_FILE_NAMES = ("_SUCCESS", "_metadata", "_common_metadata", "_temporary", "__MACOSX")
-# These table formats keep Parquet files whose rows were deleted or replaced.
-TABLE_LOG_NAMES = ("_delta_log", ".hoodie")
+# Delta, Hudi and Iceberg keep Parquet files whose rows were deleted or replaced.
+TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/*.metadata.json*")
 MAX_LOGGED_PATH_COUNT = 5
 
 _logger = logging.getLogger(__name__)
@@ -39,11 +39,16 @@ def list_files(
     """
     excluded_paths = set(map(os.path.abspath, excluded_files))
     files = []
+    visited_directories: dict[Path, Path] = {}
     for path in paths:
         if not path.exists():
             raise InvalidArgumentError(f"{path} does not exist")
         if path.is_dir():
-            entries = [file for file in _walk(path) if os.path.abspath(file) not in excluded_paths]
+            entries = [
+                file
+                for file in _walk(path, visited_directories)
+                if os.path.abspath(file) not in excluded_paths
+            ]
             has_match = any(_get_format(entry) in suffixes for entry in entries)
             accepted_suffixes = suffixes if has_match else [*suffixes, *fallback_suffixes]
             files += _select_data_files(path, entries, accepted_suffixes)
@@ -80,17 +85,27 @@ def _infer_column(texts: list[str | None]) -> "pa.Array[Any]":
     return column.cast(pa.int64()) if are_integers and "" not in texts else column
 
 
-def _walk(directory: Path) -> Iterator[Path]:
-    """Yields the files in the order of the numbers in their names, except for hidden files."""
+def _walk(directory: Path, visited_directories: dict[Path, Path]) -> Iterator[Path]:
+    """Yields the files in the order of the numbers in their names, except for hidden files.
+
+    `visited_directories` maps each resolved path to the path under which it was visited.
+    """
+    if (resolved_path := directory.resolve()) in visited_directories:
+        raise InvalidArgumentError(
+            f"{directory} is the same directory as {visited_directories[resolved_path]}, so its"
+            " rows would be imported twice; name only one of them"
+        )
+    visited_directories[resolved_path] = directory
+    for pattern in TABLE_LOG_PATTERNS:
+        if (table_log := next(directory.glob(pattern), None)) is not None:
+            raise InvalidArgumentError(
+                f"{directory} has {table_log.relative_to(directory)}, so its files may contain"
+                " deleted rows; export the table as plain Parquet"
+            )
     entries = sorted(directory.iterdir(), key=lambda entry: (list_numbers(entry.stem), entry.name))
     for entry in entries:
-        if entry.name in TABLE_LOG_NAMES:
-            raise InvalidArgumentError(
-                f"{directory} has {entry.name}, so its files may contain deleted rows; export the"
-                " table as plain Parquet"
-            )
         if not entry.name.startswith(".") and entry.name not in WRITER_FILE_NAMES:
-            yield from _walk(entry) if entry.is_dir() else [entry]
+            yield from _walk(entry, visited_directories) if entry.is_dir() else [entry]
 
 
 def _select_data_files(directory: Path, entries: list[Path], suffixes: Sequence[str]) -> list[Path]:

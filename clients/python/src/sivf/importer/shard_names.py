@@ -43,6 +43,9 @@ def pair_files(
             " vector file"
         )
     paired_paths = _match_names(vector_paths, metadata_paths, is_order_explicit)
+    if len(vector_paths) == 1:
+        # These paths have no others in their lists to differ from.
+        _check_no_better_sibling(vector_paths[0], paired_paths[0])
     for vector_path, metadata_path in zip(vector_paths, paired_paths, strict=True):
         actual, expected = _parse_shard_index(metadata_path), _parse_shard_index(vector_path)
         if None not in (actual, expected) and actual != expected:
@@ -61,7 +64,7 @@ def _match_names(
     vector_paths: Sequence[Path], metadata_paths: Sequence[Path], is_order_explicit: bool
 ) -> list[Path]:
     # The writers' suffixes are compared first, since two Spark jobs number their parts alike.
-    normalizers: list[Callable[[str], str]] = [str, lambda name: WRITER_SUFFIX.sub("", name)]
+    normalizers: list[Callable[[str], str]] = [str, _remove_writer_suffix]
     for normalize in normalizers:
         vector_keys = _compute_keys(vector_paths, normalize)
         metadata_keys = _compute_keys(metadata_paths, normalize)
@@ -104,3 +107,37 @@ def _parse_shard_index(path: Path) -> int | None:
     """Returns None unless the name follows a known scheme."""
     match = SHARD_INDEX.search(path.stem.lower())
     return None if match is None else int("".join(match.groups("")))
+
+
+def _check_no_better_sibling(vector_path: Path, metadata_path: Path) -> None:
+    """Refuses a pair if a file beside one of them has the shard of the other."""
+    vector_keys, metadata_keys = map(_compute_sibling_keys, (vector_path, metadata_path))
+    actual, expected = metadata_keys.pop(metadata_path), vector_keys.pop(vector_path)
+    if actual == expected or not (actual.numbers and expected.numbers):
+        return
+    for path, key, sibling_keys in (
+        (vector_path, expected, metadata_keys),
+        (metadata_path, actual, vector_keys),
+    ):
+        for sibling, sibling_key in sibling_keys.items():
+            if sibling_key == key:
+                raise InvalidArgumentError(
+                    f"{metadata_path} is given for {vector_path}, but the name of {path} matches"
+                    f" {sibling}; give the two files of one shard"
+                )
+
+
+def _compute_sibling_keys(path: Path) -> dict[Path, _ShardKey]:
+    """Covers `path` and the files beside it whose names differ from its name only in numbers."""
+
+    def remove_numbers(file: Path) -> str:
+        return re.sub(r"[0-9]+", "0", _remove_writer_suffix(file.name))
+
+    pattern = remove_numbers(path)
+    siblings = [file for file in path.parent.glob("*") if remove_numbers(file) == pattern]
+    paths = list({path, *siblings})
+    return dict(zip(paths, _compute_keys(paths, _remove_writer_suffix), strict=True))
+
+
+def _remove_writer_suffix(name: str) -> str:
+    return WRITER_SUFFIX.sub("", name)

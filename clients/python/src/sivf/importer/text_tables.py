@@ -11,12 +11,19 @@ import pyarrow.json
 
 from sivf.errors import InvalidArgumentError
 from sivf.importer.parquet import ColumnSource
+from sivf.types import AttributeType
 
-TEXT_SUFFIXES = (".csv", ".tsv", ".jsonl", ".ndjson")
+CSV_DELIMITERS = {".csv": ",", ".tsv": "\t"}
+TEXT_SUFFIXES = (*CSV_DELIMITERS, ".jsonl", ".ndjson")
 # A number would lose the zeros of a code such as 007 or 0x1F.
 CODE_PATTERN = r"^\s*[-+]?0[0-9xX]"
 # Arrow rounds an ID above 2**63 to a float.
 LONG_INTEGER_PATTERN = r"^\s*[0-9]{19,}\s*$"
+# 1,200 is 1200 or 1.2, depending on the locale. The others are 1,200.50, 1.200,50 and 4,5.
+FORMATTED_NUMBER_PATTERN = (
+    r"^\s*[-+]?([0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?|([0-9]{1,3}(\.[0-9]{3})+|[0-9]+),[0-9]+)\s*$"
+)
+PLAIN_NUMBER_PATTERN = r"^\s*([-+]?[0-9]*\.?[0-9]+|NA|N/A|NaN|nan)\s*$"
 
 
 class TextFile(ColumnSource):
@@ -30,6 +37,18 @@ class TextFile(ColumnSource):
         self.row_count = table.num_rows
         # pandas writes an unnamed index as a column without a name.
         self.column_types = {field.name: field.type for field in table.schema if field.name}
+        # JSON quotes only strings, so its types are never ambiguous.
+        names = self.column_types if path.suffix.lower() in CSV_DELIMITERS else ()
+        self._formatted_numbers = {name: _find_formatted_number(table[name]) for name in names}
+
+    def get_attribute_type(self, name: str) -> AttributeType | None:
+        if (text := self._formatted_numbers.get(name)) is not None:
+            raise InvalidArgumentError(
+                f"column {name!r} has the number {text!r}, whose comma is ambiguous; save it"
+                " without thousands separators and with a decimal point, save it as strings in"
+                " JSON Lines or Parquet, or omit it with --attributes"
+            )
+        return super().get_attribute_type(name)
 
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
         table = self._read_table().select(list(dict.fromkeys(columns)))
@@ -39,8 +58,8 @@ class TextFile(ColumnSource):
     def _read_table(self) -> pa.Table:
         suffix = self.path.suffix.lower()
         try:
-            if suffix in (".csv", ".tsv"):
-                return _read_csv(self.path, "," if suffix == ".csv" else "\t")
+            if suffix in CSV_DELIMITERS:
+                return _read_csv(self.path, CSV_DELIMITERS[suffix])
             return _read_json_lines(self.path)
         except (pa.ArrowInvalid, UnicodeDecodeError) as error:
             raise InvalidArgumentError(
@@ -87,6 +106,16 @@ def _read_json_lines(path: Path) -> pa.Table:
     schema = pa.schema([(name, pa.string()) for name in names])
     options = pyarrow.json.ParseOptions(explicit_schema=schema)
     return pyarrow.json.read_json(path, parse_options=options)
+
+
+def _find_formatted_number(column: Any) -> str | None:
+    """Returns a value with a comma, if `column` is text that consists of numbers only."""
+    if not pa.types.is_string(column.type):
+        return None
+    others = column.filter(pc.invert(pc.match_substring_regex(column, PLAIN_NUMBER_PATTERN)))
+    # The result is null if there is no other value.
+    are_numbers = pc.all(pc.match_substring_regex(others, FORMATTED_NUMBER_PATTERN)).as_py()
+    return str(others[0].as_py()) if are_numbers else None
 
 
 def _is_text(inferred_type: pa.DataType, texts: Any) -> bool:
