@@ -10,6 +10,7 @@ import pytest
 
 from support.client import Client, Collection, get_hits
 from support.cluster import BINARY, is_running, run_sivf
+from support.http_proxy import HttpProxy
 from support.ports import reserve_ports
 from support.waiting import wait_until
 from support.workload import assert_rows_equal, populate_collection, run_client_command
@@ -167,6 +168,16 @@ def test_collection_commands_create_list_and_delete(collection):
 
     assert collection.name not in json.loads(run_command("list", "--json").stdout)["collections"]
     assert run_command("delete", collection.name, check=False).returncode != 0
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_repeated_delete_succeeds_and_keeps_a_recreated_collection(collection, is_recreated):
+    collection.create(1)
+    with HttpProxy(collection.client) as proxy:
+        proxy.drop_next_response(collection.name, lambda: is_recreated and collection.create(2))
+        run_sivf("collection", "delete", collection.name, "--endpoint", proxy.endpoint)
+    assert len(proxy.get_bodies(collection.name)) == 2
+    assert collection.client.send("GET", collection.path).status == (200 if is_recreated else 404)
 
 
 def test_search_prints_attributes_as_they_were_written(collection):

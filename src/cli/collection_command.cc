@@ -25,19 +25,23 @@ struct CollectionArguments {
   std::vector<std::string> attributes;  // Each is NAME=TYPE.
 };
 
-// Prints the response if --json is set, and otherwise `message`.
-absl::Status CallCollection(const CollectionArguments& arguments,
-                            std::string method, std::string body,
-                            const std::string& message) {
-  SIVF_ASSIGN_OR_RETURN(std::string path, MakeCollectionPath(arguments.name));
-  SIVF_ASSIGN_OR_RETURN(
-      const json::value response,
-      CallCluster(arguments.client.endpoints,
-                  {std::move(method), std::move(path), std::move(body)},
-                  kCallTimeout));
+absl::StatusOr<json::value> CallCollection(const CollectionArguments& arguments,
+                                           std::string method,
+                                           const std::string& path_suffix,
+                                           const json::object& body) {
+  SIVF_ASSIGN_OR_RETURN(const std::string path,
+                        MakeCollectionPath(arguments.name));
+  return CallCluster(
+      arguments.client.endpoints,
+      {std::move(method), path + path_suffix, json::serialize(body)},
+      kCallTimeout);
+}
+
+// Prints `response` if --json is set, and otherwise `message`.
+void PrintOutcome(const CollectionArguments& arguments,
+                  const json::value& response, const std::string& message) {
   absl::PrintF("%s\n", arguments.client.prints_json ? json::serialize(response)
                                                     : message);
-  return absl::OkStatus();
 }
 
 absl::Status CreateCollection(const CollectionArguments& arguments) {
@@ -56,15 +60,26 @@ absl::Status CreateCollection(const CollectionArguments& arguments) {
   }
   json::object settings = arguments.settings;
   settings["attributes"] = std::move(types);
-  return CallCollection(
-      arguments, "PUT", json::serialize(settings),
-      absl::StrFormat("Collection %s is ready.", arguments.name));
+  SIVF_ASSIGN_OR_RETURN(const json::value response,
+                        CallCollection(arguments, "PUT", "", settings));
+  PrintOutcome(arguments, response,
+               absl::StrFormat("Collection %s is ready.", arguments.name));
+  return absl::OkStatus();
 }
 
 absl::Status DeleteCollection(const CollectionArguments& arguments) {
-  return CallCollection(
-      arguments, "DELETE", "",
-      absl::StrFormat("Deleted collection %s.", arguments.name));
+  // The session keeps a repeated attempt from dropping a recreated collection.
+  SIVF_ASSIGN_OR_RETURN(const json::value session,
+                        CallCollection(arguments, "POST", "/sessions", {}));
+  absl::Status status =
+      CallCollection(arguments, "DELETE", "",
+                     {{"session_id", GetStringField(session, "session_id")}})
+          .status();
+  // An attempt whose response was lost may have dropped the collection.
+  if (!status.ok() && !absl::IsNotFound(status)) return status;
+  PrintOutcome(arguments, json::object(),
+               absl::StrFormat("Deleted collection %s.", arguments.name));
+  return absl::OkStatus();
 }
 
 absl::Status ListCollections(const CollectionArguments& arguments) {
