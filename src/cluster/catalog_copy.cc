@@ -56,10 +56,11 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(
   dropped_ids_.Merge(stored_drops);
   std::deque<Repair> repairs;
   if (!stored_drops.ContainsAll(dropped_ids_)) {
-    DroppedIds restored = dropped_ids_;
-    restored.AdvanceGeneration();
+    // This copy advances too. Otherwise the generations that its own repair
+    // forgets would make it too old to restore its collections.
+    dropped_ids_.AdvanceGeneration();
     repairs.push_back({{MakeClusterKey(KeyKind::kDroppedIds, ""),
-                        SerializeMessage(restored.ToProto()).value()}});
+                        SerializeMessage(dropped_ids_.ToProto()).value()}});
   }
   for (const auto& [node_id, member] : stored.view.members) {
     members_[node_id] = member.registration;
