@@ -65,7 +65,7 @@ class WorkerImpl final : public Worker {
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
         locked_bytes_(node.loop, options.max_locked_bytes),
         segment_reader_(node_, options),
-        disk_monitor_(node_) {
+        disk_monitor_(node_, directory) {
     registry.AddListener(
         {.on_open = [this](const auto& opened) { OpenCollection(opened); },
          .on_drop =
@@ -93,7 +93,7 @@ class WorkerImpl final : public Worker {
   }
 
   absl::Status CheckReadiness(CollectionId collection_id) const override {
-    SIVF_RETURN_IF_ERROR(disk_monitor_.CheckDisk());
+    SIVF_RETURN_IF_ERROR(disk_monitor_.CheckReadiness());
     const auto entry = collections_.find(collection_id);
     if (entry == collections_.end()) {
       return absl::UnavailableError(
@@ -194,7 +194,7 @@ class WorkerImpl final : public Worker {
 
   Task<absl::StatusOr<proto::Ping>> AnswerPing() const {
     proto::Ping response;
-    response.set_is_disk_stalled(!disk_monitor_.CheckDisk().ok());
+    response.set_is_disk_stalled(disk_monitor_.IsStalled());
     co_return response;
   }
 

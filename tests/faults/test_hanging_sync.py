@@ -44,3 +44,30 @@ def test_node_with_a_hung_disk_is_named_and_replaced(start_cluster, tmp_path, mo
     flag_path.unlink()
     client = cluster.get_client(hung_id)
     wait_until(lambda: client.send("GET", "/readyz").status == 200, f"{hung_id} is ready")
+
+
+def test_nodes_stay_ready_while_all_disks_are_slow(start_cluster, tmp_path, monkeypatch):
+    preload_library("hanging_sync", tmp_path, monkeypatch)
+    monkeypatch.setenv("SIVF_HANGING_SYNC_DIRECTORY", str(tmp_path))
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    collection.create(1)
+    collection.upsert([7], [[1.0]])
+    clients = {node_id: cluster.get_client(node_id) for node_id in cluster.node_ids}
+    flag_paths = {node_id: tmp_path / str(cluster.get_pid(node_id)) for node_id in clients}
+
+    for path in flag_paths.values():
+        path.touch()
+    wait_until(
+        lambda: all("disk is stalled" in cluster.read_log(node_id) for node_id in clients),
+        "all nodes log a stall",
+    )
+    wait_until(lambda: all(client.is_ready() for client in clients.values()), "all are ready")
+    assert collection.get_rows([7]) == {7: [1.0]}
+
+    flag_paths["n1"].unlink()
+    flag_paths["n2"].unlink()
+    wait_until(
+        lambda: b"disk is stalled" in clients["n0"].send("GET", "/readyz").content,
+        "the only stalled node is not ready",
+    )

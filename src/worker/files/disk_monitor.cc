@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "metadata/worker_methods.h"
 
 namespace sivf {
 namespace {
@@ -12,6 +13,14 @@ namespace {
 // A count of intervals, unlike a time, is not raised by a pause of this node.
 constexpr Duration kProbeInterval = 1s;
 constexpr int kStallIntervalCount = 5;
+constexpr int kHangIntervalCount = 60;
+constexpr size_t kSampledNodeCount = 7;
+
+absl::Status MakeStallError(const NodeContext& node) {
+  return absl::UnavailableError(absl::StrFormat(
+      "the disk is stalled: syncing a file in %s takes over %d s",
+      node.data_directory.string(), kStallIntervalCount * kProbeInterval / 1s));
+}
 
 absl::Status SyncProbeFile(const NodeContext& node) {
   using enum FileSystem::OpenMode;
@@ -25,16 +34,18 @@ absl::Status SyncProbeFile(const NodeContext& node) {
 
 }  // namespace
 
-DiskMonitor::DiskMonitor(const NodeContext& node) : node_(node) {
+DiskMonitor::DiskMonitor(const NodeContext& node,
+                         const ClusterDirectory& directory)
+    : node_(node), directory_(directory) {
   Spawn(node_.loop, ProbeRepeatedly());
+  Spawn(node_.loop, CompareWithOtherNodes());
 }
 
-absl::Status DiskMonitor::CheckDisk() const {
-  if (!is_stalled_) return absl::OkStatus();
-  return absl::UnavailableError(absl::StrFormat(
-      "the disk is stalled: syncing a file in %s takes over %d s",
-      node_.data_directory.string(),
-      kStallIntervalCount * kProbeInterval / 1s));
+absl::Status DiskMonitor::CheckReadiness() const {
+  const bool is_tolerated =
+      is_stall_shared_ && probe_interval_count_ <= kHangIntervalCount;
+  return is_stalled_ && !is_tolerated ? MakeStallError(node_)
+                                      : absl::OkStatus();
 }
 
 Task<> DiskMonitor::ProbeRepeatedly() {
@@ -45,18 +56,45 @@ Task<> DiskMonitor::ProbeRepeatedly() {
           RunOn(loop, node_.disk_executor,
                 [this] { return SyncProbeFile(node_); }),
           [this](const absl::Status&) { is_probing_ = false; });
-    int interval_count = 0;
+    probe_interval_count_ = 0;
     while (is_probing_) {
-      if (interval_count++ == kStallIntervalCount &&
+      if (probe_interval_count_++ == kStallIntervalCount &&
           !std::exchange(is_stalled_, true)) {
-        LogError("%s", GetMessage(CheckDisk()));
+        LogError("%s", GetMessage(MakeStallError(node_)));
       }
       co_await SleepFor(loop, kProbeInterval);
     }
-    if (interval_count <= kStallIntervalCount &&
+    if (probe_interval_count_ <= kStallIntervalCount &&
         std::exchange(is_stalled_, false)) {
       LogInfo("the disk is no longer stalled");
     }
+  }
+}
+
+Task<> DiskMonitor::CompareWithOtherNodes() {
+  EventLoop& loop = node_.loop;
+  while (true) {
+    co_await SleepFor(loop, kProbeInterval);
+    const std::shared_ptr<const ClusterView> view = directory_.GetView();
+    if (!is_stalled_ || view == nullptr) {
+      is_stall_shared_ = false;
+      continue;
+    }
+    // The sample starts at this node, so that the nodes' pings are spread.
+    size_t node_count = 1;
+    size_t stalled_count = 1;
+    auto member = view->members.upper_bound(node_.node_id);
+    for (size_t i = 0;
+         i < view->members.size() && node_count < kSampledNodeCount; ++i) {
+      if (member == view->members.end()) member = view->members.begin();
+      const NodeId& node_id = (member++)->first;
+      if (node_id == node_.node_id || !view->IsLive(node_id)) continue;
+      const auto response = co_await node_.GetRpc().Call(
+          node_id, kPing, {}, loop.GetTime() + kProbeInterval);
+      ++node_count;
+      stalled_count += response.ok() && response->is_disk_stalled();
+    }
+    is_stall_shared_ = stalled_count > 1 && 2 * stalled_count >= node_count;
   }
 }
 
