@@ -65,6 +65,9 @@ void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
                      "host:port for other nodes");
   command.add_option("--advertised-host", server.advertised_host,
                      "Host at which others reach this node, if it differs");
+  command.add_option("--zone", *server.node.registration.mutable_zone(),
+                     "Failure domain, which copies of data do not share. By "
+                     "default the advertised host");
   command
       .add_option("--roles", options.roles,
                   "What the cluster may assign to this node; every node is a "

@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "absl/strings/str_join.h"
 #include "cli/terminal.h"
@@ -48,11 +49,11 @@ std::string FormatNodeState(const json::value& node) {
 
 std::string FormatNodes(const json::value& cluster) {
   constexpr double kBytesPerGibibyte = 1 << 30;
-  Table table = {{"NODE", "ENDPOINT", "ROLES", "FREE DISK", "STATE"}};
+  Table table = {{"NODE", "ENDPOINT", "ZONE", "ROLES", "FREE DISK", "STATE"}};
   for (const json::value& node : GetArrayField(cluster, "nodes")) {
     table.push_back(
         {GetStringField(node, "node_id"), GetStringField(node, "endpoint"),
-         JoinStringsField(node, "roles"),
+         GetStringField(node, "zone"), JoinStringsField(node, "roles"),
          GetField(node, "available_disk_bytes").is_null()
              ? "-"
              : absl::StrFormat("%.1f GiB",
@@ -171,6 +172,12 @@ absl::Status RunStatus(const ClientOptions& options) {
                controller.empty() ? "none" : controller,
                GetStringField(cluster, "node_id"), FormatNodes(cluster),
                FormatCollections(cluster), FormatModels(cluster));
+  const char* separator = "\n";
+  for (const json::value& warning : GetArrayField(cluster, "zone_warnings")) {
+    if (!warning.is_string()) continue;
+    absl::PrintF("%sWarning: %s\n", std::exchange(separator, ""),
+                 warning.get_string().c_str());
+  }
   return absl::OkStatus();
 }
 

@@ -1,7 +1,6 @@
 #include "controller/background_work.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "base/logging.h"
@@ -124,7 +123,7 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const WorkerAvailability workers{
       nodes.GetLiveNodes(), nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),
-      nodes.GetLostNodes(), nodes.GetDrainingNodes()};
+      nodes.GetLostNodes(), nodes.GetDrainingNodes(), nodes.GetWorkerZones()};
   std::vector<SegmentMove> moves = PlanRepairs(*manifest, workers);
   const MonotonicTime now = term.GetLoop().GetTime();
   if (moves.empty() && now >= next_rebalancing_time_ &&
@@ -139,24 +138,26 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
 }
 
 Task<absl::Status> RepairLog(Term& term) {
-  NodeIds lost_nodes = term.GetNodes().GetLostNodes();
-  std::ranges::copy(term.GetNodes().GetDrainingNodes(),
-                    std::back_inserter(lost_nodes));
-  if (lost_nodes.empty()) co_return absl::OkStatus();
+  const NodeTracker& nodes = term.GetNodes();
   ReplicatedLog& log = term.GetCollection()->GetLog();
-  const NodeIds replicas = log.GetStatus().replica_node_ids;
-  // A lost replica goes first: replacing a live one beside it risks the quorum.
-  const auto lost_replica = std::ranges::find_first_of(lost_nodes, replicas);
-  NodeIds candidates = term.GetNodes().GetLiveLogHosts();
-  std::erase_if(candidates,
-                [&](const NodeId& id) { return ContainsNode(replicas, id); });
-  if (lost_replica == lost_nodes.end() || candidates.empty()) {
+  const LogStatus status = log.GetStatus();
+  WorkerAvailability hosts{.lost_node_ids = nodes.GetLostNodes(),
+                           .draining_node_ids = nodes.GetDrainingNodes(),
+                           .zones = nodes.GetLogZones()};
+  if (hosts.lost_node_ids.empty() && hosts.draining_node_ids.empty() &&
+      hosts.zones.CountZones(status.replica_node_ids) == kLogReplicaCount) {
     co_return absl::OkStatus();
   }
+  hosts.live_node_ids = nodes.GetLiveNodes();
+  std::erase(hosts.live_node_ids, status.excluded_node_id);
+  hosts.destination_node_ids = nodes.GetLiveLogHosts();
+  const auto replacement = PlanLogReplacement(status.replica_node_ids, hosts);
+  if (!replacement.has_value()) co_return absl::OkStatus();
   LogInfo("collection %s: replacing log replica %s by %s",
-          term.GetCollection()->GetName(), *lost_replica, candidates.front());
+          term.GetCollection()->GetName(), replacement->first,
+          replacement->second);
   co_return co_await log.ReplaceReplica(
-      *lost_replica, candidates.front(),
+      replacement->first, replacement->second,
       term.GetLoop().GetTime() + kReplicaReplacementTimeout);
 }
 

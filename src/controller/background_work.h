@@ -43,8 +43,8 @@ class SegmentMerger {
   std::shared_ptr<const proto::Manifest> idle_manifest_;
 };
 
-// Restores `replication_factor` copies of segments on nodes that are neither
-// lost nor draining, or else evens out the workers' rows.
+// Restores `replication_factor` copies of segments, across zones, on nodes that
+// are neither lost nor draining, or else evens out the workers' rows.
 class SegmentMover {
  public:
   Task<absl::Status> operator()(Term& term);
@@ -53,7 +53,7 @@ class SegmentMover {
   MonotonicTime next_rebalancing_time_;
 };
 
-// Replaces a log replica on a lost or draining node.
+// Replaces a log replica on a lost or draining node, or in a repeated zone.
 Task<absl::Status> RepairLog(Term& term);
 
 }  // namespace sivf

@@ -18,7 +18,10 @@ NodeTracker::NodeTracker(const NodeContext& node, ClusterDirectory& directory,
       directory_(directory),
       repair_delay_(repair_delay),
       reachability_(node, directory, [this] { UpdateAbsences(); }) {
-  directory_.Subscribe([this] { UpdateAbsences(); });
+  directory_.Subscribe([this] {
+    zones_.reset();
+    UpdateAbsences();
+  });
 }
 
 bool NodeTracker::IsLive(const NodeId& node_id) const {
@@ -93,6 +96,15 @@ NodeIds NodeTracker::SelectResponsive(NodeIds node_ids,
     node_ids.pop_back();
   }
   return node_ids;
+}
+
+const NodeTracker::Zones& NodeTracker::GetZones() const {
+  if (!zones_.has_value()) {
+    const std::shared_ptr<const ClusterView> view = directory_.GetView();
+    zones_ = {ZoneMap(*view, &Member::AcceptsSegments),
+              ZoneMap(*view, &Member::AcceptsLogs)};
+  }
+  return *zones_;
 }
 
 void NodeTracker::UpdateAbsences() {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <optional>
 
 #include "base/event_loop.h"
 #include "cluster/cluster_directory.h"
@@ -35,6 +36,10 @@ class NodeTracker {
   NodeIds GetLiveWorkers() const;
   NodeIds GetLiveLogHosts() const;
 
+  // These return the zones for segments and for log replicas.
+  const ZoneMap& GetWorkerZones() const { return GetZones().workers; }
+  const ZoneMap& GetLogZones() const { return GetZones().log_hosts; }
+
   // A dead node keeps its lease for seconds. Meanwhile, this steers tasks away.
   void RecordFailure(const NodeId& node_id);
 
@@ -43,6 +48,12 @@ class NodeTracker {
   NodeIds SelectResponsive(NodeIds node_ids, size_t min_count) const;
 
  private:
+  struct Zones {
+    ZoneMap workers;
+    ZoneMap log_hosts;
+  };
+
+  const Zones& GetZones() const;
   void UpdateAbsences();
 
   EventLoop& loop_;
@@ -51,6 +62,7 @@ class NodeTracker {
   ReachabilityMonitor reachability_;
   std::map<NodeId, MonotonicTime> absence_start_times_;
   std::map<NodeId, MonotonicTime> failure_times_;
+  mutable std::optional<Zones> zones_;  // Of the current view, on demand.
 };
 
 }  // namespace sivf

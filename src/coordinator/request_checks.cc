@@ -11,6 +11,7 @@
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
 #include "attributes/schema.h"
+#include "cluster/zone_map.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
@@ -42,6 +43,12 @@ absl::StatusOr<std::vector<NodeId>> ChooseLogNodes(const ClusterView& view) {
     return std::tuple(!view.members.at(node_id).is_live, log_counts[node_id],
                       node_id);
   });
+  // A live node in a repeated zone precedes an absent one.
+  const auto live_end = std::ranges::partition_point(
+      node_ids, [&](const NodeId& node_id) { return view.IsLive(node_id); });
+  std::ranges::copy(ZoneMap(view, &Member::AcceptsLogs)
+                        .OrderByZone({node_ids.begin(), live_end}),
+                    node_ids.begin());
   node_ids.resize(kLogReplicaCount);
   return node_ids;
 }

@@ -52,7 +52,7 @@ TEST(LayoutTest, FullCompactionMakesBalancedShardsAndIsIdempotent) {
   const proto::Manifest manifest = collection.GetManifest();
   EXPECT_TRUE(IsSharded(manifest));
   EXPECT_EQ(ShardLayout(manifest).GetShards().size(), 8);
-  const Placement placement(manifest);
+  const Placement placement(manifest, {});
   for (size_t i = 0; i < 4; ++i) {
     EXPECT_NEAR(placement.GetRowCount(collection.GetNodes().GetNodeId(i)), 8250,
                 400);
@@ -193,9 +193,9 @@ TEST(LayoutTest, RepairAndReplicationFactorMoveWholeShards) {
 
   nodes.CrashNode(victim);
   nodes.RunFor(75s);
-  EXPECT_EQ(
-      Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(victim)),
-      0);
+  EXPECT_EQ(Placement(collection.GetManifest(), {})
+                .GetRowCount(nodes.GetNodeId(victim)),
+            0);
   EXPECT_TRUE(IsSharded(collection.GetManifest()));
   for (const uint32_t replication_factor : {3, 2}) {
     UpdateSettings(collection, {.replication_factor = replication_factor});
@@ -275,18 +275,18 @@ TEST(DrainTest, EmptiesEachNodeUnderWritesAndRefillsItWhenActive) {
       collection.VerifyRows();
       nodes.RunFor(20ms);
     }
-    EXPECT_EQ(
-        Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(node)),
-        0);
+    EXPECT_EQ(Placement(collection.GetManifest(), {})
+                  .GetRowCount(nodes.GetNodeId(node)),
+              0);
     EXPECT_THAT(
         SetNodeState(collection, (node + 1) % 4, proto::NodeIntent::DRAINING),
         IsError(absl::StatusCode::kInvalidArgument, "2 log hosts"));
 
     ASSERT_OK(SetNodeState(collection, node, proto::NodeIntent::ACTIVE));
     nodes.RunFor(45s);
-    EXPECT_GT(
-        Placement(collection.GetManifest()).GetRowCount(nodes.GetNodeId(node)),
-        kRowCount / 3);
+    EXPECT_GT(Placement(collection.GetManifest(), {})
+                  .GetRowCount(nodes.GetNodeId(node)),
+              kRowCount / 3);
     EXPECT_TRUE(IsSharded(collection.GetManifest()));
     collection.VerifyRows();
   }

@@ -30,6 +30,7 @@ class MaintainedCollection {
     uint64_t min_tail_part_bytes = CoordinatorOptions().min_tail_part_bytes;
     uint64_t max_extra_list_count = CoordinatorOptions().max_extra_list_count;
     ControllerOptions controller;
+    SimulatedNodes::ZoneFunction get_zone;
   };
 
   explicit MaintainedCollection(const Options& options)
@@ -38,7 +39,8 @@ class MaintainedCollection {
             {.coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
                                  options.max_extra_list_count},
-             .controller = options.controller}),
+             .controller = options.controller},
+            options.get_zone),
         next_seed_(options.seed) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SIVF_CHECK(
@@ -54,6 +56,7 @@ class MaintainedCollection {
 
   SimulatedNodes& GetNodes() { return nodes_; }
   size_t GetClientIndex() const { return client_index_; }
+  void SetClientIndex(size_t node_index) { client_index_ = node_index; }
   const auto& GetExpectedRows() const { return expected_rows_; }
 
   std::optional<size_t> FindController() {

@@ -29,12 +29,19 @@ inline RequestVectors MakeRequestRows(const RowBatch& rows) {
 // the simulation, and require that the node they call does not crash meanwhile.
 class SimulatedNodes : public SimulatedCluster {
  public:
+  // Returns the zone with which a node starts.
+  using ZoneFunction = std::function<std::string(size_t node_index)>;
+
   SimulatedNodes(uint64_t seed, size_t node_count,
-                 const NodeOptions& options = {})
-      : SimulatedCluster(seed, node_count,
-                         [options](size_t index, const NodeContext& context) {
-                           return CreateNode(index, context, options);
-                         }) {}
+                 const NodeOptions& options = {},
+                 const ZoneFunction& get_zone = nullptr)
+      : SimulatedCluster(
+            seed, node_count,
+            [options, get_zone](size_t index, const NodeContext& context) {
+              NodeOptions node_options = options;
+              if (get_zone) node_options.registration.set_zone(get_zone(index));
+              return CreateNode(index, context, node_options);
+            }) {}
 
   Node& GetNode(size_t node_index) { return GetComponents<Node>(node_index); }
 

@@ -138,8 +138,6 @@ struct CollectionDescription {
   uint64_t max_list_row_count = 0;
   uint32_t default_probe_count = 0;  // 0 before the first model.
   uint32_t model_list_count = 0;     // Likewise.
-  // Why the loss of one zone could lose data or stop a collection.
-  std::vector<std::string> zone_warnings;
   std::vector<SegmentDescription> segments;
   MeasuredRecall recall;
 };
@@ -227,6 +225,8 @@ struct ClusterDescription {
   std::vector<CollectionHealth> collections;
   std::optional<uint64_t> available_disk_bytes;   // Of the answering node.
   std::vector<std::string> certificate_warnings;  // Likewise.
+  // Why the loss of one zone could lose data or stop a collection.
+  std::vector<std::string> zone_warnings;
 };
 
 // What a forced recovery gave up in one collection.

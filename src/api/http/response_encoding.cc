@@ -217,6 +217,7 @@ json::object ConvertNode(const NodeDescription& node) {
           {"state", GetStateName(node.state)},
           {"endpoint", registration.http_endpoint()},
           {"rpc_address", registration.rpc_address()},
+          {"zone", registration.zone()},
           {"roles", std::move(roles)},
           {"live", node.is_live}};
 }
@@ -418,6 +419,7 @@ std::string EncodeCluster(const ClusterDescription& cluster) {
                                    : json::value()},
       {"certificate_warnings", json::array(cluster.certificate_warnings.begin(),
                                            cluster.certificate_warnings.end())},
+      {"zone_warnings", ConvertStrings(cluster.zone_warnings)},
       {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
       {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
 }

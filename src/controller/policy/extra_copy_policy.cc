@@ -47,8 +47,10 @@ class LoadModel {
     std::map<NodeId, double> holder_loads;
   };
 
-  LoadModel(const proto::Manifest& manifest, const WorkerLoads& loads)
+  LoadModel(const proto::Manifest& manifest, const WorkerLoads& loads,
+            const ZoneMap& zones)
       : manifest_(manifest),
+        zones_(zones),
         layout_(manifest),
         replication_factor_(manifest.settings().replication_factor()) {
     for (const auto& [node_id, report] : loads) {
@@ -183,20 +185,26 @@ class LoadModel {
   }
 
   // Returns the least loaded worker that has space, unless the copy would give
-  // it more load than the holders have.
+  // it more load than the holders have. Prefers a zone without a holder.
   std::optional<NodeId> ChooseDestination(const Shard& shard) const {
     std::optional<NodeId> destination;
-    double max_load =
+    std::pair<bool, double> best_rank;
+    const double max_load =
         GetMaxHolderLoad(shard) - (shard.load / (shard.holders.size() + 1));
     for (const auto& [node_id, worker] : workers_) {
       const bool has_space =
           worker.available_disk_bytes >= kFreeDiskFactor * shard.byte_count &&
           (worker.extra_byte_count == 0 ||
            worker.extra_byte_count + shard.byte_count <= max_extra_byte_count_);
-      if (has_space && !worker.is_receiving && worker.load < max_load &&
-          !ContainsNode(shard.holders, node_id)) {
+      if (!has_space || worker.is_receiving || worker.load >= max_load ||
+          ContainsNode(shard.holders, node_id)) {
+        continue;
+      }
+      const std::pair rank(zones_.CountNodesInZone(node_id, shard.holders) > 0,
+                           worker.load);
+      if (!destination.has_value() || rank < best_rank) {
         destination = node_id;
-        max_load = worker.load;
+        best_rank = rank;
       }
     }
     return destination;
@@ -219,6 +227,7 @@ class LoadModel {
   }
 
   const proto::Manifest& manifest_;
+  const ZoneMap& zones_;
   const ShardLayout layout_;
   const size_t replication_factor_;
   std::vector<Shard> shards_;
@@ -232,9 +241,9 @@ class LoadModel {
 
 std::vector<SegmentMove> ExtraCopyPolicy::PlanMoves(
     const proto::Manifest& manifest, const WorkerLoads& loads,
-    MonotonicTime now) {
+    MonotonicTime now, const ZoneMap& zones) {
   if (loads.empty() || ShardLayout(manifest).GetShards().empty()) return {};
-  LoadModel model(manifest, loads);
+  LoadModel model(manifest, loads, zones);
   std::map<ListId, MonotonicTime> previous_times =
       std::exchange(surplus_start_times_, {});
   bool has_removal = false;
@@ -244,6 +253,7 @@ std::vector<SegmentMove> ExtraCopyPolicy::PlanMoves(
     const MonotonicTime start_time =
         previous_times.try_emplace(shard.list_begin, now).first->second;
     if (now - start_time >= kRemovalDelay && model.CanChangeHolders(shard)) {
+      shard.holders = zones.OrderByZone(shard.holders);
       shard.holders.resize(needed_count);
       has_removal = true;
     } else {

@@ -21,10 +21,11 @@ class ExtraCopyPolicy {
   static constexpr Duration kRemovalDelay = 60s;
 
   // Returns the moves for the `loads` since the previous call. Adds copies only
-  // if the previous loads called for some as well.
+  // if the previous loads called for some as well. An addition prefers a zone
+  // without a copy, and a removal keeps as many zones as possible.
   std::vector<SegmentMove> PlanMoves(const proto::Manifest& manifest,
                                      const WorkerLoads& loads,
-                                     MonotonicTime now);
+                                     MonotonicTime now, const ZoneMap& zones);
 
  private:
   bool was_imbalanced_ = false;

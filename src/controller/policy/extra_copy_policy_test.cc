@@ -52,7 +52,7 @@ class ExtraCopyPolicyTest : public ::testing::Test {
     size_t move_count = 0;
     for (const MonotonicTime end = now_ + duration; now_ < end; now_ += 1s) {
       for (const auto& [id, holders] :
-           policy_.PlanMoves(manifest_, MakeLoads(), now_)) {
+           policy_.PlanMoves(manifest_, MakeLoads(), now_, zones_)) {
         proto::SegmentInfo& segment =
             *manifest_.mutable_segments(static_cast<int>(id) - 1);
         segment.mutable_node_ids()->Assign(holders.begin(), holders.end());
@@ -72,6 +72,7 @@ class ExtraCopyPolicyTest : public ::testing::Test {
   std::vector<double> shard_loads_ = std::vector(kShardCount, 0.25);
   uint64_t available_disk_bytes_ = uint64_t{1} << 40;
   NodeId silent_node_id_;
+  ZoneMap zones_;
   ExtraCopyPolicy policy_;
   MonotonicTime now_;
 };
@@ -96,6 +97,18 @@ TEST_F(ExtraCopyPolicyTest, DoublesCopiesUntilBalancedAndRestoresTheHolders) {
   EXPECT_EQ(RunFor(ExtraCopyPolicy::kRemovalDelay), 0);
   RunFor(1s);
   EXPECT_THAT(GetFirstShardHolders(), ElementsAre("n0", "n1"));
+}
+
+TEST_F(ExtraCopyPolicyTest, AddsACopyInAnotherZoneAndKeepsItOnRemoval) {
+  ZoneMap::Zones zones = {{"n7", "b"}};
+  for (const NodeId& node_id : workers_) zones.try_emplace(node_id, "a");
+  zones_ = ZoneMap(zones);
+  shard_loads_[0] = 5;
+  RunFor(10s);
+  EXPECT_EQ(GetFirstShardHolders().at(2), "n7");
+  shard_loads_[0] = 0.25;
+  RunFor(ExtraCopyPolicy::kRemovalDelay + 1s);
+  EXPECT_THAT(GetFirstShardHolders(), ElementsAre("n0", "n7"));
 }
 
 TEST_F(ExtraCopyPolicyTest, TwoHoldersSendOnlyTwoCopiesPerMove) {
@@ -132,7 +145,7 @@ TEST_F(ExtraCopyPolicyTest, RespectsFreeDiskSpaceAndTheByteLimit) {
   available_disk_bytes_ *= 100;
   EXPECT_GT(RunFor(30s), 0);
   for (const NodeId& node_id : workers_) {
-    EXPECT_LE(Placement(manifest_).GetRowCount(node_id), (8 + 2) * 500'000);
+    EXPECT_LE(Placement(manifest_, {}).GetRowCount(node_id), (8 + 2) * 500'000);
   }
 }
 

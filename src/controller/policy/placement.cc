@@ -1,7 +1,10 @@
 #include "controller/policy/placement.h"
 
 #include <algorithm>
+#include <optional>
+#include <ranges>
 #include <tuple>
+#include <utility>
 
 namespace sivf {
 
@@ -13,7 +16,8 @@ bool ContainsNode(const NodeIds& node_ids, const NodeId& node_id) {
   return std::ranges::find(node_ids, node_id) != node_ids.end();
 }
 
-Placement::Placement(const proto::Manifest& manifest) {
+Placement::Placement(const proto::Manifest& manifest, ZoneMap zones)
+    : zones_(std::move(zones)) {
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     AddSegment(GetHolders(segment), segment.row_count());
   }
@@ -22,35 +26,67 @@ Placement::Placement(const proto::Manifest& manifest) {
 NodeIds Placement::ChooseHolders(NodeIds holders, size_t holder_count,
                                  uint64_t row_count, const NodeIds& candidates,
                                  const NodeIds& preferred) const {
-  NodeIds remaining = candidates;
-  std::erase_if(remaining,
-                [&](const NodeId& id) { return ContainsNode(holders, id); });
-  while (holders.size() < holder_count && !remaining.empty()) {
-    uint64_t min_load = UINT64_MAX;
-    for (const NodeId& node_id : remaining) {
-      min_load = std::min(min_load, GetRowCount(node_id));
+  while (holders.size() < holder_count) {
+    NodeIds eligible = zones_.SelectOtherZones(candidates, holders);
+    if (eligible.empty()) {
+      eligible = candidates;
+      std::erase_if(eligible, [&](const NodeId& id) {
+        return ContainsNode(holders, id);
+      });
     }
-    const auto compute_rank = [&](const NodeId& node_id) {
-      const uint64_t load = GetRowCount(node_id);
-      const bool is_overloaded = load > min_load + row_count / 2;
-      uint64_t shared_row_count = 0;
-      for (const NodeId& holder : holders) {
-        shared_row_count += GetSharedRowCount(holder, node_id);
-      }
-      return std::tuple(is_overloaded, !ContainsNode(preferred, node_id),
-                        shared_row_count, load);
-    };
-    const auto chosen = std::ranges::min_element(remaining, {}, compute_rank);
-    holders.push_back(*chosen);
-    remaining.erase(chosen);
+    if (eligible.empty()) break;
+    holders.push_back(
+        ChooseNextHolder(holders, row_count, eligible, preferred));
   }
   return holders;
 }
 
+NodeIds Placement::SpreadHolders(NodeIds holders, size_t zone_count,
+                                 uint64_t row_count,
+                                 const NodeIds& candidates) const {
+  for (NodeId& holder : std::views::reverse(holders)) {
+    if (zones_.CountZones(holders) >= zone_count) break;
+    if (zones_.CountNodesInZone(holder, holders) == 1) continue;
+    const NodeIds eligible = zones_.SelectOtherZones(candidates, holders);
+    if (eligible.empty()) break;
+    holder = ChooseNextHolder(holders, row_count, eligible, {});
+  }
+  return holders;
+}
+
+NodeId Placement::ChooseNextHolder(const NodeIds& holders, uint64_t row_count,
+                                   const NodeIds& candidates,
+                                   const NodeIds& preferred) const {
+  std::vector<uint64_t> loads;
+  for (const NodeId& node_id : candidates)
+    loads.push_back(GetRowCount(node_id));
+  const uint64_t max_load = std::ranges::min(loads) + (row_count / 2);
+  std::vector<const RowCounts*> holder_shares;
+  for (const NodeId& holder : holders) {
+    const auto entry = shared_row_counts_.find(holder);
+    if (entry != shared_row_counts_.end())
+      holder_shares.push_back(&entry->second);
+  }
+  // The last element is the candidate's index.
+  std::optional<std::tuple<bool, uint64_t, uint64_t, size_t>> best_rank;
+  for (size_t i = 0; i < candidates.size(); ++i) {
+    if (loads[i] > max_load) continue;
+    uint64_t shared_row_count = 0;
+    for (const RowCounts* shares : holder_shares) {
+      shared_row_count += LookUpRowCount(*shares, candidates[i]);
+    }
+    const std::tuple rank(!ContainsNode(preferred, candidates[i]),
+                          shared_row_count, loads[i], i);
+    if (!best_rank.has_value() || rank < *best_rank) best_rank = rank;
+  }
+  return candidates[std::get<3>(best_rank.value())];
+}
+
 void Placement::AddSegment(const NodeIds& holders, uint64_t row_count) {
   for (const NodeId& first : holders) {
+    row_counts_[first] += row_count;
     for (const NodeId& second : holders) {
-      shared_row_counts_[{first, second}] += row_count;
+      if (first != second) shared_row_counts_[first][second] += row_count;
     }
   }
 }
@@ -60,13 +96,13 @@ void Placement::RemoveSegment(const NodeIds& holders, uint64_t row_count) {
 }
 
 uint64_t Placement::GetRowCount(const NodeId& node_id) const {
-  return GetSharedRowCount(node_id, node_id);
+  return LookUpRowCount(row_counts_, node_id);
 }
 
-uint64_t Placement::GetSharedRowCount(const NodeId& first,
-                                      const NodeId& second) const {
-  const auto entry = shared_row_counts_.find({first, second});
-  return entry == shared_row_counts_.end() ? 0 : entry->second;
+uint64_t Placement::LookUpRowCount(const RowCounts& row_counts,
+                                   const NodeId& node_id) {
+  const auto entry = row_counts.find(node_id);
+  return entry == row_counts.end() ? 0 : entry->second;
 }
 
 }  // namespace sivf

@@ -23,7 +23,7 @@ std::vector<NodeIds> PlaceSegments(size_t worker_count, size_t segment_count) {
     workers.push_back(absl::StrFormat("n%d", i));
   }
   std::mt19937 random(1);
-  Placement placement(MakeTestManifest());
+  Placement placement(MakeTestManifest(), {});
   std::vector<NodeIds> segments;
   while (segments.size() < segment_count) {
     std::ranges::shuffle(workers, random);
@@ -57,7 +57,7 @@ TEST(PlacementTest, SpreadsTheOtherCopiesOfAWorkerOverManyWorkers) {
 }
 
 TEST(PlacementTest, ChoosesThePreferredNodeOnlyWhileItIsNotOverloaded) {
-  Placement placement(MakeTestManifest());
+  Placement placement(MakeTestManifest(), {});
   const NodeIds workers = {"n0", "n1", "n2"};
   EXPECT_THAT(placement.ChooseHolders({}, 1, kRowCount, workers, {"n2"}),
               ElementsAre("n2"));
@@ -69,7 +69,7 @@ TEST(PlacementTest, ChoosesThePreferredNodeOnlyWhileItIsNotOverloaded) {
 }
 
 TEST(PlacementTest, ReturnsFewerHoldersWhenCandidatesRunOut) {
-  EXPECT_THAT(Placement(MakeTestManifest())
+  EXPECT_THAT(Placement(MakeTestManifest(), {})
                   .ChooseHolders({"n1"}, 3, kRowCount, {"n0", "n1"}),
               ElementsAre("n1", "n0"));
 }

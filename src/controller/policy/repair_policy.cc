@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "controller/policy/shards.h"
@@ -26,10 +27,10 @@ NodeIds FilterNodes(NodeIds node_ids, const NodeIds& filter, bool is_member) {
   return node_ids;
 }
 
-NodeIds ChooseRepairedHolders(const PlacementGroup& group,
-                              size_t replication_factor,
-                              const WorkerAvailability& workers,
-                              const Placement& placement) {
+NodeIds ReplaceDepartingHolders(const PlacementGroup& group,
+                                size_t replication_factor,
+                                const WorkerAvailability& workers,
+                                const Placement& placement) {
   NodeIds current = group.GetHolders();
   const uint64_t row_count = group.CountUnmarkedRows();
   const NodeIds live = FilterNodes(current, workers.live_node_ids, true);
@@ -48,6 +49,35 @@ NodeIds ChooseRepairedHolders(const PlacementGroup& group,
   // A lost holder that has no replacement may still return with its copy.
   return placement.ChooseHolders(std::move(holders), replication_factor,
                                  row_count, current);
+}
+
+bool AreLive(const NodeIds& node_ids, const WorkerAvailability& workers) {
+  return FilterNodes(node_ids, workers.live_node_ids, false).empty();
+}
+
+NodeIds ChooseRepairedHolders(const PlacementGroup& group,
+                              size_t replication_factor,
+                              const WorkerAvailability& workers,
+                              const Placement& placement) {
+  NodeIds holders =
+      ReplaceDepartingHolders(group, replication_factor, workers, placement);
+  if (!AreLive(holders, workers)) return holders;
+  return placement.SpreadHolders(std::move(holders), replication_factor,
+                                 group.CountUnmarkedRows(),
+                                 workers.destination_node_ids);
+}
+
+// Returns whether the live `holders` are in fewer than `zone_count` zones,
+// although one of `destinations` is in another.
+bool CanSpread(const NodeIds& holders, size_t zone_count,
+               const NodeIds& destinations, const WorkerAvailability& workers) {
+  return workers.zones.CountZones(holders) < zone_count &&
+         std::ranges::any_of(
+             destinations,
+             [&](const NodeId& node_id) {
+               return workers.zones.CountNodesInZone(node_id, holders) == 0;
+             }) &&
+         AreLive(holders, workers);
 }
 
 // Returns the shards, and each segment outside of them as its own group.
@@ -94,7 +124,7 @@ class MoveBatch {
   MoveBatch(const proto::Manifest& manifest, const WorkerAvailability& workers)
       : replication_factor_(manifest.settings().replication_factor()),
         workers_(workers),
-        placement_(manifest) {}
+        placement_(manifest, workers.zones) {}
 
   bool IsFull() const {
     return byte_count_ >= kBatchBytesPerWorker * workers_.live_node_ids.size();
@@ -153,8 +183,10 @@ class MoveBatch {
 // Chooses the moves of one transaction that even out the rows of the workers.
 class Rebalancer {
  public:
-  Rebalancer(const proto::Manifest& manifest, const NodeIds& workers)
-      : min_gap_(std::min<uint64_t>(kMaxToleratedRowCount,
+  Rebalancer(const proto::Manifest& manifest, const NodeIds& workers,
+             const ZoneMap& zones)
+      : zones_(zones),
+        min_gap_(std::min<uint64_t>(kMaxToleratedRowCount,
                                     manifest.settings().segment_rows())) {
     for (const NodeId& node_id : workers) row_counts_[node_id] = 0;
     for (PlacementGroup& group : GroupSegments(manifest)) {
@@ -183,20 +215,20 @@ class Rebalancer {
   std::vector<SegmentMove> PlanMoves() {
     std::vector<SegmentMove> moves;
     std::map<NodeId, uint64_t> byte_counts;
+    std::set<std::string> saturated_zones;
     while (!candidates_.empty()) {
-      const NodeId destination =
-          std::ranges::min_element(row_counts_, {}, [](const auto& entry) {
-            return entry.second;
-          })->first;
-      const auto best = std::ranges::max_element(
-          candidates_, {}, [&](const Candidate& candidate) {
-            return RankMove(candidate, destination);
-          });
-      if (!RankMove(*best, destination).has_value() ||
-          byte_counts[destination] >= kBatchBytesPerWorker) {
+      const NodeId destination = FindEmptiestWorker(saturated_zones);
+      if (destination.empty() ||
+          byte_counts[destination] >= kBatchBytesPerWorker)
         break;
+      const auto best = FindBestMove(destination, zones_);
+      if (best == candidates_.end()) {
+        // If only its zone keeps rows from this worker, another may take them.
+        if (FindBestMove(destination, ZoneMap()) == candidates_.end()) break;
+        saturated_zones.insert(zones_.GetZone(destination));
+        continue;
       }
-      NodeId& source = best->holders[FindFullestHolder(*best)];
+      NodeId& source = best->holders[FindSource(*best, destination, zones_)];
       row_counts_[source] -= best->row_count;
       row_counts_[destination] += best->row_count;
       source = destination;
@@ -216,21 +248,65 @@ class Rebalancer {
     uint64_t row_count = 0;
   };
 
-  size_t FindFullestHolder(const Candidate& candidate) const {
+  // Returns an empty ID if all workers are in `excluded_zones`.
+  NodeId FindEmptiestWorker(const std::set<std::string>& excluded_zones) const {
+    NodeId emptiest_id;
+    uint64_t min_row_count = UINT64_MAX;
+    for (const auto& [node_id, row_count] : row_counts_) {
+      if (row_count < min_row_count &&
+          !excluded_zones.contains(zones_.GetZone(node_id))) {
+        emptiest_id = node_id;
+        min_row_count = row_count;
+      }
+    }
+    return emptiest_id;
+  }
+
+  // Returns the end if no candidate should move to `destination`.
+  std::vector<Candidate>::iterator FindBestMove(const NodeId& destination,
+                                                const ZoneMap& zones) {
+    auto best = candidates_.end();
+    std::optional<std::pair<uint64_t, uint64_t>> best_rank;
+    for (auto candidate = candidates_.begin(); candidate != candidates_.end();
+         ++candidate) {
+      const auto rank = RankMove(*candidate, destination, zones);
+      if (rank > best_rank) {
+        best = candidate;
+        best_rank = rank;
+      }
+    }
+    return best;
+  }
+
+  // Returns the index of the fullest holder that `destination` can replace
+  // without reducing the zone count. One always can.
+  size_t FindSource(const Candidate& candidate, const NodeId& destination,
+                    const ZoneMap& zones) const {
+    const NodeIds& holders = candidate.holders;
+    const bool adds_zone = zones.CountNodesInZone(destination, holders) == 0;
     return std::ranges::max_element(
-               candidate.holders, {},
-               [&](const NodeId& id) { return row_counts_.at(id); }) -
-           candidate.holders.begin();
+               holders, {},
+               [&](const NodeId& id) {
+                 return std::pair(
+                     adds_zone ||
+                         zones.GetZone(id) == zones.GetZone(destination) ||
+                         zones.CountNodesInZone(id, holders) > 1,
+                     row_counts_.at(id));
+               }) -
+           holders.begin();
   }
 
   // Prefers the fullest source, then the largest group. Returns nullopt for a
   // tolerated difference, and for a group of over two thirds of it, which a
   // little growth would move back.
   std::optional<std::pair<uint64_t, uint64_t>> RankMove(
-      const Candidate& candidate, const NodeId& destination) const {
-    const uint64_t source_row_count =
-        row_counts_.at(candidate.holders[FindFullestHolder(candidate)]);
-    const uint64_t gap = source_row_count - row_counts_.at(destination);
+      const Candidate& candidate, const NodeId& destination,
+      const ZoneMap& zones) const {
+    const uint64_t source_row_count = row_counts_.at(
+        candidate.holders[FindSource(candidate, destination, zones)]);
+    const uint64_t gap =
+        source_row_count -
+        std::min(source_row_count, row_counts_.at(destination));
     if (ContainsNode(candidate.holders, destination) ||
         gap <= std::max(min_gap_, source_row_count / kImbalanceDivisor) ||
         candidate.row_count == 0 || 3 * candidate.row_count > 2 * gap) {
@@ -239,6 +315,7 @@ class Rebalancer {
     return std::pair(source_row_count, candidate.row_count);
   }
 
+  const ZoneMap& zones_;
   const uint64_t min_gap_;
   std::map<NodeId, uint64_t> row_counts_;
   std::vector<Candidate> candidates_;
@@ -248,18 +325,29 @@ class Rebalancer {
 
 std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
                                          const WorkerAvailability& workers) {
-  return Rebalancer(manifest, workers.destination_node_ids).PlanMoves();
+  return Rebalancer(manifest, workers.destination_node_ids, workers.zones)
+      .PlanMoves();
 }
 
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
                                      const WorkerAvailability& workers) {
-  std::vector<PlacementGroup> groups = GroupSegments(manifest);
+  const uint32_t replication_factor = manifest.settings().replication_factor();
+  const NodeIds zone_destinations =
+      workers.zones.SelectOnePerZone(workers.destination_node_ids);
+  std::vector<PlacementGroup> groups;
+  std::vector<PlacementGroup> spreadable_groups;
+  for (PlacementGroup& group : GroupSegments(manifest)) {
+    if (NeedsRepair(group, static_cast<int>(replication_factor), workers)) {
+      groups.push_back(std::move(group));
+    } else if (CanSpread(group.GetHolders(), replication_factor,
+                         zone_destinations, workers)) {
+      spreadable_groups.push_back(std::move(group));
+    }
+  }
+  groups.insert(groups.end(), spreadable_groups.begin(),
+                spreadable_groups.end());
   std::erase_if(groups, [&](const PlacementGroup& group) {
-    return !NeedsRepair(
-               group,
-               static_cast<int>(manifest.settings().replication_factor()),
-               workers) ||
-           IsLocked(manifest, group);
+    return IsLocked(manifest, group);
   });
   if (groups.empty()) return {};
   MoveBatch batch(manifest, workers);
@@ -268,6 +356,25 @@ std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
     batch.RepairGroup(group);
   }
   return batch.TakeMoves();
+}
+
+std::optional<std::pair<NodeId, NodeId>> PlanLogReplacement(
+    const NodeIds& replicas, const WorkerAvailability& nodes) {
+  const NodeIds candidates =
+      FilterNodes(nodes.destination_node_ids, replicas, false);
+  // A lost replica goes first: replacing a live one beside it risks the quorum.
+  NodeIds departing = FilterNodes(nodes.lost_node_ids, replicas, true);
+  if (departing.empty())
+    departing = FilterNodes(nodes.draining_node_ids, replicas, true);
+  if (departing.empty() &&
+      CanSpread(replicas, replicas.size(), candidates, nodes)) {
+    departing = {nodes.zones.OrderByZone(replicas).back()};
+  }
+  if (departing.empty() || candidates.empty()) return std::nullopt;
+  const NodeIds preferred = nodes.zones.SelectOtherZones(
+      candidates, FilterNodes(replicas, {departing.front()}, false));
+  return std::pair(departing.front(),
+                   (preferred.empty() ? candidates : preferred).front());
 }
 
 }  // namespace sivf

@@ -2,6 +2,8 @@
 
 #pragma once
 
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "controller/policy/placement.h"
@@ -16,6 +18,7 @@ struct SegmentMove {
   NodeIds holders;  // After the move.
 };
 
+// The nodes with one role: workers, or for PlanLogReplacement log hosts.
 struct WorkerAvailability {
   NodeIds live_node_ids;
   // The live workers that may receive a new copy.
@@ -24,20 +27,28 @@ struct WorkerAvailability {
   NodeIds lost_node_ids;
   // Their copies move away, and serve as sources if they are live.
   NodeIds draining_node_ids;
+  ZoneMap zones;
 };
 
 // Returns the next batch of moves toward `replication_factor` copies of each
 // unlocked segment on nodes that are not lost. Skips a segment without a live
 // holder, and drops a lost holder only for a replacement or as a surplus. Keeps
 // the extra copies of hot shards. The segments of a shard move together, to the
-// holders of its largest one.
+// holders of its largest one. After those repairs, moves the copies that share
+// a zone to zones without one.
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
                                      const WorkerAvailability& workers);
 
 // Returns the next batch of moves of whole shards or segments from the workers
 // with the most rows to those with the fewest, or none if the rows are about
-// even.
+// even. No move reduces the zone count of a segment.
 std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
                                          const WorkerAvailability& workers);
+
+// Returns the replica of a log to replace and its successor, or nullopt. That
+// is a lost or draining replica, or else one that shares a zone while all are
+// live and another zone has a destination. The leader is first in `replicas`.
+std::optional<std::pair<NodeId, NodeId>> PlanLogReplacement(
+    const NodeIds& replicas, const WorkerAvailability& nodes);
 
 }  // namespace sivf

@@ -167,6 +167,24 @@ std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
   return holders;
 }
 
+std::vector<NodeIds> SpreadShards(std::vector<NodeIds> shards,
+                                  const NodeIds& workers,
+                                  const ZoneMap& zones) {
+  // All conflicting copies are removed first, so that the workers that lose one
+  // receive the replacements.
+  Placement placement(proto::Manifest(), zones);
+  for (const NodeIds& holders : shards) {
+    placement.AddSegment(zones.SelectOnePerZone(holders), 1);
+  }
+  for (NodeIds& holders : shards) {
+    const NodeIds kept = zones.SelectOnePerZone(holders);
+    placement.RemoveSegment(kept, 1);
+    holders = placement.ChooseHolders(kept, holders.size(), 1, workers);
+    placement.AddSegment(holders, 1);
+  }
+  return shards;
+}
+
 bool NeedsShuffle(const proto::Manifest& manifest, size_t worker_count,
                   uint64_t tail_row_count) {
   const ShardLayout layout(manifest);

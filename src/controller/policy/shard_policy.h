@@ -66,6 +66,11 @@ ListBoundaries DivideIntoSegments(const ListSizes& sizes, ListId begin,
 std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
                                  size_t replication_factor);
 
+// Replaces each holder of `shards` that repeats a zone by the worker with the
+// fewest shards in another zone, if there is one. Keeps the first holders.
+std::vector<NodeIds> SpreadShards(std::vector<NodeIds> shards,
+                                  const NodeIds& workers, const ZoneMap& zones);
+
 // Returns whether segments of the current model are outside of the shards that
 // they should be in, or a shard is far from the mean size in whichever shards
 // the tail's rows end up. Without shards, `tail_row_count` has no effect.

@@ -45,7 +45,8 @@ Task<absl::Status> ExtraCopyBalancer::operator()(Term& term) {
   }
   const WorkerLoads loads = co_await PollLoads(term);
   std::vector<SegmentMove> moves =
-      policy_.PlanMoves(*term.GetManifest(), loads, loop.GetTime());
+      policy_.PlanMoves(*term.GetManifest(), loads, loop.GetTime(),
+                        term.GetNodes().GetWorkerZones());
   absl::Status status;
   if (!moves.empty()) {
     LogInfo("collection %s: changing the extra copies of %d segments",

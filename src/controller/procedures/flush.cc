@@ -143,7 +143,7 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
   SIVF_CO_ASSIGN_OR_RETURN(std::vector<TaskInput> inputs,
                            co_await PlanFlushTasks(transaction, input, *model,
                                                    options.pacing, edit));
-  Placement placement(*manifest);
+  Placement placement(*manifest, scope.term.GetNodes().GetWorkerZones());
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,
       co_await BuildSegments(

@@ -202,7 +202,7 @@ Task<absl::Status> ImportRows(const Scope& scope, const proto::Job& job) {
   if (job.import_options().segment_rows() != 0) {
     segment_rows = std::min(segment_rows, job.import_options().segment_rows());
   }
-  Placement placement(*term.GetManifest());
+  Placement placement(*term.GetManifest(), term.GetNodes().GetWorkerZones());
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,
       co_await BuildSegments(

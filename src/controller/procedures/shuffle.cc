@@ -137,7 +137,8 @@ absl::StatusOr<std::vector<NodeIds>> ChooseShardHolders(
       term.GetManifest()->settings().replication_factor();
   const std::vector<PlacementGroup>& shards = layout.GetShards();
   if (is_first_division) {
-    return PlaceShards(shards.size(), workers, replication_factor);
+    return SpreadShards(PlaceShards(shards.size(), workers, replication_factor),
+                        workers, term.GetNodes().GetWorkerZones());
   }
   const auto count_rows = [&](size_t index) {
     return sizes.CountRows(layout.GetBoundaries()[index],

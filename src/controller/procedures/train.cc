@@ -24,7 +24,9 @@ constexpr size_t kMaxCatchUpRoundCount = 4;
 class Generation {
  public:
   Generation(const Scope& job, proto::ModelInfo model)
-      : job_(job), model_(std::move(model)), placement_(proto::Manifest()) {}
+      : job_(job),
+        model_(std::move(model)),
+        placement_(proto::Manifest(), job.term.GetNodes().GetWorkerZones()) {}
 
   Task<absl::Status> RebuildSegments(std::unique_ptr<Transaction> transaction) {
     const Transaction& round = *rounds_.emplace_back(std::move(transaction));

@@ -39,7 +39,7 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
   SIVF_CO_ASSIGN_OR_RETURN(std::vector<SegmentCopy> copies,
                            co_await BuildBitmaps(scope, plan));
   const auto manifest = scope.term.GetManifest();
-  Placement placement(*manifest);
+  Placement placement(*manifest, scope.term.GetNodes().GetWorkerZones());
   for (auto& [segment, destinations] : copies) {
     if (destinations.empty()) continue;
     SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));

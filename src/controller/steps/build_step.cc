@@ -252,7 +252,7 @@ Task<absl::StatusOr<Segments>> BuildSegments(const Scope& scope, BuildPlan plan,
 
 Placement MakePlacementWithout(const Term& term, const Segments& replaced) {
   const auto manifest = term.GetManifest();
-  Placement placement(*manifest);
+  Placement placement(*manifest, term.GetNodes().GetWorkerZones());
   for (const proto::SegmentInfo& segment : replaced) {
     placement.RemoveSegment(GetHolders(segment), segment.row_count());
   }

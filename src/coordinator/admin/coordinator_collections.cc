@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "cluster/zone_map.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
@@ -85,6 +86,26 @@ void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
   health.fingerprint_count = fingerprints.size();
   health.awaited_node_ids.assign(awaited_node_ids.begin(),
                                  awaited_node_ids.end());
+}
+
+// Adds a warning if the collection's copies have yet to move to other zones.
+void AddZoneWarning(const proto::Manifest& manifest,
+                    const CollectionHealth& health, const ZoneMap& worker_zones,
+                    const ZoneMap& log_zones,
+                    std::vector<std::string>& warnings) {
+  const auto segment_count =
+      std::ranges::count_if(manifest.segments(), [&](const auto& segment) {
+        const auto& holders = segment.node_ids();
+        return holders.size() > 1 &&
+               worker_zones.CountZones({holders.begin(), holders.end()}) == 1;
+      });
+  const size_t log_zone_count = log_zones.CountZones(health.log_node_ids);
+  if (segment_count == 0 && log_zone_count == health.log_node_ids.size())
+    return;
+  warnings.push_back(absl::StrFormat(
+      "collection '%s' may not survive the loss of one zone: %d segments have "
+      "all copies in one zone, and its log replicas are in %d zones",
+      health.name, segment_count, log_zone_count));
 }
 
 }  // namespace
@@ -243,7 +264,12 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     if (member.state == proto::NodeIntent::REMOVED && !member.is_live) continue;
     cluster.nodes.push_back(
         {member.registration, member.is_live, member.state});
+    cluster.nodes.back().registration.set_zone(
+        GetRegisteredZone(member.registration));
   }
+  cluster.zone_warnings = ListZoneWarnings(*view);
+  const ZoneMap worker_zones(*view, &Member::AcceptsSegments);
+  const ZoneMap log_zones(*view, &Member::AcceptsLogs);
   for (const auto& [id, collection] : registry_.GetCollections()) {
     const Snapshot& snapshot = collection->GetLatestSnapshot();
     const LogStatus log = collection->GetLog().GetStatus();
@@ -258,6 +284,8 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     cluster.collections.back().recall =
         recall_sampler_.GetMeasuredRecall(snapshot);
     AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());
+    AddZoneWarning(*snapshot.manifest, cluster.collections.back(), worker_zones,
+                   log_zones, cluster.zone_warnings);
   }
   cluster.available_disk_bytes = available_disk_bytes_;
   std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
