@@ -1,0 +1,156 @@
+"""The commands of packaging/kubernetes.yaml, in namespaces that stand in for pods."""
+
+import contextlib
+import itertools
+import json
+import os
+import re
+import shlex
+import signal
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+import yaml
+
+from support.cluster import BINARY, FATAL_MESSAGE, list_child_pids, run_sivf
+from support.oracle import generate_vectors
+from support.waiting import wait_until
+
+MANIFEST_PATH = Path(__file__).parents[1] / "packaging/kubernetes.yaml"
+POD_NAMES = [f"sivf-{index}" for index in range(4)]
+DOMAIN = "peers.sivf.svc"
+
+
+class MockKubelet:
+    """Gives each pod a new network namespace and address, and each container a PID namespace."""
+
+    def __init__(self, directory: Path, stack: contextlib.ExitStack) -> None:
+        self._directory, self._stack = directory, stack
+        self._log = stack.enter_context((directory / "pods.log").open("ab"))
+        self._host_numbers = itertools.count(1)
+        self._addresses: dict[str, str] = {}
+        self._sandboxes: dict[str, subprocess.Popen[bytes]] = {}
+        self._containers: dict[str, list[subprocess.Popen[bytes]]] = {}
+        (stateful_set,) = [
+            document
+            for document in yaml.safe_load_all(MANIFEST_PATH.read_text())
+            if document["kind"] == "StatefulSet"
+        ]
+        self._specification = stateful_set["spec"]["template"]["spec"]
+        self._network = self._start_sandbox(["unshare", "--user", "--map-root-user", "--net"])
+        self._run_script(self._network, "ip link add name br0 type bridge; ip link set br0 up")
+
+    def start_pod(self, name: str, zone: str) -> None:
+        number = next(self._host_numbers)
+        address = self._addresses[name] = f"10.0.0.{number}"
+        lines = [f"{value} {pod}.{DOMAIN}\n" for pod, value in self._addresses.items()]
+        (self._directory / "hosts").write_text("".join(lines))
+        sandbox = self._start_sandbox([*self._enter(self._network), "unshare", "--net"])
+        self._sandboxes[name] = sandbox
+        self._run_script(
+            self._network,
+            f"ip link add name v{number} type veth peer name eth0 netns {sandbox.pid};"
+            f"ip link set v{number} master br0 up",
+        )
+        self._run_script(
+            sandbox, f"ip link set lo up; ip link set eth0 up; ip addr add {address}/24 dev eth0"
+        )
+        self._containers[name] = [
+            self._start_container(container, {"POD_NAME": name, "ZONE": zone})
+            for container in self._specification["containers"]
+        ]
+
+    def stop_pod(self, name: str) -> None:
+        for container in self._containers[name]:
+            assert container.poll() is None
+            os.kill(list_child_pids(container.pid)[0], signal.SIGTERM)
+        wait_until(lambda: all(c.poll() is not None for c in self._containers[name]), "the exit")
+        self._sandboxes[name].kill()
+
+    def run_client(self, name: str, *arguments: object) -> subprocess.CompletedProcess[str]:
+        """Runs a sivf command against the pod, over its loopback interface."""
+        credentials = self._directory / "credentials"
+        options = ["--endpoint=https://127.0.0.1:7400", f"--ca-file={credentials}/ca.pem"]
+        options.append(f"--api-key-file={credentials}/read-write.key")
+        command = [*self._enter(self._sandboxes[name]), BINARY, *map(str, arguments), *options]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def wait_until_ready(self, name: str) -> None:
+        wait_until(lambda: self.run_client(name, "ready").returncode == 0, f"{name} is ready")
+
+    def _start_container(
+        self, container: dict, variables: dict[str, str]
+    ) -> subprocess.Popen[bytes]:
+        name = variables["POD_NAME"]
+        command = [
+            re.sub(r"\$\((\w+)\)", lambda match: variables[match[1]], word)
+            .replace("/var/lib/sivf", str(self._directory / name))
+            .replace("/etc/sivf/credentials", f"{self._directory}/credentials/hosts/sivf.sivf.svc")
+            for word in container["command"]
+        ]
+        script = f"mount --bind {self._directory}/hosts /etc/hosts; exec {shlex.join(command)}"
+        unshare = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", script]
+        environment = os.environ | variables | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+        return self._start_process([*self._enter(self._sandboxes[name]), *unshare], env=environment)
+
+    def _start_process(self, command: list[str], **options) -> subprocess.Popen[bytes]:
+        process = self._stack.enter_context(subprocess.Popen(command, stderr=self._log, **options))
+        self._stack.callback(process.kill)
+        return process
+
+    def _start_sandbox(self, prefix: list[str]) -> subprocess.Popen[bytes]:
+        command = [*prefix, "sh", "-c", "echo started; exec sleep infinity"]
+        process = self._start_process(command, stdout=subprocess.PIPE)
+        assert process.stdout.readline() == b"started\n"
+        return process
+
+    def _run_script(self, sandbox: subprocess.Popen[bytes], script: str) -> None:
+        subprocess.run([*self._enter(sandbox), "sh", "-ec", script], check=True)
+
+    @staticmethod
+    def _enter(sandbox: subprocess.Popen[bytes]) -> list[str]:
+        return ["nsenter", f"--target={sandbox.pid}", "--user", "--net", "--preserve-credentials"]
+
+
+def test_pods_form_a_cluster_and_survive_a_rolling_update(tmp_path):
+    script = "ip link add name br0 type bridge && ip link add name v0 type veth peer name v1"
+    if subprocess.run(
+        ["unshare", "-Urnp", "--fork", "--mount-proc", "sh", "-c", script]
+    ).returncode:
+        pytest.skip("this machine permits no user namespace with a virtual network")
+    names = [f"--shared-name={name}.{DOMAIN}" for name in POD_NAMES]
+    run_sivf("credentials", "--output-dir", tmp_path / "credentials", "sivf.sivf.svc", *names)
+    vectors = generate_vectors(5000, 16, seed=1)
+    np.save(tmp_path / "rows.npy", vectors)
+    np.save(tmp_path / "query.npy", vectors[7:8])
+
+    with contextlib.ExitStack() as stack:
+        kubelet = MockKubelet(tmp_path, stack)
+
+        def call_pod(name: str, *arguments: object) -> dict:
+            result = kubelet.run_client(name, *arguments, "--json")
+            assert result.returncode == 0, result.stderr
+            return json.loads(result.stdout)
+
+        def list_zones() -> list[str]:
+            return [node["zone"] for node in call_pod("sivf-0", "status")["nodes"]]
+
+        for name in POD_NAMES:
+            kubelet.start_pod(name, zone="")
+        for name in POD_NAMES:
+            kubelet.wait_until_ready(name)
+        assert list_zones() == [f"{name}.{DOMAIN}" for name in POD_NAMES]
+        call_pod("sivf-0", "import", "--collection=items", tmp_path / "rows.npy")
+
+        zones = ["a", "b", "c", "a"]
+        for index in reversed(range(len(POD_NAMES))):
+            kubelet.stop_pod(POD_NAMES[index])
+            search = ["search", "--collection=items", "--file", tmp_path / "query.npy"]
+            assert call_pod(POD_NAMES[index - 1], *search)["hits"][0]["id"] == "7"
+            kubelet.start_pod(POD_NAMES[index], zones[index])
+            kubelet.wait_until_ready(POD_NAMES[index])
+        assert list_zones() == zones
+        wait_until(lambda: not call_pod("sivf-0", "status")["zone_warnings"], "the copies move")
+    assert not FATAL_MESSAGE.search((tmp_path / "pods.log").read_text())
