@@ -12,6 +12,7 @@ This review read them for further cases of the same kinds, and ran the procedure
 |---|---|---|
 | `sivf collection delete` loses its response | Its retry dropped a recreated collection, or reported the drop as an error. | It sends a session, as the Python client does. |
 | etcd is lost while it has over 2,048 tombstones of release 0.1.0 | The node's first repair forgot their generation. The node then took its own copy for too old, and discarded its live collections. | The copy advances with its repair. |
+| A node of a clone of the cluster's disks is started with the original's etcd | It was refused as a duplicate, but had already written the clone's drops, which deleted the original's collections. | A process merges and repairs the catalog only once it has claimed its node ID. |
 | All disks take over 5 s per sync | Every node failed `/readyz`, although the controller tolerates this and reads work. | See below. |
 | Attributes from `to_dict("records")` of a float32 column, and a float32 filter value | Release 0.1.0 widened both. Only the filter value now became 4.1, so nothing matched. | The filter value equals both forms. |
 | `emb_3.npy` with `items_4.parquet` as the only pair | Imported with the other shard's IDs. | Refused if `items_3.parquet` or `emb_4.npy` exists. |
@@ -49,7 +50,7 @@ that answer, so an empty etcd alone does not repeat one.
 ## Left
 
 - The catalog has no cluster ID. A node that is started with another cluster's etcd merges its collections, intents and drops into it.
-  If one cluster is a clone of the other's disks, a drop in the clone then deletes the original. A rolled-back etcd looks the same to the node.
+  A clone's drops still reach the original if the node's namesake there is down. A rolled-back etcd looks the same to the node.
 - A creation whose write to etcd is delayed beyond a later creation, drop and cleanup of that name creates an empty collection.
 - `node_id` and the directory's lock return only at the next start after the whole directory was removed.
 - A float64 filter value that the caller widened from float32 does not match a row that was stored from the float32 column.

@@ -34,6 +34,31 @@ def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):
     assert cluster.get_client("n1").send("GET", "/readyz").status == 200
 
 
+def test_refused_process_of_a_clone_drops_no_collection(start_cluster, tmp_path):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    collection.create(1)
+    collection.upsert([7], [[1.0]])
+    cluster.stop()
+    names = list(cluster.get_processes())
+    for name in names:
+        shutil.copytree(cluster.get_data_directory(name), tmp_path / "original" / name)
+    # The cluster acts as the clone, and then returns to its original disks.
+    cluster.start()
+    collection.client.call("DELETE", collection.path)
+    cluster.stop()
+    (tmp_path / "clone").mkdir()
+    for name in names:
+        cluster.get_data_directory(name).rename(tmp_path / "clone" / name)
+        (tmp_path / "original" / name).rename(cluster.get_data_directory(name))
+    cluster.start()
+
+    with start_second_process(cluster.read_command("n1"), tmp_path / "clone/n1") as second:
+        wait_until(lambda: second.process.poll() is not None, "the clone's process exits")
+        assert "node n1 is already running" in second.log_path.read_text()
+    assert collection.get_rows([7]) == {7: [1.0]}
+
+
 def test_replaced_process_forms_no_quorum_and_exits(start_cluster, tmp_path):
     cluster = start_cluster()
     populate_collection(cluster.get_collection("items"), 1)

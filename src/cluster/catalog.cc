@@ -31,10 +31,12 @@ absl::Status MakeUnconfirmedError(const std::string& node_ids) {
 }  // namespace
 
 Catalog::Catalog(const NodeContext& context, StoreMirror& mirror,
+                 std::function<bool(const ClusterView&)> claim_node_id,
                  std::function<void(ClusterView)> publish_view)
     : context_(context),
       loop_(context.loop),
       mirror_(mirror),
+      claim_node_id_(std::move(claim_node_id)),
       publish_view_(std::move(publish_view)),
       completeness_(MakeUnconfirmedError("")),
       changed_(loop_) {
@@ -51,7 +53,8 @@ Task<absl::Status> Catalog::Refresh(MonotonicTime deadline) {
   while (!has_view_) {
     if (!co_await changed_.WaitUntil(deadline)) {
       co_return absl::DeadlineExceededError(
-          "this node has not yet compared its copy of the catalog with etcd");
+          "this process has not yet claimed its node ID and compared its copy "
+          "of the catalog with etcd");
     }
   }
   co_return co_await mirror_.Refresh(deadline);
@@ -211,6 +214,7 @@ Task<> Catalog::WatchFile(Path path) {
 
 void Catalog::UpdateView() {
   StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
+  if (!claim_node_id_(stored.view)) return;
   repairs_ = copy_.Merge(stored);
   if (!repairs_.empty() && (is_store_current_ || merged_revision_ == 0)) {
     LogError(

@@ -22,7 +22,12 @@ class Catalog {
  public:
   // Starts `mirror`, and calls `publish_view` after each change of the view.
   // The first view waits until the store has everything in this node's file.
+  //
+  // Passes the stored members to `claim_node_id` first. While that returns
+  // false, neither the file nor the store changes, since the file of a refused
+  // process may come from a clone of the cluster that has dropped collections.
   Catalog(const NodeContext& context, StoreMirror& mirror,
+          std::function<bool(const ClusterView&)> claim_node_id,
           std::function<void(ClusterView)> publish_view);
 
   // Has the contract of ClusterDirectory::RefreshView.
@@ -82,6 +87,7 @@ class Catalog {
   const NodeContext context_;
   EventLoop& loop_;
   StoreMirror& mirror_;
+  const std::function<bool(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
   CollectionId next_collection_id_ = 0;
 

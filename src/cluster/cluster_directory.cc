@@ -41,6 +41,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
         state_changed_(loop_),
         mirror_(loop_, store_),
         catalog_(context, mirror_,
+                 std::bind_front(&StoreBackedDirectory::ClaimNodeId, this),
                  std::bind_front(&StoreBackedDirectory::HandleView, this)) {
     context.GetRpc().Serve(
         kGetRegistration,
@@ -85,18 +86,20 @@ class StoreBackedDirectory final : public ClusterDirectory {
     return loop_.GetTime() + kStoreTimeout;
   }
 
+  // Returns whether this process has claimed the node ID.
+  bool ClaimNodeId(const ClusterView& stored) {
+    const NodeId& node_id = registration_.node_id();
+    const auto member = stored.members.find(node_id);
+    StopOnError(claim_.HandleStoredRegistration(
+        member == stored.members.end() ? proto::NodeRegistration()
+                                       : member->second.registration,
+        stored.IsLive(node_id)));
+    return claim_.IsClaimed();
+  }
+
   // Withholds `view` unless this process has the node ID, so that no other one
   // opens a log, acts as the controller or becomes ready.
   void HandleView(ClusterView view) {
-    const NodeId& node_id = registration_.node_id();
-    proto::NodeRegistration stored;
-    // The view also has the members that the store has lost.
-    if (mirror_.FindKey(MakeClusterKey(KeyKind::kMember, node_id)) != nullptr &&
-        view.members.contains(node_id)) {
-      stored = view.members.at(node_id).registration;
-    }
-    StopOnError(claim_.HandleStoredRegistration(
-        stored, view.IsLive(node_id) && !stored.node_id().empty()));
     state_changed_.NotifyAll();
     if (claim_.IsEffective() && !is_stopped_) PublishView(std::move(view));
   }
@@ -114,7 +117,9 @@ class StoreBackedDirectory final : public ClusterDirectory {
       co_await SleepFor(loop_, kLeaseRenewalInterval);
       if (claim_.IsClaimed()) co_return;
       const MonotonicTime now = loop_.GetTime();
-      if (!(co_await catalog_.Refresh(now + 2 * kLeaseRenewalInterval)).ok()) {
+      // The mirror has no revision before the catalog starts it.
+      if (mirror_.GetRevision() == 0 ||
+          !(co_await mirror_.Refresh(now + 2 * kLeaseRenewalInterval)).ok()) {
         refusal_time = MonotonicTime::max();
       } else if (now >= refusal_time && !claim_.IsClaimed()) {
         co_return StopOnError(claim_.MakeRefusal());
