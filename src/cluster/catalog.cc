@@ -151,20 +151,9 @@ void Catalog::MarkLogStarted(CollectionId collection_id) {
 Task<> Catalog::LoadAndSaveFile() {
   const Path path = context_.data_directory / "catalog";
   proto::CatalogFile saved;
-  const auto access_file = [&](auto access) -> Task<absl::Status> {
-    file_version_.reset();
-    SIVF_CO_ASSIGN_OR_RETURN(
-        file_version_,
-        co_await RunOn(loop_, context_.disk_executor,
-                       [&]() -> absl::StatusOr<FileVersion> {
-                         SIVF_RETURN_IF_ERROR(access());
-                         return context_.file_system.GetFileVersion(path);
-                       }));
-    co_return absl::OkStatus();
-  };
   Spawn(loop_, WatchFile(path));
-  absl::Status status = co_await access_file(
-      [&] { return ReadRecordFile(context_.file_system, path, saved); });
+  absl::Status status = co_await AccessFile(
+      path, [&] { return ReadRecordFile(context_.file_system, path, saved); });
   if (!status.ok() && !absl::IsNotFound(status)) {
     LogWarning("replacing this node's copy of the catalog: %s",
                status.message());
@@ -183,8 +172,9 @@ Task<> Catalog::LoadAndSaveFile() {
     if (std::exchange(is_file_lost_, false) || !status.ok() ||
         SerializeMessage(file).value() != SerializeMessage(saved).value()) {
       const bool was_ok = status.ok();
-      status = co_await access_file(
-          [&] { return WriteRecordFile(context_.file_system, path, file); });
+      status = co_await AccessFile(path, [&] {
+        return WriteRecordFile(context_.file_system, path, file);
+      });
       if (was_ok && !status.ok()) {
         LogWarning("cannot save the catalog, retrying: %s", status.message());
       }
@@ -193,6 +183,19 @@ Task<> Catalog::LoadAndSaveFile() {
     written_change_count_ = change_count;
     changed_.NotifyAll();
   }
+}
+
+Task<absl::Status> Catalog::AccessFile(Path path,
+                                       std::function<absl::Status()> access) {
+  file_version_.reset();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      file_version_,
+      co_await RunOn(loop_, context_.disk_executor,
+                     [&]() -> absl::StatusOr<FileVersion> {
+                       SIVF_RETURN_IF_ERROR(access());
+                       return context_.file_system.GetFileVersion(path);
+                     }));
+  co_return absl::OkStatus();
 }
 
 Task<> Catalog::WatchFile(Path path) {

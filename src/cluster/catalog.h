@@ -63,6 +63,10 @@ class Catalog {
 
   Task<> LoadAndSaveFile();
 
+  // Runs `access` on a disk thread, and then records the file's version.
+  Task<absl::Status> AccessFile(Path path,
+                                std::function<absl::Status()> access);
+
   // Has the file saved again if another process removes or changes it.
   Task<> WatchFile(Path path);
 
