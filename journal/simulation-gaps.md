@@ -49,7 +49,7 @@ bytes above 96 KiB in place of 2 GiB. Without the new kinds, 100 of 100 seeds pa
 | `cut_link` | 14 of 100 | One end cannot write. |
 
 The fault suite's new tests fail on the 0.1.0 binary too. The replaced follower gave 166 `DURABILITY` and 75 `DELETION`
-violations. The proxy cannot cut a node off from etcd, so that side of the partition runs only while etcd is paused.
+violations, and the load with racing imports gave 53 `DURABILITY` violations during a rolling restart. The proxy cannot cut a node off from etcd, so that side of the partition runs only while etcd is paused.
 
 On the fixed code, with all kinds enabled, the patches in `tests/defects` fail these shares:
 
@@ -80,6 +80,8 @@ On the fixed code, with all kinds enabled, the patches in `tests/defects` fail t
 | A cut link between the two holders of a segment stops its imports and folds, since each must fetch the new bitmap from the other. Later jobs wait for the 2 minutes of retries. | 1 of 1,000 | Open. The check of maintenance covers only the controller's links. |
 | Readiness does not cover the files of an import's record, and no repair moves them. Two disks lost in turn can lose both copies. | 2 of 1,000 | Open. No read was wrong. The audit exempts a record file without any intact copy. |
 
+After the three fixes, 2,500 seeds passed, and 60 of the large clusters.
+
 ## Large clusters
 
 With 3 to 5 nodes and 4 lists, no search had shards, a seed round or a predicted threshold. A second simulation has 8 to 40
@@ -88,5 +90,5 @@ nodes, 8 lists per node and 12 rows per list. It supplies the centroids, so brut
 
 ## Cost
 
-On a loaded machine, a seed takes about 0.33 s of CPU time, against 0.20 s before, and a large one 2.6 s. The default is therefore 800
-and 20 seeds in place of 1,000. The fault suite's five new tests take about 80 s together.
+On a loaded machine, a seed takes about 0.33 s of CPU time, against 0.20 s before, and a large one 2.6 to 4.4 s. The default is therefore 800
+and 20 seeds in place of 1,000: 328 and 396 s of CPU time in two runs, against about 200 s on an idle machine. The fault suite's five new tests take about 80 s together.
