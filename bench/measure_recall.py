@@ -21,11 +21,12 @@ from pathlib import Path
 
 from support import cluster
 from support.client import BRUTE_FORCE, Client, Collection
+from support.held_out_scenarios import HELD_OUT_SCENARIOS
 from support.recall_datasets import DatasetOptions
 from support.recall_measurement import Measurement, RecallMeter
-from support.recall_scenarios import SCENARIOS, Case, LoadedScenario, Scenario
+from support.recall_scenarios import SCENARIOS, Case, Scenario
 
-TARGET_RECALL = 0.95
+SCENARIO_SETS = {"development": SCENARIOS, "held-out": HELD_OUT_SCENARIOS}
 NPROBE_TOLERANCE = 1.1  # The ratio to which the best constant nprobe is determined.
 MAX_REPORTED_K = 1000  # The limit of POST /recall.
 COLUMNS = ["Case", "Recall", "Scanned rows", "Share", "nprobe"]
@@ -36,13 +37,15 @@ COMPARISON_COLUMNS = {
 }
 
 
-def find_constant_nprobe(meter: RecallMeter, guess: int, list_count: int) -> Measurement | None:
+def find_constant_nprobe(
+    meter: RecallMeter, target_recall: float, guess: int, list_count: int
+) -> Measurement | None:
     """Returns the measurement of the least nprobe that reaches the target, if any does."""
     failing_nprobe, passing_nprobe, best = 0, math.inf, None
-    nprobe = min(guess, list_count)
+    nprobe = min(max(guess, 1), list_count)
     while True:
         measurement = meter.measure_recall(nprobe=nprobe)
-        if measurement.recall >= TARGET_RECALL:
+        if measurement.recall >= target_recall:
             passing_nprobe, best = nprobe, dataclasses.replace(measurement, nprobe=nprobe)
         else:
             failing_nprobe = nprobe
@@ -58,15 +61,22 @@ def find_constant_nprobe(meter: RecallMeter, guess: int, list_count: int) -> Mea
 
 
 def measure_comparison(
-    name: str, collection: Collection, case: Case, meter: RecallMeter, default: Measurement
+    name: str,
+    collection: Collection,
+    case: Case,
+    target_recall: float,
+    meter: RecallMeter,
+    default: Measurement,
 ) -> list[str]:
     """Returns the cells of COMPARISON_COLUMNS[name]."""
     if name == "all-lists":
         return [f"{meter.measure_recall(nprobe=BRUTE_FORCE['nprobe']).recall:.4f}"]
     if name == "reported":
         return [f"{collection.post('recall', k=min(case.k, MAX_REPORTED_K))['mean_recall']:.3f}"]
-    list_count = collection.describe()["model_list_count"]
-    best = find_constant_nprobe(meter, round(default.nprobe), list_count)
+    # The largest model of any segment bounds nprobe, and it need not be the collection's.
+    query = [1.0] * collection.describe()["dimension"]
+    list_count = collection.search(query, nprobe=BRUTE_FORCE["nprobe"])["stats"]["nprobe"]
+    best = find_constant_nprobe(meter, target_recall, round(default.nprobe), list_count)
     if best is None:
         return ["none", ""]
     return [f"{best.nprobe:.0f} of {list_count}", f"{best.scanned_share:.1%}"]
@@ -83,9 +93,9 @@ def run_scenario(
         arguments.embedding_dimension,
         arguments.real_directory,
     )
-    collection = Collection(client, str(scenario).replace("/", "-"))
+    collection = Collection(client, re.sub(r"[/.]", "-", str(scenario)))
     try:
-        loaded = LoadedScenario(scenario, options, collection, arguments.cache_directory)
+        loaded = scenario.load_collection(options, collection, arguments.cache_directory)
     except FileNotFoundError as error:
         print(f"Skipping {scenario}: {error}", file=sys.stderr)
         return []
@@ -93,21 +103,23 @@ def run_scenario(
     for case in scenario.cases:
         meter = loaded.create_meter(case)
         default = meter.measure_recall()
-        is_reached = default.recall >= TARGET_RECALL
+        is_reached = default.recall >= scenario.target_recall
         recall = f"{default.recall:.3f} ± {default.standard_error:.3f}"
         cells = [f"{scenario}/{case}", recall if is_reached else f"**{recall}**"]
         cells += [f"{default.scanned_row_count:,.0f}", f"{default.scanned_share:.1%}"]
         cells += [f"{default.nprobe:.1f}"]
         for name in arguments.compare:
-            cells += measure_comparison(name, collection, case, meter, default)
+            cells += measure_comparison(
+                name, collection, case, scenario.target_recall, meter, default
+            )
         results.append((cells, is_reached))
     client.call("DELETE", collection.path)
     return results
 
 
-def select_scenarios(pattern: str, k_values: list[int] | None) -> list[Scenario]:
+def select_scenarios(set_name: str, pattern: str, k_values: list[int] | None) -> list[Scenario]:
     selected = []
-    for scenario in SCENARIOS.values():
+    for scenario in SCENARIO_SETS[set_name].values():
         cases = scenario.cases
         if k_values is not None:
             variants = (dataclasses.replace(case, k=k) for case in cases for k in k_values)
@@ -122,6 +134,7 @@ def parse_arguments() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("pattern", nargs="?", default="", help="regular expression of the cases")
+    parser.add_argument("--set", choices=SCENARIO_SETS, default="development")
     parser.add_argument("--list", action="store_true", help="only print the names of the cases")
     parser.add_argument("--binary", type=Path, default=cluster.BINARY)
     parser.add_argument("--real-directory", type=Path, help="written by make_embeddings.py")
@@ -142,7 +155,7 @@ def print_row(cells: list[str]) -> None:
 
 def main() -> int:
     arguments = parse_arguments()
-    scenarios = select_scenarios(arguments.pattern, arguments.k)
+    scenarios = select_scenarios(arguments.set, arguments.pattern, arguments.k)
     if arguments.list:
         print("\n".join(f"{scenario}/{case}" for scenario in scenarios for case in scenario.cases))
         return 0
@@ -164,7 +177,7 @@ def main() -> int:
             for cells, is_reached in results:
                 print_row(cells)
                 outcomes.append(is_reached)
-    print(f"\n{sum(outcomes)} of {len(outcomes)} cases reached a recall of {TARGET_RECALL}.")
+    print(f"\n{sum(outcomes)} of {len(outcomes)} cases reached their target recall.")
     return 0 if outcomes and all(outcomes) else 1
 
 

@@ -1,9 +1,10 @@
 """The scenarios of the recall suite: a dataset, a metric, and the searches to measure."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Protocol
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from support.client import Collection, Json
 from support.recall_datasets import DatasetLoader, DatasetOptions
 from support.recall_measurement import BruteForce, RecallMeter, split_rows
 
+DEFAULT_TARGET_RECALL = 0.95
 METRICS = ("l2", "cosine", "dot")
 REAL_DATASETS = ("text", "text-768", "text-relisted", "images", "images-relisted")
 PART_BYTE_COUNT = 16 << 20
@@ -40,6 +42,10 @@ class Case:
         return "/".join(filter(None, [self.query_set, self.filter_name, f"k={self.k}"]))
 
 
+class MeterFactory(Protocol):
+    def create_meter(self, case: Case) -> RecallMeter: ...
+
+
 @dataclass(frozen=True)
 class Scenario:
     """One collection. Under `dot`, the rows get unequal norms."""
@@ -48,9 +54,43 @@ class Scenario:
     metric: str
     load_dataset: DatasetLoader
     cases: Sequence[Case]
+    target_recall: float = DEFAULT_TARGET_RECALL
 
     def __str__(self) -> str:
         return f"{self.dataset_name}/{self.metric}"
+
+    def load_collection(
+        self, options: DatasetOptions, collection: Collection, cache_directory: Path | None
+    ) -> MeterFactory:
+        return LoadedScenario(self, options, collection, cache_directory)
+
+
+def select_queries(queries: np.ndarray, k: int) -> np.ndarray:
+    return queries[: max(1, len(queries) * MAX_HITS_PER_QUERY // max(k, MAX_HITS_PER_QUERY))]
+
+
+def import_rows(
+    collection: Collection,
+    rows: np.ndarray,
+    ids: np.ndarray,
+    get_attributes: Callable[[np.ndarray], list[Json]],
+    centroids: np.ndarray | None = None,
+) -> None:
+    """Imports `rows[ids]` in one job, and waits until it has succeeded."""
+    client = collection.client
+    job_id = collection.post("imports")["job_id"]
+    parts = split_rows(ids, PART_BYTE_COUNT // rows[0].nbytes)
+    for index, part_ids in enumerate(parts):
+        part = encode_part(part_ids, rows[part_ids], get_attributes(part_ids))
+        client.call("PUT", f"/v1/jobs/{job_id}/parts/{index}", part)
+    request = {"part_count": len(parts)}
+    if centroids is not None:
+        part = np.array(centroids.shape, "<u4").tobytes() + centroids.astype("<f4").tobytes()
+        client.call("PUT", f"/v1/jobs/{job_id}/centroid_parts/0", part)
+        request["centroid_part_count"] = 1
+    client.call("POST", f"/v1/jobs/{job_id}/commit", request)
+    job = client.wait_for_job(job_id)
+    assert job["state"] == "succeeded", job
 
 
 class LoadedScenario:
@@ -89,24 +129,14 @@ class LoadedScenario:
             is_eligible &= OPERATORS[operator](self._attributes[field], operand)
             is_eligible[self._imported_row_count :] = False  # Inserted rows have no attributes.
             options["filter"] = {"field": field, operator: operand}
-        queries = self._dataset.query_sets[case.query_set]
-        query_count = max(1, len(queries) * MAX_HITS_PER_QUERY // max(case.k, MAX_HITS_PER_QUERY))
-        queries = queries[:query_count]
+        queries = select_queries(self._dataset.query_sets[case.query_set], case.k)
         return RecallMeter(
             self._collection, self._brute_force, queries, case.k, is_eligible, **options
         )
 
     def _store_rows(self) -> None:
-        rows, client = self._dataset.rows, self._collection.client
-        imported_count = self._imported_row_count
-        job_id = self._collection.post("imports")["job_id"]
-        parts = split_rows(np.arange(imported_count), PART_BYTE_COUNT // rows[0].nbytes)
-        for index, ids in enumerate(parts):
-            part = encode_part(ids, rows[ids], self._get_attributes(ids))
-            client.call("PUT", f"/v1/jobs/{job_id}/parts/{index}", part)
-        client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": len(parts)})
-        job = client.wait_for_job(job_id)
-        assert job["state"] == "succeeded", job
+        rows, imported_count = self._dataset.rows, self._imported_row_count
+        import_rows(self._collection, rows, np.arange(imported_count), self._get_attributes)
         for ids in split_rows(self._dataset.deleted_ids, MAX_IDS_PER_REQUEST):
             self._collection.delete(ids)
         if imported_count < len(rows):
