@@ -13,7 +13,7 @@ from support.waiting import wait_until
 from support.workload import DIMENSION, assert_error, assert_rows_equal, populate_collection
 
 MAX_SESSION_COUNT = 10_000
-# With k = 10,000, the hits of one such batch fill a node's limit.
+# With k = 10,000, the hits of one such batch fill a node's limit for large searches.
 OVERLOAD_QUERY_COUNT = 100
 
 
@@ -26,18 +26,20 @@ def test_overload_is_refused_with_retry_after_and_ends(start_cluster):
     batch = {"vectors": vectors, "k": 10_000, "timeout_ms": MAX_TIMEOUT_MS}
 
     def get_refusal():
-        response = collection.send("search", vector=vectors[0], timeout_ms=50)
+        response = collection.send("search", vector=vectors[0], k=10_000, timeout_ms=50)
         return response if response.status == 429 else None
 
     with contextlib.closing(collection.client.connect()) as connection:
         # Without a log quorum, the batch stays in progress.
         with cluster.keep_paused("n1", "n2"):
             connection.request("POST", f"{collection.path}/search_batch", json.dumps(batch))
-            refusal = wait_until(get_refusal, "a search gets 429")
+            refusal = wait_until(get_refusal, "a large search gets 429")
+            small_response = collection.send("search", vector=vectors[0], timeout_ms=50)
         results = json.load(connection.getresponse())["results"]
 
     assert_error(refusal, 429, "RESOURCE_EXHAUSTED", "too many searches")
     assert int(refusal.headers["Retry-After"]) > 0
+    assert small_response.status in (503, 504)
     oracle.assert_exact(results[-1], query, 10_000)
     assert_rows_equal(collection, oracle)
 

@@ -61,8 +61,29 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   co_return co_await collection.GetLog().Append(std::move(payload), deadline);
 }
 
+// Compiling a filter with more values takes over about 0.3 ms.
+constexpr size_t kMaxInlineFilterValueCount = 256;
+
+size_t CountFilterValues(const FilterExpression& expression) {
+  size_t count = 0;
+  for (const auto& comparison : expression.comparisons) {
+    count += comparison.values.size();
+  }
+  for (const FilterExpression& operand : expression.operands) {
+    count += CountFilterValues(operand);
+  }
+  return count;
+}
+
+absl::StatusOr<std::string> EncodeFilter(const AttributeSchema& schema,
+                                         const FilterExpression& expression) {
+  SIVF_ASSIGN_OR_RETURN(const proto::Filter filter,
+                        CompileFilter(schema, expression));
+  return SerializeMessage(filter);
+}
+
 Task<SearchBatcher::Results> CheckAndSearch(
-    SearchBatcher& batcher, RecallSampler& sampler,
+    const NodeContext& context, SearchBatcher& batcher, RecallSampler& sampler,
     std::shared_ptr<Collection> collection, const SearchRequest& request,
     MonotonicTime deadline) {
   const proto::CollectionSettings& settings = GetSettings(*collection);
@@ -70,10 +91,15 @@ Task<SearchBatcher::Results> CheckAndSearch(
   const MatrixView queries{request.queries.values, settings.dimension()};
   SearchOptions options = request.options;
   if (request.filter.has_value()) {
+    const auto manifest = collection->GetLatestSnapshot().manifest;
+    const auto encode = [&] {
+      return EncodeFilter(manifest->settings().attributes(), *request.filter);
+    };
     SIVF_CO_ASSIGN_OR_RETURN(
-        const proto::Filter filter,
-        CompileFilter(settings.attributes(), *request.filter));
-    SIVF_CO_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
+        options.compiled_filter,
+        CountFilterValues(*request.filter) > kMaxInlineFilterValueCount
+            ? co_await RunOn(context.loop, context.disk_executor, encode)
+            : encode());
   }
   SearchBatcher::Results results = co_await batcher.Search(
       collection, queries, options, deadline, request.has_successor);
@@ -157,8 +183,8 @@ Service::Result<std::vector<SearchResult>> Coordinator::Search(
   const MonotonicTime deadline = request.arrival_time + request.options.timeout;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return CheckAndSearch(batcher_, recall_sampler_, collection, request,
-                              deadline);
+        return CheckAndSearch(context_, batcher_, recall_sampler_, collection,
+                              request, deadline);
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(result.status(), request.queries.sizes.size(),

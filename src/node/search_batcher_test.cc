@@ -53,24 +53,56 @@ TEST(SearchBatcherTest, LimitsTheProbedListsOfAdmittedRequests) {
   EventLoop& loop = nodes.GetContext(client).loop;
   const RowBatch queries = collection.GenerateRows(0, kMaxQueriesPerRequest);
 
-  // Admitted searches then wait for a read index until their deadline.
+  // Admitted searches then wait for a read index, or for their turn.
   nodes.IsolateNode(client);
+  std::vector<size_t> refused_indexes;
+  const MonotonicTime arrival_time = loop.GetTime();
+  for (size_t i = 0; i <= kAdmittedCount; ++i) {
+    Spawn(loop,
+          nodes.GetService(client).Search(
+              MaintainedCollection::kName,
+              {.queries = MakeRequestVectors(queries.GetVectors()),
+               .options = {.k = 1,
+                           .probe_count = kMaxListCount,
+                           .allow_partial = true},
+               .arrival_time = arrival_time}),
+          [&, i](const auto& results) {
+            if (absl::IsResourceExhausted(results.status()) &&
+                loop.GetTime() < arrival_time + 100ms) {
+              refused_indexes.push_back(i);
+            }
+          });
+  }
+  nodes.RunFor(2s);
+  EXPECT_EQ(refused_indexes, std::vector{kAdmittedCount});
+}
+
+TEST(SearchBatcherTest, QueuesConcurrentLargeSearchesAndAnswersAll) {
+  MaintainedCollection collection({});
+  collection.UpsertRows(0, 4000);
+  ASSERT_OK(collection.Compact());
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t client = collection.GetClientIndex();
+  EventLoop& loop = nodes.GetContext(client).loop;
+  const RowBatch queries = collection.GenerateRows(0, 80);
   std::vector<Service::Result<std::vector<SearchResult>>> searches;
-  while (searches.size() <= kAdmittedCount) {
+  for (size_t i = 0; i < queries.ids.size(); ++i) {
     searches.push_back(nodes.GetService(client).Search(
         MaintainedCollection::kName,
-        {.queries = MakeRequestVectors(queries.GetVectors()),
-         .options = {.k = 1,
+        {.queries = MakeRequestVectors(queries.GetVectors().GetRows(i, 1)),
+         .options = {.k = kMaxK,
                      .probe_count = kMaxListCount,
-                     .allow_partial = true},
+                     .timeout = kMaxSearchTimeout,
+                     .is_exact = true},
          .arrival_time = loop.GetTime()}));
   }
   const auto results =
       nodes.RunTask(client, WaitForAll(loop, std::move(searches)));
   for (size_t i = 0; i < results.size(); ++i) {
-    EXPECT_EQ(absl::IsResourceExhausted(results[i].status()),
-              i == kAdmittedCount)
-        << "i=" << i;
+    ASSERT_OK(results[i]);
+    EXPECT_EQ(
+        results[i]->at(0).hits,
+        collection.FindNearestRows(queries.GetVectors().GetRow(i), kMaxK));
   }
 }
 

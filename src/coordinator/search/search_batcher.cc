@@ -32,14 +32,16 @@ constexpr int kReservedTimeDivisor = 10;
 // its way here times out alone.
 constexpr int kDeadlineSkewDivisor = 2;
 
-// For admission, this many probed lists count as one hit if they outnumber a
-// query's hits. Each occupies about 20 bytes until the query ends.
-constexpr uint32_t kListsPerAdmittedHit = 16;
+absl::Status MakeOverloadError() {
+  return absl::ResourceExhaustedError(
+      "this node has too many searches in progress");
+}
 
-size_t CountAdmittedHits(size_t query_count, uint32_t k, uint32_t probe_count) {
-  const size_t list_count =
-      query_count * std::min(probe_count, kMaxAdmittedProbeCount);
-  return std::max(query_count * k, list_count / kListsPerAdmittedHit);
+bool AreComplete(const SearchBatcher::Results& results) {
+  return results.ok() &&
+         std::ranges::all_of(*results, [](const SearchResult& result) {
+           return result.missing_segment_ids.empty();
+         });
 }
 
 }  // namespace
@@ -47,31 +49,44 @@ size_t CountAdmittedHits(size_t query_count, uint32_t k, uint32_t probe_count) {
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline, bool has_successor) {
-  const Snapshot& snapshot = collection->GetLatestSnapshot();
-  const uint32_t probe_count = GetInitialProbeCount(
-      *snapshot.manifest, *context_.fanout.GetLayout(snapshot), options);
-  const size_t hit_count =
-      CountAdmittedHits(queries.GetRowCount(), options.k, probe_count);
-  const Key key{collection->GetId(), options};
-  Queue& queue =
-      queues_.try_emplace(key, PendingBatch(context_.loop)).first->second;
-  PendingBatch& batch = queue.pending;
+  const SearchShape shape = GetShape(*collection, queries, options);
+  const SearchCost cost = cost_estimator_.EstimateCost(shape);
+  const CollectionId collection_id = collection->GetId();
+  const int size_class = cost.GetSizeClass();
+  std::optional<SearchId> large_id;
+  if (size_class > 0) {
+    large_id = co_await AdmitLargeSearch(
+        {collection_id, cost, options.timeout, deadline});
+    if (!large_id.has_value()) co_return MakeOverloadError();
+    has_successor = false;  // The successor may have to wait for this search.
+  }
+  const QueueIterator queue =
+      queues_
+          .try_emplace({collection_id, size_class, options},
+                       PendingBatch(context_.loop))
+          .first;
+  PendingBatch& batch = queue->second.pending;
   batch.has_burst_ended = batch.expects_request && !has_successor;
   batch.expects_request = has_successor;
-  PostScheduling(key, queue);
-  if (!admission_.TryAdmit(hit_count)) {
-    co_return absl::ResourceExhaustedError(
-        "this node has too many searches in progress");
+  PostScheduling(queue);
+  if (size_class == 0 &&
+      !small_searches_.TryAdmit(collection_id, cost.byte_count)) {
+    co_return MakeOverloadError();
   }
 
   const MonotonicTime arrival_time = deadline - options.timeout;
   const Promise<Results> promise(context_.loop);
   batch.collection = std::move(collection);
   batch.requests.push_back(
-      {CreateQueryInputs(queries),
-       [this, promise, hit_count, arrival_time](Results results) {
+      {CreateQueryInputs(queries), [this, promise, collection_id, cost,
+                                    large_id, arrival_time](Results results) {
          const MonotonicTime now = context_.loop.GetTime();
-         admission_.Release(hit_count, now - arrival_time, now);
+         if (large_id.has_value()) {
+           RemoveLargeSearch(*large_id, AreComplete(results));
+         } else {
+           small_searches_.Release(collection_id, cost.byte_count,
+                                   now - arrival_time, now);
+         }
          promise.Resolve(std::move(results));
        }});
   batch.arrival_times.push_back(arrival_time);
@@ -83,37 +98,84 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   for (QueryInput& query : batch.requests.back().queries) {
     batch.unranked_queries.push_back(&query);
   }
-  if (batch.query_count >= kFullBatchQueryCount) StartPendingBatch(key, queue);
+  if (batch.query_count >= kFullBatchQueryCount) StartPendingBatch(queue);
   static const auto* const timeout_error = new absl::Status(
       absl::DeadlineExceededError("the search did not finish in timeout_ms"));
-  co_return co_await promise.WaitUntil(deadline, *timeout_error);
+  Results results = co_await promise.WaitUntil(deadline, *timeout_error);
+  if (AreComplete(results)) cost_estimator_.RecordResults(shape, *results);
+  co_return results;
 }
 
-void SearchBatcher::PostScheduling(const Key& key, Queue& queue) {
-  if (std::exchange(queue.is_scheduling_posted, true)) return;
-  context_.loop.Post([this, key, &queue] {
-    queue.is_scheduling_posted = false;
-    if (!queue.pending.requests.empty()) {
-      ScheduleBatch(key, queue);
-    } else if (queue.running_batch_count == 0) {
-      queues_.erase(key);
+SearchShape SearchBatcher::GetShape(const Collection& collection,
+                                    MatrixView queries,
+                                    const SearchOptions& options) const {
+  const Snapshot& snapshot = collection.GetLatestSnapshot();
+  const auto layout = context_.fanout.GetLayout(snapshot);
+  return {
+      .collection_id = collection.GetId(),
+      .options = options,
+      .query_count = queries.GetRowCount(),
+      .dimension = snapshot.manifest->settings().dimension(),
+      .probe_count = GetInitialProbeCount(*snapshot.manifest, *layout, options),
+      .list_count = layout->GetMaxListCount(),
+      .segment_row_count = layout->GetRowCount(),
+      .tail_row_count = snapshot.tail.GetRowCount(),
+      .worker_count = layout->GetWorkerCount(),
+      .threads_per_worker = context_.executor.GetConcurrency()};
+}
+
+Task<std::optional<SearchBatcher::SearchId>> SearchBatcher::AdmitLargeSearch(
+    LargeSearchScheduler::Search search) {
+  const SearchId id = next_search_id_++;
+  const std::optional<MonotonicTime> latest_start_time =
+      large_searches_.AddSearch(id, search, context_.loop.GetTime());
+  const Promise<bool> started(context_.loop);
+  if (latest_start_time.has_value()) start_promises_.emplace(id, started);
+  ResumeStartedSearches();
+  if (!latest_start_time.has_value()) co_return std::nullopt;
+  co_await started.WaitUntil(*latest_start_time, false);
+  // The search may have started between the timeout and this resumption.
+  if (start_promises_.erase(id) == 0) co_return id;
+  RemoveLargeSearch(id, /*is_complete=*/false);
+  co_return std::nullopt;
+}
+
+void SearchBatcher::RemoveLargeSearch(SearchId id, bool is_complete) {
+  large_searches_.RemoveSearch(id, is_complete, context_.loop.GetTime());
+  ResumeStartedSearches();
+}
+
+void SearchBatcher::ResumeStartedSearches() {
+  for (const SearchId id : large_searches_.TakeStartedSearches()) {
+    start_promises_.extract(id).mapped().Resolve(true);
+  }
+}
+
+void SearchBatcher::PostScheduling(QueueIterator queue) {
+  if (std::exchange(queue->second.is_scheduling_posted, true)) return;
+  context_.loop.Post([this, queue] {
+    queue->second.is_scheduling_posted = false;
+    if (!queue->second.pending.requests.empty()) {
+      ScheduleBatch(queue);
+    } else if (queue->second.running_batch_count == 0) {
+      queues_.erase(queue);
     }
   });
 }
 
-void SearchBatcher::ScheduleBatch(const Key& key, Queue& queue) {
-  const Duration delay = GetBatchDelay(queue, key.second);
-  if (delay == Duration::zero()) return StartPendingBatch(key, queue);
-  PendingBatch& batch = queue.pending;
+void SearchBatcher::ScheduleBatch(QueueIterator queue) {
+  const Duration delay = GetBatchDelay(queue->second, queue->first.options);
+  if (delay == Duration::zero()) return StartPendingBatch(queue);
+  PendingBatch& batch = queue->second.pending;
   if (batch.unranked_queries.size() >= kChunkQueryCount) {
-    StartEarlyRanking(batch, key.second);
+    StartEarlyRanking(batch, queue->first.options);
   }
   const MonotonicTime start_time = context_.loop.GetTime() + delay;
   if (start_time >= batch.start_time) return;
   batch.start_time = start_time;
   context_.loop.CancelTimer(batch.timer_id);
   batch.timer_id = context_.loop.StartTimer(
-      start_time, [this, key, &queue] { StartPendingBatch(key, queue); });
+      start_time, [this, queue] { StartPendingBatch(queue); });
 }
 
 Duration SearchBatcher::GetBatchDelay(const Queue& queue,
@@ -144,16 +206,16 @@ void SearchBatcher::StartEarlyRanking(PendingBatch& batch,
       std::exchange(batch.unranked_queries, {})));
 }
 
-void SearchBatcher::StartPendingBatch(const Key& key, Queue& queue) {
-  context_.loop.CancelTimer(queue.pending.timer_id);
-  ++queue.running_batch_count;
+void SearchBatcher::StartPendingBatch(QueueIterator queue) {
+  context_.loop.CancelTimer(queue->second.pending.timer_id);
+  ++queue->second.running_batch_count;
   Spawn(context_.loop,
-        RunBatch(key, queue,
-                 std::exchange(queue.pending, PendingBatch(context_.loop))));
+        RunBatch(queue, std::exchange(queue->second.pending,
+                                      PendingBatch(context_.loop))));
 }
 
-Task<> SearchBatcher::RunBatch(Key key, Queue& queue, PendingBatch batch) {
-  const SearchOptions& options = key.second;
+Task<> SearchBatcher::RunBatch(QueueIterator queue, PendingBatch batch) {
+  const SearchOptions& options = queue->first.options;
   context_.metrics.batch_sizes.Record(static_cast<double>(batch.query_count));
   const MonotonicTime now = context_.loop.GetTime();
   for (const MonotonicTime arrival_time : batch.arrival_times) {
@@ -173,8 +235,8 @@ Task<> SearchBatcher::RunBatch(Key key, Queue& queue, PendingBatch batch) {
        .options = options,
        .segment_deadline = batch.deadline - reserved_time,
        .tail_deadline = batch.deadline});
-  --queue.running_batch_count;
-  PostScheduling(key, queue);
+  --queue->second.running_batch_count;
+  PostScheduling(queue);
 }
 
 }  // namespace sivf

@@ -3,31 +3,37 @@
 #include <cstddef>
 #include <map>
 #include <memory>
+#include <optional>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
 #include "base/status.h"
-#include "coordinator/admission_controller.h"
+#include "coordinator/admission/admission_controller.h"
+#include "coordinator/admission/large_search_scheduler.h"
+#include "coordinator/admission/search_cost.h"
 #include "coordinator/search/fresh_search.h"
 #include "metadata/collection.h"
 #include "service/service.h"
 
 namespace sivf {
 
-// Admits searches and combines those with equal options, so that they share one
-// read index and one message per worker. A search starts at once unless an
-// earlier batch is running, so batching adds no delay at low load. Use it on
-// the event loop.
+// Admits searches and combines those with equal options and size class, so that
+// they share one read index and one message per worker. A search starts at once
+// unless an earlier batch is running, so batching adds no delay at low load.
+// Use it on the event loop.
 class SearchBatcher {
  public:
   using Results = SearchBatch::Results;
 
-  // A search waits at most `max_delay` for others to join it. Searches are
-  // refused while a standing queue keeps latency above `target_latency`.
+  // A search waits at most `max_delay` for others to join it. Small searches
+  // are refused while a standing queue keeps latency above `target_latency`.
   SearchBatcher(SearchContext context, Duration max_delay,
                 Duration target_latency)
-      : context_(context), max_delay_(max_delay), admission_(target_latency) {}
+      : context_(context),
+        max_delay_(max_delay),
+        small_searches_(target_latency),
+        large_searches_(target_latency) {}
 
   // Yields by `deadline`, on a snapshot that includes every write acknowledged
   // before this call. Requires valid queries. With `has_successor`, the batch
@@ -61,21 +67,44 @@ class SearchBatcher {
     bool is_scheduling_posted = false;
   };
 
-  using Key = std::pair<CollectionId, SearchOptions>;
+  struct Key {
+    friend auto operator<=>(const Key&, const Key&) = default;
+
+    CollectionId collection_id = 0;
+    int size_class = 0;
+    SearchOptions options;
+  };
+
+  using QueueIterator = std::map<Key, Queue>::iterator;
+  using SearchId = LargeSearchScheduler::SearchId;
+
+  SearchShape GetShape(const Collection& collection, MatrixView queries,
+                       const SearchOptions& options) const;
+
+  // Yields the ID of the search once it may start, or nullopt if it is refused.
+  Task<std::optional<SearchId>> AdmitLargeSearch(
+      LargeSearchScheduler::Search search);
+  void RemoveLargeSearch(SearchId id, bool is_complete);
+  void ResumeStartedSearches();
 
   // Calls ScheduleBatch once the requests that arrived together are queued.
-  void PostScheduling(const Key& key, Queue& queue);
-  void ScheduleBatch(const Key& key, Queue& queue);
+  void PostScheduling(QueueIterator queue);
+  void ScheduleBatch(QueueIterator queue);
   Duration GetBatchDelay(const Queue& queue,
                          const SearchOptions& options) const;
   void StartEarlyRanking(PendingBatch& batch, const SearchOptions& options);
-  void StartPendingBatch(const Key& key, Queue& queue);
-  Task<> RunBatch(Key key, Queue& queue, PendingBatch batch);
+  void StartPendingBatch(QueueIterator queue);
+  Task<> RunBatch(QueueIterator queue, PendingBatch batch);
 
   const SearchContext context_;
   const Duration max_delay_;
   std::map<Key, Queue> queues_;
-  AdmissionController admission_;
+  SearchCostEstimator cost_estimator_;
+  AdmissionController small_searches_;
+  LargeSearchScheduler large_searches_;
+  SearchId next_search_id_ = 0;
+  // The large searches that wait for their start, which resolves the promise.
+  std::map<SearchId, Promise<bool>> start_promises_;
 };
 
 }  // namespace sivf

@@ -1,9 +1,11 @@
-#include "coordinator/admission_controller.h"
+#include "coordinator/admission/admission_controller.h"
 
 #include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <utility>
+
+#include "coordinator/admission/search_cost.h"
 
 namespace sivf {
 namespace {
@@ -18,23 +20,27 @@ constexpr double kMaxReduction = 0.9;
 
 }  // namespace
 
-bool AdmissionController::TryAdmit(size_t hit_count) {
-  if (static_cast<double>(request_count_) >= limit_ ||
-      hit_count_ >= kMaxHitCount) {
+bool AdmissionController::TryAdmit(CollectionId collection_id,
+                                   uint64_t byte_count) {
+  const auto limit = static_cast<uint64_t>(std::ceil(limit_));
+  if (!requests_.HasRoom(collection_id, 1, limit, 2 * limit) ||
+      !bytes_.HasRoom(collection_id, byte_count, kMaxSearchBytes,
+                      2 * kMaxSearchBytes)) {
     has_refused_ = true;
     return false;
   }
-  ++request_count_;
-  hit_count_ += hit_count;
+  requests_.AddUsage(collection_id, 1);
+  bytes_.AddUsage(collection_id, byte_count);
   return true;
 }
 
-void AdmissionController::Release(size_t hit_count, Duration latency,
+void AdmissionController::Release(CollectionId collection_id,
+                                  uint64_t byte_count, Duration latency,
                                   MonotonicTime now) {
-  --request_count_;
-  hit_count_ -= hit_count;
+  requests_.RemoveUsage(collection_id, 1);
+  bytes_.RemoveUsage(collection_id, byte_count);
   ++completed_count_;
-  // A few slow requests, such as exact searches, must not dominate the mean.
+  // A few slow requests must not dominate the mean.
   latency_sum_ += std::min(latency, 2 * target_latency_);
   if (now - interval_start_ < kInterval) return;
   UpdateLimit(now - std::exchange(interval_start_, now));

@@ -1,43 +1,44 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "base/types.h"
+#include "coordinator/admission/fair_quota.h"
 
 namespace sivf {
 
-// Limits the searches in progress on one node, so that overload is refused at
-// once instead of making every answer late. By Little's law, the throughput
-// times the target latency is the limit at which the latency meets the target.
-// Performs no I/O and reads no clock. Not thread-safe.
+// Limits the small searches in progress on one node, so that overload is
+// refused at once instead of making every answer late. By Little's law, the
+// throughput times the target latency is the limit at which the latency meets
+// the target. At the limit, a collection below its equal share is still
+// admitted. Performs no I/O and reads no clock. Not thread-safe.
 class AdmissionController {
  public:
   // So many concurrent requests are always admitted, however slow they are.
   static constexpr size_t kMinLimit = 64;
   // The limit while latency is below the target. It absorbs bursts.
   static constexpr size_t kMaxLimit = 4096;
-  // Bounds the memory of the admitted requests.
-  static constexpr size_t kMaxHitCount = 1'000'000;
   // The limit changes once per interval.
   static constexpr Duration kInterval = 100ms;
 
   explicit AdmissionController(Duration target_latency)
       : target_latency_(target_latency) {}
 
-  // Returns whether a request for `hit_count` hits in total may start. One
-  // request may exceed kMaxHitCount, so that a large one is never starved.
-  bool TryAdmit(size_t hit_count);
+  // Returns whether a request that holds `byte_count` > 0 bytes may start.
+  bool TryAdmit(CollectionId collection_id, uint64_t byte_count);
 
   // Ends an admitted request.
-  void Release(size_t hit_count, Duration latency, MonotonicTime now);
+  void Release(CollectionId collection_id, uint64_t byte_count,
+               Duration latency, MonotonicTime now);
 
  private:
   void UpdateLimit(Duration elapsed);
 
   const Duration target_latency_;
   double limit_ = kMaxLimit;
-  size_t request_count_ = 0;
-  size_t hit_count_ = 0;
+  FairQuota requests_;
+  FairQuota bytes_;
 
   // Requests per second. It decays slowly, so that a stall, during which few
   // requests complete, is not taken for a loss of capacity.

@@ -1,13 +1,16 @@
-#include "coordinator/admission_controller.h"
+#include "coordinator/admission/admission_controller.h"
 
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <deque>
 
+#include "coordinator/admission/search_cost.h"
+
 namespace sivf {
 namespace {
 
+constexpr CollectionId kCollectionId = 1;
 constexpr Duration kTargetLatency = 50ms;
 constexpr size_t kCapacityPerMillisecond = 4;
 
@@ -27,12 +30,12 @@ class AdmissionControllerTest : public testing::Test {
       for (size_t i = 0; i < capacity && !arrival_times_.empty(); ++i) {
         const Duration latency = now_ - arrival_times_.front();
         arrival_times_.pop_front();
-        controller_.Release(1, latency, now_);
+        controller_.Release(kCollectionId, 1, latency, now_);
         ++counts.answered_count;
         counts.max_latency = std::max(counts.max_latency, latency);
       }
       for (size_t i = 0; i < arrivals_per_millisecond; ++i) {
-        if (controller_.TryAdmit(1)) {
+        if (controller_.TryAdmit(kCollectionId, 1)) {
           arrival_times_.push_back(now_);
         } else {
           ++counts.refused_count;
@@ -61,9 +64,24 @@ TEST_F(AdmissionControllerTest, AbsorbsShortStallAfterOverloadHasEnded) {
   EXPECT_EQ(OfferLoad(1, 1s).refused_count, 0);
 }
 
-TEST_F(AdmissionControllerTest, AdmitsOneRequestBeyondHitLimit) {
-  EXPECT_TRUE(controller_.TryAdmit(10 * AdmissionController::kMaxHitCount));
-  EXPECT_FALSE(controller_.TryAdmit(1));
+TEST_F(AdmissionControllerTest, AdmitsOneRequestBeyondByteLimit) {
+  EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 10 * kMaxSearchBytes));
+  EXPECT_FALSE(controller_.TryAdmit(kCollectionId, 1));
+}
+
+TEST_F(AdmissionControllerTest, AdmitsEqualShareOfAnotherCollectionAtTheLimit) {
+  const auto count_admitted_requests = [&](CollectionId collection_id) {
+    size_t count = 0;
+    while (controller_.TryAdmit(collection_id, 1)) ++count;
+    return count;
+  };
+  constexpr size_t kLimit = AdmissionController::kMaxLimit;
+  EXPECT_EQ(count_admitted_requests(1), kLimit);
+  EXPECT_EQ(count_admitted_requests(2), kLimit / 2);
+  size_t total = kLimit + (kLimit / 2);
+  for (CollectionId id = 3; id < 100; ++id)
+    total += count_admitted_requests(id);
+  EXPECT_EQ(total, 2 * kLimit);
 }
 
 }  // namespace

@@ -1,0 +1,95 @@
+#include "coordinator/admission/search_cost.h"
+
+#include <algorithm>
+#include <bit>
+#include <chrono>
+
+#include "coordinator/fanout/scan_cost.h"
+#include "coordinator/search/query_routing.h"
+
+namespace sivf {
+namespace {
+
+// The AdmissionController::kMinLimit small searches of each of a few nodes
+// finish well within the default timeout.
+constexpr Duration kMaxSmallWork = 250us;
+constexpr uint64_t kMaxSmallBytes = uint64_t{256} << 10;
+
+// A hit exists as a candidate of several workers, in the result and encoded.
+constexpr uint64_t kBytesPerHit = 128;
+// Probed lists count if they need more than a query's hits.
+constexpr uint64_t kBytesPerList = 8;
+constexpr uint64_t kFilterCopyCount = 2;
+
+// CPU times besides the scans.
+constexpr Picoseconds kQueryTime = 10us;
+constexpr Picoseconds kHitTime = 300ns;
+constexpr Picoseconds kFilterByteTimePerNode = 2ns;
+
+// A moving average spans about this many queries.
+constexpr double kAveragedQueryCount = 32;
+// Bounds the entries that dropped collections leave.
+constexpr size_t kMaxScanRatioCount = 16'384;
+
+double GetTypicalRowCount(const SearchShape& shape) {
+  return std::max(1.0, static_cast<double>(shape.segment_row_count) *
+                           shape.probe_count / std::max(shape.list_count, 1U));
+}
+
+}  // namespace
+
+int SearchCost::GetSizeClass() const {
+  if (work <= kMaxSmallWork && byte_count <= kMaxSmallBytes) return 0;
+  return 1 + (std::bit_width(static_cast<uint64_t>(work / kMaxSmallWork)) / 2);
+}
+
+SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
+  const SearchOptions& options = shape.options;
+  const auto scan_ratio = scan_ratios_.find(GetKey(shape));
+  const double row_count =
+      GetTypicalRowCount(shape) *
+      (scan_ratio == scan_ratios_.end() ? 1 : scan_ratio->second);
+  const uint64_t hit_count = std::min<uint64_t>(
+      options.k, shape.segment_row_count + shape.tail_row_count);
+  const Picoseconds query_time =
+      kQueryTime +
+      (row_count * EstimateRowScanTime(options.is_exact, shape.dimension)) +
+      ((shape.list_count + shape.tail_row_count) *
+       EstimateRowScanTime(/*is_exact=*/false, shape.dimension)) +
+      (hit_count *
+       (kHitTime + EstimateRowScanTime(/*is_exact=*/true, shape.dimension)));
+  const size_t filter_bytes = options.compiled_filter.size();
+  const Picoseconds cpu_time =
+      (shape.query_count * query_time) +
+      (filter_bytes * (shape.worker_count + 1) * kFilterByteTimePerNode);
+  const size_t core_count =
+      std::max<size_t>(shape.worker_count, 1) * shape.threads_per_worker;
+  const uint64_t query_bytes =
+      (shape.dimension * sizeof(float)) +
+      std::max(
+          options.k * kBytesPerHit,
+          std::min(shape.probe_count, kMaxAdmittedProbeCount) * kBytesPerList);
+  return {.work = std::max<Duration>(
+              1us, std::chrono::ceil<Duration>(cpu_time / core_count)),
+          .byte_count = 1 + (shape.query_count * query_bytes) +
+                        (kFilterCopyCount * filter_bytes)};
+}
+
+void SearchCostEstimator::RecordResults(const SearchShape& shape,
+                                        std::span<const SearchResult> results) {
+  if (shape.segment_row_count == 0) return;
+  if (scan_ratios_.size() >= kMaxScanRatioCount) scan_ratios_.clear();
+  double& ratio = scan_ratios_.try_emplace(GetKey(shape), 1).first->second;
+  const double typical_row_count = GetTypicalRowCount(shape);
+  for (const SearchResult& result : results) {
+    const auto row_count = static_cast<double>(result.stats.scanned_row_count);
+    ratio += ((row_count / typical_row_count) - ratio) / kAveragedQueryCount;
+  }
+}
+
+SearchCostEstimator::Key SearchCostEstimator::GetKey(const SearchShape& shape) {
+  return {shape.collection_id, !shape.options.compiled_filter.empty(),
+          shape.options.probe_count != 0, std::bit_width(shape.options.k)};
+}
+
+}  // namespace sivf
