@@ -132,8 +132,8 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
     default_nprobe = collection.describe()["default_nprobe"]
 
     nprobes = [result["stats"]["nprobe"] for result in collection.search_batch(queries, k=50)]
-    assert min(nprobes) == np.median(nprobes) == default_nprobe
-    assert max(nprobes) <= 4 * default_nprobe  # That of an outlier.
+    assert np.mean(nprobes) == pytest.approx(default_nprobe, rel=0.2)
+    assert max(nprobes) <= 4 * default_nprobe
     assert collection.search(queries[0], k=50, nprobe=3)["stats"]["nprobe"] == 3
     for selectivity in (0.5, 0.01, 0.0001):
         independent = {"field": "rank", "lt": round(selectivity * row_count)}
@@ -142,9 +142,8 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
             oracle = mirror.select_matches(clause)
             results = collection.search_batch(queries, k=50, filter=clause)
             assert oracle.compute_recall(results, queries, min(50, len(oracle.rows))) >= 0.95
-            assert all(result["stats"]["nprobe"] > default_nprobe for result in results)
-            # Workers that route scan all lists of each round, a partial search keeps no threshold
-            # between rounds, and a repeated search may skip rounds.
+            assert np.all([result["stats"]["nprobe"] for result in results] > np.array(nprobes))
+            # A partial search keeps no threshold between rounds.
             for options in ({"routing": "per_segment"}, {"allow_partial": True}, {}):
                 others = collection.search_batch(queries, k=50, filter=clause, **options)
                 for other, result in zip(others, results, strict=True):

@@ -67,10 +67,11 @@ def test_hot_shard_gains_copies_and_no_result_changes(start_cluster):
         return len(collection.describe()["segments"][-1]["node_ids"]) > 2
 
     add_segment_to_nearest_shard(1 << 20)
-    expected_hits = collection.search(queries[0], k=100, nprobe=2)["hits"]
+    # A second list could belong to another shard, which might gain the copy instead.
+    expected_hits = collection.search(queries[0], k=10, nprobe=1)["hits"]
 
     def check_hits() -> None:
-        for result in collection.search_batch(queries, k=100, nprobe=2):
+        for result in collection.search_batch(queries, k=10, nprobe=1):
             assert result["hits"] == expected_hits
 
     with repeat_concurrently(check_hits):

@@ -54,24 +54,51 @@ def test_default_nprobe_reaches_target_recall_after_drifted_inserts(collection, 
 def test_default_nprobe_reaches_target_recall_after_few_drifted_inserts(
     collection, auto_compaction
 ):
-    """Calibration restores the mean recall, and retraining also that of the new rows."""
+    """The drifted queries reach the target too, with or without a retraining."""
     dimension, drifted_share = 128, 0.04
     old_rows = datasets.generate_clustered(ROW_COUNT, dimension, 1)
     new_rows = datasets.generate_drifted(int(drifted_share * ROW_COUNT), dimension, 1)
     collection.create(dimension, metric="dot", auto_compaction=auto_compaction)
     import_vectors(collection, old_rows)
-    old_fingerprints = get_fingerprints(collection)
 
     datasets.insert_and_compact(collection, len(old_rows), new_rows)
 
     queries = datasets.generate_drifted(QUERY_COUNT, dimension, 2)
-    if auto_compaction:
-        wait_for_retraining(collection, old_fingerprints)
-    else:
-        old_count = int(QUERY_COUNT / (1 + drifted_share))
-        queries[:old_count] = datasets.generate_clustered(old_count, dimension, 2)
     rows = np.concatenate([old_rows, new_rows])
     assert datasets.measure_recall(collection, "dot", rows, queries)[0] >= 0.95
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_recall_endpoint_reports_what_unseen_items_get_among_near_duplicates(collection, metric):
+    items = datasets.generate_clustered(500, DIMENSION, 1)
+    rows = np.repeat(items, 60, axis=0)
+    rows += 0.02 * rows.std() * np.random.default_rng(1).standard_normal(rows.shape, np.float32)
+    import_vectors(collection, rows, "--metric", metric)
+    queries = datasets.generate_clustered(QUERY_COUNT, DIMENSION, 2).tolist()
+
+    for options in ({}, {"nprobe": 1}):
+        reported = collection.post("recall", query_count=QUERY_COUNT, **options)["mean_recall"]
+        actual = collection.post("recall", vectors=queries, **options)["mean_recall"]
+
+        assert actual < 0.8 if options else actual >= 0.95
+        assert reported <= actual + 0.04
+        assert options or reported >= 0.94
+
+
+def test_target_recall_sets_the_recall_and_the_scanned_rows(collection):
+    rows = np.random.default_rng(1).standard_normal((ROW_COUNT + QUERY_COUNT, 16), np.float32)
+    rows, queries = np.split(rows, [ROW_COUNT])
+    import_vectors(collection, rows)
+
+    scanned_shares = []
+    for target_recall in (0.7, 0.95, 0.99):
+        collection.client.call("PATCH", collection.path, {"target_recall": target_recall})
+        collection.post("compact")  # Waits for the calibration.
+        recall, scanned_share = datasets.measure_recall(collection, "l2", rows, queries)
+        assert target_recall <= recall <= target_recall + 0.6 * (1 - target_recall)
+        scanned_shares.append(scanned_share)
+
+    assert scanned_shares[0] < 0.5 * scanned_shares[1] < 0.5 * scanned_shares[2] < 0.4
 
 
 def test_model_refined_on_further_samples_suits_sorted_rows(collection):

@@ -36,10 +36,10 @@ def test_default_settings_reach_target_recall(collection, metric):
     results = collection.search_batch(queries, k=50)
 
     assert oracle.compute_recall(results, queries, 50) >= 0.95
-    default_nprobe = collection.describe()["default_nprobe"]
-    stats = [result["stats"] for result in results if result["stats"]["nprobe"] == default_nprobe]
-    assert len(stats) >= 0.85 * len(queries)  # About 1% are outliers, which probe more lists.
-    assert max(entry["scanned_row_count"] for entry in stats) < len(vectors)
+    stats = [result["stats"] for result in results]
+    mean_nprobe = np.mean([entry["nprobe"] for entry in stats])
+    assert mean_nprobe == pytest.approx(collection.describe()["default_nprobe"], rel=0.15)
+    assert sum(entry["scanned_row_count"] < len(vectors) for entry in stats) >= 0.95 * len(queries)
 
 
 @pytest.mark.parametrize("precision", ["exact", "quantized"])

@@ -95,7 +95,7 @@ void AddRecallCommand(CLI::App& app) {
       command, "-k,--k", arguments->k, 1, kMaxRecallK,
       absl::StrFormat("Neighbors per query (default: %d)", RecallRequest().k));
   AddIntegerOption(command, "--nprobe", arguments->probe_count, 1,
-                   kMaxListCount, "Lists to probe (default: calibrated)");
+                   kMaxListCount, "Lists to probe (default: chosen per query)");
   SetCommandAction(command, [arguments] { return RunRecall(*arguments); });
 }
 

@@ -220,7 +220,7 @@ void AddSearchCommand(CLI::App& app) {
                    "Number of hits (default: 10)");
   AddIntegerOption(command, "--nprobe", arguments->probe_count, 1,
                    std::numeric_limits<uint64_t>::max(),
-                   "Number of lists to scan (default: calibrated)");
+                   "Number of lists to scan (default: chosen per query)");
   AddIntegerOption(command, "--timeout-ms", arguments->timeout_ms, 1,
                    kMaxSearchTimeout / 1ms, "Search timeout (default: 1000)");
   command.add_flag("--allow-partial", arguments->allow_partial,

@@ -1,1 +1,1 @@
-sivf_add_module(controller DEPENDS sivf_metadata TEST_DEPENDS sivf_simulation)
+sivf_add_module(controller DEPENDS sivf_metadata sivf_probing TEST_DEPENDS sivf_simulation)

@@ -79,13 +79,17 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
 class ControllerImpl final : public Controller {
  public:
   ControllerImpl(const NodeContext& node, ClusterDirectory& directory,
-                 CollectionRegistry& registry, SearchFunction search,
+                 CollectionRegistry& registry, TrialFunction run_trials,
                  ControllerOptions options)
       : state_limits_(std::move(options.state_limits)),
         nodes_(node, directory, options.repair_delay),
-        context_{
-            node.node_id, node.loop,         node.GetRpc(),           directory,
-            nodes_,       std::move(search), node.background_executor},
+        context_{node.node_id,
+                 node.loop,
+                 node.GetRpc(),
+                 directory,
+                 nodes_,
+                 std::move(run_trials),
+                 node.background_executor},
         recall_(context_, registry),
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
@@ -155,10 +159,10 @@ class ControllerImpl final : public Controller {
 std::unique_ptr<Controller> Controller::Start(const NodeContext& context,
                                               ClusterDirectory& directory,
                                               CollectionRegistry& registry,
-                                              SearchFunction search,
+                                              TrialFunction run_trials,
                                               ControllerOptions options) {
   return std::make_unique<ControllerImpl>(context, directory, registry,
-                                          std::move(search), options);
+                                          std::move(run_trials), options);
 }
 
 }  // namespace sivf

@@ -11,6 +11,7 @@
 #include "kernels/matrix.h"
 #include "metadata/collection_registry.h"
 #include "metadata/state_limits.h"
+#include "probing/calibration.h"
 
 namespace sivf {
 
@@ -21,23 +22,9 @@ struct ControllerOptions {
   proto::StateLimits state_limits = GetDefaultStateLimits();
 };
 
-struct Neighbor {
-  RowId id = 0;
-  double distance = 0;
-};
-
-struct NeighborList {
-  std::vector<Neighbor> neighbors;  // Nearest first.
-  // Whether the search probed more lists than requested, to find k rows.
-  bool is_widened = false;
-};
-
-// Yields each query's `k` nearest rows, from an ordinary complete search that
-// starts with `probe_count` lists.
-using SearchFunction =
-    std::function<Task<absl::StatusOr<std::vector<NeighborList>>>(
-        std::shared_ptr<Collection> collection, RowBatch queries, uint32_t k,
-        uint32_t probe_count)>;
+// Searches with stored rows as `queries`, once for each of kTrialMargins.
+using TrialFunction = std::function<Task<absl::StatusOr<RecallTrials>>(
+    std::shared_ptr<Collection> collection, RowBatch queries)>;
 
 // While this node is the elected controller, executes each collection's jobs
 // and schedules its flushes, merges, training, calibration and repairs.
@@ -46,7 +33,7 @@ class Controller {
   static std::unique_ptr<Controller> Start(const NodeContext& context,
                                            ClusterDirectory& directory,
                                            CollectionRegistry& registry,
-                                           SearchFunction search,
+                                           TrialFunction run_trials,
                                            ControllerOptions options);
 
   virtual ~Controller() = default;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "controller/policy/training_policy.h"
+#include "controller/procedures/calibrate.h"
 #include "controller/procedures/flush.h"
 #include "controller/procedures/import.h"
 #include "controller/procedures/merge.h"
@@ -64,13 +65,12 @@ Task<absl::Status> EditCollection(const Scope& scope, const proto::Job& job) {
   return CompactCollection(scope, job.is_full());
 }
 
-Task<absl::Status> RunJob(Term& term, const proto::Job& job,
-                          Calibrator& calibrator) {
+Task<absl::Status> RunJob(Term& term, const proto::Job& job) {
   const Scope scope{term, job.job_id(), job.job_id()};
   if (!job.is_published()) {
     SIVF_CO_RETURN_IF_ERROR(co_await EditCollection(scope, job));
   }
-  co_return co_await calibrator.UpdateCalibration(scope, kJobAddedShare);
+  co_return co_await UpdateCalibration(scope, kJobAddedShare);
 }
 
 }  // namespace
@@ -93,10 +93,10 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   const proto::Job* job = FindNextJob(*manifest);
   if (job == nullptr) {
     // A job would make the result obsolete, and calibrates afterwards itself.
-    co_return co_await calibrator_.UpdateCalibration(
-        {.term = term, .yields_to_jobs = true}, kBackgroundAddedShare);
+    co_return co_await UpdateCalibration({.term = term, .yields_to_jobs = true},
+                                         kBackgroundAddedShare);
   }
-  absl::Status status = co_await RunJob(term, *job, calibrator_);
+  absl::Status status = co_await RunJob(term, *job);
   term.GetJobProgress().clear();
   if (!status.ok() && !IsPermanent(status)) {
     if (!term.IsActive() ||

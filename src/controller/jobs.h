@@ -4,7 +4,6 @@
 
 #include <map>
 
-#include "controller/procedures/calibrate.h"
 #include "controller/term.h"
 
 namespace sivf {
@@ -23,7 +22,6 @@ class JobExecutor {
   // Returns whether the job has been failing for too long to try it again.
   bool RecordFailure(LogIndex job_id, MonotonicTime now);
 
-  Calibrator calibrator_;
   LogIndex failing_job_id_ = 0;
   MonotonicTime first_failure_time_;
   int failure_count_ = 0;

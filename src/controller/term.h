@@ -23,7 +23,7 @@ struct ControllerContext {
   Rpc rpc;
   ClusterDirectory& directory;
   NodeTracker& nodes;
-  SearchFunction search;
+  TrialFunction run_trials;
   Executor& executor;  // For planning that would stall the loop.
 };
 

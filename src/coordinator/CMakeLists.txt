@@ -1,1 +1,1 @@
-sivf_add_module(coordinator DEPENDS sivf_metadata sivf_service TEST_DEPENDS sivf_simulation)
+sivf_add_module(coordinator DEPENDS sivf_metadata sivf_probing sivf_service TEST_DEPENDS sivf_simulation)

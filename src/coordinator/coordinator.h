@@ -14,6 +14,7 @@
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
 #include "metadata/snapshot_row_source.h"
+#include "probing/calibration.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -94,13 +95,9 @@ class Coordinator final : public Service {
   Result<RecallResult> MeasureRecall(std::string name,
                                      RecallRequest request) override;
 
-  // Searches on behalf of the node itself. Requires valid queries.
-  Result<std::vector<SearchResult>> SearchCollection(
-      std::shared_ptr<Collection> collection, MatrixView queries,
-      const SearchOptions& options) {
-    return batcher_.Search(std::move(collection), queries, options,
-                           context_.loop.GetTime() + options.timeout);
-  }
+  // Runs RunCalibrationTrials on a fresh snapshot. Requires valid queries.
+  Result<RecallTrials> MeasureCalibrationTrials(
+      std::shared_ptr<Collection> collection, RowBatch queries);
 
  private:
   using CollectionPointer = std::shared_ptr<Collection>;
@@ -186,7 +183,6 @@ class Coordinator final : public Service {
   FanoutDriver fanout_;
   TailFanout tail_fanout_;
   ThresholdPredictorCache predictors_;
-  MatchCountCache match_counts_;
   const SearchContext search_context_;
   SearchBatcher batcher_;
   RecallSampler recall_sampler_;

@@ -66,14 +66,4 @@ bool IsHolder(const proto::SegmentInfo& segment, const NodeId& node_id) {
   return std::ranges::count(segment.node_ids(), node_id) > 0;
 }
 
-double ComputeOutlierShare(const proto::Manifest& manifest) {
-  double row_count = 0;
-  double outlier_row_count = 0;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    row_count += segment.row_count();
-    outlier_row_count += segment.outlier_row_count();
-  }
-  return row_count == 0 ? 0 : outlier_row_count / row_count;
-}
-
 }  // namespace sivf

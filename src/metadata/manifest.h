@@ -74,8 +74,4 @@ bool IsSegmentLocked(const proto::Manifest& manifest, SegmentId segment_id);
 
 bool IsHolder(const proto::SegmentInfo& segment, const NodeId& node_id);
 
-// Returns the share of the stored segment rows that are outliers, or 0 if there
-// is no segment.
-double ComputeOutlierShare(const proto::Manifest& manifest);
-
 }  // namespace sivf

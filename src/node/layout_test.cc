@@ -219,11 +219,13 @@ TEST(LayoutTest, HotShardHasExtraCopiesThroughFlushesAndAControllerCrash) {
   ASSERT_TRUE(collection.WaitForManifest(IsSharded, 30s));
   SimulatedNodes& nodes = collection.GetNodes();
   const std::vector<float> queries(100 * MaintainedCollection::kDimension, 1);
+  // One list has one shard. Two could divide the load between two shards, and
+  // leave each at the policy's minimum.
   const auto run_crowd = [&](int seconds) {
     for (int step = 0; step < 4 * seconds; ++step) {
       ASSERT_OK(nodes.Search(collection.GetClientIndex(), kName,
                              {queries, MaintainedCollection::kDimension},
-                             {.k = 50, .probe_count = 2, .timeout = 30s}));
+                             {.k = 50, .probe_count = 1, .timeout = 30s}));
       nodes.RunFor(250ms);
     }
   };

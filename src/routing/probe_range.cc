@@ -6,6 +6,28 @@
 
 namespace sivf {
 
+ProbeRange ProbeRange::FromRanks(std::span<const uint32_t> ranks) {
+  ProbeRange range{ranks.front(), ranks.back() + 1};
+  if (ranks.size() == range.end - range.begin) return range;
+  range.skipped_bits.resize((range.end - range.begin + 7) / 8);
+  for (uint32_t index = 0; const uint32_t rank : ranks) {
+    for (; index < rank - range.begin; ++index) {
+      char& bits = range.skipped_bits[index / 8];
+      bits = static_cast<char>(bits | 1 << (index % 8));
+    }
+    ++index;
+  }
+  return range;
+}
+
+uint32_t ProbeRange::GetSize() const {
+  uint32_t size = end - begin;
+  for (const char bits : skipped_bits) {
+    size -= std::popcount(static_cast<uint8_t>(bits));
+  }
+  return size;
+}
+
 std::vector<std::vector<ListId>> SelectListRanges(
     const RoutingModel& model, MatrixView queries,
     std::span<const ProbeRange> ranges) {
@@ -31,15 +53,20 @@ std::vector<std::vector<ListId>> SelectListRanges(
       max_end = std::max(max_end, get_end(query));
     }
     const bool needs_exact_order = std::ranges::any_of(members, [&](size_t i) {
-      return ranges[i].begin > 0 || get_end(i) < max_end;
+      return ranges[i].begin > 0 || !ranges[i].skipped_bits.empty() ||
+             get_end(i) < max_end;
     });
     const MatrixView vectors{values, queries.dimension};
     const std::vector<ListId> list_ids =
         needs_exact_order ? model.RankLists(vectors, max_end)
                           : model.SelectLists(vectors, max_end);
     for (auto first = list_ids.begin(); const size_t query : members) {
-      query_lists[query].assign(first + ranges[query].begin,
-                                first + get_end(query));
+      query_lists[query].reserve(get_end(query) - ranges[query].begin);
+      for (uint32_t rank = ranges[query].begin; rank < get_end(query); ++rank) {
+        if (!ranges[query].IsSkipped(rank)) {
+          query_lists[query].push_back(first[rank]);
+        }
+      }
       first += max_end;
     }
   }

@@ -43,17 +43,16 @@ struct SegmentFile {
   SegmentSummary summary;
 };
 
-inline SegmentFile WriteSegmentFile(
-    const RoutingModel& model, const RowBatch& rows,
-    std::span<const ListId> list_ids = {}, size_t thread_count = 1,
-    double outlier_threshold = kNoOutlierThreshold) {
+inline SegmentFile WriteSegmentFile(const RoutingModel& model,
+                                    const RowBatch& rows,
+                                    std::span<const ListId> list_ids = {},
+                                    size_t thread_count = 1) {
   MemoryFileSystem file_system;
   ThreadPool pool("writer", thread_count);
   const std::unique_ptr<File> file =
       file_system.OpenFile("segment", FileSystem::OpenMode::kCreate).value();
   const SegmentSummary summary =
-      WriteSegment(model, rows, list_ids, pool, *file, outlier_threshold)
-          .value();
+      WriteSegment(model, rows, list_ids, pool, *file).value();
   return {ReadWholeFile(file_system, "segment").value(), summary};
 }
 

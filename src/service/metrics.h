@@ -73,7 +73,6 @@ struct SearchStageMetrics {
   DurationHistogram routing;
   DurationHistogram seed_round;
   DurationHistogram main_round;
-  DurationHistogram outlier_round;
   DurationHistogram tail_merge;
 };
 
@@ -123,7 +122,6 @@ struct CoordinatorMetrics {
   uint64_t repeated_prediction_count = 0;
   uint64_t timeout_partial_count = 0;
   uint64_t unavailable_partial_count = 0;
-  uint64_t outlier_query_count = 0;
 };
 
 }  // namespace sivf

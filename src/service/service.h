@@ -49,7 +49,7 @@ struct SearchOptions {
   friend auto operator<=>(const SearchOptions&, const SearchOptions&) = default;
 
   uint32_t k = 10;
-  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+  uint32_t probe_count = 0;  // 0 lets the probe rule decide.
   Duration timeout = 1s;
   bool allow_partial = false;
   bool force_per_segment_routing = false;
@@ -59,6 +59,10 @@ struct SearchOptions {
   bool is_calibration = false;
   // Runs on the low-priority threads of all nodes, and is no lasting load.
   bool is_background = false;
+  // For measurements of recall: the most rows that any query holds out, and a
+  // replacement for the calibrated margin and the miss factor.
+  uint32_t max_held_out_count = 0;
+  std::optional<float> trial_margin;
   // A serialized proto::Filter, or empty. The service sets it from the
   // request's `filter`.
   std::string compiled_filter;
@@ -242,13 +246,13 @@ struct RecallRequest {
   RequestVectors queries;
   uint32_t query_count = 100;  // Of stored rows, if `queries` is empty.
   uint32_t k = 50;
-  uint32_t probe_count = 0;  // 0 selects the calibrated default.
+  uint32_t probe_count = 0;  // 0 lets the probe rule decide.
 };
 
 struct RecallResult {
   uint32_t k = 0;
   uint32_t query_count = 0;
-  uint32_t min_probe_count = 0;  // Widened queries and outliers probe more.
+  uint32_t min_probe_count = 0;  // Other queries may probe more.
   double mean_recall = 0;
   double min_recall = 0;
   LogIndex snapshot_version = 0;

@@ -17,6 +17,8 @@ from support.waiting import wait_until
 from support.workload import assert_rows_equal, get_fingerprints, run_client_command
 
 VERSIONS = ["0.1.0"]
+# A release may calibrate a collection again when it opens it.
+CHANGING_FIELDS = {"snapshot_version", "log_node_ids", "default_nprobe"}
 IS_PROJECTED_OFFSET = 26  # In the segment header.
 ALL_ROWS = {"and": []}
 FILTERS = [
@@ -83,7 +85,7 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
         for node_id in cluster.node_ids:
             collection = cluster.get_collection(name, node_id)
             description = collection.describe()
-            for field in expected["description"].keys() - {"snapshot_version", "log_node_ids"}:
+            for field in expected["description"].keys() - CHANGING_FIELDS:
                 assert description[field] == expected["description"][field], (name, field)
             results = collection.search_batch(
                 expected["queries"], k=10, nprobe=2, precision="exact"

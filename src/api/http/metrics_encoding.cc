@@ -137,7 +137,6 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
         {"routing", &stages.routing},
         {"seed_round", &stages.seed_round},
         {"main_round", &stages.main_round},
-        {"outlier_round", &stages.outlier_round},
         {"tail_merge", &stages.tail_merge}}) {
     writer.AddHistogram({{"stage", stage}}, *histogram);
   }
@@ -149,11 +148,8 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
                                 {"fallback", metrics.fallback_routing_count},
                                 {"requested_per_segment",
                                  metrics.requested_per_segment_routing_count}});
-  writer.StartFamily("search_outlier_queries_total", "counter",
-                     "Queries that were far from their nearest centroid.");
-  writer.AddSample({}, metrics.outlier_query_count);
   writer.StartFamily("search_widenings_total", "counter",
-                     "Repetitions of a query with a larger nprobe.");
+                     "Further rounds in which a query scanned more lists.");
   writer.AddSample({}, metrics.widening_count);
   writer.StartFamily("search_threshold_predictions_total", "counter",
                      "Queries that were scanned with a predicted threshold.");

@@ -27,12 +27,6 @@ constexpr uint32_t kMinListGrowthFactor = 2;
 constexpr double kDriftProbeFactor = 1.5;
 // Keeps small counts from reaching that factor by noise.
 constexpr uint32_t kMinDriftProbeGain = 4;
-// A few drifted rows barely raise the probe count, although queries like them
-// find little. The model is replaced once they lack this much recall per row of
-// the collection, so the milder the drift, the more rows pay for the rewrite.
-constexpr double kMaxRecallDeficitPerRow = 0.005;
-// A query that is an outlier reads all outlier rows, so this bounds its cost.
-constexpr double kMaxOutlierShare = 0.05;
 
 uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
@@ -62,9 +56,7 @@ bool HasDriftedFromModel(const proto::Manifest& manifest,
          manifest.settings().list_count() == 0 && first_count > 0 &&
          CountUnmarkedRows(manifest) >=
              GetTrainingThreshold(manifest.settings()) &&
-         (has_risen || ComputeOutlierShare(manifest) > kMaxOutlierShare ||
-          calibration.recall_deficit() >
-              kMaxRecallDeficitPerRow * calibration.row_count());
+         has_risen;
 }
 
 }  // namespace

@@ -56,27 +56,6 @@ TEST(TrainingPolicyTest, RetrainsWhenTheCalibratedProbeCountRisesByHalf) {
   }
 }
 
-TEST(TrainingPolicyTest, RetrainsWhenDriftedRowsLackEnoughRecall) {
-  proto::Manifest manifest = MakeGrownManifest(316, 100'000, 100'000);
-  proto::Calibration& calibration = *manifest.mutable_calibration();
-  calibration.set_row_count(100'000);
-  calibration.set_first_probe_count(20);
-  calibration.set_probe_count(22);
-  calibration.set_recall_deficit(499);
-  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
-  calibration.set_recall_deficit(501);
-  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
-}
-
-TEST(TrainingPolicyTest, RetrainsWhenFivePercentOfTheRowsAreOutliers) {
-  proto::Manifest manifest = MakeGrownManifest(316, 100'000, 100'000);
-  manifest.mutable_calibration()->set_first_probe_count(20);
-  manifest.mutable_segments(0)->set_outlier_row_count(4999);
-  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
-  manifest.mutable_segments(0)->set_outlier_row_count(5001);
-  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
-}
-
 TEST(TrainingPolicyTest, KeepsSuppliedCentroids) {
   EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(4, 0, 1'000'000), 0));
 }

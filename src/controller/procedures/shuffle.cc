@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "controller/policy/shard_policy.h"
 #include "controller/steps/build_step.h"
+#include "controller/steps/list_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
@@ -19,54 +20,14 @@ namespace {
 // Spans a change of the log's leader.
 constexpr Duration kSnapshotTimeout = 10s;
 
-// Adds each response as it arrives: those of 1,000 workers would take 512 MiB
-// with 65,536 lists.
-Task<absl::Status> AddListRowCounts(const Scope& scope, NodeId node_id,
-                                    proto::CountListRowsRequest request,
-                                    std::vector<uint64_t>& row_counts) {
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::CountListRowsResponse response,
-      co_await CallWorker(scope, node_id, kCountListRows, std::move(request),
-                          EstimateTaskTimeout(scope, 0, 0)));
-  // The rows of a list that was not counted would not be rewritten.
-  if (std::cmp_not_equal(response.list_row_counts_size(), row_counts.size())) {
-    co_return absl::InternalError(
-        absl::StrFormat("node %s counted %d lists, expected %d", node_id,
-                        response.list_row_counts_size(), row_counts.size()));
-  }
-  std::ranges::transform(row_counts, response.list_row_counts(),
-                         row_counts.begin(), std::plus());
-  co_return absl::OkStatus();
-}
-
-Task<absl::StatusOr<ListSizes>> TryCountListRows(
-    const Scope& scope, const Segments& segments,
-    const proto::ModelInfo& model) {
-  SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
-                           AssignToHolders(scope.term, segments));
-  std::vector<uint64_t> row_counts(model.list_count());
-  std::vector<Task<absl::Status>> tasks;
-  for (const auto& [node_id, indexes] : assignments) {
-    proto::CountListRowsRequest request;
-    *request.mutable_model() = model;
-    for (const size_t index : indexes) {
-      request.add_segment_ids(segments[index].segment_id());
-    }
-    tasks.push_back(
-        AddListRowCounts(scope, node_id, std::move(request), row_counts));
-  }
-  for (const absl::Status& status :
-       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {
-    SIVF_CO_RETURN_IF_ERROR(status);
-  }
-  co_return ListSizes(row_counts);
-}
-
 Task<absl::StatusOr<ListSizes>> CountLiveListRows(
     const Scope& scope, const Segments& segments,
     const proto::ModelInfo& model) {
-  co_return co_await RetryStep(
-      scope, [&] { return TryCountListRows(scope, segments, model); });
+  SIVF_CO_ASSIGN_OR_RETURN(const ListMeasurements lists,
+                           co_await RetryStep(scope, [&] {
+                             return MeasureLists(scope, segments, model);
+                           }));
+  co_return ListSizes(lists.row_counts);
 }
 
 // Yields the number of rows that the existing shards will receive besides those

@@ -7,7 +7,7 @@
 #include "coordinator/admin/collection_recovery.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
-#include "coordinator/search/recall_measurement.h"
+#include "coordinator/recall/recall_measurement.h"
 
 namespace sivf {
 namespace {
@@ -49,6 +49,15 @@ Service::Result<RecallResult> Coordinator::MeasureRecall(
       });
   is_measuring_recall_ = false;
   co_return result;
+}
+
+Service::Result<RecallTrials> Coordinator::MeasureCalibrationTrials(
+    std::shared_ptr<Collection> collection, RowBatch queries) {
+  co_return co_await ReadFreshSnapshot(
+      fanout_, *collection, context_.loop.GetTime() + kMaxSearchTimeout,
+      [&](const ReadScope& scope) {
+        return RunCalibrationTrials(search_context_, scope, queries);
+      });
 }
 
 Task<> Coordinator::MonitorDiskSpace() {

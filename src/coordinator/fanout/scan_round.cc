@@ -106,15 +106,17 @@ void RecordResults(const proto::ScanResults& results,
 }
 
 // Sends one count if it describes all `ranges`.
-void SetProbeRanges(std::span<const ProbeRange> ranges,
+void SetProbeRanges(std::span<const ProbeRange* const> ranges,
                     proto::ScanQueries& scan) {
-  const ProbeRange first{0, ranges.front().end};
-  if (std::ranges::count(ranges, first) == std::ssize(ranges)) {
+  const ProbeRange first{0, ranges.front()->end};
+  if (std::ranges::all_of(
+          ranges, [&](const ProbeRange* range) { return *range == first; })) {
     return scan.set_probe_count(first.end);
   }
-  for (const ProbeRange& range : ranges) {
-    scan.add_probe_begins(range.begin);
-    scan.add_probe_ends(range.end);
+  for (const ProbeRange* range : ranges) {
+    scan.add_probe_begins(range->begin);
+    scan.add_probe_ends(range->end);
+    scan.add_probe_skipped_bits(range->skipped_bits);
   }
 }
 
@@ -166,7 +168,6 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_is_exact(options.is_exact);
   scan.set_disable_memoization(options.force_per_segment_routing);
   if (has_lists_) scan.set_fingerprint(round_.setup.model->GetFingerprint());
-  scan.set_scans_outliers(round_.step == SearchStep::kScanOutliers);
   scan.set_includes_attributes(options.includes_attributes);
   scan.set_is_calibration(options.is_calibration);
   scan.set_is_background(options.is_background);
@@ -201,16 +202,19 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   list_ids.resize(list_count);
   *scan.mutable_list_ids() = ViewAsBytes(list_ids);
   std::string& vectors = *scan.mutable_vectors();
-  std::vector<ProbeRange> ranges;
+  std::vector<const ProbeRange*> ranges;
   ranges.reserve(indexes.size());
   for (const uint32_t index : indexes) {
     const QueryPlan& plan = *queries_[index].plan;
     const std::string_view bytes = ViewAsBytes(plan.GetInput().vector);
     vectors.reserve(indexes.size() * bytes.size());
     vectors += bytes;
-    ranges.push_back(plan.GetRange());
+    ranges.push_back(&plan.GetRange());
   }
-  if (!ranges.empty()) SetProbeRanges(ranges, scan);
+  if (ranges.empty()) return;
+  // With list IDs, the worker uses the count only to estimate its work.
+  if (has_lists_) return scan.set_probe_count(ranges.front()->GetSize());
+  SetProbeRanges(ranges, scan);
 }
 
 absl::Status RoundQueries::FinishQueries(const SegmentReadOutcome& outcome,

@@ -27,16 +27,14 @@ std::optional<uint32_t> FindMajorityGroup(
 SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
     : manifest_(std::move(manifest)) {
   for (const proto::SegmentInfo& segment : manifest_->segments()) {
-    has_one_fingerprint_ &=
-        segment.fingerprint() == manifest_->segments(0).fingerprint();
+    model_row_counts_[segment.fingerprint()] += segment.row_count();
     max_list_count_ =
         std::max(max_list_count_,
                  FindModel(*manifest_, segment.fingerprint())->list_count());
     row_count_ += segment.row_count();
   }
-  outlier_share_ = ComputeOutlierShare(*manifest_);
   GroupSegments();
-  if (has_one_fingerprint_) IndexIntervals();
+  if (HasOneFingerprint()) IndexIntervals();
 }
 
 void SegmentLayout::GroupSegments() {

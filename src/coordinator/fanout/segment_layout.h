@@ -5,6 +5,7 @@
 #include <memory>
 #include <optional>
 #include <span>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -39,10 +40,13 @@ class SegmentLayout {
     return manifest_.get() == manifest;
   }
   const std::vector<SegmentGroup>& GetGroups() const { return groups_; }
-  bool HasOneFingerprint() const { return has_one_fingerprint_; }
+  bool HasOneFingerprint() const { return model_row_counts_.size() <= 1; }
   uint32_t GetMaxListCount() const { return max_list_count_; }
   uint64_t GetRowCount() const { return row_count_; }
-  double GetOutlierShare() const { return outlier_share_; }
+  // Returns the stored rows of each fingerprint that the segments have.
+  const std::map<std::string, uint64_t>& GetModelRowCounts() const {
+    return model_row_counts_;
+  }
   size_t GetWorkerCount() const { return worker_count_; }
 
   // The following are meaningful only if HasOneFingerprint.
@@ -66,10 +70,9 @@ class SegmentLayout {
 
   const std::shared_ptr<const proto::Manifest> manifest_;
   std::vector<SegmentGroup> groups_;
-  bool has_one_fingerprint_ = true;
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
-  double outlier_share_ = 0;
+  std::map<std::string, uint64_t> model_row_counts_;
   size_t worker_count_ = 0;
   // By list ID, up to and including the list count.
   std::vector<uint32_t> list_intervals_;

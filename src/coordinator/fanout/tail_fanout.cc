@@ -65,7 +65,7 @@ proto::ScanTailRequest MakeRequest(const Snapshot& snapshot,
   proto::ScanTailRequest request;
   request.set_collection_id(snapshot.collection_id);
   request.set_snapshot_index(snapshot.index);
-  request.set_k(options.k);
+  request.set_k(options.k + options.max_held_out_count);
   *request.mutable_vectors() =
       ViewAsBytes(GatherVectors(GetInputs(plans)).values);
   request.set_filter(options.compiled_filter);

@@ -38,7 +38,6 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
           .metrics = metrics,
           .predictors = foreground.predictors,
           .extra_lists = Semaphore(foreground.loop, kMaxListCount),
-          .match_counts = foreground.match_counts,
           // A second round could start after its snapshot has expired.
           .seeds_thresholds = false,
           .predicts_thresholds = false};
@@ -131,7 +130,7 @@ Task<Duration> RecallSampler::CheckQuery(Collection& collection,
   const SearchOptions options = MakeReferenceOptions(
       query.options, query.result.stats.probe_count, *scope.layout, dimension);
   const SearchOutcomes outcomes = co_await SearchSnapshot(
-      context_, scope, {query.vector, dimension}, options);
+      context_, scope, CreateQueryInputs({query.vector, dimension}), options);
   if (!outcomes.ok() || !outcomes->front().ok()) {
     co_return EstimateCheckWork(options, nullptr, *scope.layout, dimension);
   }

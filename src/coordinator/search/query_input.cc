@@ -1,6 +1,15 @@
 #include "coordinator/search/query_input.h"
 
+#include <algorithm>
+
 namespace sivf {
+
+void QueryInput::RemoveHeldOutRows(std::vector<Candidate>& candidates) const {
+  if (held_out_ids.empty()) return;
+  std::erase_if(candidates, [this](const Candidate& candidate) {
+    return std::ranges::binary_search(held_out_ids, candidate.id);
+  });
+}
 
 std::vector<QueryInput> CreateQueryInputs(MatrixView vectors) {
   std::vector<QueryInput> inputs(vectors.GetRowCount());

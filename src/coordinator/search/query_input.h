@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "coordinator/search/adaptive_probing.h"
 #include "coordinator/search/threshold_predictor.h"
 #include "kernels/matrix.h"
 #include "routing/probe_range.h"
@@ -14,7 +15,12 @@ namespace sivf {
 
 // A query vector and its latest ranking, which outlasts a repeated search.
 struct QueryInput {
+  void RemoveHeldOutRows(std::vector<Candidate>& candidates) const;
+
   std::vector<float> vector;
+  std::vector<RowId> held_out_ids;  // Ascending. They count as absent.
+  ModelRankings rankings;           // For the probe rule.
+  // For an explicit probe count.
   std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
   ProbeRange range;
   std::vector<ListId> list_ids;  // Those of `range`, roughly nearest first.

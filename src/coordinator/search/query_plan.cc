@@ -1,13 +1,10 @@
 #include "coordinator/search/query_plan.h"
 
 #include <algorithm>
-#include <tuple>
 #include <utility>
 
 namespace sivf {
 namespace {
-
-constexpr uint32_t kWideningFactor = 4;
 
 // The groups of the nearest 1/128 of the lists form the seed round, which is
 // worthwhile only if the threshold spares several workers their own top k. See
@@ -15,48 +12,79 @@ constexpr uint32_t kWideningFactor = 4;
 constexpr size_t kListsPerSeedList = 128;
 constexpr size_t kMinSeededWorkerCount = 4;
 
-// A narrow filter leaves so few rows that ranking all lists would take longer
-// than scanning them, and the workers share the reads of such queries.
-bool IsUnrankedScan(const SearchSetup& setup, uint32_t probe_count) {
-  return !setup.options.compiled_filter.empty() &&
-         probe_count == setup.layout.GetMaxListCount();
-}
-
 }  // namespace
 
 QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input)
     : setup_(&setup),
       input_(&input),
       is_routing_shared_(sivf::IsRoutingShared(setup.layout, setup.options)) {
-  if (setup.initial_probe_count > 0) BeginRound(setup.initial_probe_count);
+  if (setup.rule.has_value()) {
+    probing_.emplace(*setup.rule);
+    step_ = SearchStep::kApplyRule;
+  } else if (setup.initial_probe_count > 0) {
+    WidenTo(setup.initial_probe_count);
+  }
 }
 
-void QueryPlan::BeginRound(uint32_t probe_count) {
-  range_ = {range_.end, probe_count};
-  if (IsUnrankedScan(*setup_, probe_count)) {
-    range_.begin = 0;
-    // The k-th key cannot grow, unless the round misses a segment.
-    matches_.DiscardRows(setup_->options.allow_partial ? kNoMaxKey
-                                                       : ComputeMaxKey());
+void QueryPlan::ApplyRule() {
+  if (std::exchange(ranked_depth_, GetRankingDepth()) != GetRankingDepth()) {
+    matches_.routing_count += input_->rankings.models.size();
   }
+  matches_.KeepLowest(setup_->GetCandidateCount());
+  const ProbeDecision decision =
+      probing_.value().Decide(input_->rankings, matches_);
+  switch (decision.action) {
+    case ProbeDecision::Action::kFinish:
+      step_ = SearchStep::kMergeTail;
+      return;
+    case ProbeDecision::Action::kScan:
+      return BeginRound(ProbeRange::FromRanks(decision.ranks));
+    case ProbeDecision::Action::kScanAll:
+      return BeginUnrankedRound();
+    case ProbeDecision::Action::kRankDeeper:
+      return;
+  }
+}
+
+void QueryPlan::BeginRound(ProbeRange range) {
+  range_ = std::move(range);
+  probe_count_ += range_.GetSize();
   step_ = is_routing_shared_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
+void QueryPlan::WidenTo(uint32_t probe_count) {
+  if (!setup_->options.compiled_filter.empty() &&
+      probe_count == setup_->layout.GetMaxListCount()) {
+    return BeginUnrankedRound();
+  }
+  BeginRound({probe_count_, probe_count});
+}
+
+// A narrow filter leaves so few rows that ranking all lists would take longer
+// than scanning them, and the workers share the reads of such queries.
+void QueryPlan::BeginUnrankedRound() {
+  // The k-th key cannot grow, unless the round misses a segment.
+  matches_.DiscardRows(setup_->options.allow_partial ? kNoMaxKey
+                                                     : ComputeMaxKey());
+  is_ranked_ = false;
+  probe_count_ = 0;
+  BeginRound({0, setup_->layout.GetMaxListCount()});
+}
+
 bool QueryPlan::NeedsRanking() const {
-  return !IsUnrankedScan(*setup_, range_.end);
+  return is_ranked_ && !probing_.has_value();
 }
 
 bool QueryPlan::NeedsPosition() const {
-  return setup_->predictor != nullptr && is_routing_shared_ &&
-         range_.begin == 0;
+  return setup_->predictor != nullptr && is_routing_shared_ && is_first_round_;
 }
 
 void QueryPlan::SelectThreshold() {
   const SegmentLayout& layout = setup_->layout;
   // With a seed round, a query for all lists could outlast its snapshot.
-  const bool may_seed = setup_->seeds_thresholds && range_.begin == 0 &&
+  const bool may_seed = setup_->seeds_thresholds && is_first_round_ &&
                         layout.GetWorkerCount() >= kMinSeededWorkerCount &&
-                        range_.end < layout.GetMaxListCount();
+                        probe_count_ < layout.GetMaxListCount();
   if (NeedsPosition() && setup_->predictor->IsAccurate()) {
     threshold_source_ = ThresholdSource::kPrediction;
     matches_.requested_max_key =
@@ -67,10 +95,15 @@ void QueryPlan::SelectThreshold() {
   }
 }
 
+ListId QueryPlan::GetListId(uint32_t rank) const {
+  if (!is_ranked_) return rank;
+  return probing_.has_value() ? input_->rankings.rankings[0].list_ids[rank]
+                              : input_->list_ids[rank - range_.begin];
+}
+
 void QueryPlan::AssignLists() {
   const SegmentLayout& layout = setup_->layout;
-  const bool is_ranked = NeedsRanking();
-  matches_.routing_count += is_ranked ? 1 : 0;
+  matches_.routing_count += NeedsRanking() ? 1 : 0;
   const uint32_t list_count = range_.GetSize();
   const bool is_seeded = threshold_source_ == ThresholdSource::kSeedRound;
   const size_t nearest_count =
@@ -78,11 +111,13 @@ void QueryPlan::AssignLists() {
   lists_.reserve(list_count);
   if (is_seeded) deferred_lists_.reserve(list_count);
   std::vector<uint32_t> seed_groups;
-  for (uint32_t rank = 0; rank < list_count; ++rank) {
-    const ListId list_id = is_ranked ? input_->list_ids[rank] : rank;
+  for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
+    if (range_.IsSkipped(rank)) continue;
+    const ListId list_id = GetListId(rank);
     const ProbedList list{list_id, layout.FindInterval(list_id)};
     const auto group = layout.GetMajorityGroup(list.interval_index);
-    if (group.has_value() && rank < nearest_count) {
+    if (group.has_value() &&
+        lists_.size() + deferred_lists_.size() < nearest_count) {
       seed_groups.push_back(*group);
     }
     const bool is_deferred =
@@ -95,13 +130,13 @@ void QueryPlan::AssignLists() {
 
 void QueryPlan::DelegateRouting() {
   is_routing_shared_ = false;
-  step_ = SearchStep::kScanUnrouted;
+  if (step_ == SearchStep::kRoute) step_ = SearchStep::kScanUnrouted;
 }
 
 void QueryPlan::RecordScan(SegmentMatches scanned) {
+  input_->RemoveHeldOutRows(scanned.candidates);
   matches_.AddRound(std::move(scanned));
   if (step_ == SearchStep::kScanSeedLists) return FinishSeedScan();
-  if (step_ == SearchStep::kScanOutliers) return FinishOutlierScan();
   if (!CheckMisprediction()) return FinishRound();
   // The step stays the same, so the round is repeated without a threshold.
   matches_.DiscardRows(kNoMaxKey);
@@ -124,23 +159,14 @@ void QueryPlan::FinishRound() {
   step_ = SearchStep::kMergeTail;
   if (!matches_.missing_segment_ids.empty()) return;
   TrainPredictor();
-  if (const uint32_t count = ChooseProbeCount(); count > range_.end) {
-    ++setup_->metrics.widening_count;
-    return BeginRound(count);
+  if (!std::exchange(is_first_round_, false)) ++setup_->metrics.widening_count;
+  const uint32_t list_count = setup_->layout.GetMaxListCount();
+  if (probe_count_ == list_count) return;
+  if (probing_.has_value()) {
+    step_ = SearchStep::kApplyRule;
+  } else if (matches_.candidates.size() < setup_->options.k) {
+    WidenTo(std::min(probe_count_ * kWideningFactor, list_count));
   }
-  BeginOutlierStep();
-}
-
-uint32_t QueryPlan::ChooseProbeCount() const {
-  uint32_t count = range_.end;
-  if (matches_.candidates.size() < setup_->options.k) {
-    count = std::min(count * kWideningFactor, setup_->layout.GetMaxListCount());
-  }
-  if (setup_->filtered_probing.has_value()) {
-    count = std::max(count, setup_->filtered_probing->GetNextProbeCount(
-                                range_.end, matches_.scanned_row_count));
-  }
-  return count;
 }
 
 bool QueryPlan::CheckMisprediction() {
@@ -166,38 +192,19 @@ void QueryPlan::TrainPredictor() {
                                   candidates.back().key);
 }
 
-void QueryPlan::BeginOutlierStep() {
-  const std::optional<OutlierSearch>& outliers = setup_->outliers;
-  if (!outliers || range_.end == setup_->layout.GetMaxListCount()) return;
-  if (!is_outlier_) {
-    if (outliers->MayBeOutlier(*input_)) step_ = SearchStep::kTestOutlier;
-  } else if (outliers->ScansOutlierRows()) {
-    matches_.list_candidates = matches_.candidates;
-    step_ = SearchStep::kScanOutliers;
+bool QueryPlan::RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed) {
+  matches_.KeepLowest(setup_->GetCandidateCount());
+  const bool were_removed =
+      std::erase_if(matches_.candidates, [&](const Candidate& row) {
+        return has_changed(row.id);
+      }) > 0;
+  if (!matches_.missing_segment_ids.empty()) return true;
+  if (were_removed && matches_.candidates.size() < setup_->options.k) {
+    return false;
   }
-}
-
-void QueryPlan::RecordOutlierTest(bool is_outlier) {
-  step_ = SearchStep::kMergeTail;
-  is_outlier_ = is_outlier;
-  if (!is_outlier) return;
-  ++setup_->metrics.outlier_query_count;
-  const uint32_t count =
-      std::min(setup_->outliers.value().GetWidenedProbeCount(),
-               setup_->layout.GetMaxListCount());
-  if (count > range_.end) return BeginRound(count);
-  BeginOutlierStep();
-}
-
-// Of a row that both scans found, keeps the candidate with the lower key.
-void QueryPlan::FinishOutlierScan() {
-  std::vector<Candidate>& candidates = matches_.candidates;
-  std::ranges::sort(candidates, {}, [](const Candidate& candidate) {
-    return std::tie(candidate.id, candidate.key);
-  });
-  candidates.erase(std::ranges::unique(candidates, {}, &Candidate::id).begin(),
-                   candidates.end());
-  step_ = SearchStep::kMergeTail;
+  return !probing_.has_value() ||
+         probing_->ConfirmDecisions(input_->rankings, matches_, were_removed,
+                                    has_changed);
 }
 
 QueryPlans::QueryPlans(const SearchSetup& setup,

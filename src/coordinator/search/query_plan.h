@@ -1,9 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "coordinator/search/query_input.h"
 #include "coordinator/search/search_setup.h"
 #include "coordinator/search/segment_matches.h"
@@ -14,13 +16,12 @@ namespace sivf {
 // The queries of a batch wait for those at an earlier step, in this order, so
 // that they share the messages of the later one.
 enum class SearchStep : uint8_t {
-  kTestOutlier,
-  kRoute,          // The coordinator selects the lists of a round.
+  kApplyRule,      // The probe rule selects the ranks of a round, or none.
+  kRoute,          // The coordinator selects the lists of those ranks.
   kScanSeedLists,  // The nearest of them yield a threshold for the others.
   kScanLists,
   kScanUnrouted,  // The workers select the lists of a round, and scan them.
-  kScanOutliers,
-  kMergeTail,  // The last step.
+  kMergeTail,     // The last step.
 };
 
 struct ProbedList {
@@ -31,8 +32,8 @@ struct ProbedList {
 // Decides which lists one query scans next, and under which maximum key.
 // Performs no I/O and reads no clock. Not thread-safe.
 //
-// A round scans the lists of a ProbeRange, which begins where that of the
-// previous round ended. At kMergeTail, the matches include the lowest
+// A round scans the lists of a ProbeRange that no earlier round has scanned.
+// At kMergeTail, the matches include the lowest
 // k + kSpareCandidateCount candidates of all probed lists, except spare ones
 // above a predicted threshold.
 class QueryPlan {
@@ -43,13 +44,22 @@ class QueryPlan {
   SearchStep GetNextStep() const { return step_; }
   QueryInput& GetInput() const { return *input_; }
   // Of the current or last round.
-  ProbeRange GetRange() const { return range_; }
-  uint32_t GetProbeCount() const { return range_.end; }
+  const ProbeRange& GetRange() const { return range_; }
+  // Of all rounds.
+  uint32_t GetProbeCount() const { return probe_count_; }
   bool IsRoutingShared() const { return is_routing_shared_; }
   SegmentMatches& GetMatches() { return matches_; }
 
-  // Ends kTestOutlier.
-  void RecordOutlierTest(bool is_outlier);
+  // At kApplyRule: the depth of the input's rankings that ApplyRule requires,
+  // and whether it has them.
+  size_t GetRankingDepth() const { return probing_.value().GetDepth(); }
+  bool HasRankings() const {
+    return probing_.value().CanUseRankings(input_->rankings);
+  }
+
+  // Ends kApplyRule, or raises the ranking depth. Modifies only this plan, so
+  // it may run on another thread.
+  void ApplyRule();
 
   // At kRoute: returns whether SelectThreshold and AssignLists require that the
   // input has the ranking of GetRange, and also its position.
@@ -61,7 +71,7 @@ class QueryPlan {
   void SelectThreshold();
   void AssignLists();
 
-  // Ends kRoute instead. The workers route this round and all later ones.
+  // At kApplyRule or kRoute: the workers route all further rounds.
   void DelegateRouting();
 
   // At kScanSeedLists and kScanLists: the lists to scan, nearest first.
@@ -76,6 +86,10 @@ class QueryPlan {
   // Ends a scan step with what its requests yielded.
   void RecordScan(SegmentMatches scanned);
 
+  // At kMergeTail: removes the rows that `has_changed` since the searched
+  // snapshot. Returns false if a search without them could have other matches.
+  bool RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed);
+
  private:
   enum class ThresholdSource : uint8_t {
     kCandidates,  // Those of the earlier rounds, if there are enough.
@@ -83,29 +97,29 @@ class QueryPlan {
     kSeedRound,
   };
 
-  // Starts a round after which `probe_count` lists are scanned in all.
-  void BeginRound(uint32_t probe_count);
+  void BeginRound(ProbeRange range);
+  // Starts a round after which the first `probe_count` lists are scanned.
+  void WidenTo(uint32_t probe_count);
+  void BeginUnrankedRound();
+  ListId GetListId(uint32_t rank) const;
   void FinishSeedScan();
   void FinishRound();
-
-  // Returns how many lists the query probes in all, given the matches of those
-  // so far. A result above the current count causes a further round.
-  uint32_t ChooseProbeCount() const;
 
   // Returns whether a predicted threshold left too few candidates.
   bool CheckMisprediction();
   void TrainPredictor();
 
-  void BeginOutlierStep();
-  void FinishOutlierScan();
-
   const SearchSetup* setup_;
   QueryInput* input_;
   SearchStep step_ = SearchStep::kMergeTail;
+  std::optional<AdaptiveProbing> probing_;  // Present if the setup has a rule.
   ProbeRange range_;
+  uint32_t probe_count_ = 0;
+  size_t ranked_depth_ = 0;  // That of the last ApplyRule.
   ThresholdSource threshold_source_ = ThresholdSource::kCandidates;
   bool is_routing_shared_;
-  bool is_outlier_ = false;
+  bool is_first_round_ = true;
+  bool is_ranked_ = true;  // Otherwise the round scans all lists by ID.
   std::vector<ProbedList> lists_;
   std::vector<ProbedList> deferred_lists_;  // They follow the seed round.
   SegmentMatches matches_;

@@ -2,8 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <functional>
 #include <numeric>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -56,15 +58,14 @@ struct PlanFixture {
     input.position = QueryPosition{{1, 2, 3, 4}};
   }
 
-  void AddFilter() {
-    options.compiled_filter = "filter";
-    setup.filtered_probing.emplace(*manifest, kListCount);
-    setup.initial_probe_count = 8;
-  }
-
-  void AddOutliers(double threshold, double outlier_share) {
-    setup.outliers = {setup.model, threshold, outlier_share,
-                      setup.initial_probe_count};
+  void AddRule() {
+    setup.rule = {
+        .models = {setup.model},
+        .statistics = {{Metric::kL2, kListCount, uint64_t{100} * kListCount}},
+        .goal = {.k = kK,
+                 .has_filter = !options.compiled_filter.empty(),
+                 .allowed_miss_share = 0.05},
+        .first_depth = kListCount};
   }
 
   std::shared_ptr<const proto::Manifest> manifest = MakeManifest();
@@ -95,12 +96,25 @@ void RouteQuery(PlanFixture& fixture, QueryPlan& plan) {
   plan.AssignLists();
 }
 
+void ApplyRule(PlanFixture& fixture, QueryPlan& plan) {
+  fixture.input.rankings =
+      RankModels({fixture.setup.model}, {fixture.input.vector, 1},
+                 plan.GetRankingDepth())[0];
+  plan.ApplyRule();
+}
+
+SegmentMatches MakeMatches(const Reply& reply) {
+  SegmentMatches matches{.scanned_row_count = reply.scanned_row_count};
+  for (const double key : reply.keys) {
+    matches.candidates.push_back({key, key, static_cast<RowId>(key)});
+  }
+  if (reply.lacks_segment) matches.missing_segment_ids = {1};
+  return matches;
+}
+
 std::string DescribeScan(QueryPlan& plan) {
   const SearchStep step = plan.GetNextStep();
   const double max_key = plan.ComputeMaxKey();
-  if (step == SearchStep::kScanOutliers) {
-    return absl::StrFormat("outliers max %.0f", max_key);
-  }
   if (step == SearchStep::kScanUnrouted) {
     return absl::StrFormat("ranks %d-%d max %.0f", plan.GetRange().begin,
                            plan.GetRange().end - 1, max_key);
@@ -120,21 +134,11 @@ std::vector<std::string> RunPlan(PlanFixture& fixture,
   while (plan.GetNextStep() != SearchStep::kMergeTail) {
     if (plan.GetNextStep() == SearchStep::kRoute) {
       RouteQuery(fixture, plan);
-    } else if (plan.GetNextStep() == SearchStep::kTestOutlier) {
-      transcript.emplace_back("test");
-      plan.RecordOutlierTest(
-          fixture.setup.outliers.value().IsOutlier(fixture.input.vector));
     } else {
       transcript.push_back(DescribeScan(plan));
       if (replies.empty()) return transcript;
-      const Reply& reply = replies.front();
+      plan.RecordScan(MakeMatches(replies.front()));
       replies = replies.subspan(1);
-      SegmentMatches matches{.scanned_row_count = reply.scanned_row_count};
-      for (const double key : reply.keys) {
-        matches.candidates.push_back({key, key, static_cast<RowId>(key)});
-      }
-      if (reply.lacks_segment) matches.missing_segment_ids = {1};
-      plan.RecordScan(std::move(matches));
     }
   }
   SegmentMatches& matches = plan.GetMatches();
@@ -248,55 +252,120 @@ TEST(QueryPlanTest, RepeatsARoundOnlyIfThePredictionIsTooLow) {
        predict,
        {{.keys = {5}, .lacks_segment = true}},
        {"lists 0-11 max 22", "nprobe 12 rows 1000 hits 5 partial"}},
-      {"a later round keeps the prediction",
-       [&](PlanFixture& fixture) {
-         predict(fixture);
-         fixture.AddOutliers(/*threshold=*/0, /*outlier_share=*/0);
-       },
-       {{{5, 6, 7}}, {{1}}},
-       {"lists 0-11 max 22", "test", "lists 12-47 max 22",
-        "nprobe 48 rows 2000 hits 1,5,6"}},
   });
 }
 
-TEST(QueryPlanTest, WidensForAFilter) {
+TEST(QueryPlanTest, ScansAllListsAgainForAFilter) {
   ExpectTranscripts({
-      {"many matches",
-       &PlanFixture::AddFilter,
-       {{{5, 6, 7}, 300}},
-       {"lists 0-7 max inf", "nprobe 8 rows 300 hits 5,6,7"}},
-      {"fewer matches",
-       &PlanFixture::AddFilter,
-       {{{5, 6, 7, 8, 9}, 100}, {{1}, 100}},
-       {"lists 0-7 max inf", "lists 8-15 max 9",
-        "nprobe 16 rows 200 hits 1,5,6"}},
-      {"a scan of all lists starts again",
-       &PlanFixture::AddFilter,
-       {{{5, 6, 7, 8, 9}, 5}, {{1, 5, 6, 7, 8}, 40}},
-       {"lists 0-7 max inf", "lists 0-63 max 9",
-        "nprobe 64 rows 40 hits 1,5,6"}},
+      {"too few rows",
+       [](PlanFixture& f) { f.options.compiled_filter = "filter"; },
+       {{{5}, 1}, {{6}, 1}, {{1, 5, 6}, 3}},
+       {"lists 0-3 max inf", "lists 4-15 max inf", "lists 0-63 max inf",
+        "nprobe 64 rows 3 hits 1,5,6"}},
   });
 }
 
-TEST(QueryPlanTest, WidensForAnOutlier) {
+TEST(QueryPlanTest, IgnoresHeldOutRows) {
   ExpectTranscripts({
-      {"no outlier",
-       [](PlanFixture& fixture) { fixture.AddOutliers(100, 0.01); },
-       {{{5, 6, 7}}},
-       {"lists 0-3 max inf", "nprobe 4 rows 1000 hits 5,6,7"}},
-      {"no outlier, and the workers route",
+      {"they do not count toward k",
        [](PlanFixture& fixture) {
-         fixture.options.force_per_segment_routing = true;
-         fixture.AddOutliers(100, 0.01);
+         fixture.options.max_held_out_count = 2;
+         fixture.input.held_out_ids = {1, 2};
        },
-       {{{5, 6, 7}}},
-       {"ranks 0-3 max inf", "test", "nprobe 4 rows 1000 hits 5,6,7"}},
-      {"both scans find a row",
-       [](PlanFixture& fixture) { fixture.AddOutliers(0, 0.01); },
-       {{{5, 6, 7, 8, 9}}, {{4}}, {{1, 4}, 64}},
-       {"lists 0-3 max inf", "test", "lists 4-15 max 9", "outliers max 8",
-        "nprobe 16 rows 2064 hits 1,4,5"}},
+       {{{1, 2, 5, 6}}, {{7}}},
+       {"lists 0-3 max inf", "lists 4-15 max inf",
+        "nprobe 16 rows 2000 hits 5,6,7"}},
   });
+}
+
+// Runs a plan that has a rule to its last step, and returns the lists of each
+// round. The rounds after the last of `replies` find nothing.
+std::vector<std::vector<ListId>> RunRounds(PlanFixture& fixture,
+                                           QueryPlan& plan,
+                                           std::vector<Reply> replies) {
+  std::vector<std::vector<ListId>> rounds;
+  replies.resize(kListCount);
+  while (plan.GetNextStep() != SearchStep::kMergeTail) {
+    if (plan.GetNextStep() == SearchStep::kApplyRule) {
+      ApplyRule(fixture, plan);
+    } else if (plan.GetNextStep() == SearchStep::kRoute) {
+      RouteQuery(fixture, plan);
+    } else {
+      std::vector<ListId> list_ids;
+      const ProbeRange& range = plan.GetRange();
+      for (uint32_t rank = range.begin; rank < range.end; ++rank) {
+        if (!range.IsSkipped(rank)) list_ids.push_back(rank);
+      }
+      if (plan.IsRoutingShared()) {
+        EXPECT_TRUE(std::ranges::equal(plan.GetLists(), list_ids, {},
+                                       &ProbedList::list_id));
+      }
+      plan.RecordScan(MakeMatches(replies[rounds.size()]));
+      rounds.push_back(list_ids);
+    }
+  }
+  return rounds;
+}
+
+// The keys of rows in the first list, and of rows far beyond the first lists.
+const Reply kNearRows{{0.2, 1, 1.1, 2}};
+const Reply kFarRows{{900, 901, 902, 903}};
+
+TEST(QueryPlanTest, RuleSelectsTheSameListsOnceEachWhoeverRoutes) {
+  for (const auto& [reply, is_widened] :
+       {std::pair(kNearRows, false), {kFarRows, true}, {Reply{{1}}, true}}) {
+    std::vector<std::vector<std::vector<ListId>>> results;
+    for (const bool is_per_segment : {false, true}) {
+      PlanFixture fixture;
+      fixture.options.force_per_segment_routing = is_per_segment;
+      fixture.AddRule();
+      QueryPlan plan(fixture.setup, fixture.input);
+      results.push_back(RunRounds(fixture, plan, {reply, {{5, 6}}}));
+      EXPECT_EQ(results.back().size() > 1, is_widened);
+      std::set<ListId> list_ids;
+      size_t list_count = 0;
+      for (const std::vector<ListId>& round : results.back()) {
+        list_ids.insert(round.begin(), round.end());
+        list_count += round.size();
+      }
+      EXPECT_EQ(list_count, list_ids.size());
+      EXPECT_EQ(plan.GetProbeCount(), list_ids.size());
+    }
+    EXPECT_EQ(results[0], results[1]);
+  }
+}
+
+TEST(QueryPlanTest, RepeatsAnEarlySearchIfAChangedRowCouldChangeADecision) {
+  struct Case {
+    std::string name;
+    std::vector<Reply> replies;
+    RowId changed_id;
+    bool expected;
+  };
+  const std::vector<Case> cases = {
+      {"another row", {kNearRows}, 77, true},
+      {"a spare row replaces it", {kNearRows}, 0, true},
+      {"the spare row is far away", {{{0.2, 1, 2, 900}}}, 0, false},
+      {"too few rows remain", {{{0.2, 1, 2}}}, 0, false},
+      {"it caused the second round",
+       {kFarRows, {{0.2, 1, 2, 3, 4}}},
+       901,
+       false},
+      {"it was spare in the first round",
+       {kFarRows, {{0.2, 1, 2, 3, 4}}},
+       903,
+       true},
+  };
+  for (const Case& test_case : cases) {
+    PlanFixture fixture;
+    fixture.AddRule();
+    QueryPlan plan(fixture.setup, fixture.input);
+    RunRounds(fixture, plan, test_case.replies);
+    EXPECT_EQ(plan.RemoveChangedRows(
+                  [&](RowId id) { return id == test_case.changed_id; }),
+              test_case.expected)
+        << test_case.name;
+  }
 }
 
 }  // namespace

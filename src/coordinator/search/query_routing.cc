@@ -1,11 +1,12 @@
 #include "coordinator/search/query_routing.h"
 
 #include <algorithm>
+#include <iterator>
+#include <map>
 #include <utility>
 
 #include "base/async.h"
 #include "coordinator/fanout/query_chunks.h"
-#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -13,36 +14,69 @@ namespace {
 // Assigning more lists would occupy the event loop for over half a millisecond.
 constexpr size_t kMaxInlineListCount = 50'000;
 
-// A seed round on a large share of the lists yields a tighter threshold than a
-// prediction: on four workers, it saves a sixth of the scan time. See
-// journal/one-machine-throughput.md.
-constexpr size_t kMinPredictedWorkerCount = 6;
+// The same for applying the probe rule to ranked lists.
+constexpr size_t kMaxInlineRankedListCount = 16'000;
 
-// A partial result has no time left for a repetition, and each filter would
-// need its own model.
-bool MayPredictThresholds(const SearchContext& context,
-                          const SearchSetup& setup) {
-  return context.predicts_thresholds && setup.model != nullptr &&
-         !setup.options.allow_partial &&
-         setup.options.compiled_filter.empty() &&
-         setup.layout.GetWorkerCount() >= kMinPredictedWorkerCount &&
-         setup.initial_probe_count < setup.layout.GetMaxListCount();
-}
-
-QueryPosition LocateQuery(const QueryInput& query) {
+// Requires lists that are roughly nearest first.
+QueryPosition LocateQuery(const RoutingModel& model,
+                          std::span<const float> vector,
+                          std::span<const ListId> list_ids) {
   constexpr size_t kRankDivisor = 4;
   QueryPosition position;
-  for (size_t rank = query.list_ids.size() - 1;
+  for (size_t rank = list_ids.size() - 1;
        double& distance : position.distances) {
-    distance = ComputeDistance(
-        query.model->GetMetric(), query.vector,
-        query.model->GetCentroids().GetRow(query.list_ids[rank]));
+    distance = ComputeDistance(model.GetMetric(), vector,
+                               model.GetCentroids().GetRow(list_ids[rank]));
     rank /= kRankDivisor;
   }
   for (size_t rank = 0; ListId & list_id : position.nearest_list_ids) {
-    list_id = query.list_ids[rank++ % query.list_ids.size()];
+    list_id = list_ids[rank++ % list_ids.size()];
   }
   return position;
+}
+
+// Calls `body` for chunks of `plans` on the executor.
+Task<absl::Status> RouteChunks(
+    const SearchContext& context, MonotonicTime deadline,
+    std::span<QueryPlan* const> plans,
+    absl::FunctionRef<void(std::span<QueryPlan* const>)> body) {
+  if (plans.empty()) co_return absl::OkStatus();
+  const StageTimer timer(context.loop, context.metrics.stages.routing);
+  const bool is_finished = co_await RunQueryChunks(
+      context.loop, context.executor, plans.size(), deadline,
+      [&](size_t begin, size_t count) { body(plans.subspan(begin, count)); });
+  if (is_finished) co_return absl::OkStatus();
+  co_return absl::DeadlineExceededError("the deadline passed during routing");
+}
+
+// Gives the input of each plan the rankings that the rule needs, unless it has
+// them.
+void RankChunkForRule(const SearchSetup& setup,
+                      std::span<QueryPlan* const> plans) {
+  std::map<size_t, std::vector<QueryPlan*>> plans_by_depth;
+  for (QueryPlan* plan : plans) {
+    if (!plan->HasRankings()) {
+      plans_by_depth[plan->GetRankingDepth()].push_back(plan);
+    }
+  }
+  for (const auto& [depth, members] : plans_by_depth) {
+    std::vector<ModelRankings> rankings =
+        RankModels(setup.rule.value().models,
+                   GatherVectors(GetInputs(members)).GetVectors(), depth);
+    for (size_t i = 0; i < members.size(); ++i) {
+      members[i]->GetInput().rankings = std::move(rankings[i]);
+      members[i]->GetInput().position.reset();
+    }
+  }
+  for (QueryPlan* plan : plans) {
+    QueryInput& input = plan->GetInput();
+    if (!plan->NeedsPosition() || input.position.has_value()) continue;
+    const std::span list_ids(input.rankings.rankings[0].list_ids);
+    input.position =
+        LocateQuery(*setup.model, input.vector,
+                    list_ids.first(std::min<size_t>(
+                        list_ids.size(), setup.initial_probe_count)));
+  }
 }
 
 void RankChunk(const SearchSetup& setup, std::span<QueryPlan* const> plans) {
@@ -56,7 +90,8 @@ void RankChunk(const SearchSetup& setup, std::span<QueryPlan* const> plans) {
     input.range = ranges[i];
     input.list_ids = std::move(list_ids[i]);
     input.position.reset();
-    if (plans[i]->NeedsPosition()) input.position = LocateQuery(input);
+    if (plans[i]->NeedsPosition())
+      input.position = LocateQuery(*setup.model, input.vector, input.list_ids);
   }
 }
 
@@ -70,15 +105,16 @@ Task<absl::Status> RankLists(const SearchContext& context,
            (input.model == setup.model && input.range == plan->GetRange() &&
             (input.position.has_value() || !plan->NeedsPosition()));
   });
-  if (plans.empty()) co_return absl::OkStatus();
-  const StageTimer timer(context.loop, context.metrics.stages.routing);
-  const bool is_finished = co_await RunQueryChunks(
-      context.loop, context.executor, plans.size(), deadline,
-      [&](size_t begin, size_t count) {
-        RankChunk(setup, std::span(plans).subspan(begin, count));
-      });
-  if (is_finished) co_return absl::OkStatus();
-  co_return absl::DeadlineExceededError("the deadline passed during routing");
+  co_return co_await RouteChunks(
+      context, deadline, plans,
+      [&](std::span<QueryPlan* const> chunk) { RankChunk(setup, chunk); });
+}
+
+// Returns how many lists per query admission has counted.
+size_t GetAdmittedListCount(const SearchSetup& setup) {
+  return std::min<size_t>(setup.rule.has_value() ? setup.rule->first_depth
+                                                 : setup.initial_probe_count,
+                          kMaxAdmittedProbeCount);
 }
 
 size_t CountLists(std::span<QueryPlan* const> plans) {
@@ -89,61 +125,45 @@ size_t CountLists(std::span<QueryPlan* const> plans) {
 
 }  // namespace
 
-uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
-                              const SegmentLayout& layout,
-                              const SearchOptions& options) {
-  const uint32_t requested = options.probe_count != 0
-                                 ? options.probe_count
-                                 : manifest.calibration().probe_count();
-  // With fewer than k stored rows, widening would reach all lists anyway.
-  return requested == 0 || layout.GetRowCount() < options.k
-             ? layout.GetMaxListCount()
-             : std::min(requested, layout.GetMaxListCount());
-}
-
-Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
-    const SearchContext& context, const ReadScope& scope,
-    const SearchOptions& options) {
-  const proto::Manifest& manifest = *scope.snapshot.manifest;
-  const CollectionId collection_id = scope.snapshot.collection_id;
-  SearchSetup setup{.layout = *scope.layout,
-                    .options = options,
-                    .metrics = context.metrics,
-                    .seeds_thresholds = context.seeds_thresholds};
-  if (manifest.segments().empty()) co_return setup;
-  setup.initial_probe_count =
-      GetInitialProbeCount(manifest, setup.layout, options);
-  if (IsRoutingShared(setup.layout, options)) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        setup.model,
-        co_await context.models.GetModel(
-            collection_id, manifest.segments(0).fingerprint(), scope.deadline));
+Task<absl::Status> ApplyProbeRule(const SearchContext& context,
+                                  const ReadScope& scope,
+                                  const SearchSetup& setup,
+                                  std::vector<QueryPlan*> plans,
+                                  std::vector<Semaphore::Permit>& permits) {
+  const size_t model_count = setup.rule.value().models.size();
+  const auto is_admitted = [&](const QueryPlan* plan) {
+    return plan->HasRankings() ||
+           plan->GetRankingDepth() * model_count <= GetAdmittedListCount(setup);
+  };
+  size_t list_count = 0;
+  size_t unadmitted_list_count = 0;
+  for (const QueryPlan* plan : plans) {
+    const size_t count = plan->GetRankingDepth() * model_count;
+    list_count += count;
+    if (!is_admitted(plan)) unadmitted_list_count += count;
   }
-  const proto::ModelInfo* current =
-      FindModel(manifest, manifest.current_fingerprint());
-  if (options.probe_count == 0 && current != nullptr &&
-      current->has_outlier_threshold()) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        auto model, co_await context.models.GetModel(
-                        collection_id, current->fingerprint(), scope.deadline));
-    setup.outliers = {std::move(model), current->outlier_threshold(),
-                      setup.layout.GetOutlierShare(),
-                      setup.initial_probe_count};
+  const auto apply_rule = [&](std::span<QueryPlan* const> chunk) {
+    RankChunkForRule(setup, chunk);
+    std::ranges::for_each(chunk, &QueryPlan::ApplyRule);
+  };
+  if (list_count <= kMaxInlineRankedListCount &&
+      std::ranges::all_of(plans, &QueryPlan::HasRankings)) {
+    apply_rule(plans);
+    co_return absl::OkStatus();
   }
-  if (options.probe_count == 0 && !options.compiled_filter.empty()) {
-    setup.filtered_probing.emplace(manifest, setup.layout.GetMaxListCount());
-    setup.initial_probe_count =
-        std::max(setup.initial_probe_count,
-                 setup.filtered_probing->GetInitialProbeCount(
-                     context.match_counts.FindMatchCount(
-                         scope.snapshot, options.compiled_filter)));
+  if (auto permit = context.extra_lists.TryAcquire(unadmitted_list_count)) {
+    permits.push_back(*std::move(permit));
+    co_return co_await RouteChunks(context, scope.deadline, plans, apply_rule);
   }
-  if (MayPredictThresholds(context, setup)) {
-    setup.predictor =
-        context.predictors.GetPredictor(collection_id, setup.model->GetMetric(),
-                                        options.k, setup.initial_probe_count);
-  }
-  co_return setup;
+  co_return co_await RouteChunks(
+      context, scope.deadline, plans, [&](std::span<QueryPlan* const> chunk) {
+        std::vector<QueryPlan*> unadmitted;
+        std::ranges::remove_copy_if(chunk, std::back_inserter(unadmitted),
+                                    is_admitted);
+        std::ranges::for_each(unadmitted, &QueryPlan::DelegateRouting);
+        apply_rule(chunk);
+        for (QueryPlan* plan : unadmitted) plan->GetInput().rankings = {};
+      });
 }
 
 Task<absl::Status> RouteQueries(const SearchContext& context,
@@ -151,12 +171,8 @@ Task<absl::Status> RouteQueries(const SearchContext& context,
                                 const SearchSetup& setup,
                                 std::vector<QueryPlan*> plans,
                                 std::vector<Semaphore::Permit>& permits) {
-  const uint32_t admitted_probe_count =
-      std::min(GetInitialProbeCount(*scope.snapshot.manifest, setup.layout,
-                                    setup.options),
-               kMaxAdmittedProbeCount);
   const std::span unadmitted(
-      std::ranges::upper_bound(plans, admitted_probe_count, {},
+      std::ranges::upper_bound(plans, GetAdmittedListCount(setup), {},
                                &QueryPlan::GetProbeCount),
       plans.end());
   if (!unadmitted.empty()) {
@@ -187,13 +203,16 @@ Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
   if (!options.compiled_filter.empty()) co_return absl::OkStatus();
   SIVF_CO_ASSIGN_OR_RETURN(const SearchSetup setup,
                            co_await CreateSearchSetup(context, scope, options));
-  if (setup.model == nullptr ||
-      setup.initial_probe_count > kMaxAdmittedProbeCount) {
+  const size_t depth = setup.rule.has_value() ? setup.rule->first_depth
+                                              : setup.initial_probe_count;
+  if (setup.model == nullptr || depth > kMaxAdmittedProbeCount) {
     co_return absl::OkStatus();
   }
   QueryPlans plans(setup, inputs);
-  co_return co_await RankLists(context, setup, scope.deadline,
-                               plans.GetPointers());
+  const auto rank_chunk = setup.rule.has_value() ? RankChunkForRule : RankChunk;
+  co_return co_await RouteChunks(
+      context, scope.deadline, plans.GetPointers(),
+      [&](std::span<QueryPlan* const> chunk) { rank_chunk(setup, chunk); });
 }
 
 }  // namespace sivf

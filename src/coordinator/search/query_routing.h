@@ -1,4 +1,4 @@
-// Shared routing on the coordinator, and the setup of a search.
+// The steps of a search that rank centroids on the coordinator.
 
 #pragma once
 
@@ -18,16 +18,14 @@ namespace sivf {
 // and widened ones need units of SearchContext::extra_lists.
 inline constexpr uint32_t kMaxAdmittedProbeCount = 4096;
 
-// Returns the probe count of an unfiltered search before any widening.
-uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
-                              const SegmentLayout& layout,
-                              const SearchOptions& options);
-
-// Loads the models that a search in `scope` needs. The result retains `options`
-// and the layout of `scope`.
-Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
-    const SearchContext& context, const ReadScope& scope,
-    const SearchOptions& options);
+// Runs SearchStep::kApplyRule for `plans`, and appends to `permits` the units
+// that their rankings occupy. If those exceed this node's limit, the rankings
+// are discarded after each use, and the workers route.
+Task<absl::Status> ApplyProbeRule(const SearchContext& context,
+                                  const ReadScope& scope,
+                                  const SearchSetup& setup,
+                                  std::vector<QueryPlan*> plans,
+                                  std::vector<Semaphore::Permit>& permits);
 
 // Runs SearchStep::kRoute for `plans`, and appends to `permits` the units that
 // their lists occupy. If those exceed this node's limit, the workers route

@@ -5,7 +5,6 @@
 #include "base/semaphore.h"
 #include "coordinator/fanout/fanout_driver.h"
 #include "coordinator/fanout/tail_fanout.h"
-#include "coordinator/search/filtered_probing.h"
 #include "coordinator/search/threshold_predictor.h"
 #include "metadata/model_source.h"
 #include "service/metrics.h"
@@ -23,7 +22,6 @@ struct SearchContext {
   ThresholdPredictorCache& predictors;
   // One unit per probed list that admission has not counted.
   mutable Semaphore extra_lists;
-  MatchCountCache& match_counts;
   bool seeds_thresholds = true;
   bool predicts_thresholds = true;
 };

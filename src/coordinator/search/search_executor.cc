@@ -6,7 +6,6 @@
 
 #include "attributes/schema.h"
 #include "base/async.h"
-#include "coordinator/fanout/query_chunks.h"
 #include "coordinator/fanout/scan_round.h"
 #include "coordinator/search/query_plan.h"
 #include "coordinator/search/query_routing.h"
@@ -74,8 +73,9 @@ class SearchExecutor {
       const SearchStep step =
           std::ranges::min(plans, {}, &QueryPlan::GetNextStep)->GetNextStep();
       Plans members = TakePlans(plans, step);
-      if (step == SearchStep::kTestOutlier) {
-        co_await TestOutliers(members);
+      if (step == SearchStep::kApplyRule) {
+        status = co_await ApplyProbeRule(context_, job_.scope, setup_, members,
+                                         list_permits_);
         plans.insert(plans.end(), members.begin(), members.end());
       } else if (step == SearchStep::kRoute) {
         status = co_await RouteQueries(context_, job_.scope, setup_, members,
@@ -118,18 +118,19 @@ class SearchExecutor {
 
   ScanRound ConfigureRound(SearchStep step) const {
     SearchStageMetrics& stages = context_.metrics.stages;
-    ScanRound round{
-        .context = context_,
-        .scope = job_.scope,
-        .setup = setup_,
-        .step = step,
-        .deadline = job_.scope.deadline,
-        .straggler_delay_factor = setup_.filtered_probing.has_value()
-                                      ? kFilteredStragglerDelayFactor
-                                      : kMainStragglerDelayFactor,
-        .durations = step == SearchStep::kScanSeedLists  ? stages.seed_round
-                     : step == SearchStep::kScanOutliers ? stages.outlier_round
-                                                         : stages.main_round};
+    ScanRound round{.context = context_,
+                    .scope = job_.scope,
+                    .setup = setup_,
+                    .step = step,
+                    .deadline = job_.scope.deadline,
+                    .straggler_delay_factor =
+                        setup_.rule.has_value() && setup_.rule->goal.has_filter
+                            ? kFilteredStragglerDelayFactor
+                            : kMainStragglerDelayFactor,
+                    .durations = step == SearchStep::kScanSeedLists
+                                     ? stages.seed_round
+
+                                     : stages.main_round};
     if (step == SearchStep::kScanSeedLists) {
       const MonotonicTime now = context_.loop.GetTime();
       round.deadline = now + ((round.deadline - now) / kSeedTimeDivisor);
@@ -138,37 +139,7 @@ class SearchExecutor {
     return round;
   }
 
-  Task<> TestOutliers(const Plans& plans) {
-    std::vector<uint8_t> is_outlier(plans.size());
-    co_await RunQueryChunks(
-        context_.loop, context_.executor, plans.size(), MonotonicTime::max(),
-        [&](size_t begin, size_t count) {
-          for (size_t i = begin; i < begin + count; ++i) {
-            is_outlier[i] =
-                setup_.outliers.value().IsOutlier(plans[i]->GetInput().vector)
-                    ? 1
-                    : 0;
-          }
-        });
-    for (size_t i = 0; i < plans.size(); ++i) {
-      plans[i]->RecordOutlierTest(is_outlier[i] != 0);
-    }
-  }
-
-  void RecordMatchCount(const Plans& plans) {
-    if (!setup_.filtered_probing.has_value()) return;
-    for (QueryPlan* plan : plans) {
-      if (plan->GetProbeCount() == setup_.layout.GetMaxListCount() &&
-          plan->GetMatches().missing_segment_ids.empty()) {
-        return context_.match_counts.RecordMatchCount(
-            job_.scope.snapshot, job_.options.compiled_filter,
-            plan->GetMatches().scanned_row_count);
-      }
-    }
-  }
-
   Task<absl::Status> FinishPlans(Plans plans) {
-    RecordMatchCount(plans);
     const Snapshot* snapshot = &job_.scope.snapshot;
     if (job_.wait_for_result_snapshot) {
       SIVF_CO_ASSIGN_OR_RETURN(snapshot,
@@ -203,9 +174,9 @@ Task<absl::Status> RunSearch(const SearchJob& job,
 }
 
 Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
-                                    const ReadScope& scope, MatrixView vectors,
+                                    const ReadScope& scope,
+                                    std::vector<QueryInput> inputs,
                                     const SearchOptions& options) {
-  std::vector<QueryInput> inputs = CreateQueryInputs(vectors);
   std::vector<QueryInput*> pointers;
   pointers.reserve(inputs.size());
   for (QueryInput& input : inputs) pointers.push_back(&input);

@@ -38,7 +38,8 @@ using SearchOutcomes = absl::StatusOr<std::vector<QueryOutcome>>;
 
 // Searches the segments and the tail of the scope's snapshot.
 Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
-                                    const ReadScope& scope, MatrixView vectors,
+                                    const ReadScope& scope,
+                                    std::vector<QueryInput> inputs,
                                     const SearchOptions& options);
 
 }  // namespace sivf

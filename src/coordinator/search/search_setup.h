@@ -4,15 +4,19 @@
 #include <memory>
 #include <optional>
 
+#include "base/status.h"
+#include "base/task.h"
 #include "coordinator/fanout/segment_layout.h"
-#include "coordinator/search/filtered_probing.h"
-#include "coordinator/search/outlier_search.h"
+#include "coordinator/search/adaptive_probing.h"
 #include "coordinator/search/threshold_predictor.h"
 #include "routing/routing_model.h"
 #include "service/metrics.h"
 #include "service/service.h"
 
 namespace sivf {
+
+struct ReadScope;
+struct SearchContext;
 
 // The candidates that may disappear before an early search must be repeated.
 // Every search asks for them, because a row's key depends on the number of
@@ -22,27 +26,39 @@ inline constexpr uint32_t kSpareCandidateCount = 2;
 // What the plans of all queries of one search share.
 struct SearchSetup {
   uint32_t GetCandidateCount() const {
-    return options.k + kSpareCandidateCount;
+    return options.k + kSpareCandidateCount + options.max_held_out_count;
   }
 
   const SegmentLayout& layout;
   const SearchOptions& options;
   CoordinatorMetrics& metrics;
-  // The lists of the first round; 0 if there is no segment.
+  // The lists of the first round, or with `rule` their typical number. 0 if
+  // there is no segment.
   uint32_t initial_probe_count = 0;
   // Null if the workers route, or if there is no segment.
   std::shared_ptr<const RoutingModel> model;
   bool seeds_thresholds = true;
   // Null unless the first round may use a predicted threshold.
   std::shared_ptr<ThresholdPredictor> predictor;
-  // Both are absent if the request has an explicit probe count.
-  std::optional<FilteredProbing> filtered_probing;
-  std::optional<OutlierSearch> outliers;
+  // Absent if the request has a probe count, or if it needs all lists anyway.
+  std::optional<ProbeRuleSetup> rule;
 };
 
 inline bool IsRoutingShared(const SegmentLayout& layout,
                             const SearchOptions& options) {
   return layout.HasOneFingerprint() && !options.force_per_segment_routing;
 }
+
+// Returns the probe count of a search before any widening. If the probe rule
+// decides, returns the typical one.
+uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
+                              const SegmentLayout& layout,
+                              const SearchOptions& options);
+
+// Loads the models that a search in `scope` needs. The result retains `options`
+// and `scope`.
+Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
+    const SearchContext& context, const ReadScope& scope,
+    const SearchOptions& options);
 
 }  // namespace sivf

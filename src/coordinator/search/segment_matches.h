@@ -33,8 +33,6 @@ struct SegmentMatches {
   double requested_max_key = kNoMaxKey;
   std::vector<Candidate> candidates;  // Of distinct rows, in any order.
   std::vector<std::pair<RowId, std::string>> attribute_records;  // On request.
-  // If outlier rows were added: the candidates that made widening unnecessary.
-  std::vector<Candidate> list_candidates;
   // The rows that the workers compared to find the candidates.
   uint64_t scanned_row_count = 0;
   uint32_t routing_count = 0;

@@ -13,8 +13,10 @@
 namespace sivf {
 namespace {
 
-std::vector<Hit> OrderByDistance(TopK top_k) {
-  const std::vector<Candidate> candidates = std::move(top_k).TakeSorted();
+std::vector<Hit> SelectHits(TopK top_k, const QueryInput& input, size_t k) {
+  std::vector<Candidate> candidates = std::move(top_k).TakeSorted();
+  input.RemoveHeldOutRows(candidates);
+  candidates.resize(std::min(candidates.size(), k));
   std::vector<Hit> hits;
   hits.reserve(candidates.size());
   for (const Candidate& candidate : candidates) {
@@ -54,24 +56,13 @@ void AddHitAttributes(const TailSnapshot& tail,
   }
 }
 
-// Removes the rows that changed between the two snapshots from `matches`.
-// Returns false if too few candidates remain to tell the result.
-bool AdvanceMatches(const TailMerge& merge, SegmentMatches& matches) {
-  const size_t k = merge.options.k;
-  matches.KeepLowest(k + kSpareCandidateCount);
-  // Returns whether the remaining candidates suffice.
-  const auto remove_changed_rows = [&](std::vector<Candidate>& candidates) {
-    const size_t removed_count =
-        std::erase_if(candidates, [&](const Candidate& candidate) {
-          return merge.snapshot.changes.HasChanged(candidate.id,
-                                                   merge.searched_index);
-        });
-    return removed_count == 0 || candidates.size() >= k;
-  };
+// Removes the rows that changed between the two snapshots from the matches.
+// Returns false if the search must be repeated.
+bool AdvanceMatches(const TailMerge& merge, QueryPlan& plan) {
   return merge.searched_index >= merge.snapshot.index ||
-         (remove_changed_rows(matches.candidates) &&
-          remove_changed_rows(matches.list_candidates)) ||
-         !matches.missing_segment_ids.empty();
+         plan.RemoveChangedRows([&](RowId id) {
+           return merge.snapshot.changes.HasChanged(id, merge.searched_index);
+         });
 }
 
 void DescribeSearch(const Snapshot& snapshot, QueryPlan& plan,
@@ -96,10 +87,11 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
                 std::span<const std::vector<Candidate>> tail_candidates,
                 std::span<SearchResult> results) {
   const SearchOptions& options = merge.options;
-  std::vector<TopK> top_ks(plans.size(), TopK(options.k));
+  std::vector<TopK> top_ks(plans.size(),
+                           TopK(options.k + options.max_held_out_count));
   for (size_t i = 0; i < plans.size(); ++i) {
     SegmentMatches& matches = plans[i]->GetMatches();
-    results[i].snapshot_version = AdvanceMatches(merge, matches)
+    results[i].snapshot_version = AdvanceMatches(merge, *plans[i])
                                       ? merge.snapshot.index
                                       : merge.searched_index;
     for (const Candidate& row : matches.candidates) top_ks[i].Offer(row);
@@ -114,7 +106,8 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
               options.compiled_filter.empty() ? nullptr : &filter);
   }
   for (size_t i = 0; i < plans.size(); ++i) {
-    results[i].hits = OrderByDistance(std::move(top_ks[i]));
+    results[i].hits =
+        SelectHits(std::move(top_ks[i]), plans[i]->GetInput(), options.k);
     DescribeSearch(merge.snapshot, *plans[i], results[i]);
   }
   if (options.includes_attributes) AddHitAttributes(tail, plans, results);

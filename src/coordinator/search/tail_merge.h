@@ -24,8 +24,7 @@ struct TailMerge {
 
 // Runs SearchStep::kMergeTail: merges the matches of `plans` with the tail, and
 // delivers the outcomes. The rows that changed after `searched_index` are
-// removed, and a query that is then left with too few candidates is not
-// delivered.
+// removed, and a query whose result could then differ is not delivered.
 Task<absl::Status> MergeTail(
     const TailMerge& merge, std::vector<QueryPlan*> plans,
     absl::FunctionRef<void(const QueryPlan&, QueryOutcome)> deliver);

@@ -35,7 +35,6 @@ struct RowLayout {
 struct EncodedLists {
   std::vector<uint32_t> codes;
   std::vector<uint32_t> refinements;
-  std::vector<RowPosition> outlier_positions;
 };
 
 // Appends to a file and maintains its checksum and section table.
@@ -125,14 +124,12 @@ RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
 // Also sorts the rows of each list by block, and sets the lists' encodings.
 EncodedLists EncodeLists(const RoutingModel& model,
                          const CodeLayout& code_layout, MatrixView rows,
-                         double outlier_threshold, Executor& executor,
-                         RowLayout& layout) {
+                         Executor& executor, RowLayout& layout) {
   const size_t row_count = layout.input_indexes.size();
   EncodedLists encoded;
   encoded.refinements.resize(row_count * code_layout.refinement_word_count);
   const std::span<ListEntry> lists = layout.lists;
   std::vector<std::vector<uint32_t>> list_codes(lists.size());
-  std::vector<uint8_t> is_outlier(row_count);
   // A task takes the lists whose last row is in its range.
   ForEachRange(
       executor, row_count, kRowsPerEncodingTask,
@@ -151,20 +148,8 @@ EncodedLists EncodeLists(const RoutingModel& model,
                .refinements =
                    &encoded.refinements[begin *
                                         code_layout.refinement_word_count]});
-          for (size_t position = begin; position < lists[i].end; ++position) {
-            const auto vector = rows.GetRow(layout.input_indexes[position]);
-            if (ComputeOutlierScore(model, vector, lists[i].list_id) >
-                outlier_threshold) {
-              is_outlier[position] = 1;
-            }
-          }
         }
       });
-  for (RowPosition position = 0; position < row_count; ++position) {
-    if (is_outlier[position] != 0) {
-      encoded.outlier_positions.push_back(position);
-    }
-  }
   const ListDirectory directory(lists, code_layout);
   encoded.codes.resize(directory.GetCodeWordCount());
   for (size_t i = 0; i < lists.size(); ++i) {
@@ -274,8 +259,7 @@ SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
 absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
                                             const RowBatch& rows,
                                             std::span<const ListId> list_ids,
-                                            Executor& executor, File& file,
-                                            double outlier_threshold) {
+                                            Executor& executor, File& file) {
   SIVF_CHECK(!rows.ids.empty() && rows.ids.size() <= kMaxSegmentRowCount);
   SIVF_CHECK(rows.dimension == model.GetDimension());
   SIVF_CHECK(rows.dimension <= kMaxRotatedDimension);
@@ -292,15 +276,13 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const CodeLayout code_layout =
       ChooseCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids);
   const EncodedLists encoded =
-      EncodeLists(model, code_layout, rows.GetVectors(), outlier_threshold,
-                  executor, layout);
+      EncodeLists(model, code_layout, rows.GetVectors(), executor, layout);
 
   const std::string attributes = SerializeAttributes(rows, layout);
   std::vector<std::pair<SectionKind, std::string_view>> sections = {
       {SectionKind::kLists, ViewAsBytes(layout.lists)},
       {SectionKind::kCodes, ViewAsBytes(encoded.codes)},
       {SectionKind::kRefinements, ViewAsBytes(encoded.refinements)},
-      {SectionKind::kOutliers, ViewAsBytes(encoded.outlier_positions)},
       {SectionKind::kAttributes, attributes}};
   std::erase_if(sections,
                 [](const auto& section) { return section.second.empty(); });
@@ -318,7 +300,6 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
       .byte_count = writer.GetByteCount(),
       .checksum = writer.GetChecksum(),
       .row_count = kept_indexes.size(),
-      .outlier_row_count = encoded.outlier_positions.size(),
       .min_row_id = rows.ids[kept_indexes.front()],
       .max_row_id = rows.ids[kept_indexes.back()],
       .list_begin = layout.lists.front().list_id,

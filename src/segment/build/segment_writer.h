@@ -7,7 +7,6 @@
 #include "base/file_system.h"
 #include "base/status.h"
 #include "kernels/matrix.h"
-#include "routing/outliers.h"
 #include "routing/routing_model.h"
 
 namespace sivf {
@@ -16,7 +15,6 @@ struct SegmentSummary {
   uint64_t byte_count = 0;
   uint32_t checksum = 0;  // CRC-32C of the whole file.
   uint64_t row_count = 0;
-  uint64_t outlier_row_count = 0;
   RowId min_row_id = 0;
   RowId max_row_id = 0;
   // Every row belongs to a list in [list_begin, list_end).
@@ -26,12 +24,12 @@ struct SegmentSummary {
 
 // Writes a segment to the empty `file`, without syncing it. Of rows with equal
 // IDs, the last is kept. `list_ids` is either empty or the result of
-// model.AssignLists for `rows`. The bytes depend only on the model,
-// `outlier_threshold` and the kept rows. Requires between 1 and 2^31 valid rows
+// model.AssignLists for `rows`. The bytes depend only on the model
+// and the kept rows. Requires between 1 and 2^31 valid rows
 // of the model's dimension.
-absl::StatusOr<SegmentSummary> WriteSegment(
-    const RoutingModel& model, const RowBatch& rows,
-    std::span<const ListId> list_ids, Executor& executor, File& file,
-    double outlier_threshold = kNoOutlierThreshold);
+absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
+                                            const RowBatch& rows,
+                                            std::span<const ListId> list_ids,
+                                            Executor& executor, File& file);
 
 }  // namespace sivf

@@ -107,7 +107,6 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
   SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
   SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
-  SIVF_RETURN_IF_ERROR(segment->LoadOutliers(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
   return segment;
 }
@@ -178,19 +177,6 @@ absl::Status Segment::LoadAttributes(const SectionTable& table) {
   return absl::OkStatus();
 }
 
-absl::Status Segment::LoadOutliers(const SectionTable& table) {
-  if (!table.HasSection(SectionKind::kOutliers)) return absl::OkStatus();
-  SIVF_ASSIGN_OR_RETURN(outlier_positions_,
-                        ReadArray<RowPosition>(table, SectionKind::kOutliers));
-  if (!outlier_positions_.empty() && outlier_positions_.back() < row_count_ &&
-      std::ranges::adjacent_find(outlier_positions_, std::greater_equal()) ==
-          outlier_positions_.end()) {
-    return absl::OkStatus();
-  }
-  return absl::DataLossError(absl::StrFormat(
-      "segment outliers are not ascending positions below %d", row_count_));
-}
-
 absl::Status Segment::VerifyAssignments() const {
   const size_t sample_row_count =
       std::min(kMaxSampleRowCount, GetRowCount() / kRowsPerSampledRow + 1);
@@ -221,8 +207,7 @@ absl::Status Segment::VerifyAssignments() const {
 
 size_t Segment::GetResidentByteCount() const {
   return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
-         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount() +
-         ViewAsBytes(outlier_positions_).size();
+         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount();
 }
 
 absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {

@@ -63,11 +63,6 @@ class Segment {
   // Returns the attributes, by position.
   const AttributeColumns& GetAttributes() const { return attributes_; }
 
-  // Returns the ascending positions of the outliers; see routing/outliers.h.
-  const std::vector<RowPosition>& GetOutlierPositions() const {
-    return outlier_positions_;
-  }
-
   // Takes logarithmic time.
   absl::StatusOr<std::optional<RowPosition>> FindRow(RowId id) const;
 
@@ -132,7 +127,6 @@ class Segment {
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
   absl::Status LoadAttributes(const SectionTable& table);
-  absl::Status LoadOutliers(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
   // Returns the ID at an index of the order by ID.
@@ -161,7 +155,6 @@ class Segment {
   VerifiedArray<RowId> row_ids_;
   VerifiedArray<RowPosition> id_index_;
   AttributeColumns attributes_;
-  std::vector<RowPosition> outlier_positions_;
 };
 
 }  // namespace sivf

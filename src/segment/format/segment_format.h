@@ -45,7 +45,7 @@ enum class SectionKind : uint32_t {
   kRowIds = 4,   // Per position: RowId.
   kIdIndex = 5,  // Every RowPosition, by ascending row ID.
   kRefinements = 6,  // Per position: a refinement code.
-  kOutliers = 7,     // Every outlier's RowPosition; absent if there is none.
+  // Release 0.1.0 wrote kind 7, which must not be reused.
   kAttributes = 16,  // AttributeColumns; absent if no row has an attribute.
 };
 

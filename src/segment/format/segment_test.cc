@@ -96,27 +96,6 @@ TEST(SegmentTest, FindsTheStoredRowsAmongManyIds) {
   }
 }
 
-TEST(SegmentTest, StoresOutlierPositionsAndRejectsInvalidOnes) {
-  const ModelPointer model =
-      MakeModel(Metric::kL2, {.values = {0, 10}}, /*list_count=*/2);
-  const SegmentFile file =
-      WriteSegmentFile(*model, {1, {0, 1, 2, 3}, {13, 2, -4, 10}}, {},
-                       /*thread_count=*/1, /*outlier_threshold=*/4);
-  EXPECT_EQ(file.summary.outlier_row_count, 2);
-  EXPECT_THAT(OpenSegment(file.bytes, model).value()->GetOutlierPositions(),
-              testing::ElementsAre(1, 2));
-
-  for (const char second_position : {1, 4}) {
-    Envelope envelope(file.bytes);
-    SectionEntry& entry = envelope.entries.back();
-    char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
-    section[sizeof(RowPosition)] = second_position;
-    entry.checksum = ComputeCrc32c({section, entry.byte_count});
-    EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
-                IsError(absl::StatusCode::kDataLoss, "outliers"));
-  }
-}
-
 TEST(SegmentWriterTest, SummarizesTheFileAndKeepsTheLastRowOfAnId) {
   const ModelPointer model =
       MakeModel(Metric::kL2, {.values = {0, 10, 20, 30, 40}}, /*list_count=*/5);
@@ -126,7 +105,7 @@ TEST(SegmentWriterTest, SummarizesTheFileAndKeepsTheLastRowOfAnId) {
             WriteSegmentFile(*model, {1, {9, 7, 3}, {12, 11, 29}}).bytes);
   EXPECT_THAT(file.summary,
               testing::FieldsAre(file.bytes.size(), ComputeCrc32c(file.bytes),
-                                 /*row_count=*/3, /*outlier_row_count=*/0,
+                                 /*row_count=*/3,
                                  /*min_row_id=*/3,
                                  /*max_row_id=*/9, /*list_begin=*/1,
                                  /*list_end=*/4));

@@ -10,17 +10,22 @@ absl::StatusOr<std::vector<ProbeRange>> DecodeProbeRanges(
     return std::vector<ProbeRange>(query_count, {0, request.probe_count()});
   }
   if (std::cmp_not_equal(request.probe_begins_size(), query_count) ||
-      std::cmp_not_equal(request.probe_ends_size(), query_count)) {
+      std::cmp_not_equal(request.probe_ends_size(), query_count) ||
+      std::cmp_not_equal(request.probe_skipped_bits_size(), query_count)) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "probe_count is 0, but probe_begins has %d elements and probe_ends %d, "
-        "for %d queries",
-        request.probe_begins_size(), request.probe_ends_size(), query_count));
+        "probe_count is 0, but probe_begins has %d elements, probe_ends %d "
+        "and probe_skipped_bits %d, for %d queries",
+        request.probe_begins_size(), request.probe_ends_size(),
+        request.probe_skipped_bits_size(), query_count));
   }
   std::vector<ProbeRange> ranges;
   for (int query = 0; query < request.probe_ends_size(); ++query) {
     const ProbeRange range{request.probe_begins(query),
-                           request.probe_ends(query)};
-    if (range.begin >= range.end) {
+                           request.probe_ends(query),
+                           request.probe_skipped_bits(query)};
+    // An excess of skipped ranks makes the size wrap around.
+    if (range.begin >= range.end ||
+        range.GetSize() - 1 >= range.end - range.begin) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "query %d has the probe range [%d, %d), expected a non-empty one",
           query, range.begin, range.end));

@@ -12,7 +12,6 @@
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
-#include "worker/read/outlier_scan.h"
 #include "worker/read/probe_ranges.h"
 #include "worker/tasks/wire_rows.h"
 
@@ -352,15 +351,6 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
                                             IndexRange queries,
                                             std::span<ScanQuery> scans,
                                             TimeSlice& slice) {
-  if (request_.scans_outliers()) {
-    for (size_t i = group.segments.begin; i < group.segments.end; ++i) {
-      const LiveSegment& live = read_.segments[i];
-      const LivenessFilter filter({&live, 1}, read_.snapshot.changes);
-      SIVF_CO_RETURN_IF_ERROR(
-          co_await ScanOutlierRows(read_, live, filter, scans, slice));
-    }
-    co_return absl::OkStatus();
-  }
   std::vector<std::vector<ListId>> routed_list_ids;
   if (!IsRoutingShared()) {
     SIVF_CO_RETURN_IF_ERROR(
@@ -429,8 +419,7 @@ absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
 absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
   for (const Shard& shard : shards_) SIVF_RETURN_IF_ERROR(shard.status);
   proto::ScanResults results;
-  results.set_routing_count(
-      IsRoutingShared() || request_.scans_outliers() ? 0 : groups_.size());
+  results.set_routing_count(IsRoutingShared() ? 0 : groups_.size());
   for (size_t first = 0; first < shards_.size(); first += shards_per_query_) {
     const auto shards = std::span(shards_).subspan(first, shards_per_query_);
     for (size_t query = 0; query < shards[0].results.size(); ++query) {

@@ -1,4 +1,6 @@
+#include <algorithm>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "worker/tasks/row_stream.h"
@@ -15,20 +17,26 @@ uint32_t GetPartitionIndex(RowId id, uint32_t partition_count) {
          kHalfBitCount;
 }
 
-absl::Status AddLiveListRowCounts(const LiveSegment& live,
-                                  const ChangeSnapshot& changes,
-                                  proto::CountListRowsResponse& response) {
-  const Segment& segment = *live.segment;
+struct ListTotals {
+  uint64_t row_count = 0;
+  double radius_sum = 0;  // Over the rows.
+};
+
+absl::Status AddLiveRows(const LiveSegment& live, const ChangeSnapshot& changes,
+                         std::span<ListTotals> lists) {
+  const ListDirectory& directory = live.segment->GetDirectory();
   SIVF_ASSIGN_OR_RETURN(const DeleteBitmap dead_rows,
                         live.FindDeadRows(changes));
   for (ListId list_id = live.info->list_begin();
        list_id < live.info->list_end(); ++list_id) {
-    const RowPosition end = segment.GetListBegin(list_id + 1);
-    uint64_t row_count = response.list_row_counts(static_cast<int>(list_id));
-    for (RowPosition row = segment.GetListBegin(list_id); row < end; ++row) {
+    const ListDirectory::Entry* entry = directory.FindEntry(list_id);
+    if (entry == nullptr) continue;
+    uint32_t row_count = 0;
+    for (RowPosition row = entry->begin; row < entry[1].begin; ++row) {
       row_count += dead_rows.IsDeleted(row) ? 0 : 1;
     }
-    response.set_list_row_counts(static_cast<int>(list_id), row_count);
+    lists[list_id].row_count += row_count;
+    lists[list_id].radius_sum += double{entry->encoding.radius} * row_count;
   }
   return absl::OkStatus();
 }
@@ -67,9 +75,7 @@ Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::shared_ptr<const RoutingModel> model,
       co_await task.context.cache.LoadModel(request.model(), throttle));
-  proto::CountListRowsResponse response;
-  response.mutable_list_row_counts()->Resize(
-      static_cast<int>(model->GetListCount()), 0);
+  std::vector<ListTotals> lists(model->GetListCount());
   for (const SegmentId segment_id : request.segment_ids()) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const proto::SegmentInfo* info,
@@ -82,8 +88,15 @@ Task<absl::StatusOr<proto::CountListRowsResponse>> CountListRows(
     SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live,
                              task.context.cache.GetLoadedSegment(*info));
     const absl::Status status = co_await task.RunInBackground(
-        [&] { return AddLiveListRowCounts(live, snapshot.changes, response); });
+        [&] { return AddLiveRows(live, snapshot.changes, lists); });
     if (!status.ok()) co_return task.ReportCorruption(live, status);
+  }
+  proto::CountListRowsResponse response;
+  for (const ListTotals& list : lists) {
+    response.add_list_row_counts(list.row_count);
+    response.add_list_radii(static_cast<float>(
+        list.radius_sum /
+        static_cast<double>(std::max<uint64_t>(list.row_count, 1))));
   }
   co_return response;
 }

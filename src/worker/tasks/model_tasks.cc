@@ -8,7 +8,6 @@
 #include "metadata/manifest.h"
 #include "routing/kmeans.h"
 #include "routing/list_assignment.h"
-#include "routing/outliers.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
 #include "worker/tasks/wire_rows.h"
@@ -142,34 +141,6 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
   });
 }
 
-// Sets no threshold if the rows for which `model` was built are absent.
-Task<absl::Status> SetOutlierThreshold(const TaskContext& task,
-                                       const proto::BuildModelRequest& request,
-                                       const RoutingModel& model,
-                                       proto::ModelInfo& info) {
-  RowStream stream(task);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const uint64_t row_count,
-      co_await stream.AddSources(request.list_count() == 0
-                                     ? request.indexed_sources()
-                                     : request.sources()));
-  // Another seed than those of the training, whose rows have lower scores.
-  SIVF_CO_ASSIGN_OR_RETURN(
-      RowBatch sample, co_await ReadSample(task, stream, row_count,
-                                           GetOutlierSampleRowCount(row_count),
-                                           ~request.seed()));
-  if (sample.ids.empty()) co_return absl::OkStatus();
-  info.set_outlier_threshold(co_await task.RunInBackground([&] {
-    const RowBatch rows = std::move(sample);  // Freed on this thread.
-    return ChooseOutlierThreshold(
-        model, rows.GetVectors(),
-        AssignListsInParallel(model, rows.GetVectors(),
-                              task.context.node.background_executor),
-        row_count);
-  }));
-  co_return absl::OkStatus();
-}
-
 }  // namespace
 
 Task<absl::StatusOr<proto::SampleRowsResponse>> SampleRows(
@@ -219,8 +190,7 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
                            std::move(sample)));
   info.set_fingerprint(model->GetFingerprint());
   info.set_list_count(model->GetListCount());
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await SetOutlierThreshold(task, request, *model, info));
+
   const std::string contents = co_await task.RunInBackground(
       [&] { return std::exchange(model, nullptr)->Serialize(); });
   SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());

@@ -22,12 +22,10 @@ constexpr uint64_t kMaxSegmentCount = 100'000;
 class SegmentBuilder {
  public:
   SegmentBuilder(const TaskContext& task,
-                 std::shared_ptr<const RoutingModel> model,
-                 double outlier_threshold, uint64_t row_count,
+                 std::shared_ptr<const RoutingModel> model, uint64_t row_count,
                  uint64_t segment_count)
       : task_(task),
         model_(std::move(model)),
-        outlier_threshold_(outlier_threshold),
         rows_{0, row_count},
         segment_count_(segment_count) {}
 
@@ -111,8 +109,7 @@ class SegmentBuilder {
         const PendingSegment input = std::move(segment);  // Freed here.
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
-                                  context.node.background_executor, file,
-                                  outlier_threshold_));
+                                  context.node.background_executor, file));
         return absl::OkStatus();
       });
     };
@@ -136,7 +133,6 @@ class SegmentBuilder {
         key.MakeReference(summary.byte_count, summary.checksum);
     info.set_fingerprint(model_->GetFingerprint());
     info.set_row_count(summary.row_count);
-    info.set_outlier_row_count(summary.outlier_row_count);
     info.set_min_row_id(summary.min_row_id);
     info.set_max_row_id(summary.max_row_id);
     info.set_list_begin(summary.list_begin);
@@ -147,7 +143,6 @@ class SegmentBuilder {
 
   const TaskContext& task_;
   const std::shared_ptr<const RoutingModel> model_;
-  const double outlier_threshold_;
   const IndexRange rows_;
   const uint64_t segment_count_;
   uint64_t started_count_ = 0;
@@ -198,11 +193,7 @@ Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildSegments(
                         row_count, request.max_segment_rows(), segment_count,
                         kMaxSegmentCount));
   }
-  SegmentBuilder builder(task, model,
-                         request.model().has_outlier_threshold()
-                             ? request.model().outlier_threshold()
-                             : kNoOutlierThreshold,
-                         row_count, segment_count);
+  SegmentBuilder builder(task, model, row_count, segment_count);
   co_return co_await builder.Build(stream);
 }
 

@@ -29,21 +29,22 @@ def test_queries_like_few_drifted_rows_reach_target_recall(collection, metric, c
     queries = datasets.generate_drifted(300, DIMENSION, 2)
     recall, scanned_share = datasets.measure_recall(collection, metric, rows, queries)
     assert recall >= 0.95
-    assert scanned_share < 1  # Up to 0.7, since it includes the search that was repeated.
+    assert scanned_share < 1
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
-def test_few_queries_like_the_trained_rows_are_outliers(collection, metric):
+def test_queries_like_the_trained_rows_scan_few_lists_at_any_norm(collection, metric):
     import_vectors(collection, OLD_ROWS, "--metric", metric)
     scale = 1 if metric == "l2" else 1000
 
-    results = collection.search_batch(scale * datasets.generate_clustered(1000, DIMENSION, 2))
+    queries = scale * datasets.generate_clustered(1000, DIMENSION, 2)
+    results = collection.search_batch(queries, k=50)
 
     default_nprobe = collection.describe()["default_nprobe"]
-    assert sum(result["stats"]["nprobe"] != default_nprobe for result in results) < 50
+    assert sum(result["stats"]["nprobe"] > 3 * default_nprobe for result in results) < 50
 
 
-def test_outlier_rows_survive_a_merge_and_obey_filters_and_deletes(collection):
+def test_drifted_rows_survive_a_merge_and_obey_filters_and_deletes(collection):
     collection.create(
         DIMENSION, metric="cosine", attributes={"group": "integer"}, auto_compaction=False
     )

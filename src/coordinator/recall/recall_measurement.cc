@@ -1,0 +1,242 @@
+#include "coordinator/recall/recall_measurement.h"
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/async.h"
+#include "base/bytes.h"
+#include "coordinator/recall/recall_check.h"
+#include "coordinator/request_checks.h"
+#include "coordinator/search/search_executor.h"
+#include "metadata/manifest.h"
+#include "metadata/task_methods.h"
+
+namespace sivf {
+namespace {
+
+// Calibration's truth probes at least this many lists, this share of all, and
+// this multiple of the lists of a search for duplicates.
+constexpr uint32_t kMinTruthProbeCount = 512;
+constexpr uint32_t kListsPerTruthProbe = 64;
+constexpr double kTruthProbeFactor = 6;
+// Quantization discards a few rows near the k-th, so the truth has a greater k.
+constexpr uint32_t kTruthK = 200;
+
+// Returns a request per node. Each `row_count` is the size of its sources.
+std::map<NodeId, proto::SampleRowsRequest> AssignSources(
+    const NodeId& own_node_id, const ClusterView& view,
+    const Snapshot& snapshot) {
+  std::map<NodeId, proto::SampleRowsRequest> requests;
+  const auto add_source = [&](const NodeId& node_id, uint64_t row_count) {
+    proto::SampleRowsRequest& request = requests[node_id];
+    request.set_row_count(request.row_count() + row_count);
+    return request.add_sources();
+  };
+  add_source(own_node_id, snapshot.tail.GetRowCount())
+      ->set_tail_max_index(snapshot.index);
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    const auto holder = std::ranges::max_element(
+        segment.node_ids(), {},
+        [&](const NodeId& node_id) { return view.IsLive(node_id); });
+    add_source(*holder, segment.row_count() - segment.deleted_row_count())
+        ->set_segment_id(segment.segment_id());
+  }
+  std::erase_if(requests, [](const auto& entry) {
+    return entry.second.row_count() == 0;
+  });
+  return requests;
+}
+
+// Yields about `row_count` stored rows, and no more.
+Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
+                                                const ClusterView& view,
+                                                const ReadScope& scope,
+                                                uint64_t row_count) {
+  auto requests = AssignSources(node.node_id, view, scope.snapshot);
+  uint64_t total_row_count = 0;
+  for (const auto& [node_id, request] : requests) {
+    total_row_count += request.row_count();
+  }
+  std::vector<Task<absl::StatusOr<proto::SampleRowsResponse>>> calls;
+  for (auto& [node_id, request] : requests) {
+    request.mutable_scope()->set_collection_id(scope.snapshot.collection_id);
+    request.mutable_scope()->set_min_index(scope.snapshot.index);
+    request.mutable_scope()->set_is_read_only(true);
+    request.set_row_count(1 +
+                          (row_count * request.row_count() / total_row_count));
+    request.set_seed(node.loop.GenerateRandomBits());
+    calls.push_back(
+        node.GetRpc().Call(node_id, kSampleRows, request, scope.deadline));
+  }
+  const auto responses = co_await WaitForAll(node.loop, std::move(calls));
+  RowBatch rows{scope.snapshot.manifest->settings().dimension()};
+  const size_t row_bytes = rows.dimension * sizeof(float);
+  std::map<uint64_t, std::pair<RowId, std::string_view>> shuffled_rows;
+  for (const auto& response : responses) {
+    if (!response.ok() || response->rows().vectors().size() !=
+                              response->rows().ids_size() * row_bytes) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "cannot sample stored rows: %s", response.status().message()));
+    }
+    std::string_view vectors = response->rows().vectors();
+    for (const RowId id : response->rows().ids()) {
+      shuffled_rows[node.loop.GenerateRandomBits()] = {
+          id, vectors.substr(0, row_bytes)};
+      vectors.remove_prefix(row_bytes);
+    }
+  }
+  for (const auto& [key, row] : shuffled_rows) {
+    if (rows.ids.size() == row_count) break;
+    rows.AppendRow(row.first, CopyFromBytes<float>(row.second));
+  }
+  co_return rows;
+}
+
+// Yields the results of all queries, or the first refusal.
+Task<absl::StatusOr<std::vector<SearchResult>>> SearchAll(
+    const SearchContext& context, const ReadScope& scope,
+    std::vector<QueryInput> inputs, SearchOptions options) {
+  for (const QueryInput& input : inputs) {
+    options.max_held_out_count =
+        std::max<size_t>(options.max_held_out_count, input.held_out_ids.size());
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<QueryOutcome> outcomes,
+      co_await SearchSnapshot(context, scope, std::move(inputs), options));
+  std::vector<SearchResult> results;
+  for (QueryOutcome& outcome : outcomes) {
+    SIVF_CO_RETURN_IF_ERROR(outcome.status());
+    results.push_back(*std::move(outcome));
+  }
+  co_return results;
+}
+
+// Makes the stored rows `queries` behave like unseen ones: each input holds out
+// its own row and its near duplicates. Yields the mean probe count of the
+// searches for them.
+Task<absl::StatusOr<double>> HoldOutDuplicates(const SearchContext& context,
+                                               const ReadScope& scope,
+                                               const RowBatch& queries,
+                                               SearchOptions options,
+                                               std::span<QueryInput> inputs) {
+  options.k = kDuplicateSearchK;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<SearchResult> results,
+      co_await SearchAll(context, scope,
+                         CreateQueryInputs(queries.GetVectors()), options));
+  const Metric metric = GetMetric(scope.snapshot.manifest->settings());
+  double probe_count_sum = 0;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    const double own_distance =
+        ComputeDistance(metric, inputs[i].vector, inputs[i].vector);
+    std::vector<RowExcess> rows;
+    for (const Hit& hit : results[i].hits) {
+      rows.push_back({hit.id, hit.distance - own_distance});
+    }
+    inputs[i].held_out_ids = SelectNearDuplicates(rows);
+    inputs[i].held_out_ids.push_back(queries.ids[i]);
+    std::ranges::sort(inputs[i].held_out_ids);
+    probe_count_sum += results[i].stats.probe_count;
+  }
+  co_return probe_count_sum / static_cast<double>(inputs.size());
+}
+
+// Compares a search with each of `options` but the last with that of the last.
+// Omits the queries that have no neighbor.
+Task<absl::StatusOr<RecallTrials>> RunTrials(
+    const SearchContext& context, const ReadScope& scope,
+    const std::vector<QueryInput>& inputs, std::vector<SearchOptions> options) {
+  // Concurrently, because workers retain a replaced snapshot only for seconds.
+  std::vector<Task<absl::StatusOr<std::vector<SearchResult>>>> tasks;
+  tasks.reserve(options.size());
+  for (const SearchOptions& trial_options : options) {
+    tasks.push_back(SearchAll(context, scope, inputs, trial_options));
+  }
+  const auto searches = co_await WaitForAll(context.loop, std::move(tasks));
+  for (const auto& search : searches) SIVF_CO_RETURN_IF_ERROR(search.status());
+  RecallTrials trials;
+  for (size_t query = 0; query < inputs.size(); ++query) {
+    const std::vector<Hit>& truth = (*searches.back())[query].hits;
+    if (truth.empty()) continue;
+    trials.emplace_back();
+    for (const auto& search : std::span(searches).first(searches.size() - 1)) {
+      const SearchResult& result = (*search)[query];
+      trials.back().push_back(
+          {ComputeSampleRecall(result.hits, truth, options[0].k).value(),
+           result.stats.probe_count});
+    }
+  }
+  co_return trials;
+}
+
+}  // namespace
+
+Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
+    const NodeContext& node, const ClusterView& view,
+    const SearchContext& context, const ReadScope& scope,
+    const RecallRequest& request) {
+  const proto::CollectionSettings& settings =
+      scope.snapshot.manifest->settings();
+  SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
+  RowBatch queries{settings.dimension(), {}, request.queries.values};
+  if (queries.values.empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        queries,
+        co_await SampleStoredRows(node, view, scope, request.query_count));
+  }
+  std::vector<QueryInput> inputs = CreateQueryInputs(queries.GetVectors());
+  if (!queries.ids.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        (co_await HoldOutDuplicates(context, scope, queries, {}, inputs))
+            .status());
+  }
+  std::vector<SearchOptions> options = {
+      {.k = request.k, .probe_count = request.probe_count},
+      {.k = request.k, .probe_count = kMaxListCount, .is_exact = true}};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const RecallTrials trials,
+      co_await RunTrials(context, scope, inputs, std::move(options)));
+  if (trials.empty()) {
+    co_return absl::InvalidArgumentError(
+        "the collection has too few rows to measure recall");
+  }
+  RecallResult result{.k = request.k,
+                      .query_count = static_cast<uint32_t>(trials.size()),
+                      .min_probe_count = kMaxListCount,
+                      .min_recall = 1,
+                      .snapshot_version = scope.snapshot.index};
+  for (const std::vector<RecallTrial>& query : trials) {
+    result.mean_recall += query[0].recall;
+    result.min_recall = std::min(result.min_recall, query[0].recall);
+    result.min_probe_count =
+        std::min(result.min_probe_count, query[0].probe_count);
+  }
+  result.mean_recall /= result.query_count;
+  co_return result;
+}
+
+Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
+    const SearchContext& context, ReadScope scope, const RowBatch& queries) {
+  scope.snapshot.tail = {};  // Any search finds its rows.
+  const SearchOptions base{
+      .k = kCalibrationK, .timeout = kMaxSearchTimeout, .is_calibration = true};
+  std::vector<QueryInput> inputs = CreateQueryInputs(queries.GetVectors());
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const double probe_count,
+      co_await HoldOutDuplicates(context, scope, queries, base, inputs));
+  std::vector<SearchOptions> options;
+  for (const float margin : kTrialMargins) {
+    options.emplace_back(base).trial_margin = margin;
+  }
+  options.emplace_back(base).k = kTruthK;
+  options.back().probe_count =
+      std::max({kMinTruthProbeCount,
+                scope.layout->GetMaxListCount() / kListsPerTruthProbe,
+                static_cast<uint32_t>(kTruthProbeFactor * probe_count)});
+  co_return co_await RunTrials(context, scope, inputs, std::move(options));
+}
+
+}  // namespace sivf

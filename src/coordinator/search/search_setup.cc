@@ -1,0 +1,117 @@
+#include "coordinator/search/search_setup.h"
+
+#include <algorithm>
+#include <string_view>
+#include <utility>
+
+#include "coordinator/search/search_context.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// A seed round on a large share of the lists yields a tighter threshold than a
+// prediction: on four workers, it saves a sixth of the scan time. See
+// journal/one-machine-throughput.md.
+constexpr size_t kMinPredictedWorkerCount = 6;
+
+// A partial result has no time left for a repetition, and each filter would
+// need its own model.
+bool MayPredictThresholds(const SearchContext& context,
+                          const SearchSetup& setup) {
+  return context.predicts_thresholds && setup.model != nullptr &&
+         !setup.options.allow_partial &&
+         setup.options.max_held_out_count == 0 &&
+         setup.options.compiled_filter.empty() &&
+         setup.layout.GetWorkerCount() >= kMinPredictedWorkerCount &&
+         setup.initial_probe_count < setup.layout.GetMaxListCount();
+}
+
+// With fewer than k stored rows, widening would reach all lists anyway.
+bool NeedsAllLists(const SegmentLayout& layout, const SearchOptions& options) {
+  return layout.GetRowCount() < options.k ||
+         (options.probe_count == 0 &&
+          layout.GetRowCount() <= kMaxExhaustiveRowCount);
+}
+
+ProbeRuleSetup CreateRuleSetup(const proto::Manifest& manifest,
+                               const SearchSetup& setup, RoutingModels models) {
+  const proto::Calibration& calibration = manifest.calibration();
+  const SearchOptions& options = setup.options;
+  ProbeRuleSetup rule{
+      .models = std::move(models),
+      .goal = {.k = options.k,
+               .has_filter = !options.compiled_filter.empty(),
+               .allowed_miss_share = 1 - GetTargetRecall(manifest.settings())}};
+  if (options.trial_margin.has_value()) {
+    rule.goal.calibrated_margin = *options.trial_margin;
+  } else {
+    rule.goal.allowed_miss_share /= GetMissFactor(manifest);
+    if (calibration.has_margin()) {
+      rule.goal.calibrated_margin = calibration.margin();
+    }
+  }
+  for (const auto& model : rule.models) {
+    const Fingerprint& fingerprint = model->GetFingerprint();
+    ListStatistics& statistics = rule.statistics.emplace_back() = {
+        model->GetMetric(), model->GetListCount(),
+        setup.layout.GetModelRowCounts().at(fingerprint)};
+    if (fingerprint == calibration.summary_fingerprint()) {
+      statistics.encoded_summaries = calibration.list_summaries();
+    }
+  }
+  rule.first_depth = ChooseRankingDepth(rule.goal, setup.initial_probe_count,
+                                        setup.layout.GetMaxListCount());
+  return rule;
+}
+
+}  // namespace
+
+uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
+                              const SegmentLayout& layout,
+                              const SearchOptions& options) {
+  const uint32_t requested = options.probe_count != 0
+                                 ? options.probe_count
+                                 : manifest.calibration().probe_count();
+  return requested == 0 || NeedsAllLists(layout, options)
+             ? layout.GetMaxListCount()
+             : std::min(requested, layout.GetMaxListCount());
+}
+
+Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
+    const SearchContext& context, const ReadScope& scope,
+    const SearchOptions& options) {
+  const proto::Manifest& manifest = *scope.snapshot.manifest;
+  const CollectionId collection_id = scope.snapshot.collection_id;
+  SearchSetup setup{.layout = *scope.layout,
+                    .options = options,
+                    .metrics = context.metrics,
+                    .seeds_thresholds = context.seeds_thresholds};
+  if (manifest.segments().empty()) co_return setup;
+  setup.initial_probe_count =
+      GetInitialProbeCount(manifest, setup.layout, options);
+  const bool is_shared = IsRoutingShared(setup.layout, options);
+  const bool uses_rule =
+      options.probe_count == 0 && !NeedsAllLists(setup.layout, options);
+  if (!is_shared && !uses_rule) co_return setup;
+  RoutingModels models;
+  for (const auto& [fingerprint, row_count] :
+       setup.layout.GetModelRowCounts()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        auto model, co_await context.models.GetModel(collection_id, fingerprint,
+                                                     scope.deadline));
+    models.push_back(std::move(model));
+  }
+  if (is_shared) setup.model = models.front();
+  if (uses_rule) {
+    setup.rule = CreateRuleSetup(manifest, setup, std::move(models));
+  }
+  if (MayPredictThresholds(context, setup)) {
+    setup.predictor =
+        context.predictors.GetPredictor(collection_id, setup.model->GetMetric(),
+                                        options.k, setup.initial_probe_count);
+  }
+  co_return setup;
+}
+
+}  // namespace sivf

@@ -1,0 +1,79 @@
+#include "probing/list_ranking.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <utility>
+
+#include "kernels/distance.h"
+
+namespace sivf {
+namespace {
+
+double MeasureCentroidSpacing(const RoutingModel& model,
+                              std::span<const ListId> list_ids) {
+  constexpr std::array<size_t, 3> kRanks = {1, 3, 7};
+  const MatrixView centroids = model.GetCentroids();
+  double sum = 0;
+  for (const size_t rank : kRanks) {
+    sum += ComputeDistance(
+        GetAssignmentMetric(model.GetMetric()), centroids.GetRow(list_ids[0]),
+        centroids.GetRow(list_ids[std::min(rank, list_ids.size() - 1)]));
+  }
+  return sum / kRanks.size();
+}
+
+void MeasureSampleDistances(const RoutingModel& model,
+                            std::span<const float> query,
+                            ListRanking& ranking) {
+  std::array<double, 16> distances{};
+  for (size_t i = 0; i < distances.size(); ++i) {
+    distances[i] =
+        ComputeDistance(model.GetMetric(), query,
+                        model.GetCentroids().GetRow(i * model.GetListCount() /
+                                                    distances.size()));
+    ranking.mean_distance += distances[i] / distances.size();
+  }
+  for (const double distance : distances) {
+    ranking.distance_deviation +=
+        std::abs(distance - ranking.mean_distance) / distances.size();
+  }
+}
+
+}  // namespace
+
+ListRanking CreateListRanking(const RoutingModel& model,
+                              std::span<const float> query,
+                              std::span<const ListId> list_ids) {
+  constexpr size_t kPrefetchDistance = 4;
+  const Metric metric = model.GetMetric();
+  const MatrixView centroids = model.GetCentroids();
+  std::vector<std::pair<double, ListId>> lists(list_ids.size());
+  for (size_t i = 0; i < lists.size(); ++i) {
+    const ListId upcoming_id =
+        list_ids[std::min(i + kPrefetchDistance, lists.size() - 1)];
+    lists[i] = {
+        ComputeDistanceAndPrefetch(metric, query, centroids.GetRow(list_ids[i]),
+                                   centroids.GetRow(upcoming_id).data()),
+        list_ids[i]};
+  }
+  std::ranges::sort(lists);
+
+  ListRanking ranking;
+  ranking.list_ids.reserve(lists.size());
+  ranking.distances.reserve(lists.size());
+  for (const auto& [distance, list_id] : lists) {
+    ranking.list_ids.push_back(list_id);
+    ranking.distances.push_back(distance);
+    if (metric == Metric::kDot) {
+      const std::span<const float> centroid = centroids.GetRow(list_id);
+      ranking.squared_norms.push_back(ComputeProduct(centroid, centroid));
+    }
+  }
+  ranking.centroid_spacing = MeasureCentroidSpacing(model, ranking.list_ids);
+  MeasureSampleDistances(model, query, ranking);
+  if (metric == Metric::kDot) ranking.query_norm = ComputeNorm(query);
+  return ranking;
+}
+
+}  // namespace sivf

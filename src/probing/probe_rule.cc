@@ -1,0 +1,307 @@
+#include "probing/probe_rule.h"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <functional>
+
+namespace sivf {
+namespace {
+
+// journal/probe-rule.md has the measurements behind these constants.
+
+// A further round costs messages and latency, so it starts only if the
+// estimate exceeds the allowed share by this factor.
+constexpr double kMissTolerance = 1.7;
+
+// Calibration says little about a search that is not ordinary, so its margin
+// is at least the first constant, and the second above the calibrated one.
+constexpr float kUnusualMargin = 2.25;
+constexpr float kUnusualExtraMargin = 2;
+
+// Calibration measures one k without a filter, so other searches get further
+// margins.
+constexpr float kFilterMargin = 1.25;
+constexpr float kMarginPerDoublingOfK = 0.22;
+constexpr float kMaxMarginOfK = 1;
+
+// The ranking is deepened while the lists that it omits take more than this
+// part of the allowed share, since worse lists would have to make up for them.
+constexpr double kMaxRemainderShare = 0.6;
+constexpr size_t kDepthFactor = 4;
+constexpr double kDepthPerProbe = 2.5;
+
+// The first round of a filtered search is that for this multiple of k, which
+// suffices for broad filters.
+constexpr uint32_t kFilteredKFactor = 4;
+
+// If this share of the hits lies in a few of the needed lists, the hits
+// are usually all there, as for a copy of a stored row. The first round then
+// scans only a multiple of those few.
+constexpr double kCoreShare = 0.85;
+constexpr size_t kMaxCoreCount = 4;
+constexpr size_t kMinCoreFactor = 6;
+constexpr size_t kCoreMultiple = 2;
+
+// Of the rows of the scanned lists.
+constexpr double kMaxFewMatchShare = 0.25;
+
+// More lists lower the k-th key, which can make still more unnecessary.
+constexpr size_t kMaxGrowthFactor = 16;
+
+// Returns about 2^`exponent`, with equal bits on every machine. The exponent
+// is clamped to [-100, 100].
+float ComputePowerOfTwo(float exponent) {
+  const float biased = std::clamp(exponent, -100.0F, 100.0F) + 127;
+  const auto whole = static_cast<int32_t>(biased);
+  const float fraction = biased - static_cast<float>(whole);
+  return std::bit_cast<float>(whole << 23) *
+         (1 + (fraction * (0.6565F + (0.3435F * fraction))));
+}
+
+float GetRequestMargin(const ProbeGoal& goal) {
+  // The bits of a float are nearly linear in its logarithm.
+  const int32_t difference =
+      std::bit_cast<int32_t>(static_cast<float>(goal.k)) -
+      std::bit_cast<int32_t>(float{kCalibrationK});
+  const float doubling_count =
+      static_cast<float>(std::abs(difference)) * 0x1p-23F;
+  return std::max(
+      goal.has_filter ? kFilterMargin : 0,
+      std::min(kMarginPerDoublingOfK * doubling_count, kMaxMarginOfK));
+}
+
+// Per entry of HitFeatures.
+struct HitEstimate {
+  std::vector<float> scores;
+  std::vector<float> shares;  // Their sum is 1.
+  float ordinary_probability = 0;
+  size_t home_rank = 0;
+};
+
+HitEstimate EstimateHits(HitFeatures features) {
+  HitEstimate estimate{
+      .scores = std::vector<float>(features.blocks.size() * kFloatLaneCount),
+      .shares = std::move(features.row_counts),
+      .home_rank = features.home_rank};
+  const float log_odds = GetFittedHitNetwork().ScoreLists(
+      features.query, features.blocks, estimate.scores);
+  estimate.ordinary_probability = 1 / (1 + ComputePowerOfTwo(-log_odds));
+  estimate.scores.resize(estimate.shares.size());
+  const float max_score = std::ranges::max(estimate.scores);
+  double sum = 0;
+  for (size_t entry = 0; entry < estimate.shares.size(); ++entry) {
+    estimate.shares[entry] *=
+        ComputePowerOfTwo(estimate.scores[entry] - max_score);
+    sum += estimate.shares[entry];
+  }
+  const auto factor = static_cast<float>(1 / sum);
+  for (float& share : estimate.shares) share *= factor;
+  return estimate;
+}
+
+// The arguments of DecideProbes.
+class ProbeRule {
+ public:
+  ProbeRule(std::span<const ListRanking> rankings,
+            std::span<const ListStatistics> models, const ProbeGoal& goal,
+            const ProbeProgress& progress)
+      : rankings_(rankings),
+        models_(models),
+        goal_(goal),
+        progress_(progress),
+        scanned_list_count_(std::ranges::count(progress.is_scanned, true)) {
+    for (size_t model = 0; model < models.size(); ++model) {
+      depth_ = std::max(depth_, rankings[model].list_ids.size());
+      list_count_ = std::max(list_count_, models[model].list_count);
+      row_count_ += models[model].row_count;
+    }
+  }
+
+  ProbeDecision Decide() const {
+    if (scanned_list_count_ == list_count_) return {};
+    if (!IsFirstRound() && !progress_.evidence.has_value()) return Widen();
+    std::optional<ScanEvidence> evidence = progress_.evidence;
+    if (goal_.has_filter && evidence.has_value()) {
+      evidence->selectivity =
+          EstimateSelectivity(rankings_, models_, progress_);
+    }
+    std::vector<bool> is_selected(depth_);
+    for (size_t model = 0; model < models_.size(); ++model) {
+      const HitEstimate estimate = EstimateHits(ComputeHitFeatures(
+          rankings_[model], models_[model], GetModelK(model), evidence));
+      const double miss_share = SumUnscannedShares(estimate);
+      const double allowed_share = GetAllowedEstimate(estimate);
+      if (!IsFirstRound() && miss_share <= kMissTolerance * allowed_share) {
+        continue;
+      }
+      if (HasFewMatches()) return {.action = ProbeDecision::Action::kScanAll};
+      if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
+        return RankDeeper();
+      }
+      SelectDensestLists(estimate, miss_share - allowed_share, is_selected);
+    }
+    return ScanLists(is_selected);
+  }
+
+ private:
+  bool IsFirstRound() const { return scanned_list_count_ == 0; }
+
+  bool IsScanned(size_t rank) const {
+    return rank < progress_.is_scanned.size() && progress_.is_scanned[rank];
+  }
+
+  // Divides k among the models in proportion to their rows.
+  uint32_t GetModelK(size_t model) const {
+    const uint64_t k = goal_.has_filter && IsFirstRound()
+                           ? goal_.k * kFilteredKFactor
+                           : goal_.k;
+    return std::max<uint64_t>(
+        1, k * models_[model].row_count / std::max<uint64_t>(row_count_, 1));
+  }
+
+  double SumUnscannedShares(const HitEstimate& estimate) const {
+    double sum = estimate.shares.back();
+    for (size_t rank = 0; rank + 1 < estimate.shares.size(); ++rank) {
+      if (!IsScanned(rank)) sum += estimate.shares[rank];
+    }
+    return sum;
+  }
+
+  double GetAllowedEstimate(const HitEstimate& estimate) const {
+    const float calibrated =
+        models_[0].metric == Metric::kDot
+            ? std::max(goal_.calibrated_margin, kMinDotMargin)
+            : goal_.calibrated_margin;
+    const float ordinary = calibrated + GetRequestMargin(goal_);
+    const float unusual =
+        std::max(kUnusualMargin, calibrated + kUnusualExtraMargin);
+    const float margin =
+        unusual + (estimate.ordinary_probability * (ordinary - unusual));
+    return goal_.allowed_miss_share * ComputePowerOfTwo(-margin);
+  }
+
+  // Returns whether all matches of the filter cost less than ranking further.
+  bool HasFewMatches() const {
+    return goal_.has_filter && progress_.match_count > 0 &&
+           EstimateSelectivity(rankings_, models_, progress_) *
+                   static_cast<double>(list_count_) <=
+               kMaxFewMatchShare * static_cast<double>(scanned_list_count_);
+  }
+
+  ProbeDecision RankDeeper() const {
+    return {.action = ProbeDecision::Action::kRankDeeper,
+            .depth = std::min(depth_ * kDepthFactor, list_count_)};
+  }
+
+  ProbeDecision ScanLists(const std::vector<bool>& is_selected) const {
+    ProbeDecision decision;
+    for (uint32_t rank = 0; rank < is_selected.size(); ++rank) {
+      if (is_selected[rank] && !IsScanned(rank)) decision.ranks.push_back(rank);
+    }
+    if (!decision.ranks.empty()) decision.action = ProbeDecision::Action::kScan;
+    return decision;
+  }
+
+  // Without a k-th key, nothing says where the other rows are.
+  ProbeDecision Widen() const {
+    const size_t count = scanned_list_count_ * kWideningFactor;
+    if (HasFewMatches() || count >= list_count_) {
+      return {.action = ProbeDecision::Action::kScanAll};
+    }
+    return count > depth_ ? RankDeeper() : ScanLists(std::vector(count, true));
+  }
+
+  // Selects the lists with the most hits per row, until they hold
+  // `needed_share`.
+  void SelectDensestLists(const HitEstimate& estimate, double needed_share,
+                          std::vector<bool>& is_selected) const {
+    std::vector<std::pair<float, uint32_t>> lists;
+    lists.reserve(estimate.scores.size());
+    for (uint32_t rank = 0; rank + 1 < estimate.scores.size(); ++rank) {
+      // A stored vector must find itself.
+      const float cost =
+          rank == estimate.home_rank ? -INFINITY : -estimate.scores[rank];
+      if (!IsScanned(rank)) lists.emplace_back(cost, rank);
+    }
+    std::ranges::sort(lists);
+    const auto count_lists = [&](double share) {
+      size_t count = 0;
+      for (; count < lists.size() && share > 0; ++count) {
+        share -= estimate.shares[lists[count].second];
+      }
+      return count;
+    };
+    size_t count = count_lists(needed_share);
+    if (!IsFirstRound()) {
+      count = std::min(count, scanned_list_count_ * (kMaxGrowthFactor - 1));
+    } else if (const size_t core_count = count_lists(kCoreShare);
+               core_count <= kMaxCoreCount &&
+               count > kMinCoreFactor * core_count) {
+      count = kCoreMultiple * core_count;
+    }
+    for (const auto& [cost, rank] : std::span(lists).first(count))
+      is_selected[rank] = true;
+  }
+
+  const std::span<const ListRanking> rankings_;
+  const std::span<const ListStatistics> models_;
+  const ProbeGoal& goal_;
+  const ProbeProgress& progress_;
+  const size_t scanned_list_count_;
+  // The greatest among the models.
+  size_t depth_ = 0;
+  size_t list_count_ = 0;
+  uint64_t row_count_ = 0;  // Of all models.
+};
+
+}  // namespace
+
+void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
+  is_scanned.resize(std::max<size_t>(is_scanned.size(), ranks.back() + 1));
+  for (const uint32_t rank : ranks) is_scanned[rank] = true;
+}
+
+std::optional<ScanEvidence> SummarizeCandidates(
+    std::span<const Candidate> candidates, uint32_t k) {
+  if (candidates.size() < k) return std::nullopt;
+  return ScanEvidence{.first_key = candidates[0].key,
+                      .middle_key = candidates[(k - 1) / 2].key,
+                      .last_key = candidates[k - 1].key};
+}
+
+double EstimateSelectivity(std::span<const ListRanking> rankings,
+                           std::span<const ListStatistics> models,
+                           const ProbeProgress& progress) {
+  double row_count = 0;
+  for (size_t model = 0; model < models.size(); ++model) {
+    const std::vector<ListId>& list_ids = rankings[model].list_ids;
+    const size_t end = std::min(list_ids.size(), progress.is_scanned.size());
+    for (size_t rank = 0; rank < end; ++rank) {
+      if (progress.is_scanned[rank]) {
+        row_count += models[model].EstimateRowCount(list_ids[rank]);
+      }
+    }
+  }
+  return std::min(1.0, static_cast<double>(progress.match_count) / row_count);
+}
+
+size_t ChooseRankingDepth(const ProbeGoal& goal, size_t typical_probe_count,
+                          size_t list_count) {
+  // The lists that a search needs grow with about the fourth root of k.
+  const double k_factor =
+      std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
+                          double{kCalibrationK}));
+  const auto depth = static_cast<size_t>(
+      kDepthPerProbe * k_factor * static_cast<double>(typical_probe_count));
+  return std::min(std::max(depth, kMinRankingDepth), list_count);
+}
+
+ProbeDecision DecideProbes(std::span<const ListRanking> rankings,
+                           std::span<const ListStatistics> models,
+                           const ProbeGoal& goal,
+                           const ProbeProgress& progress) {
+  return ProbeRule(rankings, models, goal, progress).Decide();
+}
+
+}  // namespace sivf

@@ -1,0 +1,100 @@
+// Decides which lists a search without an explicit nprobe scans. It estimates
+// each list's share of the query's true top k, and adds lists until the others
+// hold at most an allowed share. See docs/recall.md.
+
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "kernels/top_k.h"
+#include "probing/hit_features.h"
+#include "probing/list_ranking.h"
+#include "probing/list_statistics.h"
+
+namespace sivf {
+
+// A search whose lists yield fewer than k rows multiplies them by this factor.
+inline constexpr uint32_t kWideningFactor = 4;
+
+// Up to this size, probing every list costs less than a round trip.
+inline constexpr uint64_t kMaxExhaustiveRowCount = 2000;
+
+// The features read up to this many lists.
+inline constexpr size_t kMinRankingDepth = 32;
+
+inline constexpr uint32_t kCalibrationK = 50;
+
+// Values of ProbeGoal::calibrated_margin.
+inline constexpr float kMinCalibratedMargin = -1;
+// Under kDot, unusual queries are harder to tell from ordinary ones.
+inline constexpr float kMinDotMargin = 0.5;
+inline constexpr float kUncalibratedMargin = 1.5;
+inline constexpr float kMaxCalibratedMargin = 6;
+
+struct ProbeGoal {
+  uint32_t k = 1;
+  bool has_filter = false;
+  // The share of the top k that may lie in lists that are skipped.
+  double allowed_miss_share = 0;
+  // For an ordinary search, the true share is 2 to this power times the
+  // estimate.
+  float calibrated_margin = kUncalibratedMargin;
+};
+
+// What the completed rounds of a query have scanned and found.
+struct ProbeProgress {
+  // Requires ascending `ranks`.
+  void MarkScanned(std::span<const uint32_t> ranks);
+
+  // By rank, up to the last scanned list. Empty before the first round.
+  std::vector<bool> is_scanned;
+  uint64_t match_count = 0;  // The rows of those lists that match the filter.
+  // Absent while those lists have fewer than k rows. The rule computes the
+  // selectivity itself.
+  std::optional<ScanEvidence> evidence;
+};
+
+struct ProbeDecision {
+  enum class Action : uint8_t {
+    kFinish,
+    kScan,        // Scan `ranks`, then decide again.
+    kScanAll,     // Scan all other lists, in any order, and finish.
+    kRankDeeper,  // Rank `depth` lists, then decide again.
+  };
+
+  friend bool operator==(const ProbeDecision&, const ProbeDecision&) = default;
+
+  Action action = Action::kFinish;
+  std::vector<uint32_t> ranks;  // Ascending, not empty and not yet scanned.
+  size_t depth = 0;
+};
+
+// Returns nullopt if there are fewer than `k` `candidates`, which must be
+// sorted by key.
+std::optional<ScanEvidence> SummarizeCandidates(
+    std::span<const Candidate> candidates, uint32_t k);
+
+// Returns the share of the scanned lists' rows that match the filter. Requires
+// a scanned list.
+double EstimateSelectivity(std::span<const ListRanking> rankings,
+                           std::span<const ListStatistics> models,
+                           const ProbeProgress& progress);
+
+// Returns how many lists to rank at first, if a top-50 search typically scans
+// `typical_probe_count` lists.
+size_t ChooseRankingDepth(const ProbeGoal& goal, size_t typical_probe_count,
+                          size_t list_count);
+
+// A pure function, with equal results on every instruction set. Takes one
+// ranking per routing model of the snapshot, all of one depth or complete. A
+// rank that any model needs is scanned in all of them.
+ProbeDecision DecideProbes(std::span<const ListRanking> rankings,
+                           std::span<const ListStatistics> models,
+                           const ProbeGoal& goal,
+                           const ProbeProgress& progress);
+
+}  // namespace sivf

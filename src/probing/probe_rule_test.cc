@@ -1,0 +1,194 @@
+#include "probing/probe_rule.h"
+
+#include <gmock/gmock.h>
+
+#include <algorithm>
+#include <cmath>
+#include <random>
+
+#include "kernels/instruction_set.h"
+
+namespace sivf {
+namespace {
+
+using Action = ProbeDecision::Action;
+constexpr size_t kDimension = 12;
+constexpr size_t kListCount = 512;
+constexpr ProbeGoal kGoal{.k = 50, .allowed_miss_share = 0.05};
+
+std::vector<float> GenerateVectors(size_t count, uint64_t seed, float scale) {
+  std::mt19937_64 random(seed);
+  std::normal_distribution<float> normal;
+  std::vector<float> values(count * kDimension);
+  for (float& value : values) value = scale * normal(random);
+  return values;
+}
+
+// Gaussian centroids, with 1,000 rows each.
+struct TestLists {
+  explicit TestLists(Metric metric = Metric::kL2, float scale = 1)
+      : model(RoutingModel::Create(
+                  metric, {GenerateVectors(kListCount, 1, scale), kDimension})
+                  .value()),
+        summaries(EncodeListSummaries(std::vector<ListSummary>(
+            kListCount,
+            {1000, metric == Metric::kCosine ? 0.42F : 2.25F * scale}))),
+        statistics{metric, kListCount, 1000 * kListCount, summaries},
+        query(GenerateVectors(1, 2, scale)) {}
+
+  ListRanking Rank(size_t depth) const {
+    return CreateListRanking(*model, query,
+                             model->SelectLists({query, kDimension}, depth));
+  }
+
+  ProbeDecision Decide(const ProbeGoal& goal,
+                       const ProbeProgress& progress = {},
+                       size_t depth = kListCount) const {
+    const ListRanking ranking = Rank(depth);
+    return DecideProbes({&ranking, 1}, {&statistics, 1}, goal, progress);
+  }
+
+  std::shared_ptr<const RoutingModel> model;
+  std::string summaries;
+  ListStatistics statistics;
+  std::vector<float> query;
+};
+
+ProbeProgress MakeProgress(size_t list_count, std::optional<double> last_key,
+                           uint64_t match_count = 0) {
+  ProbeProgress progress{std::vector(list_count, true), match_count};
+  if (last_key.has_value())
+    progress.evidence = {0.7 * *last_key, 0.9 * *last_key, *last_key};
+  return progress;
+}
+
+TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrMargin) {
+  const TestLists lists;
+  const size_t count = lists.Decide(kGoal).ranks.size();
+  EXPECT_THAT(count,
+              testing::AllOf(testing::Gt(4), testing::Lt(kListCount / 4)));
+  for (const ProbeGoal& goal :
+       {ProbeGoal{.k = 5000, .allowed_miss_share = 0.05},
+        {.k = 50, .has_filter = true, .allowed_miss_share = 0.05},
+        {.k = 50, .allowed_miss_share = 0.01},
+        {.k = 50, .allowed_miss_share = 0.05, .calibrated_margin = 4}}) {
+    EXPECT_GT(lists.Decide(goal).ranks.size(), count);
+  }
+}
+
+TEST(ProbeRuleTest, ContinuesOnlyIfTheHitsAreFarAway) {
+  const TestLists lists;
+  const size_t count = lists.Decide(kGoal).ranks.size();
+  const ListRanking ranking = lists.Rank(kListCount);
+  EXPECT_EQ(lists.Decide(kGoal, MakeProgress(count, 0.5 * ranking.distances[0]))
+                .action,
+            Action::kFinish);
+  const ProbeDecision decision =
+      lists.Decide(kGoal, MakeProgress(count, ranking.distances[count]));
+  EXPECT_EQ(decision.action, Action::kScan);
+  EXPECT_THAT(decision.ranks, testing::Each(testing::Ge(count)));
+}
+
+TEST(ProbeRuleTest, WidensUntilKRowsAreFound) {
+  const TestLists lists;
+  ProbeGoal filtered = kGoal;
+  filtered.has_filter = true;
+  EXPECT_EQ(lists.Decide(filtered, MakeProgress(2, std::nullopt)),
+            (ProbeDecision{Action::kScan, {2, 3, 4, 5, 6, 7}}));
+  EXPECT_EQ(lists.Decide(kGoal, MakeProgress(20, std::nullopt), 32),
+            (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
+  EXPECT_EQ(lists.Decide(kGoal, MakeProgress(128, std::nullopt)).action,
+            Action::kScanAll);
+  EXPECT_EQ(
+      lists.Decide(filtered, MakeProgress(20, std::nullopt, /*match_count=*/10))
+          .action,
+      Action::kScanAll);
+  EXPECT_EQ(lists.Decide(kGoal, MakeProgress(kListCount, std::nullopt)).action,
+            Action::kFinish);
+}
+
+TEST(ProbeRuleTest, RanksDeeperIfTheOmittedListsMatter) {
+  EXPECT_EQ(
+      TestLists().Decide({.k = 10'000, .allowed_miss_share = 0.01}, {}, 32),
+      (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
+}
+
+TEST(ProbeRuleTest, IgnoresTheNormOfADotQuery) {
+  TestLists lists(Metric::kDot);
+  const ProbeDecision expected = lists.Decide(kGoal);
+  for (float& value : lists.query) value *= 1024;
+  EXPECT_EQ(lists.Decide(kGoal), expected);
+}
+
+TEST(ProbeRuleTest, ScansTheRanksThatAnyModelNeeds) {
+  const TestLists first;
+  TestLists second;
+  second.query = GenerateVectors(1, 3, 0.3F);
+  const std::vector<ListRanking> rankings = {first.Rank(kListCount),
+                                             second.Rank(kListCount)};
+  const std::vector<ListStatistics> models = {first.statistics,
+                                              second.statistics};
+  // Each model gets half of this k.
+  const auto ranks =
+      DecideProbes(rankings, models, {.k = 100, .allowed_miss_share = 0.05}, {})
+          .ranks;
+  EXPECT_THAT(ranks, testing::IsSupersetOf(first.Decide(kGoal).ranks));
+  EXPECT_THAT(ranks, testing::IsSupersetOf(second.Decide(kGoal).ranks));
+}
+
+class ProbeRuleMetricTest : public testing::TestWithParam<Metric> {};
+
+TEST_P(ProbeRuleMetricTest, IgnoresTheScaleOfTheVectors) {
+  const ProbeDecision expected = TestLists(GetParam()).Decide(kGoal);
+  for (const float scale : {0x1p-40F, 0x1p40F}) {
+    EXPECT_EQ(TestLists(GetParam(), scale).Decide(kGoal), expected) << scale;
+  }
+}
+
+TEST_P(ProbeRuleMetricTest, ScoresHaveEqualBitsOnEveryInstructionSet) {
+  const TestLists lists(GetParam());
+  std::vector<std::vector<float>> results;
+  for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
+    SetInstructionSet(instruction_set);
+    const HitFeatures features =
+        ComputeHitFeatures(lists.Rank(100), lists.statistics, 50,
+                           ScanEvidence{0.1, 0.2, 0.3, 0.5});
+    std::vector<float> scores(features.blocks.size() * kFloatLaneCount);
+    const float log_odds = GetFittedHitNetwork().ScoreLists(
+        features.query, features.blocks, scores);
+    scores.push_back(log_odds);
+    results.push_back(scores);
+  }
+  EXPECT_THAT(results, testing::Each(results.front()));
+}
+
+TEST_P(ProbeRuleMetricTest, FirstRoundScansTheHomeListOfDegenerateModels) {
+  for (const float component : {1e-38F, 1.0F, 3e38F}) {
+    for (const size_t list_count : {1, 2, 40}) {
+      for (const float radius : {0.0F, 1.0F, INFINITY}) {
+        const std::vector<float> centroids(list_count * kDimension, component);
+        const auto model =
+            RoutingModel::Create(GetParam(), {centroids, kDimension}).value();
+        const std::string summaries = EncodeListSummaries(
+            std::vector<ListSummary>(list_count, {radius, radius}));
+        const ListStatistics statistics{GetParam(), list_count, 5000,
+                                        summaries};
+        const std::vector<float> query(kDimension, 1);
+        const ListRanking ranking = CreateListRanking(
+            *model, query, model->SelectLists({query, kDimension}, list_count));
+        EXPECT_THAT(
+            DecideProbes({&ranking, 1}, {&statistics, 1}, kGoal, {}).ranks,
+            testing::Contains(0))
+            << "component=" << component << " list_count=" << list_count
+            << " radius=" << radius;
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllMetrics, ProbeRuleMetricTest,
+                         testing::Values(Metric::kL2, Metric::kCosine,
+                                         Metric::kDot));
+
+}  // namespace
+}  // namespace sivf
