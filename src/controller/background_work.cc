@@ -77,7 +77,10 @@ Task<absl::Status> TrainingScheduler::operator()(Term& term) {
       co_return absl::OkStatus();
     }
   }
-  const auto job = PlanTrainingJob(*manifest, GetTail(term).GetRowCount());
+  const LogIndex index = term.GetCollection()->GetLatestSnapshot().index;
+  if (std::exchange(last_index_, index) != index) last_index_time_ = now;
+  const auto job = PlanTrainingJob(*manifest, GetTail(term).GetRowCount(),
+                                   now - last_index_time_);
   if (!job.has_value()) co_return absl::OkStatus();
   proto::Command command;
   *command.mutable_submit_job()->mutable_job() = *job;

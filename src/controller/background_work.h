@@ -30,6 +30,9 @@ class TrainingScheduler {
  private:
   LogIndex last_job_id_ = 0;
   MonotonicTime last_running_time_;
+  // The latest log index, and when it was first observed.
+  LogIndex last_index_ = 0;
+  MonotonicTime last_index_time_;
 };
 
 // Shuffles segments into shards, or else merges small ones.

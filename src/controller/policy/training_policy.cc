@@ -16,6 +16,12 @@ constexpr uint64_t kMinRowsPerList = 40;
 constexpr uint64_t kFirstTrainingRowCount = 20'000;
 constexpr uint64_t kFirstTrainingByteCount = uint64_t{64} << 20;
 
+// Every node holds a tail in memory, but only two map a segment. So a smaller
+// tail is trained too once its writes have stopped. See
+// journal/idle-collections.md.
+constexpr uint64_t kIdleTrainingByteCount = uint64_t{8} << 20;
+constexpr Duration kIdleTrainingDelay = 5min;
+
 // All retrainings together then rewrite at most 8/7 of the final row count.
 constexpr uint64_t kRetrainingGrowthFactor = 8;
 
@@ -32,6 +38,15 @@ uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
       kFirstTrainingRowCount,
       kFirstTrainingByteCount / (settings.dimension() * sizeof(float)));
+}
+
+bool IsFirstTrainingDue(const proto::CollectionSettings& settings,
+                        uint64_t tail_row_count, Duration idle_duration) {
+  // A fixed list count is meant for more rows, and no retraining would follow.
+  return tail_row_count >= GetTrainingThreshold(settings) ||
+         (idle_duration >= kIdleTrainingDelay && settings.list_count() == 0 &&
+          tail_row_count * settings.dimension() * sizeof(float) >=
+              kIdleTrainingByteCount);
 }
 
 bool HasOutgrownModel(const proto::Manifest& manifest,
@@ -71,7 +86,8 @@ uint32_t ChooseListCount(const proto::CollectionSettings& settings,
 }
 
 std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
-                                          uint64_t tail_row_count) {
+                                          uint64_t tail_row_count,
+                                          Duration idle_duration) {
   if (!manifest.settings().auto_compaction() ||
       FindNextJob(manifest) != nullptr) {
     return std::nullopt;
@@ -79,11 +95,11 @@ std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
 
   const proto::ModelInfo* model =
       FindModel(manifest, manifest.current_fingerprint());
-  const bool is_due =
-      model != nullptr
-          ? HasOutgrownModel(manifest, *model) ||
-                HasDriftedFromModel(manifest, *model)
-          : tail_row_count >= GetTrainingThreshold(manifest.settings());
+  const bool is_due = model != nullptr
+                          ? HasOutgrownModel(manifest, *model) ||
+                                HasDriftedFromModel(manifest, *model)
+                          : IsFirstTrainingDue(manifest.settings(),
+                                               tail_row_count, idle_duration);
   if (!is_due) return std::nullopt;
   proto::Job job;
   job.set_kind(model != nullptr ? proto::Job::TRAIN : proto::Job::COMPACT);

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/types.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {
@@ -16,8 +17,10 @@ uint32_t ChooseListCount(const proto::CollectionSettings& settings,
 
 // Returns the job that trains the collection's first model or replaces a model
 // that it has outgrown or drifted from, if one is due and no job is running.
+// `idle_duration` is the time since the last entry of the collection's log.
 std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
-                                          uint64_t tail_row_count);
+                                          uint64_t tail_row_count,
+                                          Duration idle_duration = {});
 
 // Returns the running job with the lowest ID, or nullptr.
 const proto::Job* FindNextJob(const proto::Manifest& manifest);

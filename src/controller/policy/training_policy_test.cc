@@ -37,6 +37,16 @@ TEST(TrainingPolicyTest, TrainsTheFirstModelAtTwentyThousandRows) {
   EXPECT_FALSE(PlanTrainingJob(manifest, 20'000));
 }
 
+TEST(TrainingPolicyTest, TrainsAnIdleTailOfEightMebibytes) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.clear_current_fingerprint();
+  EXPECT_TRUE(PlanTrainingJob(manifest, 16'384, 5min));
+  EXPECT_FALSE(PlanTrainingJob(manifest, 16'383, 1h));
+  EXPECT_FALSE(PlanTrainingJob(manifest, 16'384, 299s));
+  manifest.mutable_settings()->set_list_count(1000);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 16'384, 1h));
+}
+
 TEST(TrainingPolicyTest, RetrainsAfterEightfoldGrowth) {
   EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(141, 20'000, 159'999), 0));
   EXPECT_EQ(PlanTrainingJob(MakeGrownManifest(141, 20'000, 160'000), 0)
