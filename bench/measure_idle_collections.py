@@ -15,11 +15,17 @@ from support.datasets import generate_clustered
 ROWS_PER_UPSERT = 500
 
 
-def read_usage(pid: int) -> tuple[float, int]:
-    """Returns the CPU seconds and the resident bytes of a process; see proc(5)."""
+def read_cpu_seconds(pid: int) -> float:
+    """Returns the sum of utime and stime; see proc(5)."""
     fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-    return cpu_seconds, int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def read_resident_megabytes(pid: int) -> tuple[float, float]:
+    """Returns the anonymous memory, and the mapped pages of files, which the kernel can evict."""
+    page_counts = Path(f"/proc/{pid}/statm").read_text().split()
+    resident, mapped = (int(count) * os.sysconf("SC_PAGE_SIZE") / 1e6 for count in page_counts[1:3])
+    return resident - mapped, mapped
 
 
 def create_collections(cluster: Cluster, count: int, row_count: int, dimension: int) -> None:
@@ -34,16 +40,16 @@ def create_collections(cluster: Cluster, count: int, row_count: int, dimension: 
 
 def print_usage(cluster: Cluster, duration_s: float) -> None:
     pids = {name: entry["pid"] for name, entry in cluster.get_processes().items()}
-    start_seconds = {name: read_usage(pid)[0] for name, pid in pids.items()}
+    start_seconds = {name: read_cpu_seconds(pid) for name, pid in pids.items()}
     time.sleep(duration_s)
-    print("| Process | Cores | Resident MB |\n|---|---|---|")
+    print("| Process | Cores | Anonymous MB | Mapped MB |\n|---|---|---|---|")
     total_core_count = 0.0
     for name, pid in pids.items():
-        cpu_seconds, byte_count = read_usage(pid)
-        core_count = (cpu_seconds - start_seconds[name]) / duration_s
+        anonymous, mapped = read_resident_megabytes(pid)
+        core_count = (read_cpu_seconds(pid) - start_seconds[name]) / duration_s
         total_core_count += core_count
-        print(f"| {name} | {core_count:.3f} | {byte_count / 1e6:,.0f} |")
-    print(f"| All | {total_core_count:.3f} | |")
+        print(f"| {name} | {core_count:.3f} | {anonymous:,.0f} | {mapped:,.0f} |")
+    print(f"| All | {total_core_count:.3f} | | |")
 
 
 def main() -> None:
