@@ -41,6 +41,14 @@ std::string FormatNodeState(const json::value& node) {
   if (!GetArrayField(node, "certificate_warnings").empty()) {
     state += "; " + JoinStringsField(node, "certificate_warnings");
   }
+  if (const auto* relays = GetField(node, "relay_node_ids").if_object()) {
+    for (const auto& relay : *relays) {
+      absl::StrAppendFormat(
+          &state, "; no link to %s, relaying through %s",
+          std::string(relay.key()),
+          GetStringField(GetField(node, "relay_node_ids"), relay.key()));
+    }
+  }
   const bool is_disk_full =
       GetField(node, "available_disk_bytes").is_number() &&
       GetCountField(node, "available_disk_bytes") < kMinAvailableDiskBytes;
@@ -68,6 +76,11 @@ std::string FormatCollectionState(const json::value& collection) {
   std::vector<std::string> problems;
   if (!GetBoolField(collection, "ready")) {
     problems.push_back(GetStringField(collection, "waiting_reason"));
+  }
+  if (const std::string node_id =
+          GetStringField(collection, "excluded_log_node_id");
+      !node_id.empty()) {
+    problems.push_back(absl::StrFormat("log replica %s is excluded", node_id));
   }
   const size_t unavailable_count =
       GetArrayField(collection, "unavailable_segment_ids").size();

@@ -119,8 +119,9 @@ class ControllerImpl final : public Controller {
         const auto term = std::make_shared<Term>(context_, collection, *token);
         Spawn(context_.loop, RunTerm(term, recall_));
         // The end of a rolling upgrade needs another claim, for the limits.
-        while (term->IsActive() && (term->GetManifest()->has_limits() ||
-                                    HasOutdatedLiveNode(context_.directory))) {
+        while (term->IsActive() &&
+               (term->GetManifest()->has_limits() ||
+                !CheckNodesUpgraded(context_.directory).ok())) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
         }
@@ -141,7 +142,7 @@ class ControllerImpl final : public Controller {
     if (!context_.IsElected()) {
       co_return absl::AbortedError("another node is the controller");
     }
-    if (!HasOutdatedLiveNode(context_.directory)) {
+    if (CheckNodesUpgraded(context_.directory).ok()) {
       *command.mutable_claim_collection()->mutable_limits() = state_limits_;
     }
     co_return co_await collection.Propose(command, deadline);

@@ -51,6 +51,13 @@ void RelayRouter::Call(const NodeId& node_id, MethodInfo method,
        });
 }
 
+std::map<NodeId, NodeId> RelayRouter::GetRelayNodeIds() const {
+  std::map<NodeId, NodeId> node_ids = relay_node_ids_;
+  std::erase_if(node_ids,
+                [](const auto& route) { return route.second.empty(); });
+  return node_ids;
+}
+
 void RelayRouter::Send(const NodeId& relay_node_id, const NodeId& node_id,
                        MethodInfo method, std::string request,
                        MonotonicTime deadline, ResponseCallback callback) {

@@ -26,6 +26,9 @@ class RelayRouter final : public Transport {
     node_.transport.SetAddress(node_id, address);
   }
 
+  // As LogService::GetRelayNodeIds.
+  std::map<NodeId, NodeId> GetRelayNodeIds() const;
+
  private:
   // Calls `node_id` through `relay_node_id`, or directly if that is empty.
   void Send(const NodeId& relay_node_id, const NodeId& node_id,

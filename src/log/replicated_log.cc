@@ -52,6 +52,10 @@ class LogServiceImpl final : public LogService {
         });
   }
 
+  std::map<NodeId, NodeId> GetRelayNodeIds() const override {
+    return router_.GetRelayNodeIds();
+  }
+
  private:
   template <typename Request, typename Response>
   void Serve(Method<Request, Response> method) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -146,6 +147,10 @@ class LogService {
 
   // Deletes the files of a log that was dropped while this node was down.
   virtual void DeleteLogFiles(CollectionId collection_id) = 0;
+
+  // Maps each node that this one does not reach directly to the node that
+  // relays its log calls.
+  virtual std::map<NodeId, NodeId> GetRelayNodeIds() const = 0;
 };
 
 }  // namespace sivf

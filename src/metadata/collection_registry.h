@@ -36,6 +36,8 @@ class CollectionRegistry {
     return collections_;
   }
 
+  const LogService& GetLogService() const { return *log_service_; }
+
   // Both yield NotFound only after a linearizable read of a catalog that the
   // nodes have confirmed to be complete.
   Task<absl::StatusOr<std::shared_ptr<Collection>>> ResolveId(

@@ -1,11 +1,11 @@
 // Keeps the states of all nodes equal during a rolling upgrade: a command that
-// an older release would apply differently waits until no such node runs.
+// an older release would apply differently waits until no such node is left.
 
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
+#include "base/status.h"
 #include "cluster/cluster_directory.h"
 
 namespace sivf {
@@ -14,13 +14,21 @@ namespace sivf {
 // to release 0.1.0, which has 0.
 inline constexpr uint32_t kStateVersion = 1;
 
-inline bool HasOutdatedLiveNode(const ClusterDirectory& directory) {
+// Returns Unavailable if a node last ran an older release and is not removed.
+// One that is down counts too: it may return and apply the command.
+inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory) {
   const auto view = directory.GetView();
-  return view != nullptr &&
-         std::ranges::any_of(view->members, [](const auto& entry) {
-           return entry.second.is_live &&
-                  entry.second.registration.state_version() < kStateVersion;
-         });
+  if (view == nullptr) return absl::OkStatus();
+  for (const auto& [node_id, member] : view->members) {
+    if (member.registration.state_version() < kStateVersion &&
+        (member.is_live || member.state != proto::NodeIntent::REMOVED)) {
+      return absl::UnavailableError(absl::StrFormat(
+          "node %s has an older release, which would apply this request "
+          "differently; upgrade it, or run `sivf node remove %s`",
+          node_id, node_id));
+    }
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace sivf

@@ -68,6 +68,11 @@ TEST_P(CutLinkTest, CoordinatorWritesWithoutItsLinkToTheLogLeader) {
   collection_.UpsertRows(50, 10);
   collection_.DeleteRows(0, 10);
   EXPECT_LT(nodes_.GetTime() - start_time, 4s);
+  EXPECT_THAT(
+      nodes_.GetService(collection_.GetClientIndex())
+          .DescribeCluster()
+          ->relay_node_ids,
+      testing::ElementsAre(testing::Key(nodes_.GetNodeId(GetLeader()))));
   collection_.VerifyRows();
 }
 

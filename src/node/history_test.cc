@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/cluster_keys.h"
 #include "metadata/manifest.h"
 #include "metadata/state_limits.h"
 #include "node/maintained_collection.h"
@@ -222,6 +223,50 @@ TEST(ImportRankTest, RenewalPostponesTheExpiryButSpillsDoNot) {
   EXPECT_THAT(collection.WaitForJob(job_id),
               IsError(absl::StatusCode::kDeadlineExceeded, "for 3600 s"));
   EXPECT_EQ((nodes.GetTime() - renewal_time + 1s) / 1min, 60);
+}
+
+TEST(ImportRankTest, ImportWaitsForAnOutdatedNodeThatIsDownUntilItsRemoval) {
+  MaintainedCollection collection({});
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t client = collection.GetClientIndex();
+  proto::NodeRegistration registration;
+  registration.set_node_id("outdated");
+  const NodeContext& context = nodes.GetContext(client);
+  ASSERT_OK(nodes.RunTask(
+      client, context.store.CompareAndSwap(
+                  MakeClusterKey(KeyKind::kMember, registration.node_id()),
+                  /*expected_revision=*/0, registration.SerializeAsString(),
+                  /*lease_id=*/0, context.loop.GetTime() + 1s)));
+  nodes.RunFor(1s);
+  EXPECT_THAT(collection.Call(&Service::StartImport, kName),
+              IsError(absl::StatusCode::kUnavailable, "node remove outdated"));
+
+  proto::NodeIntent intent;
+  intent.set_node_id(registration.node_id());
+  intent.set_state(proto::NodeIntent::REMOVED);
+  ASSERT_OK(collection.Call(&Service::SetNodeState, intent));
+  nodes.RunFor(1s);
+  EXPECT_OK(collection.Call(&Service::StartImport, kName));
+}
+
+TEST(ImportRankTest, FailsWithoutPublishingIfEveryCopyOfItsRecordIsLost) {
+  MaintainedCollection collection(MakeOptions());
+  SimulatedNodes& nodes = collection.GetNodes();
+  const auto job_id = collection.UploadParts(collection.GetClientIndex(),
+                                             {collection.GenerateRows(0, 500)});
+  collection.DeleteRows(100, 100);
+  ASSERT_TRUE(
+      nodes.RunUntil([&] { return CountRecordFiles(nodes) == 2; }, 10s));
+  nodes.RunFor(1s);
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    for (const auto& [path, bytes] : nodes.GetFileSystem(node).SaveImage()) {
+      if (!std::string(path).ends_with(".record")) continue;
+      ASSERT_OK(nodes.GetFileSystem(node).RemovePath(path));
+    }
+  }
+  EXPECT_THAT(PublishImport(collection, *job_id).message(),
+              testing::HasSubstr(".record"));
+  collection.VerifyRows();
 }
 
 TEST(HistoryLimitTest, FoldsAroundADeadHolderLongBeforeItsRepair) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -210,6 +211,7 @@ struct NodeAssignments {
 struct CollectionHealth {
   std::string name;
   std::vector<NodeId> log_node_ids;
+  NodeId excluded_log_node_id;  // Empty if none is excluded.
   uint64_t segment_count = 0;
   uint64_t fingerprint_count = 0;
   uint64_t under_replicated_segment_count = 0;
@@ -229,6 +231,7 @@ struct ClusterDescription {
   std::vector<CollectionHealth> collections;
   std::optional<uint64_t> available_disk_bytes;   // Of the answering node.
   std::vector<std::string> certificate_warnings;  // Likewise.
+  std::map<NodeId, NodeId> relay_node_ids;        // Likewise; see LogService.
   // Why the loss of one zone could lose data or stop a collection.
   std::vector<std::string> zone_warnings;
 };

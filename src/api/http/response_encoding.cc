@@ -4,6 +4,7 @@
 #include <array>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
+#include <boost/json/value_from.hpp>
 #include <charconv>
 #include <chrono>
 #include <cmath>
@@ -228,6 +229,7 @@ json::object ConvertHealth(const CollectionHealth& health) {
       {"ready", health.waiting_reason.empty()},
       {"waiting_reason", health.waiting_reason},
       {"log_node_ids", ConvertStrings(health.log_node_ids)},
+      {"excluded_log_node_id", health.excluded_log_node_id},
       {"segment_count", health.segment_count},
       {"fingerprint_count", health.fingerprint_count},
       {"under_replicated_segment_count", health.under_replicated_segment_count},
@@ -420,6 +422,7 @@ std::string EncodeCluster(const ClusterDescription& cluster) {
       {"certificate_warnings", json::array(cluster.certificate_warnings.begin(),
                                            cluster.certificate_warnings.end())},
       {"zone_warnings", ConvertStrings(cluster.zone_warnings)},
+      {"relay_node_ids", json::value_from(cluster.relay_node_ids)},
       {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
       {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
 }

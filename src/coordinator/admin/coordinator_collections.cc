@@ -216,11 +216,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
   }
   if (update.layout) settings.set_layout(*update.layout);
   if (update.target_recall) {
-    if (HasOutdatedLiveNode(directory_)) {
-      co_return absl::UnavailableError(
-          "a node of an older release is running, which would ignore "
-          "target_recall; retry once all nodes are upgraded");
-    }
+    SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_));
     settings.set_target_recall(*update.target_recall);
   }
   if (update.replication_factor) {
@@ -276,6 +272,7 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     cluster.collections.push_back(
         {.name = collection->GetName(),
          .log_node_ids = log.replica_node_ids,
+         .excluded_log_node_id = log.excluded_node_id,
          .tail_row_count = snapshot.tail.GetRowCount(),
          .change_count = snapshot.changes.CountChanges(0),
          .waiting_reason = readiness.ok() ? log.waiting_reason
@@ -287,6 +284,7 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
                    log_zones, cluster.zone_warnings);
   }
   cluster.available_disk_bytes = available_disk_bytes_;
+  cluster.relay_node_ids = registry_.GetLogService().GetRelayNodeIds();
   std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
   return cluster;
 }

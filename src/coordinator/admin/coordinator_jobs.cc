@@ -76,11 +76,7 @@ Service::Result<std::string> Coordinator::StartTraining(std::string name,
 }
 
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
-  if (HasOutdatedLiveNode(directory_)) {
-    co_return absl::UnavailableError(
-        "a node of an older release is running, which would let an import undo "
-        "later writes; retry once all nodes are upgraded");
-  }
+  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
   command.mutable_submit_job()->mutable_job()->mutable_import_record();
   co_return co_await CreateEntryHandle(std::move(name), std::move(command));
