@@ -7,10 +7,10 @@ import signal
 import numpy as np
 
 from support.client import CONNECTION_ERRORS, Collection, encode_vector, get_hit_ids
-from support.cluster import is_running
+from support.cluster import is_running, run_sivf
 from support.second_process import start_second_process
 from support.waiting import wait_until
-from support.workload import DIMENSION, populate_collection
+from support.workload import DIMENSION, assert_rows_equal, populate_collection
 
 QUERY = np.ones(DIMENSION)
 
@@ -92,3 +92,26 @@ def test_replaced_process_forms_no_quorum_and_exits(start_cluster, tmp_path):
         hit_ids = get_hit_ids(Collection(second.client, "items").search(QUERY, k=10))
         assert len(hit_ids) == 10
         assert not set(hit_ids) & set(deleted_ids)
+
+
+def test_moved_replica_rejoins_while_the_third_is_excluded(start_cluster):
+    cluster = start_cluster()
+    oracle = populate_collection(cluster.get_collection("items"), 1)
+    excluded_id = cluster.get_collection("items").describe()["log_node_ids"][2]
+    cluster.kill(excluded_id)
+    live_id = min(set(cluster.node_ids) - {excluded_id})
+    target = ["--endpoint", cluster.get_client(live_id).endpoint]
+    expected = f"log replica {excluded_id} is excluded"
+    wait_until(lambda: expected in run_sivf("status", *target).stdout, "status names the replica")
+    (health,) = cluster.get_client(live_id).call("GET", "/v1/cluster")["collections"]
+    assert health["excluded_log_node_id"] == excluded_id
+
+    (moved_id,) = set(health["log_node_ids"][1:]) - {excluded_id}
+    command = cluster.read_command(moved_id)
+    cluster.kill(moved_id)
+    with start_second_process(command, cluster.get_data_directory(moved_id)) as second:
+        wait_until(second.client.is_ready, "the moved node is ready")
+        collection = Collection(second.client, "items")
+        collection.delete([1])
+        oracle.delete([1])
+        assert_rows_equal(collection, oracle)

@@ -37,7 +37,7 @@ bool CanElect(const Configuration& configuration,
          HasElectionQuorum(configuration, votes);
 }
 
-// Gives a configuration without instances those of `record`, extended by the
+// Gives the initial configuration the instances of `record`, extended by the
 // nodes of `statuses` that it lacks. Two elections then cannot count different
 // processes of one node.
 void AssignInitialInstances(const StatusMap& statuses,
@@ -193,7 +193,7 @@ Task<absl::Status> Candidate::Campaign() {
 
   absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
   SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
-  if (configuration.instances().empty()) {
+  if (configuration.position().index() == 0) {
     AssignInitialInstances(statuses, stored->record, configuration);
     if (!would_win(statuses))
       co_return MakeQuorumError(configuration, statuses);

@@ -157,24 +157,20 @@ bool HasRecoveredQuorum(const Configuration& configuration,
 bool HasRemainingPair(const Configuration& configuration,
                       const StatusMap& votes) {
   const NodeId excluded_node_id = GetExcludedNodeId(configuration);
-  if (excluded_node_id.empty() || IsJoint(configuration)) return false;
-  // A recovered process has lost nothing. Of two disks, one may be rolled back
-  // to a revoked exclusion, but the other then holds the revocation.
-  bool has_recovered_record = false;
-  bool has_two_stored_records = true;
-  for (const NodeId& node_id : configuration.replica_node_ids()) {
-    if (node_id == excluded_node_id) continue;
+  if (excluded_node_id.empty()) return false;
+  const LogIndex suspension_index =
+      FindInstance(configuration, excluded_node_id)->suspension_index();
+  // One disk may be rolled back to a revoked exclusion, but the other then
+  // holds the revocation.
+  const auto has_record = [&](const NodeId& node_id) {
     const auto vote = votes.find(node_id);
-    if (vote == votes.end()) return false;
-    const Configuration& stored = vote->second.configuration();
-    const bool has_record =
-        GetExcludedNodeId(stored) == excluded_node_id &&
-        std::ranges::equal(GetMembers(stored), GetMembers(configuration));
-    has_recovered_record |=
-        has_record && IsRecoveredVoter(configuration, votes, node_id);
-    has_two_stored_records &= has_record && vote->second.is_complete();
-  }
-  return has_recovered_record || has_two_stored_records;
+    if (vote == votes.end() || !vote->second.is_complete()) return false;
+    const Instance* stored =
+        FindInstance(vote->second.configuration(), excluded_node_id);
+    return stored != nullptr && stored->state() == Instance::EXCLUDED &&
+           stored->suspension_index() == suspension_index;
+  };
+  return HasQuorum(configuration, has_record);
 }
 
 bool HasElectionQuorum(const Configuration& configuration,

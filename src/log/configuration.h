@@ -92,8 +92,8 @@ LogIndex GetQuorumIndex(const Configuration& configuration,
 bool HasRecoveredQuorum(const Configuration& configuration,
                         const StatusMap& votes);
 
-// Returns whether one replica is excluded, both others have voted, and their
-// records prove that one of them holds every committed entry.
+// Returns whether one replica is excluded, and both others have voted, hold the
+// same record of that, and have detected no loss on their disks.
 bool HasRemainingPair(const Configuration& configuration,
                       const StatusMap& votes);
 

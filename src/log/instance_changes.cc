@@ -1,11 +1,44 @@
 #include "log/instance_changes.h"
 
-namespace sivf::replication {
+#include <algorithm>
 
-std::optional<Instance> FindInstanceChange(
-    const Configuration& configuration,
-    absl::FunctionRef<ReplicaObservation(const NodeId&)> observe_replica) {
+namespace sivf::replication {
+namespace {
+
+// Release 0.1.0 reports no instance.
+constexpr uint64_t kOutdatedInstanceId = 0;
+
+}  // namespace
+
+std::optional<Configuration> FindUpgradeChange(
+    const Configuration& configuration, ReplicaObserver observe_replica) {
   if (IsJoint(configuration)) return std::nullopt;
+  const auto is_outdated = [&](const NodeId& node_id) {
+    return observe_replica(node_id).instance_id == kOutdatedInstanceId;
+  };
+  const bool has_outdated_replica =
+      std::ranges::any_of(configuration.replica_node_ids(), is_outdated);
+  // An exclusion is revoked in the usual way first.
+  if (has_outdated_replica == configuration.instances().empty() ||
+      !GetExcludedNodeId(configuration).empty()) {
+    return std::nullopt;
+  }
+  Configuration next = configuration;
+  next.clear_instances();
+  if (has_outdated_replica) return next;
+  for (const NodeId& node_id : configuration.replica_node_ids()) {
+    const ReplicaObservation observed = observe_replica(node_id);
+    if (!observed.instance_id) return std::nullopt;
+    AdmitInstance(next, node_id, *observed.instance_id);
+  }
+  return next;
+}
+
+std::optional<Instance> FindInstanceChange(const Configuration& configuration,
+                                           ReplicaObserver observe_replica) {
+  if (IsJoint(configuration) || configuration.instances().empty()) {
+    return std::nullopt;
+  }
   for (const NodeId& node_id : configuration.replica_node_ids()) {
     const ReplicaObservation observed = observe_replica(node_id);
     if (observed.instance_id
@@ -34,6 +67,7 @@ std::optional<Instance> FindInstanceChange(
       change.set_instance_id(*observed.instance_id);
     } else {
       change.set_state(Instance::EXCLUDED);
+      change.set_suspension_index(configuration.position().index());
     }
     return change;
   }

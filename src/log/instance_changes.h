@@ -17,14 +17,22 @@ struct ReplicaObservation {
   bool is_lost = false;     // Calls have failed for the exclusion delay.
 };
 
+using ReplicaObserver = absl::FunctionRef<ReplicaObservation(const NodeId&)>;
+
+// A replica of release 0.1.0 would neither honor a suspension nor, as the
+// leader, end one. So this returns `configuration` without its instances if
+// such a replica responds, and with new ones once all replicas respond and none
+// is of that release. Requires that `configuration` is committed.
+std::optional<Configuration> FindUpgradeChange(
+    const Configuration& configuration, ReplicaObserver observe_replica);
+
 // Returns the new value of one element of `configuration.instances`, or nullopt
 // if none should change. Requires that `configuration` is committed.
 //
 // Each change moves one step along COUNTED, SUSPENDED, EXCLUDED, or back, and
 // only the step to COUNTED names another instance. A suspension needs both
 // other replicas to commit, so they have stored it before anyone counts again.
-std::optional<Instance> FindInstanceChange(
-    const Configuration& configuration,
-    absl::FunctionRef<ReplicaObservation(const NodeId&)> observe_replica);
+std::optional<Instance> FindInstanceChange(const Configuration& configuration,
+                                           ReplicaObserver observe_replica);
 
 }  // namespace sivf::replication

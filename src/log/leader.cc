@@ -1,6 +1,7 @@
 #include "log/leader.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -168,15 +169,17 @@ void Leader::AdvanceIndexes() {
 void Leader::AdvanceInstances() {
   const Configuration& configuration = replica_.GetConfiguration();
   if (configuration.position().index() > replica_.GetCommitIndex()) return;
-  const std::optional<Instance> change = FindInstanceChange(
-      configuration,
-      [this](const NodeId& node_id) { return ObserveReplica(node_id); });
-  if (!change) return;
-  LogInfo("log %d: replica %s is %s", context_.collection_id, change->node_id(),
-          absl::AsciiStrToLower(Instance::State_Name(change->state())));
-  Configuration next = configuration;
-  FindOrAddInstance(next, change->node_id()) = *change;
-  replica_.AppendConfiguration(std::move(next));
+  const auto observe = std::bind_front(&Leader::ObserveReplica, this);
+  std::optional<Configuration> next = FindUpgradeChange(configuration, observe);
+  if (!next) {
+    const auto change = FindInstanceChange(configuration, observe);
+    if (!change) return;
+    LogInfo("log %d: replica %s is %s", context_.collection_id,
+            change->node_id(),
+            absl::AsciiStrToLower(Instance::State_Name(change->state())));
+    FindOrAddInstance(next.emplace(configuration), change->node_id()) = *change;
+  }
+  replica_.AppendConfiguration(*std::move(next));
   context_.changed.NotifyAll();
 }
 
@@ -214,9 +217,11 @@ void Leader::AdvanceReplacement() {
       configuration.add_next_replica_node_ids(
           node_id == request.old_node_id() ? request.new_node_id() : node_id);
     }
-    AdmitInstance(
-        configuration, request.new_node_id(),
-        peers_.at(request.new_node_id())->last_response.instance_id());
+    if (!configuration.instances().empty()) {
+      AdmitInstance(
+          configuration, request.new_node_id(),
+          peers_.at(request.new_node_id())->last_response.instance_id());
+    }
     // The new replica counts, so the remaining pair may cease to hold all.
     if (const NodeId node_id = GetExcludedNodeId(configuration);
         !node_id.empty()) {
@@ -280,10 +285,12 @@ bool Leader::HasResponsiveQuorum() const {
 
 bool Leader::CanAllReplicasVote() const {
   const Configuration& configuration = replica_.GetConfiguration();
+  const NodeId excluded_node_id = GetExcludedNodeId(configuration);
   return std::ranges::all_of(
       GetMembers(configuration), [&](const NodeId& node_id) {
-        return ObserveReplica(node_id).instance_id.has_value() ||
-               node_id == GetExcludedNodeId(configuration);
+        const ReplicaObservation observed = ObserveReplica(node_id);
+        if (excluded_node_id.empty()) return observed.instance_id.has_value();
+        return observed.can_commit || node_id == excluded_node_id;
       });
 }
 

@@ -78,7 +78,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   bool IsCounted(const NodeId& node_id) const;
   bool IsResponsive(const NodeId& node_id) const;
   bool HasResponsiveQuorum() const;
-  // Whether every replica responds, apart from an excluded one.
+  // Whether every replica responds. While one is excluded, the other two must
+  // instead have recovered, so that both disks hold the exclusion.
   bool CanAllReplicasVote() const;
   bool IsLeaving() const;
   std::string FindRefusal(const proto::LogProposeRequest& request) const;

@@ -59,7 +59,7 @@ class FaultRun {
  protected:
   using Fault = void (FaultRun::*)();
 
-  static constexpr size_t kFaultCount = 14;
+  static constexpr size_t kFaultCount = 20;
 
   void HealAndCheck() {
     StopFormerProcesses();
@@ -253,7 +253,7 @@ class FaultRun {
     cluster_.RunFor(random_.GenerateDuration({3s, 5s}));
     coverage_.exclusion_count +=
         !replication::GetExcludedNodeId(
-             GetStoredRecord().committed_configuration())
+             cluster_.GetStoredRecord().committed_configuration())
              .empty();
   }
 
@@ -287,19 +287,11 @@ class FaultRun {
     store_image_ = cluster_.GetStore().GetImage();
   }
 
-  proto::LogEpochRecord GetStoredRecord() {
-    proto::LogEpochRecord record;
-    for (const auto& [key, entry] : cluster_.GetStore().GetImage().entries) {
-      EXPECT_TRUE(record.ParseFromString(entry.key_value.value));
-    }
-    return record;
-  }
-
   // Returns whether every earlier loss of durable state is repaired.
   bool IsRepaired() {
     // A leader may still make a former process a replica, and so lose its disk.
     if (has_stale_addresses_) return false;
-    const proto::LogEpochRecord record = GetStoredRecord();
+    const proto::LogEpochRecord record = cluster_.GetStoredRecord();
     const replication::Configuration& committed =
         record.committed_configuration();
     if (record.epoch() < lost_record_.epoch() ||
@@ -385,7 +377,7 @@ class FaultRun {
     if (!IsRepaired()) return;
     Trace("regress store");
     ++coverage_.store_regression_count;
-    lost_record_ = GetStoredRecord();
+    lost_record_ = cluster_.GetStoredRecord();
     cluster_.GetStore().RestoreImage(store_image_);
   }
 

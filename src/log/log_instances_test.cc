@@ -37,6 +37,17 @@ class LogInstancesTest : public LogTestFixture {
     EXPECT_FALSE(cluster_->Read(node).ok()) << "node " << node;
     EXPECT_FALSE(cluster_->Append(node, MakePayload()).ok()) << "node " << node;
   }
+
+  // Restarts the remaining pair, with `image` as the follower's disk.
+  void ExpectPairWaitsAfterRollback(const MemoryFileSystem::Image& image) {
+    cluster_->CrashNode(follower_);
+    cluster_->GetFileSystem(follower_).RestoreImage(image);
+    cluster_->RestartNode(leader_);
+    cluster_->StartNode(follower_);
+    ExpectNoReadOrWrite(leader_);
+    cluster_->StartNode(other_follower_);
+    ExpectFreshRead(follower_);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LogInstancesTest,
@@ -147,28 +158,86 @@ TEST_P(LogInstancesTest, RemainingPairSurvivesRestartsOfEitherAndOfBoth) {
   AppendEntries(other_follower_, 1);
 }
 
-TEST_P(LogInstancesTest, RunningReplicaOfThePairRecoversAnEmptyOne) {
+TEST_P(LogInstancesTest, EmptyInstanceOfThePairCountsOnlyAfterItsRecovery) {
   StartCluster(3);
   ExcludeOtherFollower();
-  for (const size_t node : {follower_, leader_}) {
-    WipeNode(node);
-    ExpectFreshRead(node);
-    AppendEntries(node, 1);
-    ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
-  }
+  cluster_->GetStore().SetAvailable(false);
+  WipeNode(follower_, CrashMode::kPowerLoss);
+  ExpectNoReadOrWrite(leader_);
+  EXPECT_THAT(GetWaitingReason(follower_), HasSubstr("restarted with missing"));
+  cluster_->GetStore().SetAvailable(true);
+  ExpectFreshRead(follower_);
+  AppendEntries(follower_, 1);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+}
+
+TEST_P(LogInstancesTest, RebootedFollowerWaitsUnlessTheThirdIsExcluded) {
+  StartCluster(3);
+  cluster_->CrashNode(other_follower_);
+  AppendEntries(leader_, 3);
+  WipeNode(follower_, CrashMode::kPowerLoss);
+  ExpectNoReadOrWrite(leader_);
+  cluster_->StartNode(other_follower_);
+  ExpectFreshRead(follower_);
+}
+
+TEST_P(LogInstancesTest, ReplacementInThePairFencesTheFormerProcess) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  cluster_->PauseNode(follower_);
+  const size_t replacement = StartReplacement(follower_, {leader_});
+  AppendEntries(replacement, 3);
+  cluster_->StartNode(other_follower_);
+  cluster_->GetContext(other_follower_)
+      .transport.SetAddress(cluster_->GetNodeId(follower_),
+                            cluster_->GetAddress(follower_));
+  cluster_->PartitionNodes({leader_, replacement});
+  cluster_->ResumeNode(follower_);
+  ExpectNoReadOrWrite(other_follower_);
+  AppendEntries(replacement, 1);
+}
+
+TEST_P(LogInstancesTest, PairWaitsIfItsLeaderReturnsWithAnEmptyDisk) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  WipeNode(leader_);
+  ExpectNoReadOrWrite(follower_);
+  cluster_->StartNode(other_follower_);
+  ExpectFreshRead(leader_);
+}
+
+TEST_P(LogInstancesTest, NamesInstancesOnlyWhileNoReplicaIsOutdated) {
+  StartCluster(4);
+  const auto get_instance_count = [&] {
+    cluster_->RunFor(5s);
+    AppendEntries(leader_, 1);
+    return cluster_->GetStoredRecord()
+        .committed_configuration()
+        .instances_size();
+  };
+  cluster_->outdated_node_ids = {cluster_->GetNodeId(follower_)};
+  cluster_->RestartNode(follower_, CrashMode::kProcessKill);
+  EXPECT_EQ(get_instance_count(), 0);
+  cluster_->CrashNode(follower_);
+  EXPECT_EQ(get_instance_count(), 0);
+  cluster_->StartNode(follower_);
+  ASSERT_OK(ReplaceReplica(leader_, other_follower_, 3));
+  cluster_->PauseNode(leader_);
+  AppendEntries(3, 1);
+  cluster_->ResumeNode(leader_);
+  EXPECT_EQ(get_instance_count(), 0);
+
+  cluster_->outdated_node_ids.clear();
+  cluster_->RestartNode(follower_, CrashMode::kProcessKill);
+  EXPECT_EQ(get_instance_count(), 3);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
 }
 
 TEST_P(LogInstancesTest, PairWaitsIfOneDiskLacksTheExclusion) {
   StartCluster(3);
   const auto image = cluster_->GetFileSystem(follower_).SaveImage();
   ExcludeOtherFollower();
-  cluster_->CrashNode(follower_);
-  cluster_->GetFileSystem(follower_).RestoreImage(image);
-  cluster_->RestartNode(leader_);
-  cluster_->StartNode(follower_);
-  ExpectNoReadOrWrite(leader_);
-  cluster_->StartNode(other_follower_);
-  ExpectFreshRead(follower_);
+  ExpectPairWaitsAfterRollback(image);
 }
 
 TEST_P(LogInstancesTest, PairWaitsIfOneDiskIsRolledBackToARevokedExclusion) {
@@ -187,6 +256,16 @@ TEST_P(LogInstancesTest, PairWaitsIfOneDiskIsRolledBackToARevokedExclusion) {
   ExpectNoReadOrWrite(leader_);
   cluster_->StartNode(other_follower_);
   ExpectFreshRead(leader_);
+}
+
+TEST_P(LogInstancesTest, PairWaitsIfItsDisksHoldDifferentExclusions) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  const auto image = cluster_->GetFileSystem(follower_).SaveImage();
+  cluster_->StartNode(other_follower_);
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  ExcludeOtherFollower();
+  ExpectPairWaitsAfterRollback(image);
 }
 
 TEST_P(LogInstancesTest, ExcludedReplicaCountsOnlyAfterBothOthersRevoke) {

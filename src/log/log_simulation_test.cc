@@ -118,7 +118,7 @@ class DirectedFaultRun : public FaultRun {
   // Returns before the first entry of the next epoch has reached the third
   // replica, if either node wins the election.
   void RestartAndWaitForElection(size_t node, size_t other_node) {
-    const uint64_t epoch = GetStoredRecord().epoch();
+    const uint64_t epoch = cluster_.GetStoredRecord().epoch();
     Trace("restart", node);
     cluster_.RestartNode(node, PickCrashMode());
     const auto has_new_configuration = [&](size_t replica) {
@@ -127,7 +127,7 @@ class DirectedFaultRun : public FaultRun {
     };
     std::ignore = cluster_.RunUntil(
         [&] {
-          return GetStoredRecord().epoch() > epoch &&
+          return cluster_.GetStoredRecord().epoch() > epoch &&
                  (has_new_configuration(node) ||
                   has_new_configuration(other_node));
         },
@@ -150,11 +150,11 @@ class DirectedFaultRun : public FaultRun {
 
   void ResumeLeaderDuringElection() {
     const size_t leader = cluster_.GetReplicaIndexes(0)[0];
-    const uint64_t epoch = GetStoredRecord().epoch();
+    const uint64_t epoch = cluster_.GetStoredRecord().epoch();
     Trace("pause leader", leader);
     cluster_.PauseNode(leader);
     ASSERT_TRUE(cluster_.RunUntil(
-        [&] { return GetStoredRecord().epoch() > epoch; }, 10s));
+        [&] { return cluster_.GetStoredRecord().epoch() > epoch; }, 10s));
     cluster_.RunFor(random_.GenerateDuration({0ms, 15ms}));
     Trace("resume leader", leader);
     cluster_.ResumeNode(leader);

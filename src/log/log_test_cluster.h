@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@
 #include "base/logging.h"
 #include "log/replicated_log.h"
 #include "simulation/simulated_cluster.h"
+#include "sivf/log.pb.h"
 
 namespace sivf {
 
@@ -111,8 +113,8 @@ inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
                                              .scrub_period = 1s};
 
 // What the store's registrations would say: the machine of each node that has
-// left its first one.
-struct MovedNodes {
+// left its first one, and each node's release.
+struct Registrations {
   void SetAddresses(Transport& transport) const {
     for (const auto& [node_id, machine_index] : machine_indexes) {
       transport.SetAddress(node_id,
@@ -121,11 +123,13 @@ struct MovedNodes {
   }
 
   std::map<NodeId, size_t> machine_indexes;
+  // Their next processes report no instance, like those of release 0.1.0.
+  std::set<NodeId> outdated_node_ids;
 };
 
 // The initial replicas are the nodes 0, 1 and 2.
 class LogTestCluster : private AppliedHistory,
-                       private MovedNodes,
+                       private Registrations,
                        public SimulatedCluster {
  public:
   static constexpr CollectionId kCollectionId = 7;
@@ -135,16 +139,20 @@ class LogTestCluster : private AppliedHistory,
       : SimulatedCluster(
             seed, node_count,
             [&history = static_cast<AppliedHistory&>(*this),
-             &moved_nodes = static_cast<MovedNodes&>(*this), node_count,
+             &registrations = static_cast<Registrations&>(*this), node_count,
              options](size_t /*node_index*/, const NodeContext& context) {
-              moved_nodes.SetAddresses(context.transport);
-              return std::make_shared<Node>(context, history, node_count,
+              registrations.SetAddresses(context.transport);
+              NodeContext own = context;
+              if (registrations.outdated_node_ids.contains(own.node_id))
+                own.instance_id = 0;
+              return std::make_shared<Node>(std::move(own), history, node_count,
                                             options);
             }) {
     SetMinimumSeverity(Severity::kError);
   }
 
   AppliedHistory& GetHistory() { return *this; }
+  using Registrations::outdated_node_ids;
 
   ReplicatedLog& GetLog(size_t node_index) const {
     return *GetComponents<Node>(node_index).log;
@@ -154,6 +162,14 @@ class LogTestCluster : private AppliedHistory,
   }
   LogIndex GetAppliedIndex(size_t node_index) const {
     return GetComponents<Node>(node_index).state_machine.GetAppliedIndex();
+  }
+
+  proto::LogEpochRecord GetStoredRecord() {
+    proto::LogEpochRecord record;
+    for (const auto& [key, entry] : GetStore().GetImage().entries) {
+      EXPECT_TRUE(record.ParseFromString(entry.key_value.value));
+    }
+    return record;
   }
 
   MonotonicTime GetDeadline(size_t node_index,
@@ -226,9 +242,10 @@ class LogTestCluster : private AppliedHistory,
 
  private:
   struct Node {
-    Node(const NodeContext& context, AppliedHistory& history, size_t node_count,
+    Node(NodeContext node_context, AppliedHistory& history, size_t node_count,
          LogOptions options)
-        : state_machine(context.loop, history) {
+        : context(std::move(node_context)),
+          state_machine(context.loop, history) {
       const auto get_live_node_ids = [node_count] {
         std::vector<NodeId> node_ids(node_count);
         for (size_t i = 0; i < node_count; ++i) node_ids[i] = GetNodeId(i);
@@ -239,6 +256,7 @@ class LogTestCluster : private AppliedHistory,
       log = service->OpenLog(kCollectionId, {"n0", "n1", "n2"}, state_machine);
     }
 
+    const NodeContext context;
     CheckingStateMachine state_machine;
     std::unique_ptr<LogService> service;
     std::shared_ptr<ReplicatedLog> log;
