@@ -24,9 +24,8 @@ absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
   if (sequence_number < session.min_sequence_number) {
     return absl::UnknownError(absl::StrFormat(
         "sequence_number is %d, expected at least %d: the session has "
-        "forgotten "
-        "whether lower numbers were applied. Number a session's writes in "
-        "increasing order, such as 1, 2, 3, or open a new session",
+        "forgotten whether lower numbers were applied. Number a session's "
+        "writes in increasing order, such as 1, 2, 3, or open a new session",
         sequence_number, session.min_sequence_number));
   }
   const auto next = session.applied_ranges.upper_bound(sequence_number);

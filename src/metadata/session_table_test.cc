@@ -106,6 +106,16 @@ TEST_F(SessionTableTest, AcceptsRandomNumbersUpToTheLimitAndThenNamesTheRule) {
   EXPECT_THAT(table_.IsApplied(id, 0), IsError(kUnknown, "increasing order"));
 }
 
+TEST_F(SessionTableTest, ForgetsOnlyTheNumbersUpToItsLowestRange) {
+  const uint64_t id = OpenSession();
+  for (uint64_t i = 0; i <= limits_.max_ranges_per_session(); ++i) {
+    MarkApplied(id, 2 * i);
+  }
+  EXPECT_THAT(table_.IsApplied(id, 0), IsError(kUnknown, "forgotten"));
+  EXPECT_EQ(table_.IsApplied(id, 1), absl::StatusOr<bool>(false));
+  EXPECT_EQ(table_.IsApplied(id, 2), absl::StatusOr<bool>(true));
+}
+
 TEST_F(SessionTableTest, LargestSessionForgetsWhenAllHaveTooManyRanges) {
   limits_.set_max_sequence_range_count(10);
   const uint64_t small_id = OpenSession();
