@@ -12,7 +12,7 @@ namespace {
 // Between these sizes, counting the lower keys of every candidate is faster
 // than a comparison sort, whose branches are mispredicted.
 constexpr size_t kMinRankedCount = 8;
-constexpr size_t kMaxRankedCount = 128;
+constexpr size_t kMaxRankedCount = 320;
 
 // Returns false, and changes nothing, if two keys are equal.
 bool SortByRank(std::span<Candidate> candidates) {

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <utility>
 
 #include "kernels/distance.h"
+#include "kernels/top_k.h"
 
 namespace sivf {
 namespace {
@@ -48,25 +48,25 @@ ListRanking CreateListRanking(const RoutingModel& model,
   constexpr size_t kPrefetchDistance = 4;
   const Metric metric = model.GetMetric();
   const MatrixView centroids = model.GetCentroids();
-  std::vector<std::pair<double, ListId>> lists(list_ids.size());
+  std::vector<Candidate> lists(list_ids.size());
   for (size_t i = 0; i < lists.size(); ++i) {
     const ListId upcoming_id =
         list_ids[std::min(i + kPrefetchDistance, lists.size() - 1)];
-    lists[i] = {
-        ComputeDistanceAndPrefetch(metric, query, centroids.GetRow(list_ids[i]),
-                                   centroids.GetRow(upcoming_id).data()),
-        list_ids[i]};
+    lists[i] = {.key = ComputeDistanceAndPrefetch(
+                    metric, query, centroids.GetRow(list_ids[i]),
+                    centroids.GetRow(upcoming_id).data()),
+                .id = list_ids[i]};
   }
-  std::ranges::sort(lists);
+  SortByKey(lists);
 
   ListRanking ranking;
   ranking.list_ids.reserve(lists.size());
   ranking.distances.reserve(lists.size());
-  for (const auto& [distance, list_id] : lists) {
-    ranking.list_ids.push_back(list_id);
-    ranking.distances.push_back(distance);
+  for (const Candidate& list : lists) {
+    ranking.list_ids.push_back(list.id);
+    ranking.distances.push_back(list.key);
     if (metric == Metric::kDot) {
-      const std::span<const float> centroid = centroids.GetRow(list_id);
+      const std::span<const float> centroid = centroids.GetRow(list.id);
       ranking.squared_norms.push_back(ComputeProduct(centroid, centroid));
     }
   }

@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <bit>
 #include <cmath>
-#include <functional>
+#include <limits>
+#include <utility>
 
 namespace sivf {
 namespace {
@@ -11,8 +12,10 @@ namespace {
 // journal/probe-rule.md has the measurements behind these constants.
 
 // A further round costs messages and latency, so it starts only if the
-// estimate exceeds the allowed share by this factor.
-constexpr double kMissTolerance = 1.7;
+// estimate exceeds the allowed share by a factor. That is greater for an
+// ordinary search without a filter, whose first round was calibrated.
+constexpr double kMissTolerance = 1.6;
+constexpr double kOrdinaryMissTolerance = 3;
 
 // Calibration says little about a search that is not ordinary, so its margin
 // is at least the first constant, and the second above the calibrated one.
@@ -132,7 +135,8 @@ class ProbeRule {
           rankings_[model], models_[model], GetModelK(model), evidence));
       const double miss_share = SumUnscannedShares(estimate);
       const double allowed_share = GetAllowedEstimate(estimate);
-      if (!IsFirstRound() && miss_share <= kMissTolerance * allowed_share) {
+      if (!IsFirstRound() &&
+          miss_share <= GetTolerance(estimate) * allowed_share) {
         continue;
       }
       if (HasFewMatches()) return {.action = ProbeDecision::Action::kScanAll};
@@ -181,6 +185,14 @@ class ProbeRule {
     return goal_.allowed_miss_share * ComputePowerOfTwo(-margin);
   }
 
+  double GetTolerance(const HitEstimate& estimate) const {
+    if (goal_.has_filter) return kMissTolerance;
+    const double weight =
+        estimate.ordinary_probability * estimate.ordinary_probability;
+    return kMissTolerance +
+           (weight * (kOrdinaryMissTolerance - kMissTolerance));
+  }
+
   // Returns whether all matches of the filter cost less than ranking further.
   bool HasFewMatches() const {
     return goal_.has_filter && progress_.match_count > 0 &&
@@ -216,19 +228,20 @@ class ProbeRule {
   // `needed_share`.
   void SelectDensestLists(const HitEstimate& estimate, double needed_share,
                           std::vector<bool>& is_selected) const {
-    std::vector<std::pair<float, uint32_t>> lists;
+    std::vector<Candidate> lists;  // Each ID is a rank.
     lists.reserve(estimate.scores.size());
     for (uint32_t rank = 0; rank + 1 < estimate.scores.size(); ++rank) {
       // A stored vector must find itself.
-      const float cost =
-          rank == estimate.home_rank ? -INFINITY : -estimate.scores[rank];
-      if (!IsScanned(rank)) lists.emplace_back(cost, rank);
+      const float cost = rank == estimate.home_rank
+                             ? std::numeric_limits<float>::lowest()
+                             : -estimate.scores[rank];
+      if (!IsScanned(rank)) lists.push_back({.key = cost, .id = rank});
     }
-    std::ranges::sort(lists);
+    SortByKey(lists);
     const auto count_lists = [&](double share) {
       size_t count = 0;
       for (; count < lists.size() && share > 0; ++count) {
-        share -= estimate.shares[lists[count].second];
+        share -= estimate.shares[lists[count].id];
       }
       return count;
     };
@@ -240,8 +253,9 @@ class ProbeRule {
                count > kMinCoreFactor * core_count) {
       count = kCoreMultiple * core_count;
     }
-    for (const auto& [cost, rank] : std::span(lists).first(count))
-      is_selected[rank] = true;
+    for (const Candidate& list : std::span(lists).first(count)) {
+      is_selected[list.id] = true;
+    }
   }
 
   const std::span<const ListRanking> rankings_;
