@@ -31,7 +31,10 @@ still not ready after 60 s.
 | Ask the registrations for each replica's release | The log would depend on a view that may be stale. |
 | **The leader clears the instances while a replica reports none** | The same order passes, with each node ready within 1 s. |
 
-Searches with worker routing from an upgraded coordinator get 503 from an old worker. No answer was wrong.
+**A new worker misread an old request.** An old coordinator asks for a scan of the outlier rows with a field that this release
+has removed. The worker would have scanned the nearest lists instead, and the search would have missed those rows silently. This was found by
+reading. A worker now refuses a scan with an unknown field. An old worker already refuses ranges of lists, because their
+`probe_count` is 0. Both searches get 503.
 
 **An old node that was down did not count.** Commands that 0.1.0 would ignore waited only for *live* old nodes. One that
 returned later would have kept another state. This was found by reading. They now wait for every node that is not removed, and
