@@ -20,7 +20,7 @@ SOCKET_TIMEOUT_S = 60
 CONNECTION_COUNT = 100
 PORT_OFFSETS = {"http": 0, "rpc": 1}
 REQUEST_FRAME, RESPONSE_FRAME = 2, 3
-METHOD_IDS = [*range(14), 100, 101, *range(110, 115), 120, 121, 65535]
+METHOD_IDS = [*range(14), 100, 101, 102, *range(110, 115), 120, 121, 65535]
 
 
 def compute_crc32c(content: bytes) -> int:

@@ -86,26 +86,45 @@ Task<absl::StatusOr<Snapshot>> Collection::GetSnapshotAt(
   if (GetLatestSnapshot().index < index) {
     SIVF_CO_RETURN_IF_ERROR(co_await log_->WaitUntilApplied(index, deadline));
   }
+  if (const Snapshot* snapshot = FindSnapshot(index)) co_return *snapshot;
+  co_return absl::OutOfRangeError(
+      absl::StrFormat("snapshot %d is not retained", index));
+}
+
+void Collection::RenewSnapshotLease(LogIndex index) {
+  if (const Snapshot* snapshot = FindSnapshot(index)) {
+    leases_.RenewLease(*snapshot, loop_.GetTime() + kSnapshotRetention);
+  }
+}
+
+const Snapshot* Collection::FindSnapshot(LogIndex index) const {
   const auto found = std::ranges::lower_bound(
       snapshots_, index, {},
       [](const RetainedSnapshot& retained) { return retained.snapshot.index; });
-  if (found == snapshots_.end() || found->snapshot.index != index) {
-    co_return absl::OutOfRangeError(
-        absl::StrFormat("snapshot %d is not retained", index));
+  if (found != snapshots_.end() && found->snapshot.index == index) {
+    return &found->snapshot;
   }
-  co_return found->snapshot;
+  const auto lease = leases_.GetLeases().find(index);
+  return lease == leases_.GetLeases().end() ? nullptr : &lease->second.snapshot;
 }
 
 std::vector<std::shared_ptr<const proto::Manifest>>
 Collection::GetRetainedManifests() {
   ExpireSnapshots();
+  std::vector<Snapshot> released =
+      leases_.RemoveLeases(snapshots_.front().snapshot, loop_.GetTime());
+  if (!released.empty()) executor_.Submit([snapshots = std::move(released)] {});
   std::vector<std::shared_ptr<const proto::Manifest>> manifests;
   for (const auto& [job_id, pin] : pins_) manifests.push_back(pin.manifest);
-  for (const RetainedSnapshot& retained : snapshots_) {
-    if (manifests.empty() || manifests.back() != retained.snapshot.manifest) {
-      manifests.push_back(retained.snapshot.manifest);
+  const auto add_manifest = [&](const Snapshot& snapshot) {
+    if (manifests.empty() || manifests.back() != snapshot.manifest) {
+      manifests.push_back(snapshot.manifest);
     }
-  }
+  };
+  for (const auto& [index, lease] : leases_.GetLeases())
+    add_manifest(lease.snapshot);
+  for (const RetainedSnapshot& retained : snapshots_)
+    add_manifest(retained.snapshot);
   return manifests;
 }
 

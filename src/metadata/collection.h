@@ -12,6 +12,7 @@
 #include "base/task.h"
 #include "log/replicated_log.h"
 #include "metadata/snapshot.h"
+#include "metadata/snapshot_leases.h"
 #include "metadata/snapshot_pins.h"
 #include "sivf/command.pb.h"
 
@@ -24,7 +25,8 @@ class CollectionState;
 class Collection final : public std::enable_shared_from_this<Collection>,
                          private StateMachine {
  public:
-  // How long a snapshot stays available after a later one replaces it.
+  // How long a snapshot stays available after a later one replaces it, and
+  // after RenewSnapshotLease.
   static constexpr Duration kSnapshotRetention = 5s;
 
   // Applies slow entries and frees replaced manifests and tails on `executor`.
@@ -57,10 +59,15 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<absl::StatusOr<Snapshot>> GetSnapshotAt(LogIndex index,
                                                MonotonicTime deadline);
 
+  // Keeps the snapshot at `index` available, if this node has it and
+  // SnapshotLeases has room for it.
+  void RenewSnapshotLease(LogIndex index);
+
   const SnapshotPins& GetPins() const { return pins_; }
 
-  // Returns the manifests of the pinned snapshots, then those of the retained
-  // ones, oldest first.
+  // Returns the manifests of the pinned and leased snapshots, then those of the
+  // retained ones, oldest first. Removes expired leases first, so a worker
+  // calls it periodically.
   std::vector<std::shared_ptr<const proto::Manifest>> GetRetainedManifests();
 
   // Yields true at the next change of the manifest, or false at `deadline`.
@@ -97,6 +104,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Calls `apply` with `*state_` on the executor, and publishes the result.
   Task<absl::Status> ApplyOffLoop(
       absl::FunctionRef<absl::Status(CollectionState&)> apply);
+  // Returns null unless the snapshot is retained or leased.
+  const Snapshot* FindSnapshot(LogIndex index) const;
   void PublishSnapshot();
   void ExpireSnapshots();
 
@@ -109,6 +118,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   std::function<absl::StatusOr<std::string>()> serialize_previous_state_;
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
   SnapshotPins pins_;
+  SnapshotLeases leases_;
   Notifier manifest_changed_;
   MonotonicTime last_live_time_ = MonotonicTime::min();
   bool is_closed_ = false;

@@ -15,6 +15,10 @@ inline constexpr Method<proto::StageImportPartRequest,
                         proto::StageImportPartResponse>
     kStageImportPart{{101, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::RenewSnapshotLeasesRequest,
+                        proto::RenewSnapshotLeasesResponse>
+    kRenewSnapshotLeases{{102, TrafficClass::kInteractive}};
+
 inline constexpr Method<proto::Ping, proto::Ping> kPing{{200}};
 
 }  // namespace sivf

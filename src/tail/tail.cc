@@ -108,6 +108,18 @@ void TailSnapshot::VisitRowsWithAttributes(
   });
 }
 
+size_t TailSnapshot::CountUnsharedRows(const TailSnapshot& later) const {
+  const TailChunk* const first_later_chunk =
+      later.chunks_ == nullptr ? nullptr : later.chunks_->front().get();
+  size_t row_count = 0;
+  bool is_shared = false;
+  VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
+    is_shared = is_shared || &chunk == first_later_chunk;
+    if (!is_shared) row_count += end - begin;
+  });
+  return row_count;
+}
+
 LogIndex TailSnapshot::GetInsertIndex(size_t position) const {
   position += first_chunk_begin_;
   auto chunk = chunks_->begin();

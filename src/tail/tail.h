@@ -54,6 +54,10 @@ class TailSnapshot {
   // not dropped ones, of which less than one chunk (4 MiB) can remain.
   size_t GetStoredRowCount() const { return stored_row_count_; }
 
+  // Returns the number of stored rows in the chunks that `later`, a snapshot of
+  // the same collection, does not share.
+  size_t CountUnsharedRows(const TailSnapshot& later) const;
+
   // Returns the log index that inserted the stored row at `position`, which
   // must be less than GetStoredRowCount. It ascends with `position`.
   LogIndex GetInsertIndex(size_t position) const;

@@ -74,6 +74,10 @@ class WorkerImpl final : public Worker {
     rpc.Serve(kReadSegments, [this](auto request, MonotonicTime deadline) {
       return ReadSegments(std::move(request), deadline);
     });
+    rpc.Serve(kRenewSnapshotLeases,
+              [this](auto request, MonotonicTime deadline) {
+                return RenewSnapshotLeases(std::move(request), deadline);
+              });
     rpc.Serve(kReadFile, [this](auto request, MonotonicTime deadline) {
       return ReadFile(std::move(request), deadline);
     });
@@ -208,6 +212,17 @@ class WorkerImpl final : public Worker {
         *opened.context, *opened.row_counter, request, deadline);
     SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
     co_return response;
+  }
+
+  Task<absl::StatusOr<proto::RenewSnapshotLeasesResponse>> RenewSnapshotLeases(
+      proto::RenewSnapshotLeasesRequest request, MonotonicTime deadline) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const OpenedCollection opened,
+        co_await Resolve(request.collection_id(), deadline));
+    for (const LogIndex index : request.snapshot_indexes()) {
+      opened.context->collection->RenewSnapshotLease(index);
+    }
+    co_return proto::RenewSnapshotLeasesResponse();
   }
 
   Task<absl::StatusOr<proto::ReadFileResponse>> ReadFile(

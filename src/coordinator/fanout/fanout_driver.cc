@@ -72,6 +72,15 @@ std::vector<SegmentId> GetSegmentIds(const ReadTargets& targets) {
   return ids;
 }
 
+ReadScope FanoutDriver::CreateScope(const Snapshot& snapshot,
+                                    MonotonicTime deadline) {
+  ReadScope scope{snapshot, GetLayout(snapshot), deadline};
+  scope.lease =
+      lease_renewer_.AddRead({snapshot.collection_id, snapshot.index,
+                              scope.layout, loop_.GetTime(), deadline});
+  return scope;
+}
+
 Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
     SetOperation set_operation, StragglerHandler stragglers) {
@@ -126,8 +135,8 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       outcome.last_error =
           AddContext(response.status(), "node " + attempts[index].node_id);
       if (absl::IsNotFound(response.status())) co_return outcome.last_error;
-      // The snapshot of a long read has expired for its hedges only, so such a
-      // read continues while its first attempts do.
+      // If a long read has lost its lease, only its hedges fail, so it
+      // continues while its first attempts do.
       if (absl::IsOutOfRange(response.status()) && !fanout.IsComplete() &&
           (now - start_time < Collection::kSnapshotRetention ||
            !fanout.HasOutstandingAttempt())) {

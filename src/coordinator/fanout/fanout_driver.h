@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "cluster/node_context.h"
+#include "coordinator/fanout/lease_renewer.h"
 #include "coordinator/fanout/segment_fanout.h"
 #include "coordinator/fanout/worker_tracker.h"
 #include "metadata/snapshot.h"
@@ -21,6 +22,8 @@ struct ReadScope {
   Snapshot snapshot;
   std::shared_ptr<const SegmentLayout> layout;  // Of `snapshot`.
   MonotonicTime deadline;
+  // While it exists, the workers keep `snapshot`. Null for a short deadline.
+  std::shared_ptr<const LeasedRead> lease;
 };
 
 // Each requested segment is in exactly one response or is missing.
@@ -71,7 +74,10 @@ class FanoutDriver {
   };
 
   FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)
-      : loop_(context.loop), transport_(context.transport), metrics_(metrics) {}
+      : loop_(context.loop),
+        transport_(context.transport),
+        metrics_(metrics),
+        lease_renewer_(loop_, transport_) {}
 
   StageTimer TimeReadIndex() { return {loop_, metrics_.stages.read_index}; }
 
@@ -79,9 +85,7 @@ class FanoutDriver {
     return layouts_.GetLayout(snapshot.collection_id, snapshot.manifest);
   }
 
-  ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline) {
-    return {snapshot, GetLayout(snapshot), deadline};
-  }
+  ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline);
 
   // Yields once all `targets` have answered, or at `deadline`. Yields
   // OutOfRange if the read should be repeated on a newer snapshot, and NotFound
@@ -102,6 +106,7 @@ class FanoutDriver {
   CoordinatorMetrics& metrics_;
   WorkerTracker tracker_;
   SegmentLayoutCache layouts_;
+  LeaseRenewer lease_renewer_;
 };
 
 }  // namespace sivf
