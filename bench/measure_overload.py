@@ -163,7 +163,7 @@ class OverloadMeter:
             print(f"  those: {format_outcomes(outcomes)}")
 
     def measure_long_batch(self) -> None:
-        options = {"k": 10_000, "precision": "exact", "routing": "per_segment", "nprobe": 1}
+        options = {"k": 10_000, "precision": "exact", "nprobe": 400}
         batch = make_search("items", 1024, timeout_ms=MAX_TIMEOUT_MS, **options)
         upsert = make_request("items", "upsert", rows=encode_rows([1], np.ones((1, DIMENSION))))
         print(f"Long batch alone: {format_outcomes([self.send_request(batch)])}")

@@ -20,12 +20,15 @@ absl::Status MakeOverloadError(std::string_view resource, size_t limit) {
 }  // namespace
 
 ConnectionAccount::ConnectionAccount(HttpServerContext& context)
-    : context_(&context), entry_(context.connections.AddEntry()) {}
+    : context_(&context),
+      entry_(context.connections.AddEntry()),
+      unsent_bytes_(context.responses) {}
 
 ConnectionAccount::ConnectionAccount(ConnectionAccount&& other) noexcept
     : context_(std::exchange(other.context_, nullptr)),
       entry_(other.entry_),
-      in_flight_bytes_(other.in_flight_bytes_) {}
+      in_flight_bytes_(other.in_flight_bytes_),
+      unsent_bytes_(std::move(other.unsent_bytes_)) {}
 
 ConnectionAccount::~ConnectionAccount() {
   if (context_ == nullptr) return;
@@ -45,9 +48,18 @@ absl::Status ConnectionAccount::SetInFlightBytes(size_t byte_count) {
   if (byte_count == previous) return absl::OkStatus();
   // Unsigned wraparound makes the addition a subtraction if the value shrinks.
   const size_t total = context_->in_flight_bytes += byte_count - previous;
-  const size_t limit = context_->limits.max_in_flight_bytes;
+  size_t limit = context_->limits.max_in_flight_bytes;
+  if (byte_count <= limit / MemoryBudget::kSmallBufferDivisor) {
+    limit += limit / MemoryBudget::kSmallShareDivisor;
+  }
   if (byte_count < previous || total <= limit) return absl::OkStatus();
   return MakeOverloadError("body bytes in flight", limit);
+}
+
+absl::StatusOr<MemoryBudget::Reservation> ReserveResponse(
+    const HttpServerContext& context, size_t refusable_bytes) {
+  if (refusable_bytes == 0) return MemoryBudget::Reservation();
+  return context.responses.Reserve(refusable_bytes);
 }
 
 bool ConnectionDeadline::HasExpired() const {

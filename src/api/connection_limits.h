@@ -40,10 +40,15 @@ class ConnectionAccount {
   void MarkIdle() { entry_->MarkIdle(); }
   [[nodiscard]] bool MarkBusy() { return entry_->MarkBusy(); }
 
-  // Accounts for `byte_count` bytes in place of the previous value, unless they
-  // are small. Returns ResourceExhausted if the value has grown and the
-  // server's total exceeds the limit.
+  // Accounts for `byte_count` bytes of requests in place of the previous value,
+  // unless they are small. Returns ResourceExhausted if the value has grown and
+  // the server's total exceeds the limit.
   absl::Status SetInFlightBytes(size_t byte_count);
+
+  // The same for encoded responses, which are counted but never refused.
+  void SetUnsentBytes(size_t byte_count) {
+    unsent_bytes_.Resize(byte_count <= kMaxSmallBodyBytes ? 0 : byte_count);
+  }
 
   bool HasLargeBody() const { return in_flight_bytes_ > 0; }
 
@@ -51,7 +56,13 @@ class ConnectionAccount {
   HttpServerContext* context_;  // Null after a move.
   const ConnectionTable::Handle entry_;
   size_t in_flight_bytes_ = 0;
+  MemoryBudget::Reservation unsent_bytes_;
 };
+
+// Reserves `refusable_bytes` of a Reply or GrpcReply until it is encoded and
+// its connection counts it.
+absl::StatusOr<MemoryBudget::Reservation> ReserveResponse(
+    const HttpServerContext& context, size_t refusable_bytes);
 
 // The time at which a connection closes unless its client makes progress.
 class ConnectionDeadline {

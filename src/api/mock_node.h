@@ -83,6 +83,13 @@ auto Yield(Value value) {
   return [value](const auto&...) { return ReadyResult<Value>{value}; };
 }
 
+// Returns rows of the greatest dimension, of about 45 KB each as JSON.
+inline RowBatch MakeWideRows(size_t row_count) {
+  return {.dimension = kMaxDimension,
+          .ids = std::vector<RowId>(row_count),
+          .values = std::vector<float>(row_count * kMaxDimension, 1.0F / 3)};
+}
+
 // Serves on a free loopback port. An unexpected call fails the test.
 class MockNode {
  public:

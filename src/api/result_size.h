@@ -1,9 +1,10 @@
-// Estimates the work of encoding a result of Service.
+// Estimates the work and memory of encoding a result of Service.
 
 #pragma once
 
 #include <cstddef>
 #include <string>
+#include <type_traits>
 #include <vector>
 
 #include "service/service.h"
@@ -47,6 +48,19 @@ bool IsLargeResult(const absl::StatusOr<T>& result) {
   // A result with more values takes over about 0.3 ms to encode as JSON.
   constexpr size_t kMaxSmallValueCount = 4096;
   return result.ok() && CountResultValues(*result) > kMaxSmallValueCount;
+}
+
+// Returns about how much memory a large `result` and its encoding occupy, if an
+// error may replace it. Otherwise returns 0: a 429 promises that a call had no
+// effect, which is known only of reads.
+template <typename T>
+size_t EstimateRefusableBytes(const absl::StatusOr<T>& result) {
+  constexpr bool kIsRows = std::is_same_v<T, RowBatch>;
+  constexpr bool kIsHits = std::is_same_v<T, std::vector<SearchResult>>;
+  constexpr size_t kBytesPerValue = kIsRows ? 16 : 64;
+  return (kIsRows || kIsHits) && IsLargeResult(result)
+             ? CountResultValues(*result) * kBytesPerValue
+             : 0;
 }
 
 }  // namespace sivf

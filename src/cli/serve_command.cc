@@ -111,7 +111,10 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
       "How long a search may wait, under load, to share messages with others");
   AddDurationOption<std::chrono::milliseconds>(
       command, "--target-latency-ms", node.coordinator.target_latency,
-      "Mean search latency above which further searches are refused");
+      "Mean search latency above which further small searches are refused");
+  command.add_option("--memory-budget-mib", options.server.memory_budget_mib,
+                     "The memory for which buffers are sized, if below 8192; 0 "
+                     "selects that of the machine or cgroup");
   command.add_option("--seed-thresholds", node.coordinator.seeds_thresholds,
                      "Whether a search asks the workers of its nearest lists "
                      "first, which saves work and costs a round trip");

@@ -7,6 +7,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/memory_budget.h"
 #include "cluster/cluster_directory.h"
 #include "coordinator/fanout/fanout_driver.h"
 #include "coordinator/recall/recall_sampler.h"
@@ -33,6 +34,11 @@ struct CoordinatorOptions {
   // The probed lists, of about 20 bytes each, that this node's searches may
   // hold beyond those that admission counts. Workers route the other queries.
   uint64_t max_extra_list_count = uint64_t{1} << 24;
+  // The MemoryBudget of the rows that gets are collecting.
+  uint64_t max_get_bytes = uint64_t{256} << 20;
+  // That of the upserts in progress, of all collections. With the last one it
+  // leaves room for small writes within LogOptions::max_pending_bytes.
+  uint64_t max_upsert_bytes = uint64_t{160} << 20;
   // A further condition of readiness; see LocalEtcdMonitor.
   std::function<absl::Status()> check_local_etcd = absl::OkStatus;
 };
@@ -179,6 +185,8 @@ class Coordinator final : public Service {
   SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
   const std::function<absl::Status()> check_local_etcd_;
+  const MemoryBudget get_budget_;
+  const MemoryBudget upsert_budget_;
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   TailFanout tail_fanout_;

@@ -61,6 +61,29 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   co_return co_await collection.GetLog().Append(std::move(payload), deadline);
 }
 
+// Awaits `task` while it holds `byte_count` of `budget`, or yields its refusal.
+template <typename T>
+Service::Result<T> RunWithinBudget(const MemoryBudget& budget,
+                                   uint64_t byte_count,
+                                   Service::Result<T> task) {
+  SIVF_CO_ASSIGN_OR_RETURN(const MemoryBudget::Reservation reservation,
+                           budget.Reserve(byte_count));
+  co_return co_await task;
+}
+
+uint64_t CountUpsertBytes(const RequestVectors& vectors) {
+  uint64_t byte_count = vectors.values.size() * sizeof(float);
+  for (const std::string& record : vectors.attribute_records) {
+    byte_count += record.size();
+  }
+  return byte_count;
+}
+
+uint64_t GetMaxRowBytes(const proto::CollectionSettings& settings) {
+  return (settings.dimension() * sizeof(float)) +
+         GetMaxAttributeRecordBytes(settings.attributes());
+}
+
 // Compiling a filter with more values takes over about 0.3 ms.
 constexpr size_t kMaxInlineFilterValueCount = 256;
 
@@ -127,8 +150,9 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
   auto result = co_await CallWithCollection(
       name, deadline,
       [&](const CollectionPointer& collection) {
-        return ProposeWrite(context_, *collection, command, vectors, identity,
-                            deadline);
+        return RunWithinBudget(upsert_budget_, CountUpsertBytes(vectors),
+                               ProposeWrite(context_, *collection, command,
+                                            vectors, identity, deadline));
       },
       CallKind::kWrite);
   const Duration elapsed = context_.loop.GetTime() - start_time;
@@ -167,10 +191,12 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
   const MonotonicTime deadline = start_time + kRequestTimeout;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ReadFreshSnapshot(
-            fanout_, *collection, deadline, [&](const ReadScope& scope) {
-              return LookUpRows(search_context_, scope, ids);
-            });
+        return RunWithinBudget(
+            get_budget_, ids.size() * GetMaxRowBytes(GetSettings(*collection)),
+            ReadFreshSnapshot(fanout_, *collection, deadline,
+                              [&](const ReadScope& scope) {
+                                return LookUpRows(search_context_, scope, ids);
+                              }));
       });
   const Duration elapsed = context_.loop.GetTime() - start_time;
   metrics_.gets.Record(result.status(), ids.size(), elapsed);

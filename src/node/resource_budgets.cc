@@ -15,6 +15,9 @@ void FitBudgetsToMemory(uint64_t memory_bytes, NodeOptions& node,
     budget = std::max<uint64_t>(minimum, share * budget);
   };
   scale_budget(http.max_in_flight_bytes, 2 * kMaxBodyBytes);
+  scale_budget(http.max_response_bytes, kMaxBodyBytes);
+  scale_budget(node.coordinator.max_get_bytes, kMaxBodyBytes);
+  scale_budget(node.coordinator.max_upsert_bytes, kMaxBodyBytes / 2);
   scale_budget(node.log.max_retained_bytes, 2 * kMaxBodyBytes);
   scale_budget(node.coordinator.max_extra_list_count, kMaxListCount);
   node.worker.max_concurrent_builds =

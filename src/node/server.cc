@@ -167,7 +167,9 @@ absl::Status RunServer(ServerOptions options) {
       ComputeInstanceId(options.rpc_address, registration.rpc_address()),
       ExitWithError};
   HttpLimits http_limits;
-  const uint64_t memory_bytes = GetAvailableMemoryBytes();
+  const uint64_t memory_bytes = options.memory_budget_mib == 0
+                                    ? GetAvailableMemoryBytes()
+                                    : uint64_t{options.memory_budget_mib} << 20;
   FitBudgetsToMemory(memory_bytes, options.node, http_limits);
   FitConnectionsToDescriptors(GetDescriptorLimit(), http_limits);
   Node node(context, options.node);

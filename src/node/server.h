@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,8 @@ struct ServerOptions {
   SecurityOptions security;
   TlsFiles api_tls_files;   // If set, replaces the node's for the public API.
   size_t thread_count = 1;  // Of each pool that computes.
+  // Sizes the buffers; see FitBudgetsToMemory. 0 selects the available memory.
+  uint32_t memory_budget_mib = 0;
 };
 
 // Runs a node with real sockets, threads and files on the calling thread.

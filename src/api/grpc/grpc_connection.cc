@@ -104,6 +104,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
       }
     }
     account_.SetInFlightBytes(session_.GetInFlightBytes()).IgnoreError();
+    account_.SetUnsentBytes(session_.GetUnsentBytes());
     UpdateDeadline();
   }
 
@@ -205,14 +206,29 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   }
 
   void EncodeLargeReply(ExecutedRequest request) {
+    auto reservation =
+        ReserveResponse(context_, request.next_step.refusable_bytes);
+    if (!reservation.ok()) {
+      return PostResponse(
+          request.handle,
+          request.next_step.encode_refusal(reservation.status()), {});
+    }
     context_.large_body_executor->Submit(
-        [this, request = std::move(request)]() mutable {
-          asio::post(executor_, [this, handle = request.handle,
-                                 response = EncodeResponse(request)]() mutable {
-            session_.CompleteRequest(handle, std::move(response));
-            AdvanceSession();
-          });
+        [this, request = std::move(request),
+         reservation = *std::move(reservation)]() mutable {
+          PostResponse(request.handle, EncodeResponse(request),
+                       std::move(reservation));
         });
+  }
+
+  // Holds `reservation` until this connection counts the response.
+  void PostResponse(GrpcRequestHandle handle, GrpcResponse response,
+                    MemoryBudget::Reservation reservation) {
+    asio::post(executor_, [this, handle, response = std::move(response),
+                           reservation = std::move(reservation)]() mutable {
+      session_.CompleteRequest(handle, std::move(response));
+      AdvanceSession();
+    });
   }
 
   void UpdateDeadline() {

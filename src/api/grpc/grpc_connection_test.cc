@@ -4,6 +4,7 @@
 #include "base/async.h"
 #include "base/test_support.h"
 #include "grpc/test_socket.h"
+#include "sivf/v1/vector_search.pb.h"
 
 namespace sivf {
 namespace {
@@ -67,6 +68,36 @@ TEST(GrpcConnectionTest, RefusesMessageBeyondTheMemoryLimitAndContinues) {
   EXPECT_THAT(client.Call("Upsert", std::string(2 << 20, 'x')),
               IsError(absl::StatusCode::kResourceExhausted, "in flight"));
   EXPECT_OK(client.Call("ListCollections"));
+}
+
+TEST(GrpcConnectionTest, StalledReaderDisplacesOnlyOtherLargeResponses) {
+  MockNode node(
+      {.max_response_bytes = size_t{1} << 20, .transfer_timeout = 1h});
+  std::promise<void> executed;
+  EXPECT_CALL(node.GetService(), GetRows)
+      .WillOnce([&](const auto&...) {
+        executed.set_value();
+        return ReadyResult<RowBatch>{MakeWideRows(2000)};
+      })
+      .WillRepeatedly(Yield(MakeWideRows(10)));
+  ExpectListCall(node);
+  v1::GetRequest request;
+  request.set_collection("c");
+  request.add_ids(1);
+  const std::string message = request.SerializeAsString();
+  GrpcTestSocket client(node.GetPort());
+  {
+    GrpcTestSocket stalled(node.GetPort());
+    stalled.GetPeer().SendCall("Get", FrameBytes(message));
+    stalled.SendBytes(stalled.GetPeer().TakeOutput());
+    executed.get_future().wait();
+    // The loop has reserved the first response before it executes this call.
+    EXPECT_OK(client.Call("ListCollections"));
+    EXPECT_THAT(
+        client.Call("Get", message),
+        IsError(absl::StatusCode::kResourceExhausted, "unsent responses"));
+  }
+  while (!client.Call("Get", message).ok()) std::this_thread::sleep_for(1ms);
 }
 
 TEST(GrpcConnectionTest, ClosesConnectionWithAStalledMessage) {

@@ -104,11 +104,16 @@ GrpcServiceCall MakeCall(auto encoder, auto method, Arguments... arguments) {
              GrpcReplyCallback callback) mutable {
     Spawn(loop, (service.*method)(std::move(arguments)...),
           [encoder, callback = std::move(callback)](auto result) mutable {
-            const bool is_large = IsLargeResult(result);
-            callback({[encoder, result = std::move(result)](Duration time) {
-                        return encoder(result, time);
-                      },
-                      is_large});
+            GrpcReply reply{.is_large = IsLargeResult(result)};
+            if (reply.is_large) {
+              reply.refusable_bytes = EstimateRefusableBytes(result);
+              reply.encode_refusal = [encoder](const absl::Status& error) {
+                return encoder(decltype(result)(error), Duration::zero());
+              };
+            }
+            reply.encode = [encoder, result = std::move(result)](
+                               Duration time) { return encoder(result, time); };
+            callback(std::move(reply));
           });
   };
 }

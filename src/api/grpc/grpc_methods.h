@@ -24,6 +24,9 @@ struct GrpcReply {
   absl::AnyInvocable<GrpcResponse(Duration)> encode;
   // Whether encoding takes long enough to delay other requests.
   bool is_large = false;
+  size_t refusable_bytes = 0;  // See EstimateRefusableBytes.
+  // Replaces `encode`. Set only if `is_large`.
+  absl::AnyInvocable<GrpcResponse(const absl::Status&)> encode_refusal;
 };
 
 using GrpcReplyCallback = absl::AnyInvocable<void(GrpcReply)>;

@@ -140,7 +140,7 @@ void GrpcSession::FinishExpiredCalls(MonotonicTime now) {
 }
 
 size_t GrpcSession::GetInFlightBytes() const {
-  return buffered_bytes_ + pending_request_bytes_ + http2_.GetUnsentBytes();
+  return buffered_bytes_ + pending_request_bytes_;
 }
 
 bool GrpcSession::IsWaitingForClient() const {

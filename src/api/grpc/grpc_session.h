@@ -87,8 +87,11 @@ class GrpcSession final : private Http2Listener {
   // Returns the number of requests that await CompleteRequest.
   size_t GetPendingRequestCount() const { return pending_request_count_; }
 
-  // Returns the size of all messages that are buffered or pending.
+  // Returns the size of all requests that are buffered or pending.
   size_t GetInFlightBytes() const;
+
+  // Returns the size of the responses that the client has yet to accept.
+  size_t GetUnsentBytes() const { return http2_.GetUnsentBytes(); }
 
   // Returns whether only the client can advance an unfinished message.
   bool IsWaitingForClient() const;

@@ -40,7 +40,7 @@ class GrpcSessionTest : public testing::Test {
   absl::Status GetRefusal(Http2StreamId stream_id) {
     EXPECT_THAT(ExchangeBytes(), IsEmpty());
     EXPECT_TRUE(client_.GetCall(stream_id).is_closed);
-    EXPECT_EQ(server_.GetInFlightBytes(), 0);
+    EXPECT_EQ(server_.GetInFlightBytes() + server_.GetUnsentBytes(), 0);
     return client_.GetStatus(stream_id);
   }
 
@@ -139,7 +139,7 @@ TEST_F(GrpcSessionTest, JsonBodyIsRefusedBeyondTheLimitsOrWithoutAKey) {
   const auto get_status_code = [&](size_t body_bytes) {
     const auto stream_id = SendJsonRequest(std::string(body_bytes, 'x'));
     EXPECT_THAT(ExchangeBytes(), IsEmpty());
-    EXPECT_EQ(server_.GetInFlightBytes(), 0);
+    EXPECT_EQ(server_.GetInFlightBytes() + server_.GetUnsentBytes(), 0);
     return client_.GetCall(stream_id).headers[":status"];
   };
   EXPECT_EQ(get_status_code(kMaxBodyBytes + 1), "413");

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <utility>
 
+#include "api/connection_limits.h"
 #include "api/http/http_connection.h"
 #include "api/http/routes.h"
 
@@ -31,12 +32,22 @@ void DispatchApiRequest(HttpServerContext& context,
                         });
       return;
     }
-    context.large_body_executor->Submit([executor, encode, send,
-                                         reply = std::move(reply)]() mutable {
-      boost::asio::post(executor, [send, response = encode(reply)]() mutable {
-        send(std::move(response));
+    auto reservation = ReserveResponse(context, reply.refusable_bytes);
+    if (!reservation.ok()) {
+      boost::asio::post(executor, [send, error = reservation.status()] {
+        send(MakeErrorResponse(error));
       });
-    });
+      return;
+    }
+    context.large_body_executor->Submit(
+        [executor, encode, send, reply = std::move(reply),
+         reservation = *std::move(reservation)]() mutable {
+          boost::asio::post(executor,
+                            [send, response = encode(reply),
+                             reservation = std::move(reservation)]() mutable {
+                              send(std::move(response));
+                            });
+        });
   };
   auto decode_and_call = [&context, handle_reply,
                           decode = std::move(decode)]() mutable {

@@ -275,8 +275,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     unsent_ = {
         asio::buffer(response_header_),
         asio::buffer(response_body_, is_head_ ? 0 : response_body_.size())};
-    // The work is done, so a response is counted but never refused.
-    account_.SetInFlightBytes(response_body_.size()).IgnoreError();
+    account_.SetInFlightBytes(0).IgnoreError();
+    account_.SetUnsentBytes(response_body_.size());
     deadline_.StartTransferTimeout();
     WriteResponse();
   }
@@ -296,7 +296,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void FinishResponse() {
     std::string().swap(response_body_);
-    account_.SetInFlightBytes(0).IgnoreError();
+    account_.SetUnsentBytes(0);
     if (keeps_alive_) return BeginRequest();
     stream_.ShutDownWriting();
     buffer_.clear();

@@ -8,6 +8,7 @@
 #include "api/connection_table.h"
 #include "api/http/http_server.h"
 #include "base/executor.h"
+#include "base/memory_budget.h"
 #include "rpc/tcp_socket.h"
 
 namespace sivf {
@@ -23,6 +24,7 @@ struct HttpServerContext {
   ConnectionTable connections{limits.max_connection_count};
   std::atomic<size_t> call_count = 0;  // Requests that await their reply.
   std::atomic<size_t> in_flight_bytes = 0;
+  MemoryBudget responses{limits.max_response_bytes, "unsent responses"};
 };
 
 // Answers the requests on `socket` in order, on the single thread that runs its

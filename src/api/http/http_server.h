@@ -20,9 +20,13 @@ struct HttpLimits {
   // A further connection replaces the one that has been idle for the longest
   // time. If none is idle, it is answered with 429 and closed.
   size_t max_connection_count = 8192;
-  // The total size of the large bodies in flight, above which a request with a
-  // large body is answered with 429. The connection count bounds small bodies.
+  // The total size of the large request bodies in flight, above which a request
+  // with a large body is answered with 429. Bodies that MemoryBudget would call
+  // small get its additional share. The connection count bounds the smallest.
   size_t max_in_flight_bytes = size_t{1} << 30;
+  // The MemoryBudget of large responses that are being encoded or sent. Beyond
+  // it, large results of reads are replaced by 429.
+  size_t max_response_bytes = size_t{512} << 20;
   // Closes a connection that waits this long for its next request.
   Duration idle_timeout = 10min;
   // Closes a connection that transfers less than 64 KiB of an unfinished

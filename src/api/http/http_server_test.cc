@@ -243,6 +243,40 @@ TEST(HttpServerTest, LimitsBytesInFlightButServesSmallRequests) {
   EXPECT_EQ(second.Exchange(MakeDeleteBody(kLargeBodyBytes)).result_int(), 200);
 }
 
+TEST(HttpServerTest, StalledReaderDisplacesOnlyOtherLargeResponses) {
+  MockNode node({.max_in_flight_bytes = kLargeBodyBytes,
+                 .max_response_bytes = size_t{16} << 20,
+                 .transfer_timeout = 1h});
+  ExpectDeletes(node, 1);
+  // The JSON of the most rows exceeds the sockets' buffers.
+  EXPECT_CALL(node.GetService(), GetRows("c", _))
+      .WillRepeatedly([](const std::string&, const std::vector<RowId>& ids) {
+        return ReadyResult<RowBatch>{MakeWideRows(ids[0])};
+      });
+  const auto make_get = [](int row_count) {
+    const std::string body = absl::StrFormat(R"({"ids":[%d]})", row_count);
+    return absl::StrFormat(
+        "POST /v1/collections/c/get HTTP/1.1\r\nContent-Length: %d\r\n\r\n%s",
+        body.size(), body);
+  };
+  {
+    RawConnection stalled(node);
+    stalled.Send(make_get(1000));
+    ASSERT_FALSE(stalled.WaitForClose());
+
+    EXPECT_EQ(RawConnection(node).Exchange(make_get(100)).result_int(), 429);
+    EXPECT_EQ(RawConnection(node).Exchange(make_get(2)).result_int(), 200);
+    EXPECT_EQ(RawConnection(node)
+                  .Exchange(MakeDeleteHeader(kLargeBodyBytes) +
+                            MakeDeleteBody(kLargeBodyBytes))
+                  .result_int(),
+              200);
+  }
+  while (RawConnection(node).Exchange(make_get(100)).result_int() != 200) {
+    std::this_thread::sleep_for(1ms);
+  }
+}
+
 TEST(HttpServerTest, RefusesConnectionsAboveTheLimitWhileNoneIsIdle) {
   MockNode node({.max_connection_count = 1});
   ExpectDeletes(node, 1);

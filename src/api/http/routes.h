@@ -40,6 +40,7 @@ struct Reply {
   absl::AnyInvocable<ApiResponse(Duration)> encode;
   // Whether encoding takes long enough to delay other requests.
   bool is_large = false;
+  size_t refusable_bytes = 0;  // See EstimateRefusableBytes.
 };
 
 using ReplyCallback = absl::AnyInvocable<void(Reply)>;

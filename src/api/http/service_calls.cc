@@ -21,6 +21,7 @@ constexpr Duration kJobPollInterval = 10s;
 template <typename T, typename Encode>
 Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
   const bool is_large = IsLargeResult(result);
+  const size_t refusable_bytes = is_large ? EstimateRefusableBytes(result) : 0;
   return {
       [result = std::move(result),
        encode](Duration server_time) -> ApiResponse {
@@ -33,7 +34,7 @@ Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
           return {.body = encode(*result)};
         }
       },
-      is_large};
+      is_large, refusable_bytes};
 }
 
 // `invoke` takes the Service and returns a Service::Result<T>. `encode` takes
