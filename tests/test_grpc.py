@@ -368,7 +368,7 @@ def test_deadline_and_overload_fail_only_their_calls(start_cluster):
     cluster = start_cluster()
     collection = cluster.get_collection("items")
     populate_collection(collection, 1)
-    # The hits of this batch fill a node's limit.
+    # The hits of this batch fill a node's limit for large searches.
     batch = messages.SearchBatchRequest(
         collection="items",
         vectors=100 * [{"values": QUERY}],
@@ -376,7 +376,7 @@ def test_deadline_and_overload_fail_only_their_calls(start_cluster):
     )
 
     def is_overloaded():
-        call = stub.Search.future(make_search(collection, timeout_ms=50))
+        call = stub.Search.future(make_search(collection, k=10_000, timeout_ms=50))
         return call.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
 
     with open_stub(collection.client) as stub:
@@ -385,7 +385,7 @@ def test_deadline_and_overload_fail_only_their_calls(start_cluster):
             with expect_error("DEADLINE_EXCEEDED"):
                 stub.Get(messages.GetRequest(collection="items", ids=[1]), timeout=0.2)
             batch_call = stub.SearchBatch.future(batch)
-            wait_until(is_overloaded, "a search is refused")
+            wait_until(is_overloaded, "a large search is refused")
         assert [len(result.ids) for result in batch_call.result().results] == 100 * [1000]
 
 
