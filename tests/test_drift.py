@@ -35,13 +35,26 @@ def test_queries_like_few_drifted_rows_reach_target_recall(collection, metric, c
 @pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
 def test_queries_like_the_trained_rows_scan_few_lists_at_any_norm(collection, metric):
     import_vectors(collection, OLD_ROWS, "--metric", metric)
-    scale = 1 if metric == "l2" else 1000
+    queries = datasets.generate_clustered(1000, DIMENSION, 2)
 
-    queries = scale * datasets.generate_clustered(1000, DIMENSION, 2)
-    results = collection.search_batch(queries, k=50)
+    nprobes = [result["stats"]["nprobe"] for result in collection.search_batch(queries, k=50)]
 
-    default_nprobe = collection.describe()["default_nprobe"]
-    assert sum(result["stats"]["nprobe"] > 3 * default_nprobe for result in results) < 50
+    assert np.mean(nprobes) == pytest.approx(collection.describe()["default_nprobe"], rel=0.25)
+    if metric != "l2":
+        scaled_results = collection.search_batch(1024 * queries, k=50)
+        assert [result["stats"]["nprobe"] for result in scaled_results] == nprobes
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
+def test_queries_like_a_trained_minority_reach_target_recall(collection, metric):
+    rows = np.concatenate([OLD_ROWS, datasets.generate_drifted(ROW_COUNT // 10, DIMENSION, 1)])
+    import_vectors(collection, rows, "--metric", metric)
+
+    queries = datasets.generate_drifted(1000, DIMENSION, 2)
+    recall, scanned_share = datasets.measure_recall(collection, metric, rows, queries)
+
+    assert recall >= 0.95
+    assert scanned_share < 0.5
 
 
 def test_drifted_rows_survive_a_merge_and_obey_filters_and_deletes(collection):

@@ -39,7 +39,7 @@ def test_default_settings_reach_target_recall(collection, metric):
     stats = [result["stats"] for result in results]
     mean_nprobe = np.mean([entry["nprobe"] for entry in stats])
     assert mean_nprobe == pytest.approx(collection.describe()["default_nprobe"], rel=0.15)
-    assert sum(entry["scanned_row_count"] < len(vectors) for entry in stats) >= 0.95 * len(queries)
+    assert max(entry["scanned_row_count"] for entry in stats) < len(vectors)
 
 
 @pytest.mark.parametrize("precision", ["exact", "quantized"])

@@ -24,6 +24,10 @@ constexpr double kUsedMissShare = 0.9;
 constexpr uint64_t kSmallRowCount = 1'000'000;
 constexpr double kSmallUsedMissShare = 0.75;
 
+// With few lists, a minority of the queries can be much harder than the mean.
+// So below this size the margin is at least that of the second trial.
+constexpr uint64_t kTinyRowCount = 250'000;
+
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
 
@@ -76,11 +80,12 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
   const double allowed_miss =
       (row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare) *
       (1 - target_recall);
-  TrialSummary lower = SummarizeTrial(trials, 0);
+  const size_t first = row_count < kTinyRowCount ? 1 : 0;
+  TrialSummary lower = SummarizeTrial(trials, first);
   if (lower.miss_bound <= allowed_miss) {
-    return RoundResult(kTrialMargins[0], lower.probe_count);
+    return RoundResult(kTrialMargins[first], lower.probe_count);
   }
-  for (size_t i = 1; i < kTrialMargins.size(); ++i) {
+  for (size_t i = first + 1; i < kTrialMargins.size(); ++i) {
     const TrialSummary upper = SummarizeTrial(trials, i);
     if (upper.miss_bound <= allowed_miss) {
       const double weight = std::log(lower.miss_bound / allowed_miss) /

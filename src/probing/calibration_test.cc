@@ -79,6 +79,7 @@ TEST(FitMarginTest, RequiresALargerMarginForSmallCollections) {
 TEST(FitMarginTest, StaysWithinItsLimits) {
   EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, kRowCount).margin,
             kMinCalibratedMargin);
+  EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, 249'999).margin, 0.5);
   EXPECT_EQ(FitMargin(MakeTrials(0.5), 0.99, kRowCount).margin,
             kMaxCalibratedMargin);
 }

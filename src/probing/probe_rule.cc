@@ -13,7 +13,8 @@ namespace {
 
 // A further round costs messages and latency, so it starts only if the
 // estimate exceeds the allowed share by a factor. That is greater for an
-// ordinary search without a filter, whose first round was calibrated.
+// ordinary search without a filter, whose first round was calibrated, except
+// under kDot.
 constexpr double kMissTolerance = 1.6;
 constexpr double kOrdinaryMissTolerance = 3;
 
@@ -72,6 +73,16 @@ float GetRequestMargin(const ProbeGoal& goal) {
   return std::max(
       goal.has_filter ? kFilterMargin : 0,
       std::min(kMarginPerDoublingOfK * doubling_count, kMaxMarginOfK));
+}
+
+// Returns the part of the allowed share that an estimate for `list_count` lists
+// may use. With few lists, the error of one list's estimate is a large share of
+// the hits.
+double GetConfidence(size_t list_count) {
+  constexpr double kUncertainListCount = 5;
+  constexpr double kMinConfidence = 0.15;
+  return std::max(kMinConfidence, 1 - (kUncertainListCount /
+                                       static_cast<double>(list_count + 1)));
 }
 
 // Per entry of HitFeatures.
@@ -136,14 +147,16 @@ class ProbeRule {
       const double miss_share = SumUnscannedShares(estimate);
       const double allowed_share = GetAllowedEstimate(estimate);
       if (!IsFirstRound() &&
-          miss_share <= GetTolerance(estimate) * allowed_share) {
+          miss_share <= GetTolerance(estimate) *
+                            GetConfidence(scanned_list_count_) *
+                            allowed_share) {
         continue;
       }
       if (HasFewMatches()) return {.action = ProbeDecision::Action::kScanAll};
       if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
         return RankDeeper();
       }
-      SelectDensestLists(estimate, miss_share - allowed_share, is_selected);
+      SelectDensestLists(estimate, miss_share, allowed_share, is_selected);
     }
     return ScanLists(is_selected);
   }
@@ -186,7 +199,9 @@ class ProbeRule {
   }
 
   double GetTolerance(const HitEstimate& estimate) const {
-    if (goal_.has_filter) return kMissTolerance;
+    if (goal_.has_filter || models_[0].metric == Metric::kDot) {
+      return kMissTolerance;
+    }
     const double weight =
         estimate.ordinary_probability * estimate.ordinary_probability;
     return kMissTolerance +
@@ -224,9 +239,10 @@ class ProbeRule {
     return count > depth_ ? RankDeeper() : ScanLists(std::vector(count, true));
   }
 
-  // Selects the lists with the most hits per row, until they hold
-  // `needed_share`.
-  void SelectDensestLists(const HitEstimate& estimate, double needed_share,
+  // Selects the lists with the most hits per row, until `miss_share` is
+  // allowed.
+  void SelectDensestLists(const HitEstimate& estimate, double miss_share,
+                          double allowed_share,
                           std::vector<bool>& is_selected) const {
     std::vector<Candidate> lists;  // Each ID is a rank.
     lists.reserve(estimate.scores.size());
@@ -238,18 +254,18 @@ class ProbeRule {
       if (!IsScanned(rank)) lists.push_back({.key = cost, .id = rank});
     }
     SortByKey(lists);
-    const auto count_lists = [&](double share) {
-      size_t count = 0;
-      for (; count < lists.size() && share > 0; ++count) {
-        share -= estimate.shares[lists[count].id];
-      }
-      return count;
-    };
-    size_t count = count_lists(needed_share);
+    size_t count = 0;
+    size_t core_count = 0;
+    for (; count < lists.size() &&
+           miss_share >
+               allowed_share * GetConfidence(scanned_list_count_ + count);
+         ++count) {
+      if (miss_share > 1 - kCoreShare) ++core_count;
+      miss_share -= estimate.shares[lists[count].id];
+    }
     if (!IsFirstRound()) {
       count = std::min(count, scanned_list_count_ * (kMaxGrowthFactor - 1));
-    } else if (const size_t core_count = count_lists(kCoreShare);
-               core_count <= kMaxCoreCount &&
+    } else if (core_count <= kMaxCoreCount &&
                count > kMinCoreFactor * core_count) {
       count = kCoreMultiple * core_count;
     }

@@ -335,6 +335,26 @@ TEST(QueryPlanTest, RuleSelectsTheSameListsOnceEachWhoeverRoutes) {
   }
 }
 
+TEST(QueryPlanTest,
+     LaterRoundOfTheRuleKeepsThePredictionUntilEnoughRowsAreFound) {
+  for (const auto& [reply, expected] : {std::pair(Reply{{19, 20, 21}}, 22.0),
+                                        {Reply{{17, 18, 19, 20, 21}}, 21.0}}) {
+    PlanFixture fixture;
+    fixture.AddPredictor();
+    fixture.AddRule();
+    // Any further list is then worth scanning.
+    fixture.setup.rule.value().goal.allowed_miss_share = 1e-6;
+    QueryPlan plan(fixture.setup, fixture.input);
+    ApplyRule(fixture, plan);
+    RouteQuery(fixture, plan);
+    plan.RecordScan(MakeMatches(reply));
+    ApplyRule(fixture, plan);
+    ASSERT_EQ(plan.GetNextStep(), SearchStep::kRoute);
+    RouteQuery(fixture, plan);
+    EXPECT_NEAR(plan.ComputeMaxKey(), expected, 0.01);
+  }
+}
+
 TEST(QueryPlanTest, RepeatsAnEarlySearchIfAChangedRowCouldChangeADecision) {
   struct Case {
     std::string name;
