@@ -13,6 +13,15 @@
 namespace sivf {
 namespace {
 
+// Copying a large filter into each request blocks the event loops of both ends,
+// for about a nanosecond per byte. While other reads are frequent, such a read
+// pauses after each round, for at most a fraction of its remaining time. See
+// journal/admission-control.md.
+constexpr size_t kMaxSmallFilterBytes = size_t{256} << 10;
+constexpr Duration kYieldTimePerFilterByte = 4ns;
+constexpr Duration kContentionWindow = 1s;
+constexpr int kYieldTimeDivisor = 16;
+
 void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
                   size_t index, FanoutMetrics& metrics) {
   const std::optional<size_t> parent_index = attempts[index].parent_index;
@@ -90,6 +99,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
   MonotonicTime straggler_time = MonotonicTime::max();
+  size_t large_filter_bytes = 0;
 
   while (!fanout.IsComplete() && loop_.GetTime() < deadline) {
     if (loop_.GetTime() >= straggler_time) {
@@ -108,6 +118,11 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
         }
       }
       set_operation(attempts[i].targets, request);
+      if (request.scan().filter().size() > kMaxSmallFilterBytes) {
+        large_filter_bytes += request.scan().filter().size();
+      } else {
+        last_small_request_time_ = start_time;
+      }
       CountAttempt(attempts, i, metrics_.fanout);
       SendRequest(attempts[i], i, request, deadline, inbox);
       outcome.requests.push_back({attempts[i].node_id, attempts[i].targets,
@@ -147,7 +162,21 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
   }
 
   UpdateOutcome(fanout, outcome);
+  const Duration yield_duration =
+      GetYieldDuration(large_filter_bytes, deadline);
+  if (yield_duration > Duration::zero())
+    co_await SleepFor(loop_, yield_duration);
   co_return outcome;
+}
+
+Duration FanoutDriver::GetYieldDuration(size_t filter_bytes,
+                                        MonotonicTime deadline) const {
+  if (filter_bytes == 0) return Duration::zero();
+  const MonotonicTime now = loop_.GetTime();
+  if (last_small_request_time_ < now - kContentionWindow)
+    return Duration::zero();
+  return std::min<Duration>(filter_bytes * kYieldTimePerFilterByte,
+                            (deadline - now) / kYieldTimeDivisor);
 }
 
 void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,

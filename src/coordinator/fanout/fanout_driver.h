@@ -97,6 +97,10 @@ class FanoutDriver {
  private:
   struct Inbox;
 
+  // Returns how long a read that has sent `filter_bytes` in total leaves the
+  // event loops to other reads.
+  Duration GetYieldDuration(size_t filter_bytes, MonotonicTime deadline) const;
+
   void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
                    const proto::ReadSegmentsRequest& request,
                    MonotonicTime deadline, std::shared_ptr<Inbox> inbox);
@@ -107,6 +111,8 @@ class FanoutDriver {
   WorkerTracker tracker_;
   SegmentLayoutCache layouts_;
   LeaseRenewer lease_renewer_;
+  // When the last request without a large filter was sent.
+  MonotonicTime last_small_request_time_ = MonotonicTime::min();
 };
 
 }  // namespace sivf
