@@ -1,31 +1,32 @@
 #include "base/memory_budget.h"
 
-#include <atomic>
+#include <algorithm>
+#include <mutex>
 
 namespace sivf {
 
 struct MemoryBudget::State {
-  struct Share {
-    const uint64_t limit_bytes;
-    std::atomic<uint64_t> used_bytes = 0;
-  };
+  explicit State(uint64_t limit_bytes) : limit_bytes(limit_bytes) {}
 
-  explicit State(uint64_t limit_bytes)
-      : small{limit_bytes / kSmallShareDivisor}, large{limit_bytes} {}
-
-  Share& GetShare(uint64_t byte_count) {
-    return byte_count <= large.limit_bytes / kSmallBufferDivisor ? small
-                                                                 : large;
+  bool IsSmall(uint64_t byte_count) const {
+    return byte_count <= limit_bytes / kSmallBufferDivisor;
   }
 
-  Share small;
-  Share large;
+  uint64_t& GetUsedBytes(uint64_t byte_count) {
+    return IsSmall(byte_count) ? small_bytes : large_bytes;
+  }
+
+  const uint64_t limit_bytes;
+  std::mutex mutex;  // Guards the two counters.
+  uint64_t small_bytes = 0;
+  uint64_t large_bytes = 0;
 };
 
 void MemoryBudget::Reservation::Resize(uint64_t byte_count) {
   if (byte_count == byte_count_) return;
-  state_->GetShare(byte_count).used_bytes += byte_count;
-  state_->GetShare(byte_count_).used_bytes -= byte_count_;
+  const std::lock_guard lock(state_->mutex);
+  state_->GetUsedBytes(byte_count) += byte_count;
+  state_->GetUsedBytes(byte_count_) -= byte_count_;
   byte_count_ = byte_count;
 }
 
@@ -34,14 +35,20 @@ MemoryBudget::MemoryBudget(uint64_t limit_bytes, std::string_view purpose)
 
 absl::StatusOr<MemoryBudget::Reservation> MemoryBudget::Reserve(
     uint64_t byte_count) const {
-  State::Share& share = state_->GetShare(byte_count);
-  const uint64_t used_bytes = share.used_bytes.fetch_add(byte_count);
-  Reservation reservation(*this);
-  reservation.byte_count_ = byte_count;
-  if (used_bytes < share.limit_bytes) return reservation;
-  return absl::ResourceExhaustedError(
-      absl::StrFormat("the node is at its limit of %d bytes of %s; retry later",
-                      share.limit_bytes, purpose_));
+  const uint64_t small_share = state_->limit_bytes / kSmallShareDivisor;
+  const std::lock_guard lock(state_->mutex);
+  const uint64_t small_excess =
+      std::max(state_->small_bytes, small_share) - small_share;
+  const bool fits_small_share =
+      state_->IsSmall(byte_count) && state_->small_bytes < small_share;
+  if (!fits_small_share &&
+      state_->large_bytes + small_excess >= state_->limit_bytes) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the node is at its limit of %d bytes of %s; retry later",
+        state_->limit_bytes, purpose_));
+  }
+  state_->GetUsedBytes(byte_count) += byte_count;
+  return Reservation(state_, byte_count);
 }
 
 }  // namespace sivf

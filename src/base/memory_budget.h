@@ -9,7 +9,7 @@
 
 namespace sivf {
 
-// Bounds the memory of one kind of buffer. Small buffers have their own share,
+// Bounds the memory of one kind of buffer. Small buffers have a further share,
 // so that large ones cannot displace them. Thread-safe.
 class MemoryBudget {
   struct State;
@@ -36,6 +36,9 @@ class MemoryBudget {
    private:
     friend class MemoryBudget;
 
+    Reservation(std::shared_ptr<State> state, uint64_t byte_count)
+        : state_(std::move(state)), byte_count_(byte_count) {}
+
     std::shared_ptr<State> state_;
     uint64_t byte_count_ = 0;
   };
@@ -43,7 +46,7 @@ class MemoryBudget {
   // `purpose` names the buffers in errors, and must be a constant.
   MemoryBudget(uint64_t limit_bytes, std::string_view purpose);
 
-  // Returns ResourceExhausted if the share for buffers of this size is used up.
+  // Returns ResourceExhausted if the limit for buffers of this size is reached.
   // Hence one buffer may exceed it, and a lone one of any size is admitted.
   absl::StatusOr<Reservation> Reserve(uint64_t byte_count) const;
 
