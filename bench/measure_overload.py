@@ -24,6 +24,7 @@ from time_operations import get_cpu_seconds
 from support.client import BRUTE_FORCE, MAX_TIMEOUT_MS, encode_rows, encode_vector
 from support.cluster import Cluster
 from support.datasets import generate_clustered
+from support.metrics import scrape_metrics
 from support.workload import run_client_command
 
 DIMENSION = 128
@@ -163,12 +164,15 @@ class OverloadMeter:
             print(f"  those: {format_outcomes(outcomes)}")
 
     def measure_long_batch(self) -> None:
-        options = {"k": 10_000, "precision": "exact", "nprobe": 400}
+        options = {"k": 10_000, "precision": "exact", "nprobe": 1}  # Widens in several rounds.
         batch = make_search("items", 1024, timeout_ms=MAX_TIMEOUT_MS, **options)
         upsert = make_request("items", "upsert", rows=encode_rows([1], np.ones((1, DIMENSION))))
-        print(f"Long batch alone: {format_outcomes([self.send_request(batch)])}")
         with self.keep_sending(upsert, client_count=1, interval_s=0.5):
-            print(f"  beside writes: {format_outcomes([self.send_request(batch)])}")
+            outcome = self.send_request(batch)
+        restart_count = scrape_metrics(self.clients[0]).get_sum("sivf_expired_snapshots_total")
+        print(
+            f"Long batch beside writes: {format_outcomes([outcome])}, {restart_count:.0f} restarts"
+        )
 
     def make_wide_upsert(self, first_id: int, row_count: int) -> Request:
         vectors = generate_clustered(row_count, WIDE_DIMENSION, first_id)
