@@ -30,6 +30,7 @@ from support.workload import (
 SCHEMA = {"name": "keyword", "price": "float", "stock": "integer", "active": "bool"}
 SETTING_NAMES = ["dimension", "metric", "replication_factor", "attributes", "list_count"]
 SETTING_NAMES += ["segment_rows", "auto_compaction", "layout", "target_recall"]
+SOURCE_SETTINGS = {"segment_rows": 1000, "auto_compaction": False, "target_recall": 0.97}
 EXTREME_VECTOR = np.array([-0.0, 1e-45, 1e18, -1e-38, 1 / 3, 0, 1, 2], np.float32)
 EXTREME_ATTRIBUTES = {"name": '\0"\\é\U0001f45c', "price": 5e-324, "stock": -(2**63)}
 # Many more files than a client requests at a time.
@@ -49,8 +50,7 @@ def generate_rows(ids, seed: int):
 
 def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
     """Creates segments with delete bitmaps, later changes of their rows, and a tail."""
-    settings = {"segment_rows": 1000, "auto_compaction": False, "target_recall": 0.97, **settings}
-    collection.create(DIMENSION, attributes=SCHEMA, **settings)
+    collection.create(DIMENSION, attributes=SCHEMA, **(SOURCE_SETTINGS | settings))
     mirror = MirroredCollection(collection)
     mirror.import_rows(*generate_rows(range(4000), seed=1))
     mirror.import_rows(*generate_rows(range(900, 1100), seed=2))
@@ -473,7 +473,7 @@ def test_damaged_backup_names_the_cause_and_creates_no_collection(collection, ta
 def test_writes_during_a_restore_into_an_empty_collection_win(collection, target, tmp_path):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")
-    target.create(DIMENSION, attributes=SCHEMA, segment_rows=1000, auto_compaction=False)
+    target.create(DIMENSION, attributes=SCHEMA, **SOURCE_SETTINGS)
 
     with suspend_command(target, "/imports", "restore", tmp_path / "backup") as process:
         mirror = MirroredCollection(target)
