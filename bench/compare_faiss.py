@@ -23,7 +23,7 @@ from faiss_index import FaissHnswIndex, FaissIvfIndex, build_flat_index, configu
 from report import FIGURE_RECALL, Curve, Point, draw_plot, format_table
 from sivf_index import SivfIndex
 from tuning import Index, Mode, Setting, Tuner
-from workload import QUERY_COUNT, REPORTED_QUERIES, Workload
+from workload import QUERY_COUNT, REPORTED_QUERIES, SyntheticDataset, Workload
 
 PLOTTED_RECALLS = (0.9, FIGURE_RECALL, 0.98)
 BATCH_SIZES = (QUERY_COUNT, 1)
@@ -58,6 +58,9 @@ def list_codecs(dimension: int) -> dict[str, list[str]]:
             *(f"PQ{quarter}x4fs", f"PQ{quarter}x4fsr"),
             *(f"PCAR{reduced},PQ{reduced // 2}x4fs", f"PCAR{reduced},PQ{reduced // 2}x4fsr"),
             *(f"PCAR{size},PQ{size}x4fs" for size in (128, 64, 48, 32, 24) if size <= half),
+            # Real embeddings need more components.
+            *(f"PCAR{size},PQ{size // 2}x4fs" for size in (384, 256) if size <= half),
+            *(f"PCAR{size},PQ{size}x4fs" for size in (256, 192) if size <= half),
         ],
         "Faiss RaBitQ": [f"RR{dimension},RaBitQfs{bit_count}" for bit_count in (1, 2)],
         "Faiss SQ": ["SQ8"],
@@ -182,7 +185,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument("--dimension", type=int, default=128)
-    parser.add_argument("--dataset", type=Path, help="reads DATASET-{base,queries}.npy instead")
+    parser.add_argument("--generator", choices=["catalog", "embedding"], default="catalog")
+    parser.add_argument("--dataset", type=Path, help="reads DATASET/{rows,queries}.npy instead")
     parser.add_argument("--lists", type=int, nargs="+", default=[8192, 2048, 32768])
     parser.add_argument("--sivf-lists", type=int, nargs="+", help="by default, --lists")
     parser.add_argument("--instruction-sets", nargs="+", help="by default, those of this CPU")
@@ -204,8 +208,12 @@ def list_instruction_sets(program: Path) -> list[str]:
 def main() -> None:
     arguments = parse_arguments()
     configure_faiss()
-    dataset = arguments.dataset or (arguments.dimension, arguments.rows)
-    title = dataset.name if isinstance(dataset, Path) else f"{arguments.rows}x{arguments.dimension}"
+    dataset = arguments.dataset or SyntheticDataset(
+        arguments.generator, arguments.dimension, arguments.rows
+    )
+    title = dataset.name
+    if isinstance(dataset, SyntheticDataset):
+        title += f"-{dataset.row_count}x{dataset.dimension}"
     cache_directory = arguments.cache_directory / title
     cache_directory.mkdir(parents=True, exist_ok=True)
     program = arguments.program.resolve()

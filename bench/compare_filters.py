@@ -19,7 +19,7 @@ from typing import Any
 import faiss
 import numpy as np
 from numpy.typing import NDArray
-from workload import RESULT_COUNT, RowIds, Vectors, Workload
+from workload import RESULT_COUNT, RowIds, SyntheticDataset, Vectors, Workload
 
 DIMENSION = 128
 QUERY_COUNT = 300
@@ -171,7 +171,8 @@ def main() -> None:
     parser.add_argument("--without-faiss", action="store_true")
     arguments = parser.parse_args()
     faiss.omp_set_num_threads(BUILD_THREAD_COUNT)
-    workload = Workload(arguments.program, arguments.data_directory, (DIMENSION, arguments.rows))
+    dataset = SyntheticDataset("catalog", DIMENSION, arguments.rows)
+    workload = Workload(arguments.program, arguments.data_directory, dataset)
     rows, queries = np.asarray(workload.rows), workload.queries[:QUERY_COUNT]
     cluster = LocalCluster(
         json.loads((arguments.data_directory / "cluster.json").read_text())["nodes"]

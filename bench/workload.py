@@ -14,8 +14,8 @@ RESULT_COUNT = 50
 QUERY_COUNT = 1000
 TUNING_QUERIES = slice(QUERY_COUNT, 2 * QUERY_COUNT)
 REPORTED_QUERIES = slice(0, QUERY_COUNT)
-CATALOG_SEED = 1
-FIRST_CATALOG_QUERY_ID = 1 << 62
+DATASET_SEED = 1
+FIRST_QUERY_ID = 1 << 62
 
 Vectors = NDArray[np.float32]
 RowIds = NDArray[np.int64]
@@ -33,6 +33,13 @@ def store_vectors(vectors: Vectors) -> Path:
 
 
 @dataclass(frozen=True)
+class SyntheticDataset:
+    name: str  # "catalog" or "embedding".
+    dimension: int
+    row_count: int
+
+
+@dataclass(frozen=True)
 class Partition:
     """Centroids and the list of each row. Sharing them gives both engines equal list quality."""
 
@@ -45,30 +52,30 @@ class Partition:
 class Workload:
     """One dataset under the L2 metric. Slow results are cached in `cache_directory`.
 
-    `dataset` is the (dimension, row count) of a catalog, or the PREFIX of the files
-    PREFIX-base.npy and PREFIX-queries.npy, of which the second has at least 2,000 rows.
+    `dataset` is synthetic, or a directory with rows.npy and queries.npy as make_embeddings.py
+    writes them. The second has at least 2,000 rows.
     """
 
-    def __init__(self, program: Path, cache_directory: Path, dataset: tuple[int, int] | Path):
+    def __init__(self, program: Path, cache_directory: Path, dataset: SyntheticDataset | Path):
         self.program = program
         self.cache_directory = cache_directory
         if isinstance(dataset, Path):
-            rows = np.load(f"{dataset}-base.npy")
+            rows = np.load(dataset / "rows.npy")
             self.dimension = rows.shape[1]
             self.row_path = store_vectors(rows)
-            self.query_path = store_vectors(np.load(f"{dataset}-queries.npy")[: 2 * QUERY_COUNT])
+            self.query_path = store_vectors(np.load(dataset / "queries.npy")[: 2 * QUERY_COUNT])
         else:
-            self.dimension, row_count = dataset
-            self.row_path = self._generate_rows(0, row_count)
-            self.query_path = self._generate_rows(FIRST_CATALOG_QUERY_ID, 2 * QUERY_COUNT)
+            self.dimension = dataset.dimension
+            self.row_path = self._generate_rows(dataset.name, 0, dataset.row_count)
+            self.query_path = self._generate_rows(dataset.name, FIRST_QUERY_ID, 2 * QUERY_COUNT)
         self.rows = self._map_vectors(self.row_path)
         self.queries = np.array(self._map_vectors(self.query_path))
         self.true_ids = self._load_true_ids()
         self._true_list_ranks: dict[int, list[NDArray[np.intp]]] = {}  # By list count.
 
-    def _generate_rows(self, first_id: int, row_count: int) -> Path:
+    def _generate_rows(self, name: str, first_id: int, row_count: int) -> Path:
         path = create_memory_file()
-        self._run_program("generate", self.dimension, CATALOG_SEED, first_id, row_count, path)
+        self._run_program("generate", name, self.dimension, DATASET_SEED, first_id, row_count, path)
         return path
 
     def _map_vectors(self, path: Path) -> Vectors:

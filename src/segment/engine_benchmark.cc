@@ -2,7 +2,8 @@
 // process. Arrays are files of raw float32 or uint32 values.
 //
 // Usage: engine_benchmark instruction-sets
-//        engine_benchmark generate DIMENSION SEED FIRST_ID ROW_COUNT OUTPUT
+//        engine_benchmark generate DATASET DIMENSION SEED FIRST_ID ROW_COUNT
+//                                  OUTPUT
 //        engine_benchmark train METRIC DIMENSION ROWS CENTROIDS LIST_IDS LISTS
 //        engine_benchmark search METRIC DIMENSION ROWS CENTROIDS LIST_IDS
 //                                QUERIES DIRECTORY
@@ -23,7 +24,7 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
-#include "bench/catalog.h"
+#include "bench/synthetic_dataset.h"
 #include "kernels/instruction_set.h"
 #include "routing/kmeans.h"
 #include "segment/benchmark_support.h"
@@ -65,12 +66,13 @@ void ForEachRowRange(size_t row_count,
 }
 
 void GenerateRows(Arguments arguments) {
-  const CatalogDataset catalog(std::stoul(arguments[0]),
-                               std::stoul(arguments[1]));
-  const RowId first_id = std::stoul(arguments[2]);
-  const auto file = OpenFile(arguments[4], FileSystem::OpenMode::kCreate);
-  ForEachRowRange(std::stoul(arguments[3]), [&](size_t begin, size_t count) {
-    const RowBatch rows = catalog.GenerateRows(first_id + begin, count);
+  const auto dataset = CreateDataset({arguments[0], std::stoul(arguments[1]),
+                                      std::stoul(arguments[2])})
+                           .value();
+  const RowId first_id = std::stoul(arguments[3]);
+  const auto file = OpenFile(arguments[5], FileSystem::OpenMode::kCreate);
+  ForEachRowRange(std::stoul(arguments[4]), [&](size_t begin, size_t count) {
+    const RowBatch rows = dataset->GenerateRows(first_id + begin, count);
     SIVF_CHECK(file->WriteAt(begin * rows.dimension * sizeof(float),
                              ViewAsBytes(rows.values))
                    .ok());
@@ -196,7 +198,7 @@ int main(int argc, char** argv) {
                                            argv + argc);
   if (command == "instruction-sets") {
     sivf::PrintInstructionSets();
-  } else if (command == "generate" && arguments.size() == 5) {
+  } else if (command == "generate" && arguments.size() == 6) {
     sivf::GenerateRows(arguments);
   } else if (command == "train" && arguments.size() == 6) {
     sivf::TrainModel(arguments);
