@@ -27,6 +27,24 @@ std::vector<float> MakeHadamardMatrix(size_t size) {
   return values;
 }
 
+// Returns one row per input component, mixed so that all axes have about equal
+// variance.
+std::vector<float> ComputeTransposedAxes(Metric metric, MatrixView centroids,
+                                         size_t axis_count) {
+  const Projection projection(metric, centroids, axis_count);
+  const MatrixView basis = projection.GetBasis();
+  // RotateVector requires more components.
+  if (axis_count == kNarrowAxisCount) {
+    return MultiplyMatrices(basis,
+                            {MakeHadamardMatrix(axis_count), axis_count});
+  }
+  std::vector<float> values(basis.values.begin(), basis.values.end());
+  for (size_t offset = 0; offset < values.size(); offset += axis_count) {
+    RotateVector({&values[offset], axis_count});
+  }
+  return values;
+}
+
 }  // namespace
 
 double SubtractCenter(Metric metric, std::span<const float> vector,
@@ -52,32 +70,35 @@ double SubtractCenter(Metric metric, std::span<const float> vector,
 }
 
 PrincipalAxes::PrincipalAxes(Metric metric, MatrixView centroids,
-                             const ResidualCenter& origin)
+                             const ResidualCenter& origin, size_t axis_count)
     : dimension_(centroids.dimension),
-      transposed_axes_(MultiplyMatrices(
-          Projection(metric, centroids, kPrincipalDimension).GetBasis(),
-          {MakeHadamardMatrix(kPrincipalDimension), kPrincipalDimension})),
-      centroid_components_(centroids.GetRowCount() * kPrincipalDimension) {
-  transposed_axes_.resize(GetRotatedDimension(dimension_) *
-                          kPrincipalDimension);
-  axes_ = TransposeMatrix({transposed_axes_, kPrincipalDimension});
+      axis_count_(axis_count),
+      transposed_axes_(ComputeTransposedAxes(metric, centroids, axis_count)),
+      centroid_components_(centroids.GetRowCount() * axis_count) {
+  transposed_axes_.resize(GetRotatedDimension(dimension_) * axis_count);
+  axes_ = TransposeMatrix({transposed_axes_, axis_count});
   std::vector<float> residual(dimension_);
   for (size_t i = 0; i < centroids.GetRowCount(); ++i) {
     SubtractCenter(metric, centroids.GetRow(i), origin, residual);
-    ProjectResidual(residual, &centroid_components_[i * kPrincipalDimension]);
+    ProjectResidual(residual, &centroid_components_[i * axis_count]);
   }
 }
 
 void PrincipalAxes::ProjectResidual(std::span<const float> residual,
                                     float* components) const {
-  MultiplyVector(residual.first(dimension_),
-                 {transposed_axes_, kPrincipalDimension}, components);
+  MultiplyVector(residual.first(dimension_), {transposed_axes_, axis_count_},
+                 components);
 }
 
-void PrincipalAxes::RestoreResidual(std::span<const float> components,
-                                    float* residual) const {
-  MultiplyVector(components, {axes_, GetRotatedDimension(dimension_)},
-                 residual);
+void PrincipalAxes::ProjectResiduals(MatrixView residuals,
+                                     float* components) const {
+  MultiplyMatrices(residuals, {transposed_axes_, axis_count_}, components);
+}
+
+void PrincipalAxes::RestoreResiduals(MatrixView components,
+                                     float* residuals) const {
+  MultiplyMatrices(components, {axes_, GetRotatedDimension(dimension_)},
+                   residuals);
 }
 
 CodeBasis::CodeBasis(Metric metric, MatrixView centroids)
@@ -92,15 +113,21 @@ ResidualCenter CodeBasis::GetListCenter(size_t index) const {
   return {centroid, norm > 0 ? 1 / norm : 0};
 }
 
-const PrincipalAxes* CodeBasis::GetPrincipalAxes() const {
-  std::call_once(axes_flag_, [this] {
-    if (metric_ != Metric::kDot &&
-        std::min(centroids_.GetRowCount(), centroids_.dimension) >=
-            kMinSizePerAxis * kPrincipalDimension) {
-      axes_ = std::make_unique<PrincipalAxes>(metric_, centroids_, GetOrigin());
-    }
+bool CodeBasis::SupportsAxisCount(size_t axis_count) const {
+  return metric_ != Metric::kDot && axis_count > 0 &&
+         axis_count <= kMaxAxisCount && axis_count % kNarrowAxisCount == 0 &&
+         std::min(centroids_.GetRowCount(), centroids_.dimension) >=
+             kMinSizePerAxis * axis_count;
+}
+
+const PrincipalAxes* CodeBasis::GetPrincipalAxes(size_t axis_count) const {
+  if (!SupportsAxisCount(axis_count)) return nullptr;
+  LazyAxes& lazy = axes_[axis_count / kNarrowAxisCount - 1];
+  std::call_once(lazy.flag, [&] {
+    lazy.axes = std::make_unique<PrincipalAxes>(metric_, centroids_,
+                                                GetOrigin(), axis_count);
   });
-  return axes_.get();
+  return lazy.axes.get();
 }
 
 }  // namespace sivf

@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <memory>
 #include <mutex>
@@ -14,7 +15,9 @@
 
 namespace sivf {
 
-inline constexpr size_t kPrincipalDimension = 32;
+// A basis has a multiple of this many principal axes, up to the maximum.
+inline constexpr size_t kNarrowAxisCount = 32;
+inline constexpr size_t kMaxAxisCount = 512;
 
 // A point from which residuals are measured: `vector` times `scale`.
 struct ResidualCenter {
@@ -34,26 +37,30 @@ double SubtractCenter(Metric metric, std::span<const float> vector,
 class PrincipalAxes {
  public:
   PrincipalAxes(Metric metric, MatrixView centroids,
-                const ResidualCenter& origin);
+                const ResidualCenter& origin, size_t axis_count);
 
-  // Writes kPrincipalDimension `components`. `residual` may be padded.
+  // Writes one of `components` per axis. `residual` may be padded.
   void ProjectResidual(std::span<const float> residual,
                        float* components) const;
 
-  // Writes the residual in the subspace that has these `components`, padded to
-  // the rotated dimension.
-  void RestoreResidual(std::span<const float> components,
-                       float* residual) const;
+  // Like ProjectResidual for each row, which must be padded to the rotated
+  // dimension.
+  void ProjectResiduals(MatrixView residuals, float* components) const;
+
+  // Writes the residuals in the subspace that have these `components`, each
+  // padded to the rotated dimension.
+  void RestoreResiduals(MatrixView components, float* residuals) const;
 
   // Returns the components of a centroid's residual from the origin.
   std::span<const float> GetCentroidComponents(size_t index) const {
-    return MatrixView{centroid_components_, kPrincipalDimension}.GetRow(index);
+    return MatrixView{centroid_components_, axis_count_}.GetRow(index);
   }
 
   std::span<const float> GetAxisValues() const { return axes_; }
 
  private:
   size_t dimension_;
+  size_t axis_count_;
   std::vector<float> axes_;  // [axis][padded input component]
   std::vector<float> transposed_axes_;
   std::vector<float> centroid_components_;
@@ -71,16 +78,24 @@ class CodeBasis {
   // Returns a centroid, scaled to unit length unless the metric is kL2.
   ResidualCenter GetListCenter(size_t index) const;
 
-  // Returns null under kDot, and for few centroids or dimensions. The first
-  // call computes the axes.
-  const PrincipalAxes* GetPrincipalAxes() const;
+  // Returns false under kDot, for an invalid `axis_count`, and if there are too
+  // few centroids or dimensions for it.
+  bool SupportsAxisCount(size_t axis_count) const;
+
+  // Returns null unless SupportsAxisCount. The first call for each `axis_count`
+  // computes the axes.
+  const PrincipalAxes* GetPrincipalAxes(size_t axis_count) const;
 
  private:
+  struct LazyAxes {
+    std::once_flag flag;
+    std::unique_ptr<const PrincipalAxes> axes;
+  };
+
   const Metric metric_;
   const MatrixView centroids_;
   const std::vector<float> origin_;
-  mutable std::once_flag axes_flag_;
-  mutable std::unique_ptr<const PrincipalAxes> axes_;
+  mutable std::array<LazyAxes, kMaxAxisCount / kNarrowAxisCount> axes_;
 };
 
 }  // namespace sivf

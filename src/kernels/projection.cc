@@ -60,40 +60,75 @@ double BoundSpectralNorm(MatrixView matrix) {
   return std::sqrt(max_sum) * (1 + kRelativeMargin);
 }
 
+// Writes kProjectionDimensionStep columns of the products of `matrix` and the
+// kVectorCount consecutive `vectors`, which share its loads.
+template <size_t kVectorCount>
+[[gnu::always_inline]] inline void MultiplyColumns(const float* vectors,
+                                                   size_t size,
+                                                   MatrixView matrix,
+                                                   size_t column,
+                                                   float* output) {
+  using Lanes =
+      float __attribute__((ext_vector_type(kProjectionDimensionStep)));
+  using Sums = Lanes[kVectorCount];
+  const auto add_row = [&](size_t row, Sums& sums) {
+    Lanes values;
+    std::memcpy(&values, &matrix.values[row * matrix.dimension + column],
+                sizeof(values));
+#pragma unroll
+    for (size_t i = 0; i < kVectorCount; ++i) {
+      sums[i] += vectors[i * size + row] * values;
+    }
+  };
+  // Two sums hide the latency of addition.
+  Sums even_sums = {};
+  Sums odd_sums = {};
+  for (size_t row = 1; row < size; row += 2) {
+    add_row(row - 1, even_sums);
+    add_row(row, odd_sums);
+  }
+  if (size % 2 != 0) add_row(size - 1, even_sums);
+#pragma unroll
+  for (size_t i = 0; i < kVectorCount; ++i) {
+    const Lanes sum = even_sums[i] + odd_sums[i];
+    std::memcpy(output + i * matrix.dimension + column, &sum, sizeof(sum));
+  }
+}
+
 }  // namespace
 
 void MultiplyVector(std::span<const float> vector, MatrixView matrix,
                     float* output) {
-  using Lanes =
-      float __attribute__((ext_vector_type(kProjectionDimensionStep)));
   RunVectorized([=] {
     for (size_t column = 0; column < matrix.dimension;
          column += kProjectionDimensionStep) {
-      const auto add_row = [&](size_t row, Lanes& sum) {
-        Lanes values;
-        std::memcpy(&values, &matrix.values[row * matrix.dimension + column],
-                    sizeof(values));
-        sum += vector[row] * values;
-      };
-      // Two sums hide the latency of addition.
-      Lanes even_sum = 0;
-      Lanes odd_sum = 0;
-      for (size_t row = 1; row < vector.size(); row += 2) {
-        add_row(row - 1, even_sum);
-        add_row(row, odd_sum);
-      }
-      if (vector.size() % 2 != 0) add_row(vector.size() - 1, even_sum);
-      even_sum += odd_sum;
-      std::memcpy(output + column, &even_sum, sizeof(even_sum));
+      MultiplyColumns<1>(vector.data(), vector.size(), matrix, column, output);
     }
   });
 }
 
+void MultiplyMatrices(MatrixView left, MatrixView right, float* output) {
+  constexpr size_t kTileRowCount = 4;
+  const size_t row_count = left.GetRowCount();
+  const size_t tiled_count = row_count - row_count % kTileRowCount;
+  RunVectorized([=] {
+    for (size_t i = 0; i < tiled_count; i += kTileRowCount) {
+      for (size_t column = 0; column < right.dimension;
+           column += kProjectionDimensionStep) {
+        MultiplyColumns<kTileRowCount>(left.GetRow(i).data(), left.dimension,
+                                       right, column,
+                                       output + i * right.dimension);
+      }
+    }
+  });
+  for (size_t i = tiled_count; i < row_count; ++i) {
+    MultiplyVector(left.GetRow(i), right, output + i * right.dimension);
+  }
+}
+
 std::vector<float> MultiplyMatrices(MatrixView left, MatrixView right) {
   std::vector<float> product(left.GetRowCount() * right.dimension);
-  for (size_t i = 0; i < left.GetRowCount(); ++i) {
-    MultiplyVector(left.GetRow(i), right, &product[i * right.dimension]);
-  }
+  MultiplyMatrices(left, right, product.data());
   return product;
 }
 

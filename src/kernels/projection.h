@@ -9,7 +9,8 @@
 
 namespace sivf {
 
-// The output dimension is a multiple of this, and at most the maximum.
+// The output dimension is a multiple of the step. A ProjectionFilter has at
+// most the maximum.
 inline constexpr size_t kProjectionDimensionStep = 32;
 inline constexpr size_t kMaxProjectionDimension = 128;
 
@@ -19,7 +20,8 @@ inline constexpr size_t kMaxProjectionDimension = 128;
 void MultiplyVector(std::span<const float> vector, MatrixView matrix,
                     float* output);
 
-// Returns the results of MultiplyVector for the rows of `left`.
+// Writes or returns the results of MultiplyVector for the rows of `left`.
+void MultiplyMatrices(MatrixView left, MatrixView right, float* output);
 std::vector<float> MultiplyMatrices(MatrixView left, MatrixView right);
 
 std::vector<float> TransposeMatrix(MatrixView matrix);

@@ -95,6 +95,19 @@ inline std::vector<float> GenerateLowRankRows(Distribution distribution,
   return values;
 }
 
+// Returns normal rows with nine tenths of their variance in the first quarter
+// of their components.
+inline std::vector<float> GenerateQuarterRankRows(size_t row_count,
+                                                  size_t dimension,
+                                                  uint64_t seed) {
+  std::vector<float> values =
+      GenerateTestRows(Distribution::kNormal, row_count, dimension, seed);
+  for (size_t i = 0; i < values.size(); ++i) {
+    if (i % dimension >= dimension / 4) values[i] /= 5;
+  }
+  return values;
+}
+
 // Returns the first `k` of `rows` by (canonical distance, ID).
 inline std::vector<Candidate> SearchByBruteForce(Metric metric,
                                                  std::span<const float> query,

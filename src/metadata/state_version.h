@@ -11,7 +11,7 @@
 namespace sivf {
 
 // Version 1 adds StateLimits, ImportRecord, target_recall and the miss factor
-// to release 0.1.0, which has 0.
+// to release 0.1.0, which has 0. Its nodes also read segments of version 2.
 inline constexpr uint32_t kStateVersion = 1;
 
 // Returns Unavailable if a node last ran an older release and is not removed.

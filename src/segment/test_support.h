@@ -43,16 +43,17 @@ struct SegmentFile {
   SegmentSummary summary;
 };
 
-inline SegmentFile WriteSegmentFile(const RoutingModel& model,
-                                    const RowBatch& rows,
-                                    std::span<const ListId> list_ids = {},
-                                    size_t thread_count = 1) {
+inline SegmentFile WriteSegmentFile(
+    const RoutingModel& model, const RowBatch& rows,
+    std::span<const ListId> list_ids = {}, size_t thread_count = 1,
+    SegmentFeatures allowed_features = kAllSegmentFeatures) {
   MemoryFileSystem file_system;
   ThreadPool pool("writer", thread_count);
   const std::unique_ptr<File> file =
       file_system.OpenFile("segment", FileSystem::OpenMode::kCreate).value();
   const SegmentSummary summary =
-      WriteSegment(model, rows, list_ids, pool, *file).value();
+      WriteSegment(model, rows, list_ids, pool, *file, allowed_features)
+          .value();
   return {ReadWholeFile(file_system, "segment").value(), summary};
 }
 
@@ -148,5 +149,16 @@ struct TestSearch : RowFilter {
   size_t corrupt_segment_index = SIZE_MAX;
   uint64_t scanned_row_count = 0;  // Of the first query.
 };
+
+// Returns the recall of a quantized scan of all lists.
+inline double MeasureRecall(std::span<const SegmentPointer> segments,
+                            const RowBatch& queries, size_t k) {
+  TestSearch search;
+  search.k = k;
+  const Results actual = search.Run(segments, queries.GetVectors()).value();
+  search.precision = Precision::kExact;
+  return ComputeRecall(actual,
+                       search.Run(segments, queries.GetVectors()).value());
+}
 
 }  // namespace sivf

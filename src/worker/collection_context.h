@@ -17,6 +17,7 @@ struct CollectionContext {
                     Semaphore disk_slots,
                     std::shared_ptr<Collection> opened_collection)
       : node(node),
+        directory(directory),
         collection(std::move(opened_collection)),
         store(node, std::move(disk_slots), collection->GetId()),
         transfer(node, directory, collection->GetId(), store),
@@ -39,6 +40,7 @@ struct CollectionContext {
   }
 
   const NodeContext& node;
+  const ClusterDirectory& directory;
   const std::shared_ptr<Collection> collection;
   FileStore store;
   FileTransfer transfer;

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/test_support.h"
 #include "kernels/test_support.h"
+#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 #include "simulation/simulated_cluster.h"
@@ -46,20 +47,24 @@ class WorkerTest : public testing::Test {
   static constexpr Duration kCleanupTime = 10s;
 
   struct Node {
-    Node(const NodeContext& base, const WorkerOptions& options)
+    Node(const NodeContext& base, const WorkerOptions& options,
+         uint32_t state_version)
         : query_executor(base.query_executor),
           context{base.node_id,      base.data_directory,
                   base.loop,         base.transport,
                   base.store,        base.file_system,
                   query_executor,    base.background_executor,
                   base.disk_executor},
-          directory(ClusterDirectory::Start(context, MakeRegistration(base))),
+          directory(ClusterDirectory::Start(
+              context, MakeRegistration(base, state_version))),
           registry(context, *directory),
           worker(Worker::Start(context, *directory, registry, options)) {}
 
-    static proto::NodeRegistration MakeRegistration(const NodeContext& base) {
+    static proto::NodeRegistration MakeRegistration(const NodeContext& base,
+                                                    uint32_t state_version) {
       proto::NodeRegistration registration;
       registration.set_node_id(base.node_id);
+      registration.set_state_version(state_version);
       return registration;
     }
 
@@ -70,10 +75,11 @@ class WorkerTest : public testing::Test {
     std::unique_ptr<Worker> worker;
   };
 
-  WorkerTest() {
+  // The methods that generate or read rows require the default `dimension`.
+  explicit WorkerTest(size_t dimension = kDimension) {
     proto::CatalogEntry entry;
     entry.set_name("products");
-    entry.mutable_initial_settings()->set_dimension(kDimension);
+    entry.mutable_initial_settings()->set_dimension(dimension);
     entry.mutable_initial_settings()->set_replication_factor(2);
     for (size_t index = 0; index < kLogReplicaCount; ++index) {
       entry.add_initial_log_node_ids(SimulatedCluster::GetNodeId(index));
@@ -372,11 +378,13 @@ class WorkerTest : public testing::Test {
     EXPECT_OK(GetNode(node).worker->CheckReadiness(collection_id_));
   }
 
-  WorkerOptions options_;  // Applies to the nodes that start afterwards.
-  SimulatedCluster cluster_{/*seed=*/1, kNodeCount,
-                            [this](size_t, const NodeContext& context) {
-                              return std::make_shared<Node>(context, options_);
-                            }};
+  // These two apply to the nodes that start afterwards.
+  WorkerOptions options_;
+  uint32_t state_version_ = kStateVersion;
+  SimulatedCluster cluster_{
+      /*seed=*/1, kNodeCount, [this](size_t, const NodeContext& context) {
+        return std::make_shared<Node>(context, options_, state_version_);
+      }};
   CollectionId collection_id_ = 0;
   RowMap expected_rows_;
   uint64_t next_seed_ = 1;

@@ -26,43 +26,33 @@ constexpr double kRowCodeDeviation = 0.115;
 // blocks. With this many, the block gain is halved.
 constexpr double kHalvingBlockCount = 4;
 
-class RatioMoments {
- public:
-  void AddRatio(double numerator, double denominator) {
-    if (denominator <= 0) return;
-    const double ratio = std::max(0.0, numerator) / denominator;
-    count_ += 1;
-    sum_ += ratio;
-    square_sum_ += ratio * ratio;
-  }
-
-  // Returns the inverse of a limit that the ratios rarely exceed. The bound has
-  // a margin of its own for an independent error with the relative standard
-  // deviation `covered_deviation`.
-  double ComputeGain(double deviation_count, double covered_deviation) const {
-    if (sum_ == 0) return 0;
-    const double mean = sum_ / count_;
-    const double variance = std::max(0.0, square_sum_ / count_ - mean * mean);
-    const double covered = covered_deviation * mean;
-    return 1 / (mean + deviation_count *
-                           (std::sqrt(variance + covered * covered) - covered));
-  }
-
- private:
-  double count_ = 0;
-  double sum_ = 0;
-  double square_sum_ = 0;
-};
-
 uint8_t EncodeGain(double gain) {
   return std::clamp<double>(gain / ListEncoding::kGainUnit, 1, UINT8_MAX);
 }
 
 }  // namespace
 
+void RatioMoments::AddRatio(double numerator, double denominator) {
+  if (denominator <= 0) return;
+  const double ratio = std::max(0.0, numerator) / denominator;
+  count_ += 1;
+  sum_ += ratio;
+  square_sum_ += ratio * ratio;
+}
+
+double RatioMoments::ComputeGain(double deviation_count,
+                                 double covered_deviation) const {
+  if (sum_ == 0) return 0;
+  const double mean = GetMean();
+  const double variance = std::max(0.0, square_sum_ / count_ - mean * mean);
+  const double covered = covered_deviation * mean;
+  return 1 / (mean + deviation_count *
+                         (std::sqrt(variance + covered * covered) - covered));
+}
+
 void CalibrateList(MatrixView residuals, MatrixView primary_rows,
                    absl::FunctionRef<double(size_t, size_t)> estimate_block,
-                   ListEncoding& encoding) {
+                   double max_row_gain, ListEncoding& encoding) {
   const size_t row_count = residuals.GetRowCount();
   std::vector<uint32_t> queries(
       std::clamp(row_count / kRowsPerQuery, kMinQueryCount, kMaxQueryCount));
@@ -101,7 +91,8 @@ void CalibrateList(MatrixView residuals, MatrixView primary_rows,
       EncodeGain(block_ratios.ComputeGain(kBlockDeviationCount, 0) *
                  block_count / (block_count + kHalvingBlockCount));
   encoding.row_gain = EncodeGain(std::max(
-      1.0, row_ratios.ComputeGain(kRowDeviationCount, kRowCodeDeviation)));
+      1.0, std::min(max_row_gain, row_ratios.ComputeGain(kRowDeviationCount,
+                                                         kRowCodeDeviation))));
   std::ranges::sort(thresholds);
   encoding.block_floor =
       ListEncoding::kFloorRatio * thresholds[thresholds.size() / 2];

@@ -6,6 +6,7 @@
 #include "segment/build/list_encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <numeric>
@@ -20,11 +21,6 @@ namespace {
 
 // journal/projected-codes.md and journal/blocks.md have the measurements behind
 // these constants.
-constexpr size_t kLayoutSampleRowCount = 256;
-constexpr double kMinProjectedShare = 0.5;
-// Of the distance between a list's centroid and its origin to its radius.
-constexpr double kMaxOriginDistanceRatio = 4;
-constexpr size_t kMinDividedRowCount = 64;
 // In fewer dimensions, the rounding error of a centroid exceeds the radius of
 // its block, so dividing gains no speed.
 constexpr size_t kMinDividedDimension = 4;
@@ -59,42 +55,19 @@ CodeOutput LocateCode(uint32_t* words, size_t word_count, size_t count,
 
 }  // namespace
 
-CodeLayout ChooseCodeLayout(const RoutingModel& model, MatrixView rows,
-                            std::span<const uint32_t> indexes,
-                            std::span<const ListId> list_ids) {
-  const CodeBasis& basis = model.GetCodeBasis();
-  const PrincipalAxes* const axes = basis.GetPrincipalAxes();
-  const size_t sample_count =
-      axes == nullptr ? 0 : std::min(indexes.size(), kLayoutSampleRowCount);
-  std::vector<float> residual(rows.dimension);
-  std::vector<float> components(kPrincipalDimension);
-  size_t suitable_count = 0;
-  for (size_t i = 0; i < sample_count; ++i) {
-    const uint32_t index = indexes[i * indexes.size() / sample_count];
-    SubtractCenter(model.GetMetric(), rows.GetRow(index),
-                   basis.GetListCenter(list_ids[index]), residual);
-    axes->ProjectResidual(residual, components.data());
-    if (ComputeProduct(components, components) >
-        kMinProjectedShare * ComputeProduct(residual, residual)) {
-      ++suitable_count;
-    }
-  }
-  return MakeCodeLayout(rows.dimension, 2 * suitable_count > sample_count);
-}
-
-ListEncoder::ListEncoder(const RoutingModel& model, const CodeLayout& layout,
-                         MatrixView input)
+ListEncoder::ListEncoder(const RoutingModel& model,
+                         const LayoutSelection& selection, MatrixView input)
     : model_(model),
       metric_(model.GetMetric()),
-      layout_(layout),
+      layout_(selection.layout),
+      max_row_gain_(selection.max_row_gain),
       input_(input),
-      axes_(layout.is_projected ? model.GetCodeBasis().GetPrincipalAxes()
-                                : nullptr),
-      primary_center_(layout.primary_dimension),
-      rotated_center_(layout.rotated_dimension),
-      difference_(layout.primary_dimension),
-      remainder_(layout.rotated_dimension),
-      levels_(layout.rotated_dimension) {}
+      axes_(model.GetCodeBasis().GetPrincipalAxes(layout_.axis_count)),
+      primary_center_(layout_.primary_dimension),
+      rotated_center_(layout_.rotated_dimension),
+      differences_(kCodeBlockRowCount * layout_.primary_dimension),
+      remainders_(kCodeBlockRowCount * layout_.rotated_dimension),
+      levels_(kCodeBlockRowCount * layout_.rotated_dimension) {}
 
 ListEncoding ListEncoder::EncodeList(const ListRows& list) {
   const size_t row_count = list.input_indexes.size();
@@ -117,14 +90,8 @@ ListEncoding ListEncoder::EncodeList(const ListRows& list) {
   }
   uint32_t* const codes =
       &list.codes[layout_.GetRowCodeOffset(row_count, is_divided)];
-  for (size_t position = 0; position < row_count; ++position) {
-    if (position + kPrefetchRowCount < row_count) {
-      PrefetchVector(GetResidual(order_[position + kPrefetchRowCount]));
-    }
-    EncodeRow(order_[position],
-              LocateCode(codes, layout_.row_word_count, row_count, position),
-              {list.refinements + position * layout_.refinement_word_count,
-               /*stride=*/1, layout_.refinement_word_count});
+  for (size_t begin = 0; begin < row_count; begin += kCodeBlockRowCount) {
+    EncodeBlock(begin, codes, list.refinements);
   }
   for (uint32_t& row : order_) row = list.input_indexes[row];
   std::ranges::copy(order_, list.input_indexes.begin());
@@ -139,7 +106,6 @@ void ListEncoder::ComputeResiduals(const ListRows& list) {
       metric_ == Metric::kDot ? ComputeNorm(center.vector) : 0;
   rows_.resize(row_count);
   residuals_.resize(row_count * layout_.rotated_dimension);
-  if (axes_ != nullptr) components_.resize(row_count * kPrincipalDimension);
   double norm_sum = 0;
   // The rows of a list are scattered over the input.
   for (size_t row = 0, prefetched_count = 0; row < row_count; ++row) {
@@ -155,11 +121,12 @@ void ListEncoder::ComputeResiduals(const ListRows& list) {
     } else {
       std::ranges::fill(residual, 0);
     }
-    if (axes_ != nullptr) {
-      axes_->ProjectResidual(residual, &components_[row * kPrincipalDimension]);
-    } else {
-      RotateVector(residual);
-    }
+    if (axes_ == nullptr) RotateVector(residual);
+  }
+  if (axes_ != nullptr) {
+    components_.resize(row_count * layout_.axis_count);
+    axes_->ProjectResiduals({residuals_, layout_.rotated_dimension},
+                            components_.data());
   }
   encoding_.radius = norm_sum / row_count;
 }
@@ -197,7 +164,7 @@ void ListEncoder::DivideList(uint32_t* codes) {
         const size_t index = rows_[row].block_index;
         return EstimateBlock(query_row, index) + blocks_[index].offset;
       },
-      encoding_);
+      max_row_gain_, encoding_);
   const double floor_estimate =
       encoding_.block_floor / (encoding_.block_gain * ListEncoding::kGainUnit);
   for (size_t i = 0; i < blocks_.size(); ++i) {
@@ -217,7 +184,7 @@ void ListEncoder::EncodeCentroid(size_t block_index, const CodeOutput& output) {
   const std::span centroid(
       &block_centroids_[block_index * layout_.primary_dimension],
       layout_.primary_dimension);
-  const std::span<float> mean = difference_;
+  const std::span<float> mean = GetDifference(0);
   ComputeMeanRow(GetPrimaryRows(), members, mean.data());
   MixComponents(mean);
   const float scale = EncodeVector(mean, output, centroid);
@@ -233,8 +200,9 @@ void ListEncoder::EncodeCentroid(size_t block_index, const CodeOutput& output) {
     row.block_index = block_index;
     row.block_estimate = EstimateBlock(index, block_index);
     squared_radius = std::max(squared_radius, row.block_estimate + offset);
-    AddScaled(GetPrimaryRows().GetRow(index), 1, primary_center_, difference_);
-    max_norm = std::max(max_norm, ComputeNorm(difference_));
+    const std::span<float> from_origin = GetDifference(0);
+    AddScaled(GetPrimaryRows().GetRow(index), 1, primary_center_, from_origin);
+    max_norm = std::max(max_norm, ComputeNorm(from_origin));
   }
   blocks_[block_index] = {
       scale, offset - kRadiusShare * squared_radius,
@@ -250,41 +218,80 @@ double ListEncoder::EstimateBlock(size_t query_row, size_t block_index) const {
               ComputeProduct(primary_center_, centroid));
 }
 
-float ListEncoder::EncodeRemainder(size_t row, float row_scale,
-                                   const CodeOutput& output) {
-  if (axes_ == nullptr) {
-    return EncodeSecondBits(difference_, row_scale, output, levels_);
+// The rows of a block share the loads of the axes, which exceed the L1 cache.
+void ListEncoder::EncodeBlock(size_t begin, uint32_t* codes,
+                              uint32_t* refinements) {
+  const size_t count = std::min(kCodeBlockRowCount, order_.size() - begin);
+  std::array<RowCode, kCodeBlockRowCount> row_codes;
+  for (size_t lane = 0; lane < count; ++lane) {
+    const size_t position = begin + lane;
+    if (position + kPrefetchRowCount < order_.size()) {
+      PrefetchVector(GetResidual(order_[position + kPrefetchRowCount]));
+    }
+    row_codes[lane] = EncodeRow(
+        order_[position], lane,
+        LocateCode(codes, layout_.row_word_count, order_.size(), position));
   }
-  const std::span<float> residual = GetResidual(row);
-  AddScaled(GetBlockCentroid(rows_[row].block_index), row_scale, levels_,
-            difference_);
-  axes_->RestoreResidual(difference_, remainder_.data());
-  AddScaled(residual, -1, remainder_, remainder_);
-  RotateVector(remainder_);
-  RotateVector(residual);
-  return EncodeVector(remainder_, output, levels_);
+  if (axes_ != nullptr) {
+    axes_->RestoreResiduals(
+        MatrixView{differences_, layout_.axis_count}.GetRows(0, count),
+        remainders_.data());
+  }
+  const size_t word_count = layout_.refinement_word_count;
+  for (size_t lane = 0; lane < count; ++lane) {
+    FinishRow(
+        order_[begin + lane], lane, row_codes[lane],
+        {refinements + (begin + lane) * word_count, /*stride=*/1, word_count});
+  }
 }
 
-void ListEncoder::EncodeRow(size_t row, const CodeOutput& code,
+double ListEncoder::ComputeOffset(size_t lane, std::span<const float> residual,
+                                  std::span<const float> center, double scale) {
+  const std::span levels = GetLevels(lane).first(center.size());
+  const double product = ComputeProduct(center, levels);
+  if (metric_ == Metric::kDot) return -scale * product;
+  return 2 * scale * (product + ComputeProduct(residual, levels));
+}
+
+// If projected, this leaves the components that the centroid code and the row
+// code describe together in the lane's difference.
+ListEncoder::RowCode ListEncoder::EncodeRow(size_t row, size_t lane,
+                                            const CodeOutput& output) {
+  const std::span<const float> primary = GetPrimaryRows().GetRow(row);
+  const std::span centroid = GetBlockCentroid(rows_[row].block_index);
+  const std::span difference = GetDifference(lane);
+  AddScaled(primary, -1, centroid, difference);
+  const float scale = EncodeVector(difference, output, GetLevels(lane));
+  if (axes_ != nullptr) AddScaled(centroid, scale, GetLevels(lane), difference);
+  return {
+      output, scale,
+      rows_[row].length + ComputeOffset(lane, primary, primary_center_, scale)};
+}
+
+float ListEncoder::EncodeRemainder(size_t row, size_t lane, float row_scale,
+                                   const CodeOutput& output) {
+  if (axes_ == nullptr) {
+    return EncodeSecondBits(GetDifference(lane), row_scale, output,
+                            GetLevels(lane));
+  }
+  const std::span<float> residual = GetResidual(row);
+  const std::span remainder(&remainders_[lane * residual.size()],
+                            residual.size());
+  AddScaled(residual, -1, remainder, remainder);
+  RotateVector(remainder);
+  RotateVector(residual);
+  return EncodeVector(remainder, output, GetLevels(lane));
+}
+
+void ListEncoder::FinishRow(size_t row, size_t lane, const RowCode& row_code,
                             const CodeOutput& refinement) {
   const auto [norm, length, block_index, block_estimate] = rows_[row];
+  auto [code, scale, offset] = row_code;
   const Block& block = blocks_[block_index];
   const std::span<const float> primary = GetPrimaryRows().GetRow(row);
-  // Returns the share of the offset that is due to the code in `levels_`.
-  const auto compute_offset = [this](std::span<const float> residual,
-                                     std::span<const float> center,
-                                     double scale) {
-    const std::span levels = std::span(levels_).first(center.size());
-    const double product = ComputeProduct(center, levels);
-    if (metric_ == Metric::kDot) return -scale * product;
-    return 2 * scale * (product + ComputeProduct(residual, levels));
-  };
-  AddScaled(primary, -1, GetBlockCentroid(block_index), difference_);
-  const float scale = EncodeVector(difference_, code, levels_);
-  double offset = length + compute_offset(primary, primary_center_, scale);
-  const float refined_scale = EncodeRemainder(row, scale, refinement);
+  const float refined_scale = EncodeRemainder(row, lane, scale, refinement);
   double refined_offset =
-      compute_offset(GetResidual(row), rotated_center_, refined_scale);
+      ComputeOffset(lane, GetResidual(row), rotated_center_, refined_scale);
   if (metric_ != Metric::kDot) {
     const double primary_square =
         axes_ == nullptr ? norm * norm : ComputeProduct(primary, primary);

@@ -8,16 +8,11 @@
 #include "kernels/matrix.h"
 #include "routing/routing_model.h"
 #include "segment/build/bit_code.h"
+#include "segment/build/layout_selection.h"
 #include "segment/format/code_layout.h"
 #include "segment/format/segment_format.h"
 
 namespace sivf {
-
-// Returns the projected layout if the model's principal axes hold most of the
-// residuals of the `rows` with these `indexes`. `list_ids` are by row.
-CodeLayout ChooseCodeLayout(const RoutingModel& model, MatrixView rows,
-                            std::span<const uint32_t> indexes,
-                            std::span<const ListId> list_ids);
 
 // The rows of one list, and the outputs for their codes.
 struct ListRows {
@@ -32,7 +27,7 @@ struct ListRows {
 class ListEncoder {
  public:
   // The arguments must outlive the encoder.
-  ListEncoder(const RoutingModel& model, const CodeLayout& layout,
+  ListEncoder(const RoutingModel& model, const LayoutSelection& selection,
               MatrixView input);
 
   // Writes the codes of `list`. If it divides the list, it also sorts
@@ -55,16 +50,32 @@ class ListEncoder {
     double max_self_offset = 0;
   };
 
+  struct RowCode {
+    CodeOutput output;
+    float scale = 0;
+    double offset = 0;
+  };
+
   void ComputeResiduals(const ListRows& list);
   void ChooseOrigin(ListId list_id);
   // Orders the rows by block, and writes the centroid codes.
   void DivideList(uint32_t* codes);
   void EncodeCentroid(size_t block_index, const CodeOutput& output);
-  void EncodeRow(size_t row, const CodeOutput& code,
+  // Writes the row and refinement codes of the block at position `begin`.
+  void EncodeBlock(size_t begin, uint32_t* codes, uint32_t* refinements);
+  // Writes the bits of a row's code, which is number `lane` of its block.
+  RowCode EncodeRow(size_t row, size_t lane, const CodeOutput& output);
+  // Encodes what the row code leaves of a row. Replaces the lane's levels and
+  // returns the scale. Rotates the row's residual if it is not yet rotated.
+  float EncodeRemainder(size_t row, size_t lane, float row_scale,
+                        const CodeOutput& output);
+  // Writes the refinement code, and the factor words of both codes.
+  void FinishRow(size_t row, size_t lane, const RowCode& row_code,
                  const CodeOutput& refinement);
-  // Encodes what the row code in `levels_` leaves of a row. Replaces `levels_`
-  // and returns the scale. Rotates the row's residual if it is not yet rotated.
-  float EncodeRemainder(size_t row, float row_scale, const CodeOutput& output);
+
+  // Returns the share of an offset that is due to the code of `lane`.
+  double ComputeOffset(size_t lane, std::span<const float> residual,
+                       std::span<const float> center, double scale);
 
   // Returns the estimate of a block for a row as the query, before the offset.
   double EstimateBlock(size_t query_row, size_t block_index) const;
@@ -73,8 +84,16 @@ class ListEncoder {
     return {&residuals_[row * layout_.rotated_dimension],
             layout_.rotated_dimension};
   }
+  std::span<float> GetDifference(size_t lane) {
+    return {&differences_[lane * layout_.primary_dimension],
+            layout_.primary_dimension};
+  }
+  std::span<float> GetLevels(size_t lane) {
+    return {&levels_[lane * layout_.rotated_dimension],
+            layout_.rotated_dimension};
+  }
   MatrixView GetPrimaryRows() const {
-    return {layout_.is_projected ? components_ : residuals_,
+    return {layout_.IsProjected() ? components_ : residuals_,
             layout_.primary_dimension};
   }
   std::span<const float> GetBlockCentroid(size_t index) const {
@@ -85,6 +104,7 @@ class ListEncoder {
   const RoutingModel& model_;
   const Metric metric_;
   const CodeLayout& layout_;
+  const double max_row_gain_;
   const MatrixView input_;
   const PrincipalAxes* const axes_;  // Null unless projected.
 
@@ -104,9 +124,9 @@ class ListEncoder {
   std::vector<Block> blocks_;
   std::vector<float> block_centroids_;  // Quantized; one zero if undivided.
 
-  // Scratch for one row.
-  std::vector<float> difference_;
-  std::vector<float> remainder_;
+  // Scratch for each row of one block.
+  std::vector<float> differences_;
+  std::vector<float> remainders_;
   std::vector<float> levels_;
 };
 

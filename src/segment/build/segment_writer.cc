@@ -123,9 +123,10 @@ RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
 
 // Also sorts the rows of each list by block, and sets the lists' encodings.
 EncodedLists EncodeLists(const RoutingModel& model,
-                         const CodeLayout& code_layout, MatrixView rows,
+                         const LayoutSelection& selection, MatrixView rows,
                          Executor& executor, RowLayout& layout) {
   const size_t row_count = layout.input_indexes.size();
+  const CodeLayout& code_layout = selection.layout;
   EncodedLists encoded;
   encoded.refinements.resize(row_count * code_layout.refinement_word_count);
   const std::span<ListEntry> lists = layout.lists;
@@ -134,7 +135,7 @@ EncodedLists EncodeLists(const RoutingModel& model,
   ForEachRange(
       executor, row_count, kRowsPerEncodingTask,
       [&](size_t first, size_t last) {
-        ListEncoder encoder(model, code_layout, rows);
+        ListEncoder encoder(model, selection, rows);
         for (size_t i =
                  std::ranges::upper_bound(lists, first, {}, &ListEntry::end) -
                  lists.begin();
@@ -240,14 +241,20 @@ std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
 }
 
 SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
-                         bool is_projected, uint32_t section_count) {
+                         const CodeLayout& code_layout,
+                         uint16_t section_count) {
+  const SegmentFeatures features =
+      code_layout.IsWide() ? kWideProjectionFeature : kNoSegmentFeatures;
   SegmentHeader header = {
+      .version = GetSegmentVersion(features),
       .section_count = section_count,
+      .features = features,
       .row_count = layout.input_indexes.size(),
       .dimension = static_cast<uint16_t>(model.GetDimension()),
-      .is_projected = static_cast<uint16_t>(is_projected),
+      .axis_group_count =
+          static_cast<uint16_t>(code_layout.axis_count / kNarrowAxisCount),
       .centroid_checksum =
-          ComputeCentroidChecksum(model, layout.lists, is_projected),
+          ComputeCentroidChecksum(model, layout.lists, code_layout.axis_count),
   };
   model.GetFingerprint().copy(header.fingerprint.data(),
                               header.fingerprint.size());
@@ -259,7 +266,8 @@ SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
 absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
                                             const RowBatch& rows,
                                             std::span<const ListId> list_ids,
-                                            Executor& executor, File& file) {
+                                            Executor& executor, File& file,
+                                            SegmentFeatures allowed_features) {
   SIVF_CHECK(!rows.ids.empty() && rows.ids.size() <= kMaxSegmentRowCount);
   SIVF_CHECK(rows.dimension == model.GetDimension());
   SIVF_CHECK(rows.dimension <= kMaxRotatedDimension);
@@ -273,10 +281,11 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const std::vector<uint32_t> kept_indexes = SelectKeptRows(rows.ids);
   RowLayout layout =
       ComputeLayout(kept_indexes, list_ids, model.GetListCount());
-  const CodeLayout code_layout =
-      ChooseCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids);
+  const LayoutSelection selection =
+      SelectCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids,
+                       (allowed_features & kWideProjectionFeature) != 0);
   const EncodedLists encoded =
-      EncodeLists(model, code_layout, rows.GetVectors(), executor, layout);
+      EncodeLists(model, selection, rows.GetVectors(), executor, layout);
 
   const std::string attributes = SerializeAttributes(rows, layout);
   std::vector<std::pair<SectionKind, std::string_view>> sections = {
@@ -286,7 +295,7 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
       {SectionKind::kAttributes, attributes}};
   std::erase_if(sections,
                 [](const auto& section) { return section.second.empty(); });
-  const std::array header = {MakeHeader(model, layout, code_layout.is_projected,
+  const std::array header = {MakeHeader(model, layout, selection.layout,
                                         kRowSectionCount + sections.size())};
   SectionWriter writer(file);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));

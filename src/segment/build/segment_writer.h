@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "kernels/matrix.h"
 #include "routing/routing_model.h"
+#include "segment/format/segment_format.h"
 
 namespace sivf {
 
@@ -27,9 +28,9 @@ struct SegmentSummary {
 // model.AssignLists for `rows`. The bytes depend only on the model
 // and the kept rows. Requires between 1 and 2^31 valid rows
 // of the model's dimension.
-absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
-                                            const RowBatch& rows,
-                                            std::span<const ListId> list_ids,
-                                            Executor& executor, File& file);
+absl::StatusOr<SegmentSummary> WriteSegment(
+    const RoutingModel& model, const RowBatch& rows,
+    std::span<const ListId> list_ids, Executor& executor, File& file,
+    SegmentFeatures allowed_features = kAllSegmentFeatures);
 
 }  // namespace sivf

@@ -9,7 +9,8 @@
 // the segment is projected, and otherwise all components after RotateVector.
 // A centroid code is taken after MixComponents as well. Otherwise the error of
 // the row codes of a tight block would correlate with its mean. A refinement
-// code is always in the rotated space. See journal/projected-codes.md.
+// code is always in the rotated space. See journal/projected-codes.md and
+// journal/wide-projection.md.
 
 #pragma once
 
@@ -17,6 +18,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "kernels/code_basis.h"
 #include "kernels/code_scan.h"
 #include "kernels/rotation.h"
 
@@ -65,7 +67,11 @@ struct CodeLayout {
                             std::min(centroid_distance, 2 * radius));
   }
 
-  bool is_projected = false;
+  bool IsProjected() const { return axis_count != 0; }
+  // A wide projection has one bit per axis in a row code, and a narrow one two.
+  bool IsWide() const { return axis_count > kNarrowAxisCount; }
+
+  size_t axis_count = 0;  // Of the primary space, or 0 if it is not projected.
   size_t primary_dimension = 0;
   size_t rotated_dimension = 0;
   // These include the factor word.
@@ -78,6 +84,6 @@ struct CodeLayout {
   double rounding_error = 0;
 };
 
-CodeLayout MakeCodeLayout(size_t dimension, bool is_projected);
+CodeLayout MakeCodeLayout(size_t dimension, size_t axis_count);
 
 }  // namespace sivf

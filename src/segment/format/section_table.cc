@@ -16,10 +16,23 @@ absl::Status ValidateHeader(const SegmentHeader& header) {
   if (header.magic != kSegmentMagic) {
     return absl::DataLossError("segment does not begin with the magic number");
   }
-  if (header.version != kSegmentVersion) {
+  if (header.version < 1 || header.version > kMaxSegmentVersion) {
     return absl::DataLossError(
-        absl::StrFormat("segment has format version %d, expected %d",
-                        header.version, kSegmentVersion));
+        absl::StrFormat("segment has format version %d, expected 1 to %d",
+                        header.version, kMaxSegmentVersion));
+  }
+  if ((header.features & ~kAllSegmentFeatures) != 0) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment has the unknown feature flags %#x; upgrade this node",
+        header.features & ~kAllSegmentFeatures));
+  }
+  const bool is_wide = (header.features & kWideProjectionFeature) != 0;
+  if (header.version != GetSegmentVersion(header.features) ||
+      is_wide != (header.GetAxisCount() > kNarrowAxisCount)) {
+    return absl::DataLossError(absl::StrFormat(
+        "segment has the feature flags %#x, which contradict its format "
+        "version %d or its %d principal axes",
+        header.features, header.version, header.GetAxisCount()));
   }
   if (header.row_count < 1 || header.row_count > kMaxSegmentRowCount) {
     return absl::DataLossError(

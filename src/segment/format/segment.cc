@@ -66,11 +66,12 @@ absl::Status VerifyModel(const SegmentHeader& header,
         absl::StrFormat("segment has dimension %d, expected %d",
                         header.dimension, model.GetDimension()));
   }
-  if (header.is_projected != 0 &&
-      model.GetCodeBasis().GetPrincipalAxes() == nullptr) {
+  if (header.GetAxisCount() != 0 &&
+      !model.GetCodeBasis().SupportsAxisCount(header.GetAxisCount())) {
     return absl::DataLossError(absl::StrFormat(
-        "segment has projected codes, but fingerprint %s has no principal axes",
-        fingerprint));
+        "segment has codes of %d axes, but fingerprint %s has no principal "
+        "axes of that count",
+        header.GetAxisCount(), fingerprint));
   }
   return absl::OkStatus();
 }
@@ -121,14 +122,14 @@ absl::Status Segment::LoadLists(const SectionTable& table) {
         header.row_count, model_->GetListCount()));
   }
   const uint32_t checksum =
-      ComputeCentroidChecksum(*model_, lists, header.is_projected != 0);
+      ComputeCentroidChecksum(*model_, lists, header.GetAxisCount());
   if (checksum != header.centroid_checksum) {
     return absl::DataLossError(absl::StrFormat(
         "segment was encoded with centroids of checksum %08x, but those of "
         "fingerprint %s have checksum %08x",
         header.centroid_checksum, model_->GetFingerprint(), checksum));
   }
-  layout_ = MakeCodeLayout(dimension_, header.is_projected != 0);
+  layout_ = MakeCodeLayout(dimension_, header.GetAxisCount());
   directory_ = ListDirectory(lists, layout_);
   return absl::OkStatus();
 }

@@ -8,13 +8,14 @@ namespace sivf {
 
 uint32_t ComputeCentroidChecksum(const RoutingModel& model,
                                  std::span<const ListEntry> lists,
-                                 bool is_projected) {
+                                 size_t axis_count) {
   const MatrixView centroids = model.GetCentroids();
   const CodeBasis& basis = model.GetCodeBasis();
   uint32_t checksum = ComputeCrc32c(ViewAsBytes(basis.GetOrigin().vector));
-  if (is_projected) {
+  if (axis_count != 0) {
     checksum = ComputeCrc32c(
-        ViewAsBytes(basis.GetPrincipalAxes()->GetAxisValues()), checksum);
+        ViewAsBytes(basis.GetPrincipalAxes(axis_count)->GetAxisValues()),
+        checksum);
   }
   for (const ListEntry& list : lists) {
     checksum =

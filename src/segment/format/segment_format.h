@@ -12,6 +12,7 @@
 #include <span>
 
 #include "base/types.h"
+#include "kernels/code_basis.h"
 #include "routing/routing_model.h"
 
 namespace sivf {
@@ -22,16 +23,32 @@ using RowPosition = uint32_t;
 inline constexpr uint64_t kMaxSegmentRowCount = uint64_t{1} << 31;
 inline constexpr std::array kSegmentMagic = {'s', 'i', 'v', 'f',
                                              '.', 's', 'e', 'g'};
-inline constexpr uint32_t kSegmentVersion = 1;
 inline constexpr size_t kSectionAlignment = 64;
 
+// Flags for the parts of a segment that a reader must understand. A reader
+// refuses a segment with an unknown flag, so a new one needs no new version.
+using SegmentFeatures = uint16_t;
+inline constexpr SegmentFeatures kNoSegmentFeatures = 0;
+// The codes have more than kNarrowAxisCount principal axes.
+inline constexpr SegmentFeatures kWideProjectionFeature = 1;
+inline constexpr SegmentFeatures kAllSegmentFeatures = kWideProjectionFeature;
+
+// Release 0.1.0 reads only version 1, which is version 2 without features.
+inline constexpr uint32_t kMaxSegmentVersion = 2;
+constexpr uint32_t GetSegmentVersion(SegmentFeatures features) {
+  return features == kNoSegmentFeatures ? 1 : kMaxSegmentVersion;
+}
+
 struct SegmentHeader {
+  size_t GetAxisCount() const { return axis_group_count * kNarrowAxisCount; }
+
   std::array<char, 8> magic = kSegmentMagic;
-  uint32_t version = kSegmentVersion;
-  uint32_t section_count = 0;
+  uint32_t version = 0;
+  uint16_t section_count = 0;
+  SegmentFeatures features = kNoSegmentFeatures;
   uint64_t row_count = 0;
   uint16_t dimension = 0;
-  uint16_t is_projected = 0;       // See segment/format/code_layout.h.
+  uint16_t axis_group_count = 0;   // See CodeLayout::axis_count.
   uint32_t centroid_checksum = 0;  // See ComputeCentroidChecksum.
   std::array<char, 64> fingerprint{};
 };
@@ -102,7 +119,7 @@ constexpr size_t GetRecordByteCount(size_t dimension) {
 // fingerprint.
 uint32_t ComputeCentroidChecksum(const RoutingModel& model,
                                  std::span<const ListEntry> lists,
-                                 bool is_projected);
+                                 size_t axis_count);
 
 // The checksum of a record. Eight interleaved CRC-32C streams hide the latency
 // of the instruction.

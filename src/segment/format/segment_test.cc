@@ -137,7 +137,7 @@ TEST(SegmentWriterTest, WritesEqualProjectedCodesOnEveryInstructionSet) {
       const ModelPointer model = MakeModel(metric, rows, 64);
       ASSERT_OK_AND_ASSIGN(const SegmentPointer segment,
                            OpenSegment(expected, model));
-      EXPECT_TRUE(segment->GetCodeLayout().is_projected);
+      EXPECT_TRUE(segment->GetCodeLayout().IsProjected());
       EXPECT_TRUE(WriteSegmentFile(*model, rows).bytes == expected);
     });
   }
@@ -217,12 +217,28 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
     EXPECT_THAT(OpenSegment(envelope.Serialize(), model_),
                 IsError(kDataLoss, message));
   };
+  expect_error([](Envelope& e) { e.header.version = 0; }, "version 0");
   expect_error([](Envelope& e) { e.header.version = 2; }, "version 2");
+  expect_error([](Envelope& e) { e.header.version = 3; }, "version 3");
+  expect_error([](Envelope& e) { e.header.features = 1; }, "version 1");
+  expect_error([](Envelope& e) { e.header.features = 7; },
+               "unknown feature flags 0x6");
+  expect_error([](Envelope& e) { e.header.axis_group_count = 4; },
+               "128 principal axes");
+  expect_error(
+      [](Envelope& e) {
+        e.header.version = 2;
+        e.header.features = kWideProjectionFeature;
+        e.header.axis_group_count = UINT16_MAX;
+      },
+      "no principal");
   expect_error([](Envelope& e) { e.header.dimension = 20; }, "dimension 20");
-  expect_error([](Envelope& e) { e.header.is_projected = 1; }, "no principal");
+  expect_error([](Envelope& e) { e.header.axis_group_count = 1; },
+               "no principal");
   expect_error([](Envelope& e) { e.header.row_count = 0; }, "0 rows");
   expect_error([](Envelope& e) { e.header.row_count = 41; }, "41 rows");
-  expect_error([](Envelope& e) { e.header.section_count = ~0U; }, "at least");
+  expect_error([](Envelope& e) { e.header.section_count = UINT16_MAX; },
+               "at least");
   for (size_t i = 0; i < 6; ++i) {
     expect_error([i](Envelope& e) { e.entries[i].kind = {}; }, "missing");
     expect_error([i](Envelope& e) { e.entries[i].offset += 4; }, "aligned");

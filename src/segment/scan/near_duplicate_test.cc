@@ -39,17 +39,6 @@ RowBatch CopyItems(const RowBatch& items, size_t row_count,
   return rows;
 }
 
-// Returns the recall of a quantized scan of all lists.
-double MeasureRecall(std::span<const SegmentPointer> segments,
-                     const RowBatch& queries, size_t k) {
-  TestSearch search;
-  search.k = k;
-  const Results actual = search.Run(segments, queries.GetVectors()).value();
-  search.precision = Precision::kExact;
-  return ComputeRecall(actual,
-                       search.Run(segments, queries.GetVectors()).value());
-}
-
 using NearDuplicateTest = testing::TestWithParam<Duplication>;
 
 TEST_P(NearDuplicateTest, QuantizationLosesUnderOnePercentOfRecall) {
@@ -67,7 +56,7 @@ TEST_P(NearDuplicateTest, QuantizationLosesUnderOnePercentOfRecall) {
                          TrainRoutingModel(metric, rows.GetVectors(),
                                            kListCount, /*seed=*/1, pool));
     const auto segments = BuildSegments(model, rows, 1);
-    ASSERT_EQ(segments.front()->GetCodeLayout().is_projected,
+    ASSERT_EQ(segments.front()->GetCodeLayout().IsProjected(),
               metric != Metric::kDot);
     for (const size_t k : {10, 200}) {
       SCOPED_TRACE(absl::StrFormat("metric=%s k=%d", GetMetricName(metric), k));

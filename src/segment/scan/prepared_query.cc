@@ -15,6 +15,11 @@ namespace {
 // The widths of the bounds, in standard deviations of the codes' errors.
 constexpr float kRowDeviationCount = 2.7F;
 constexpr float kRefinementDeviationCount = 2.5F;
+// Among near duplicates, or if `k` is small, most neighbors are close to the
+// threshold. The refined bound of a wide projection then needs this width,
+// divided by the square root of the gain factor. See
+// journal/wide-projection.md.
+constexpr float kWideRefinementDeviationCount = 2.7F;
 // The share of the floor by which rounding widens a refined bound. It is higher
 // among rows so close together that rounding is the main error.
 constexpr float kMinRoundingMarginShare = 0.25F;
@@ -67,7 +72,7 @@ void PreparedQuery::Reset(const RoutingModel& model, const CodeLayout& layout,
                           std::span<const float> query, size_t k,
                           std::optional<ListId> origin_list_id) {
   basis_ = &model.GetCodeBasis();
-  axes_ = layout.is_projected ? basis_->GetPrincipalAxes() : nullptr;
+  axes_ = basis_->GetPrincipalAxes(layout.axis_count);
   layout_ = &layout;
   metric_ = model.GetMetric();
   centroids_ = model.GetCentroids();
@@ -75,9 +80,12 @@ void PreparedQuery::Reset(const RoutingModel& model, const CodeLayout& layout,
   origin_list_id_ = origin_list_id;
   gain_factor_ = GetGainFactor(k);
   max_block_gain_ =
-      layout.is_projected
+      layout.IsProjected()
           ? kMaxProjectedBlockGain
           : kMaxBlockGain * query.size() / (query.size() + kHalvingDimension);
+  refinement_deviation_count_ =
+      layout.IsWide() ? kWideRefinementDeviationCount / std::sqrt(gain_factor_)
+                      : kRefinementDeviationCount;
   slope_ = kRowDeviationCount * layout.row_error /
            std::sqrt(static_cast<float>(layout.primary_dimension));
 }
@@ -89,7 +97,7 @@ void PreparedQuery::PrefetchList(ListId list_id) const {
 
 void PreparedQuery::BuildTables() {
   residual_.resize(layout_->rotated_dimension);
-  components_.resize(kPrincipalDimension);
+  components_.resize(layout_->axis_count);
   SubtractCenter(metric_, query_,
                  origin_list_id_.has_value()
                      ? basis_->GetListCenter(*origin_list_id_)
@@ -187,7 +195,7 @@ void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
                             : GetSquaredL2Error(query_.size()) * distance) +
                        kUnderflowError * (1 + norm_);
   const float deviation =
-      2 * kRefinementDeviationCount * layout_->refinement_error;
+      2 * refinement_deviation_count_ * layout_->refinement_error;
   list_terms_ = {.constant = static_cast<float>(primary_distance - error),
                  .refinements = {.constant = static_cast<float>(outer_distance),
                                  .offset_weight = 1,

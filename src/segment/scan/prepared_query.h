@@ -91,6 +91,7 @@ class PreparedQuery {
   std::optional<ListId> origin_list_id_;
   float gain_factor_ = 1;
   float max_block_gain_ = 0;
+  float refinement_deviation_count_ = 0;
   float slope_ = 0;  // For a near list; see ComputeRunTerms.
 
   // The residual from the origin.

@@ -39,11 +39,11 @@ constexpr size_t kPrefetchByteCount = 4096;
 constexpr size_t kPrefetchRunCount = 256;
 
 // Runs with equal keys share a prepared query.
-std::pair<std::optional<ListId>, bool> GetGroupKey(
+std::pair<std::optional<ListId>, size_t> GetGroupKey(
     const ScannedSegments& segments, const ListRun& run) {
   return {run.entry->encoding.has_own_origin != 0 ? std::optional(run.list_id)
                                                   : std::nullopt,
-          segments.GetSegment(run.segment_index).GetCodeLayout().is_projected};
+          segments.GetSegment(run.segment_index).GetCodeLayout().axis_count};
 }
 
 template <typename T>

@@ -54,7 +54,7 @@ class ScanDistributionTest
       metric_ = metric;
       segments_ = BuildSegments(MakeModel(metric, centroids, 64), rows_, 3);
       if (distribution == Distribution::kNormal) {
-        ASSERT_TRUE(segments_.front()->GetCodeLayout().is_projected);
+        ASSERT_TRUE(segments_.front()->GetCodeLayout().IsProjected());
       }
       check();
     }
@@ -219,8 +219,8 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
       }
       segments.push_back(BuildSegments(model, part, 1).front());
     }
-    ASSERT_TRUE(segments[0]->GetCodeLayout().is_projected);
-    ASSERT_FALSE(segments[1]->GetCodeLayout().is_projected);
+    ASSERT_TRUE(segments[0]->GetCodeLayout().IsProjected());
+    ASSERT_FALSE(segments[1]->GetCodeLayout().IsProjected());
     ASSERT_TRUE(
         segments[2]->GetDirectory().FindEntry(0)->encoding.has_own_origin);
     TestSearch search;
@@ -240,7 +240,7 @@ TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
   const RowBatch rows = catalog.GenerateRows(0, 12000);
   const auto segments =
       BuildSegments(MakeModel(Metric::kL2, rows, 64), rows, 1);
-  ASSERT_TRUE(segments.front()->GetCodeLayout().is_projected);
+  ASSERT_TRUE(segments.front()->GetCodeLayout().IsProjected());
   const auto origin =
       segments.front()->GetModel().GetCodeBasis().GetOrigin().vector;
   for (const float factor : {2, 4, 10}) {

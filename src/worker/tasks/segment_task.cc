@@ -7,6 +7,7 @@
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
+#include "metadata/state_version.h"
 #include "segment/build/segment_writer.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -103,13 +104,18 @@ class SegmentBuilder {
     CollectionContext& context = task_.context;
     const FileKey key = context.store.GenerateKey(proto::FileReference::SEGMENT,
                                                   task_.scope.owner_id());
+    // Any node may come to hold the segment.
+    const SegmentFeatures allowed_features =
+        CheckNodesUpgraded(context.directory).ok() ? kAllSegmentFeatures
+                                                   : kNoSegmentFeatures;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
-                                  context.node.background_executor, file));
+                                  context.node.background_executor, file,
+                                  allowed_features));
         return absl::OkStatus();
       });
     };
