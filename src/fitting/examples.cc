@@ -130,8 +130,8 @@ std::vector<TrainingExample> CreateExamples(const StudyCollection& collection,
       }
       add_example(probe_count * sampler.DrawLogUniform(1, 10), evidence);
       needed_count = std::max<size_t>(
-          1, std::sqrt(needed_count * CountNeededLists(search.GetHitShares())) +
-                 0.5);
+          1, std::lround(std::sqrt(needed_count *
+                                   CountNeededLists(search.GetHitShares()))));
     }
   }
   return examples;
