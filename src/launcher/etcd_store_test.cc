@@ -9,7 +9,19 @@ namespace sivf {
 namespace {
 
 using absl::StatusCode;
-using EtcdStoreTest = EtcdTest;
+
+class EtcdStoreTest : public EtcdTest {
+ protected:
+  // Succeeds also if `key` exists, since a failed attempt may have created it.
+  Task<absl::Status> CreateEmptyKey(std::string key) {
+    absl::Status status;
+    do {
+      status = (co_await store_->CompareAndSwap(key, 0, "", 0, GetDeadline()))
+                   .status();
+    } while (absl::IsUnavailable(status));
+    co_return absl::IsAborted(status) ? absl::OkStatus() : status;
+  }
+};
 
 TEST_F(EtcdStoreTest, ComparesSwapsAndReadsBinaryKeys) {
   const std::string key("p\xff\0k", 4);
@@ -39,14 +51,8 @@ TEST_F(EtcdStoreTest, ComparesSwapsAndReadsBinaryKeys) {
 
 TEST_F(EtcdStoreTest, ReadsSeveralPagesAndDeletesOnlyUnchangedKeys) {
   constexpr size_t kKeyCount = 1001;
-  const auto create_key = [&](size_t index) -> Task<absl::Status> {
-    absl::Status status;
-    do {
-      status = (co_await store_->CompareAndSwap(
-                    absl::StrFormat("p/%04d", index), 0, "", 0, GetDeadline()))
-                   .status();
-    } while (absl::IsUnavailable(status));
-    co_return absl::IsAborted(status) ? absl::OkStatus() : status;
+  const auto create_key = [&](size_t index) {
+    return CreateEmptyKey(absl::StrFormat("p/%04d", index));
   };
   ASSERT_OK(loop_.RunTask(RunConcurrently(loop_, kKeyCount, 16, create_key)));
   const auto read_keys = [&] {
