@@ -94,14 +94,25 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       co_await WaitForTwoCopies(deadline);
       co_return entry;
     }
+    const std::string key = MakeClusterKey(KeyKind::kName, entry.name());
+    if (mirror_.FindKey(key) == nullptr) {
+      // A key is absent again after a drop, but never repeats a revision. So
+      // only this harmless write, not the entry's, can apply after a long
+      // delay.
+      proto::CatalogEntry placeholder;
+      placeholder.set_name(entry.name());
+      placeholder.set_is_dropped(true);
+      co_await mirror_.AttemptWrite(
+          {key, SerializeMessage(placeholder).value()}, deadline);
+      continue;
+    }
     // No counter in the store or in a file would survive their rollback. The
     // start is neither 0, the value of an unset field, nor about to overflow.
     if (next_collection_id_ == 0) {
       next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
     }
     entry.set_collection_id(next_collection_id_++);
-    co_await mirror_.AttemptWrite({MakeClusterKey(KeyKind::kName, entry.name()),
-                                   SerializeMessage(entry).value()},
+    co_await mirror_.AttemptWrite({key, SerializeMessage(entry).value()},
                                   deadline);
   }
 }

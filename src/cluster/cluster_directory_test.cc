@@ -107,6 +107,26 @@ TEST(ClusterDirectoryTest, ElectsAnotherControllerAfterALeaseExpires) {
   cluster.ExpectConvergence();
 }
 
+TEST(ClusterDirectoryTest, DelayedCreationDoesNotRecreateADroppedCollection) {
+  // Each iteration delays another message of the creation.
+  for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+    DirectoryCluster cluster;
+    cluster.GetStore().SetLatency({1ms, 1ms});
+    Spawn(cluster.GetContext(0).loop, cluster.StartCreate(0, "items"),
+          [](const auto& /*entry*/) {});
+    cluster.RunFor(offset);
+    cluster.GetStore().SetLatency({20s, 20s});
+    cluster.RunFor(1ms);
+    cluster.GetStore().SetLatency({1ms, 1ms});
+    cluster.RunFor(5s);
+    ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
+    cluster.RunFor(3min);
+    EXPECT_TRUE(cluster.GetView(1).collections.empty()) << offset / 1ms;
+    EXPECT_FALSE(cluster.GetStore().GetImage().entries.contains(
+        MakeClusterKey(KeyKind::kName, "items")));
+  }
+}
+
 TEST(ClusterDirectoryTest, RestartedNodeTakesOverTheKeysOfItsPredecessor) {
   DirectoryCluster cluster;
   const size_t controller = cluster.GetControllerIndex();

@@ -69,7 +69,10 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
       view.controller_node_id = ParseLeaseHolder(entry.value);
     } else if (HasKind(entry, KeyKind::kName) ||
                HasKind(entry, KeyKind::kCollection)) {
-      if (const auto parsed = ParseValue<proto::CatalogEntry>(entry)) {
+      const auto parsed = ParseValue<proto::CatalogEntry>(entry);
+      if (parsed && parsed->collection_id() == 0) {
+        stored.placeholder_keys.push_back(entry);
+      } else if (parsed) {
         (HasKind(entry, KeyKind::kName) ? stored.name_keys : stored.id_keys)
             .push_back({*parsed, {entry.key, "", entry.revision}});
       }

@@ -50,6 +50,8 @@ struct StoredCluster {
   ClusterView view;
   std::vector<CollectionKey> name_keys;
   std::vector<CollectionKey> id_keys;
+  // The kName keys whose entry has no ID, since its creation is incomplete.
+  std::vector<KeyValue> placeholder_keys;
   std::map<NodeId, proto::NodeIntent> intents;
   DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
 };

@@ -1,6 +1,7 @@
 #include "cluster/tombstone_cleaner.h"
 
 #include <algorithm>
+#include <iterator>
 #include <string>
 #include <utility>
 #include <vector>
@@ -97,6 +98,7 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
   const std::string controller_key = MakeClusterKey(KeyKind::kController, "");
   MonotonicTime sweep_time = context.loop.GetTime() + kLogRecordSweepInterval;
   int64_t clean_revision = 0;
+  int64_t swept_revision = 0;
   while (true) {
     co_await SleepFor(context.loop, kCleanupInterval);
     const KeyValue* controller = mirror.FindKey(controller_key);
@@ -110,12 +112,19 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
     const StoredCluster stored = ParseStoredCluster(mirror.GetEntries());
     if (HasLiveLegacyMember(stored.view)) continue;
     std::vector<KeyValue> folded_keys = ListFoldedKeys(stored);
+    // Only a placeholder that outlasts a sweep interval is abandoned.
+    if (is_sweep_due) {
+      std::ranges::copy_if(
+          stored.placeholder_keys, std::back_inserter(folded_keys),
+          [&](const KeyValue& key) { return key.revision <= swept_revision; });
+    }
     if (folded_keys.empty() && !ListTombstoneIds(stored).empty()) {
       co_await FoldTombstones(mirror, stored);
     } else if (folded_keys.empty() && !is_sweep_due) {
       clean_revision = revision;
     } else if ((co_await DeleteDroppedLogRecords(context, stored)).ok()) {
       sweep_time = context.loop.GetTime() + kLogRecordSweepInterval;
+      swept_revision = revision;
       // The next iteration repeats a deletion that failed.
       (co_await DeleteInBatches(context, std::move(folded_keys))).IgnoreError();
     }
