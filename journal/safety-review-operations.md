@@ -51,6 +51,7 @@ that answer, so an empty etcd alone does not repeat one.
 
 - The catalog has no cluster ID. A node that is started with another cluster's etcd merges its collections, intents and drops into it.
   A clone's drops still reach the original if the node's namesake there is down. A rolled-back etcd looks the same to the node.
+  [A later change](foreign-catalog-files.md) fixes this and the next item.
 - A creation whose write to etcd is delayed beyond a later creation, drop and cleanup of that name creates an empty collection.
 - `node_id` and the directory's lock return only at the next start after the whole directory was removed.
 - A float64 filter value that the caller widened from float32 does not match a row that was stored from the float32 column.

@@ -14,11 +14,18 @@ namespace sivf {
 namespace {
 
 constexpr Method<proto::Ping, proto::Ping> kSynchronizeCopy{{150}};
+constexpr Method<proto::Ping, proto::CatalogFile> kGetCopy{{151}};
+
+// An operator creates it in the data directory to skip one CatalogReview.
+constexpr std::string_view kTrustFileName = "trust-catalog";
 
 // Bounds the delay that a failed node adds.
 constexpr Duration kSynchronizationTimeout = 1s;
 constexpr Duration kFileRetryDelay = 1s;
 constexpr Duration kFileCheckInterval = 1s;
+// The second applies once each peer was polled twice.
+constexpr Duration kInitialPollInterval = 20ms;
+constexpr Duration kPollInterval = 200ms;
 constexpr size_t kMinCopyCount = 2;
 
 absl::Status MakeUnconfirmedError(const std::string& node_ids) {
@@ -44,6 +51,8 @@ Catalog::Catalog(const NodeContext& context, StoreMirror& mirror,
                          [this](auto, MonotonicTime deadline) {
                            return SynchronizeCopy(deadline);
                          });
+  context.GetRpc().Serve(kGetCopy,
+                         [this](auto, MonotonicTime) { return GetCopy(); });
   Spawn(loop_, LoadAndSaveFile());
   Spawn(loop_, RepairStore());
   Spawn(loop_, RunTombstoneCleaner(context, mirror));
@@ -162,15 +171,20 @@ void Catalog::MarkLogStarted(CollectionId collection_id) {
 Task<> Catalog::LoadAndSaveFile() {
   const Path path = context_.data_directory / "catalog";
   proto::CatalogFile saved;
-  Spawn(loop_, WatchFile(path));
-  absl::Status status = co_await AccessFile(
-      path, [&] { return ReadRecordFile(context_.file_system, path, saved); });
+  absl::Status status = co_await AccessFile(path, [&] {
+    const Path trust_path = context_.data_directory / kTrustFileName;
+    is_file_trusted_ = context_.file_system.GetFileVersion(trust_path).ok() &&
+                       context_.file_system.RemovePath(trust_path).ok();
+    return ReadRecordFile(context_.file_system, path, saved);
+  });
   if (!status.ok() && !absl::IsNotFound(status)) {
     LogWarning("replacing this node's copy of the catalog: %s",
                status.message());
   }
-  copy_ = CatalogCopy(saved);
+  review_.emplace(context_.node_id, saved);
   mirror_.Start([this] { UpdateView(); });
+  while (review_.has_value()) co_await changed_.WaitUntil(MonotonicTime::max());
+  Spawn(loop_, WatchFile(path));
   for (status = absl::OkStatus();;) {
     while (written_change_count_ == change_count_) {
       if (!co_await changed_.WaitUntil(status.ok()
@@ -226,9 +240,73 @@ Task<> Catalog::WatchFile(Path path) {
   }
 }
 
+bool Catalog::ReviewFile(const StoredCluster& stored) {
+  const absl::StatusOr<proto::CatalogFile> accepted =
+      is_file_trusted_ ? review_->GetFile() : review_->Evaluate(stored);
+  if (accepted.ok()) {
+    copy_ = CatalogCopy(*accepted);
+    review_.reset();
+    return true;
+  }
+  for (const auto& [node_id, member] : stored.view.members) {
+    context_.transport.SetAddress(node_id, member.registration.rpc_address());
+  }
+  const absl::Status previous_status =
+      std::exchange(review_status_, accepted.status());
+  if (previous_status.ok()) {
+    ++loss_count_;
+    Spawn(loop_, PollPeers());
+  }
+  if (previous_status != review_status_) {
+    LogWarning(
+        "this node waits because %s. If %s comes from another cluster or from "
+        "a clone, use an empty directory. If etcd has lost data, start the "
+        "other nodes, or restart this one with an empty file %s in it",
+        review_status_.message(), context_.data_directory.string(),
+        kTrustFileName);
+  }
+  return false;
+}
+
+Task<> Catalog::PollPeers() {
+  const size_t first_index = loop_.GenerateRandomBits() >> 1;
+  Duration interval = kInitialPollInterval;
+  for (size_t poll_count = 0;; ++poll_count) {
+    co_await SleepFor(loop_, interval);
+    if (!review_.has_value()) co_return;
+    const std::vector<NodeId> peer_ids =
+        review_->ListPeerIds(ParseStoredCluster(mirror_.GetEntries()));
+    if (poll_count >= 2 * peer_ids.size()) interval = kPollInterval;
+    if (peer_ids.empty()) continue;
+    const NodeId& peer_id =
+        peer_ids[(first_index + poll_count) % peer_ids.size()];
+    Spawn(loop_,
+          context_.GetRpc().Call(peer_id, kGetCopy, {},
+                                 loop_.GetTime() + kSynchronizationTimeout),
+          [this, peer_id](const auto& copy) {
+            if (!copy.ok() || !review_.has_value()) return;
+            review_->AddPeerCopy(peer_id, *copy);
+            UpdateView();
+          });
+  }
+}
+
+Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() const {
+  if (!review_.has_value() && merged_revision_ == 0) {
+    co_return absl::UnavailableError("the catalog file is not loaded yet");
+  }
+  proto::CatalogFile copy = review_ ? review_->GetFile() : copy_.ToProto();
+  copy.clear_members();
+  for (const NodeId& node_id : awaited_node_ids_) {
+    copy.add_members()->set_node_id(node_id);
+  }
+  co_return copy;
+}
+
 void Catalog::UpdateView() {
   StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
   if (!claim_node_id_(stored.view)) return;
+  if (review_.has_value() && !ReviewFile(stored)) return;
   repairs_ = copy_.Merge(stored);
   if (!repairs_.empty() && (is_store_current_ || merged_revision_ == 0)) {
     LogError(
@@ -242,7 +320,13 @@ void Catalog::UpdateView() {
       (copy_.HasMember(node_id) && !stored.view.members.contains(node_id))) {
     ++loss_count_;
     completeness_ = MakeUnconfirmedError("");
+    const proto::CatalogFile file = copy_.ToProto();
+    for (const auto& member : file.members()) {
+      awaited_node_ids_.insert(member.node_id());
+    }
   }
+  std::erase_if(awaited_node_ids_,
+                [&](const NodeId& id) { return stored.view.IsLive(id); });
   merged_revision_ = mirror_.GetRevision();
   view_ = std::move(stored.view);
   copy_.CompleteView(view_);

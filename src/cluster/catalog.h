@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "cluster/catalog_copy.h"
+#include "cluster/catalog_review.h"
 #include "cluster/cluster_directory.h"
 #include "cluster/store_mirror.h"
 
@@ -26,6 +27,7 @@ class Catalog {
   // Passes the stored members to `claim_node_id` first. While that returns
   // false, neither the file nor the store changes, since the file of a refused
   // process may come from a clone of the cluster that has dropped collections.
+  // The same holds until CatalogReview accepts the file.
   Catalog(const NodeContext& context, StoreMirror& mirror,
           std::function<bool(const ClusterView&)> claim_node_id,
           std::function<void(ClusterView)> publish_view);
@@ -70,6 +72,15 @@ class Catalog {
   // Has the file saved again if another process removes or changes it.
   Task<> WatchFile(Path path);
 
+  // Returns whether the file is accepted, and then loads it into `copy_`.
+  bool ReviewFile(const StoredCluster& stored);
+
+  // Collects the copies of other nodes until the file is accepted.
+  Task<> PollPeers();
+
+  // Serves another node's CatalogReview.
+  Task<absl::StatusOr<proto::CatalogFile>> GetCopy() const;
+
   void UpdateView();
   Task<> RepairStore();
 
@@ -94,6 +105,11 @@ class Catalog {
   const std::function<bool(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
   CollectionId next_collection_id_ = 0;
+
+  std::optional<CatalogReview> review_;  // From loading to acceptance.
+  absl::Status review_status_;
+  bool is_file_trusted_ = false;  // By the operator.
+  NodeIdSet awaited_node_ids_;    // The members not live since the last loss.
 
   CatalogCopy copy_;
   ClusterView view_;

@@ -94,6 +94,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
         member == stored.members.end() ? proto::NodeRegistration()
                                        : member->second.registration,
         stored.IsLive(node_id)));
+    // Nodes that review their catalog files find each other by registrations.
+    state_changed_.NotifyAll();
     return claim_.IsClaimed();
   }
 
@@ -230,7 +232,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
              co_await state_changed_.WaitUntil(GetStoreDeadline()))) {
           continue;
         }
-        (co_await catalog_.Refresh(MonotonicTime::max())).IgnoreError();
+        (co_await mirror_.Refresh(MonotonicTime::max())).IgnoreError();
       } else {
         co_await state_changed_.WaitUntil(MonotonicTime::max());
       }

@@ -1,5 +1,6 @@
 // The catalog of simulated nodes after etcd lost data, and after many drops.
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -71,6 +72,41 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
 
   std::vector<std::string> ListLogDirectories(size_t node_index) {
     return nodes_.GetFileSystem(node_index).ListDirectory("/data/logs").value();
+  }
+
+  // Returns the disk of node 2 in a clone of the cluster that ran `change`, and
+  // returns the cluster to its present state, with that node stopped.
+  MemoryFileSystem::Image RunClone(const std::function<void()>& change) {
+    nodes_.RunFor(1s);
+    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+    std::vector<MemoryFileSystem::Image> disks;
+    for (size_t i = 0; i < nodes_.GetNodeCount(); ++i) {
+      disks.push_back(nodes_.GetFileSystem(i).SaveImage());
+    }
+    change();
+    nodes_.RunFor(5s);
+    CrashAllAndRestoreStore(image);
+    MemoryFileSystem::Image clone = nodes_.GetFileSystem(2).SaveImage();
+    for (size_t i = 0; i < disks.size(); ++i) {
+      nodes_.GetFileSystem(i).RestoreImage(disks[i]);
+    }
+    StartStoppedNodes();
+    nodes_.CrashNode(2);
+    return clone;
+  }
+
+  // Starts `disk` as the stopped node 2 and as a new node, in turn.
+  void ExpectDiskChangesNoCollection(const MemoryFileSystem::Image& disk) {
+    for (const char* node_id : {"n2", "n9"}) {
+      const size_t machine = nodes_.AddMachine(node_id);
+      nodes_.GetFileSystem(machine).RestoreImage(disk);
+      nodes_.StartNode(machine);
+      nodes_.RunFor(15s);
+      EXPECT_FALSE(nodes_.GetService(machine).CheckReadiness().ok());
+      ASSERT_THAT(ListNames(0).value(), ElementsAre("items")) << node_id;
+      EXPECT_EQ(CountRows(0, "items").value(), 2);
+      nodes_.CrashNode(machine);
+    }
   }
 
   SimulatedNodes nodes_{GetParam(), 3};
@@ -192,6 +228,46 @@ TEST_P(CatalogRecoveryTest, RenamesALostCollectionWhoseNameWasCreatedAgain) {
     nodes_.RunFor(1s);
     CrashAllAndRestoreStore({});
   }
+}
+
+TEST_P(CatalogRecoveryTest, NodeOfACloneDropsNoCollection) {
+  CreateWithRows(0, "items", 2);
+  ExpectDiskChangesNoCollection(RunClone([&] { Drop("items"); }));
+}
+
+TEST_P(CatalogRecoveryTest, NodeOfACloneAddsNoCollection) {
+  CreateWithRows(0, "items", 2);
+  ExpectDiskChangesNoCollection(
+      RunClone([&] { CreateWithRows(0, "other", 1); }));
+}
+
+TEST_P(CatalogRecoveryTest, NodeOfAnotherClusterAddsNoCollection) {
+  const auto disk = RunClone([&] { CreateWithRows(0, "items", 5); });
+  StartStoppedNodes();
+  CreateWithRows(0, "items", 2);
+  nodes_.CrashNode(2);
+  ExpectDiskChangesNoCollection(disk);
+}
+
+TEST_P(CatalogRecoveryTest, DropOfOneNodeDoesNotApplyAfterALossOfTheStore) {
+  CreateWithRows(0, "items", 2);
+  const auto disk = RunClone([&] { Drop("items"); });
+  nodes_.GetFileSystem(2).RestoreImage(disk);
+  nodes_.GetStore().RestoreImage({});
+  nodes_.RunFor(5s);
+  StartStoppedNodes();
+  EXPECT_EQ(CountRows(2, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, TrustFileMergesAnUnconfirmedCatalogOnce) {
+  CreateWithRows(0, "items", 2);
+  auto disk = RunClone([&] { Drop("items"); });
+  disk["/data/trust-catalog"] = "";
+  nodes_.GetFileSystem(2).RestoreImage(disk);
+  StartStoppedNodes();
+  EXPECT_THAT(ListNames(0).value(), IsEmpty());
+  EXPECT_FALSE(
+      nodes_.GetFileSystem(2).SaveImage().contains("/data/trust-catalog"));
 }
 
 TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
