@@ -158,6 +158,15 @@ TEST_P(LogInstancesTest, RemainingPairSurvivesRestartsOfEitherAndOfBoth) {
   AppendEntries(other_follower_, 1);
 }
 
+TEST_P(LogInstancesTest, RunningLeaderOfThePairRecoversAnEmptyFollower) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  WipeNode(follower_);
+  ExpectFreshRead(follower_);
+  AppendEntries(follower_, 1);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+}
+
 TEST_P(LogInstancesTest, EmptyInstanceOfThePairCountsOnlyAfterItsRecovery) {
   StartCluster(3);
   ExcludeOtherFollower();
@@ -204,6 +213,8 @@ TEST_P(LogInstancesTest, PairWaitsIfItsLeaderReturnsWithAnEmptyDisk) {
   ExpectNoReadOrWrite(follower_);
   cluster_->StartNode(other_follower_);
   ExpectFreshRead(leader_);
+  AppendEntries(leader_, 1);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
 }
 
 TEST_P(LogInstancesTest, NamesInstancesOnlyWhileNoReplicaIsOutdated) {
