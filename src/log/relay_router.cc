@@ -79,9 +79,11 @@ void RelayRouter::Send(const NodeId& relay_node_id, const NodeId& node_id,
 void RelayRouter::HandleRelay(TrafficClass traffic_class, IncomingCall call) {
   auto request = ParseMessage<proto::LogRelayRequest>(call.request);
   if (!request.ok()) return call.respond(request.status());
-  if (request->method_id() > kPing.id) {
+  if (request->method_id() > kPing.id &&
+      !extra_method_ids_.contains(request->method_id())) {
     return call.respond(absl::InvalidArgumentError(
-        absl::StrFormat("the relayed method_id is %d, expected at most %d",
+        absl::StrFormat("the relayed method_id is %d, expected at most %d or a "
+                        "method between workers",
                         request->method_id(), kPing.id)));
   }
   node_.transport.Call(
@@ -97,9 +99,8 @@ Task<> RelayRouter::MaintainRoute(NodeId node_id) {
     const MonotonicTime next_probe_time = node_.loop.GetTime() + kProbeInterval;
     NodeId selected = co_await SelectRelay(node_id, relay_node_id);
     if (!selected.empty() && selected != relay_node_id) {
-      LogWarning(
-          "node %s is unreachable directly; relaying log calls through %s",
-          node_id, selected);
+      LogWarning("node %s is unreachable directly; relaying calls through %s",
+                 node_id, selected);
     }
     relay_node_id = std::move(selected);
     co_await SleepFor(node_.loop, next_probe_time - node_.loop.GetTime());

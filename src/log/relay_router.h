@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/task.h"
@@ -26,6 +27,11 @@ class RelayRouter final : public Transport {
     node_.transport.SetAddress(node_id, address);
   }
 
+  // Relays `method` for other nodes, besides the methods of the log.
+  void EnableRelaying(MethodInfo method) {
+    extra_method_ids_.insert(method.id);
+  }
+
   // As LogService::GetRelayNodeIds.
   std::map<NodeId, NodeId> GetRelayNodeIds() const;
 
@@ -46,6 +52,7 @@ class RelayRouter final : public Transport {
 
   const NodeContext node_;
   const LogService::GetLiveNodeIds get_live_node_ids_;
+  std::set<uint32_t> extra_method_ids_;
   // By recipient, while MaintainRoute runs for it. Empty for the direct link.
   std::map<NodeId, NodeId> relay_node_ids_;
 };

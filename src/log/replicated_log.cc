@@ -56,6 +56,11 @@ class LogServiceImpl final : public LogService {
     return router_.GetRelayNodeIds();
   }
 
+  Transport& EnableRelaying(const std::vector<MethodInfo>& methods) override {
+    for (const MethodInfo method : methods) router_.EnableRelaying(method);
+    return router_;
+  }
+
  private:
   template <typename Request, typename Response>
   void Serve(Method<Request, Response> method) {

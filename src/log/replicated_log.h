@@ -151,6 +151,10 @@ class LogService {
   // Maps each node that this one does not reach directly to the node that
   // relays its log calls.
   virtual std::map<NodeId, NodeId> GetRelayNodeIds() const = 0;
+
+  // Makes this node relay `methods` too, and returns the transport that takes
+  // the routes of the log calls.
+  virtual Transport& EnableRelaying(const std::vector<MethodInfo>& methods) = 0;
 };
 
 }  // namespace sivf

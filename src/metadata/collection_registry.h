@@ -36,7 +36,7 @@ class CollectionRegistry {
     return collections_;
   }
 
-  const LogService& GetLogService() const { return *log_service_; }
+  LogService& GetLogService() const { return *log_service_; }
 
   // Both yield NotFound only after a linearizable read of a catalog that the
   // nodes have confirmed to be complete.

@@ -181,6 +181,7 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
                  "replaced processes",
                  "refused duplicates",
                  "cut links of the controller",
+                 "cut links between other nodes",
                  "corrupt files",
                  "corrupt temporary files",
                  "disks lost after the removal of files",

@@ -1,6 +1,7 @@
 // A single link between two nodes is cut, and both still reach the store.
 
 #include "base/logging.h"
+#include "controller/policy/placement.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
 
@@ -98,6 +99,26 @@ TEST_P(CutLinkTest, ControllerRunsJobsAndRepairsWithoutItsLinkToTheLogLeader) {
       },
       ControllerOptions().repair_delay + 30s));
   EXPECT_EQ(collection_.FindController(), controller_);
+  collection_.VerifyRows();
+}
+
+TEST_P(CutLinkTest, HoldersImportWithoutALinkToEachOther) {
+  collection_.UpsertRows(50, 350);
+  ASSERT_OK(collection_.Compact());
+  const auto segments = collection_.GetManifest().segments();
+  const auto segment = std::ranges::find_if(segments, [&](const auto& info) {
+    return !IsHolder(info, nodes_.GetNodeId(controller_)) &&
+           !IsHolder(info, nodes_.GetNodeId(collection_.GetClientIndex()));
+  });
+  ASSERT_NE(segment, segments.end());
+  const NodeIds holders = GetHolders(*segment);
+  nodes_.CutLink(GetNodeIndex(holders[0]), GetNodeIndex(holders[1]));
+  const MonotonicTime start_time = nodes_.GetTime();
+  // Every segment needs a new bitmap, and keeps most of its rows.
+  RowBatch rows = collection_.GenerateRows(0, 100);
+  for (RowId& id : rows.ids) id *= 4;
+  ASSERT_OK(collection_.WaitForJob(collection_.StartImport({rows})));
+  EXPECT_LT(nodes_.GetTime() - start_time, 30s);
   collection_.VerifyRows();
 }
 

@@ -131,8 +131,7 @@ class SimulatedFaults {
   }
 
   // One cut link as the only fault must stop neither the writes through its
-  // two ends nor, if one end is the controller, maintenance. A job can still
-  // fail on a link between two holders, which copy files to each other.
+  // two ends nor maintenance.
   void CutLinkAndRequireProgress() {
     damage_.AwaitRepair();
     const std::optional<size_t> controller = FindController();
@@ -156,7 +155,6 @@ class SimulatedFaults {
           },
           kCutLinkProgressTimeout);
     }
-    if (controller != first && controller != second) return;
     const MonotonicTime start_time = nodes_.GetTime();
     nodes_.WaitUntil(
         "a compaction succeeds despite one cut link",
@@ -165,7 +163,9 @@ class SimulatedFaults {
     EXPECT_LE((nodes_.GetTime() - start_time) / 1s,
               kCutLinkProgressTimeout / 1s)
         << "a compaction was late because of one cut link";
-    nodes_.CountCoverage("cut links of the controller");
+    nodes_.CountCoverage(controller == first || controller == second
+                             ? "cut links of the controller"
+                             : "cut links between other nodes");
   }
 
   void DegradeNetwork() {

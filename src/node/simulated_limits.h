@@ -8,9 +8,11 @@
 #include <numeric>
 #include <vector>
 
+#include "log/log_methods.h"
 #include "metadata/state_limits.h"
 #include "node/simulated_caller.h"
 #include "node/simulated_clients.h"
+#include "worker/files/file_store.h"
 #include "worker/peer_methods.h"
 
 namespace sivf {
@@ -35,9 +37,12 @@ class SimulatedLimits {
   void CheckMessageSizes() {
     for (const auto& [method_id, byte_count] :
          nodes_.GetNetwork().GetMaxMessageByteCounts()) {
-      // The chunks of a file have a fixed size, which is not scaled down.
-      if (method_id == kReadFile.id) continue;
-      EXPECT_LE(byte_count, kMaxScaledMessageBytes)
+      // The chunks of a file have a fixed size, which is not scaled down. Any
+      // other relayed message also counts under its own method.
+      const bool has_chunks =
+          method_id == kReadFile.id || method_id == replication::kRelayBulk.id;
+      EXPECT_LE(byte_count,
+                kMaxScaledMessageBytes + (has_chunks ? kFileChunkBytes : 0))
           << "the message size of method " << method_id;
     }
   }

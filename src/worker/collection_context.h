@@ -13,14 +13,15 @@ namespace sivf {
 
 // A collection and this node's files of it. Use it on the event loop.
 struct CollectionContext {
-  CollectionContext(const NodeContext& node, const ClusterDirectory& directory,
-                    Semaphore disk_slots,
+  CollectionContext(const NodeContext& node, Rpc peer_rpc,
+                    const ClusterDirectory& directory, Semaphore disk_slots,
                     std::shared_ptr<Collection> opened_collection)
       : node(node),
+        peer_rpc(peer_rpc),
         directory(directory),
         collection(std::move(opened_collection)),
         store(node, std::move(disk_slots), collection->GetId()),
-        transfer(node, directory, collection->GetId(), store),
+        transfer(node, peer_rpc, directory, collection->GetId(), store),
         cache(store, transfer) {}
 
   std::shared_ptr<const proto::Manifest> GetLatestManifest() const {
@@ -40,6 +41,7 @@ struct CollectionContext {
   }
 
   const NodeContext& node;
+  const Rpc peer_rpc;  // Relays the calls of peer_methods.h around a cut link.
   const ClusterDirectory& directory;
   const std::shared_ptr<Collection> collection;
   FileStore store;

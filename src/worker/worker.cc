@@ -56,6 +56,8 @@ class WorkerImpl final : public Worker {
         directory_(directory),
         registry_(registry),
         options_(options),
+        peer_rpc_(node.loop, registry.GetLogService().EnableRelaying(
+                                 {kReadFile, kReadRows})),
         // The other disk threads stay free for the log's syncs.
         disk_slots_(node.loop, std::max<size_t>(
                                    1, node.disk_executor.GetConcurrency() / 2)),
@@ -147,7 +149,7 @@ class WorkerImpl final : public Worker {
 
   void OpenCollection(const std::shared_ptr<Collection>& collection) {
     const auto context = std::make_shared<CollectionContext>(
-        node_, directory_, disk_slots_, collection);
+        node_, peer_rpc_, directory_, disk_slots_, collection);
     const auto reconciler = std::make_shared<Reconciler>(context);
     collections_[collection->GetId()] = {context, reconciler,
                                          std::make_shared<RowCounter>()};
@@ -277,6 +279,7 @@ class WorkerImpl final : public Worker {
   ClusterDirectory& directory_;
   CollectionRegistry& registry_;
   const WorkerOptions options_;
+  const Rpc peer_rpc_;
   Semaphore disk_slots_;
   Semaphore build_slots_;
   Semaphore short_task_slots_;

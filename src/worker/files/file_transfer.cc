@@ -25,10 +25,11 @@ absl::Status MakeHolderError(const NodeId& holder_id,
 
 }  // namespace
 
-FileTransfer::FileTransfer(const NodeContext& node,
+FileTransfer::FileTransfer(const NodeContext& node, Rpc peer_rpc,
                            const ClusterDirectory& directory,
                            CollectionId collection_id, FileStore& store)
     : node_(node),
+      peer_rpc_(peer_rpc),
       directory_(directory),
       collection_id_(collection_id),
       store_(store) {}
@@ -160,8 +161,8 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
                                       file.byte_count() - request.offset()));
       SIVF_CO_RETURN_IF_ERROR(
           co_await throttle.AdmitBytes(request.byte_count()));
-      calls.push_back(node_.GetRpc().Call(
-          holder_id, kReadFile, request, node_.loop.GetTime() + kChunkTimeout));
+      calls.push_back(peer_rpc_.Call(holder_id, kReadFile, request,
+                                     node_.loop.GetTime() + kChunkTimeout));
       request.set_offset(request.offset() + request.byte_count());
       continue;
     }

@@ -15,8 +15,9 @@ namespace sivf {
 // Copies one collection's files between nodes. Use it on the event loop.
 class FileTransfer {
  public:
-  FileTransfer(const NodeContext& node, const ClusterDirectory& directory,
-               CollectionId collection_id, FileStore& store);
+  FileTransfer(const NodeContext& node, Rpc peer_rpc,
+               const ClusterDirectory& directory, CollectionId collection_id,
+               FileStore& store);
 
   // Replaces the nodes that count as absent even if they have a lease.
   void SetAbsentPeers(std::set<NodeId> node_ids) {
@@ -60,6 +61,7 @@ class FileTransfer {
                                 ChunkWriter write_chunk);
 
   const NodeContext& node_;
+  const Rpc peer_rpc_;
   const ClusterDirectory& directory_;
   const CollectionId collection_id_;
   FileStore& store_;

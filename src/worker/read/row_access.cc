@@ -109,7 +109,7 @@ Task<absl::StatusOr<RowChunk>> ReadRemoteRows(
     const TaskContext& task, const proto::ReadRowsRequest& request,
     const NodeId& holder_id, Duration timeout) {
   const NodeContext& node = task.context.node;
-  const auto response = co_await node.GetRpc().Call(
+  const auto response = co_await task.context.peer_rpc.Call(
       holder_id, kReadRows, request,
       std::min(task.deadline, node.loop.GetTime() + timeout));
   SIVF_CO_RETURN_IF_ERROR(
