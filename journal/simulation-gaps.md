@@ -68,7 +68,7 @@ On the fixed code, with all kinds enabled, the patches in `tests/defects` fail t
   the ready node 5 of 100, and 3 s in place of 6 s the figure above.
 - **The first `recreation` failed 4 of 34 seeds, none by a double write.** That needs a coordinator that hears neither its
   peers nor etcd. A fault that blocks both gave the first.
-- The first check of message sizes failed on the chunks of files, whose size is a constant. It now exempts them.
+- The first check of message sizes failed on the chunks of files, whose size is a constant. It allows one chunk on top of its limit: a holder refuses a larger one, so no state can make it grow.
 
 ## Defects that the new checks found in the fixed code
 
@@ -77,10 +77,10 @@ On the fixed code, with all kinds enabled, the patches in `tests/defects` fail t
 | An excluded replica reported ready until it learned of its exclusion. Losing the next machine then stopped the log until an operator accepted data loss. | 2 of 1,000 | Fixed: readiness expires before an exclusion can begin. |
 | An import whose part became unreachable retried for 90 s, whatever the repair delay, and blocked all jobs. | 2 of 400 | Fixed: it fails once the holder is lost. |
 | A part whose directory vanished during its upload got 404. | 1 of 1,000 | Fixed: it gets 503. |
-| A cut link between the two holders of a segment stops its imports and folds, since each must fetch the new bitmap from the other. Later jobs wait for the 2 minutes of retries. | 1 of 1,000 | Open. The check of maintenance covers only the controller's links. |
-| Readiness does not cover the files of an import's record, and no repair moves them. Two disks lost in turn can lose both copies. | 2 of 1,000 | Open. No read was wrong. The audit exempts a record file without any intact copy. |
+| A cut link between the two holders of a segment stops its imports and folds, since each must fetch the new bitmap from the other. Later jobs wait for the 2 minutes of retries. | 1 of 1,000 | Fixed: reads of files and rows take the log's relay. The check of maintenance covers every link again. |
+| Readiness does not cover the files of an import's record, and no repair moves them. Two disks lost in turn can lose both copies. | 2 of 1,000 | Fixed: readiness covers them, and the controller moves them from lost and draining nodes. The audit has no exemption. |
 
-After the three fixes, 2,500 seeds passed, and 60 of the large clusters.
+After the first three fixes, 2,500 seeds passed, and 60 of the large clusters.
 
 ## Large clusters
 

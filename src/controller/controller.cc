@@ -8,6 +8,7 @@
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
 #include "controller/procedures/extra_copies.h"
+#include "controller/procedures/record_move.h"
 #include "controller/recall_collector.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
@@ -71,6 +72,7 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
   add_activity("merge", SegmentMerger());
   add_activity("fold", ChangeFolder());
   add_activity("import record", SpillNextImportRecord);
+  add_activity("import record repair", MoveRecordFiles);
   add_activity("miss factor",
                std::bind_front(&RecallCollector::UpdateMissFactor, &recall));
   co_await WaitForAll(term->GetLoop(), std::move(activities));

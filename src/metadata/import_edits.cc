@@ -1,6 +1,7 @@
 #include "metadata/import_edits.h"
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -22,6 +23,23 @@ void FailImport(LogIndex job_id, const std::string& cause, LogIndex index,
       "import",
       cause));
   SIVF_CHECK(FinishJob(finish, index, manifest).ok());
+}
+
+// Returns the index in `record` of the file that `command` only gives new
+// holders, or nothing if `command` appends files.
+std::optional<int> FindMovedFile(const proto::ImportRecord& record,
+                                 const proto::ExtendImportRecord& command) {
+  if (command.last_index() != 0 || command.files_size() != 1) {
+    return std::nullopt;
+  }
+  const proto::FileReference& moved = command.files(0).file();
+  for (int i = 0; i < record.files_size(); ++i) {
+    const proto::FileReference& file = record.files(i).file();
+    if (file.owner_id() == moved.owner_id() && file.nonce() == moved.nonce()) {
+      return i;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -48,17 +66,21 @@ std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
 absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
                                 LogIndex index, proto::Manifest& manifest) {
   SIVF_RETURN_IF_ERROR(GetImportRecord(manifest, command.job_id()).status());
+  // The job's `update_index` stays, so that an abandoned upload still expires.
+  proto::ImportRecord& record =
+      *std::ranges::find(*manifest.mutable_jobs(), command.job_id(),
+                         &proto::Job::job_id)
+           ->mutable_import_record();
+  if (const std::optional<int> file_index = FindMovedFile(record, command)) {
+    *record.mutable_files(*file_index) = command.files(0);
+    return absl::OkStatus();
+  }
   for (const proto::ImportRecordFile& file : command.files()) {
     if (!IsOwnerActive(manifest, file.file().owner_id())) {
       return absl::AbortedError(absl::StrFormat(
           "owner_id %d of a record file has ended", file.file().owner_id()));
     }
   }
-  // The job's `update_index` stays, so that an abandoned upload still expires.
-  proto::ImportRecord& record =
-      *std::ranges::find(*manifest.mutable_jobs(), command.job_id(),
-                         &proto::Job::job_id)
-           ->mutable_import_record();
   if (command.last_index() != 0) {
     if (command.previous_index() != record.spilled_index() ||
         command.last_index() < command.previous_index() ||

@@ -126,9 +126,7 @@ class ClusterFaultRun {
           absl::StrFormat("machine %d has exactly its files", machine), [&] {
             const FileAudit audit =
                 AuditFiles(nodes_, machine, nodes_.GetManifest(machine));
-            return audit.missing_count == 0 &&
-                   audit.missing_record_count == 0 &&
-                   audit.unassigned_count == 0;
+            return audit.missing_count == 0 && audit.unassigned_count == 0;
           });
     }
   }

@@ -2,10 +2,12 @@
 // simulation with scaled-down limits.
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <optional>
 #include <random>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "cluster/cluster_keys.h"
@@ -266,6 +268,70 @@ TEST(ImportRankTest, FailsWithoutPublishingIfEveryCopyOfItsRecordIsLost) {
   }
   EXPECT_THAT(PublishImport(collection, *job_id).message(),
               testing::HasSubstr(".record"));
+  collection.VerifyRows();
+}
+
+// Uploads an import whose record gets one file. Returns the job's ID, and the
+// index of a holder of that file other than the client.
+std::pair<std::string, size_t> UploadImportWithRecordFile(
+    MaintainedCollection& collection) {
+  SimulatedNodes& nodes = collection.GetNodes();
+  const std::string job_id =
+      UploadImport(collection, collection.GenerateRows(0, 500));
+  collection.DeleteRows(100, 100);
+  nodes.RunFor(5s);
+  size_t holder = 0;
+  while (holder == collection.GetClientIndex() ||
+         CountRecordFiles(nodes, holder) == 0) {
+    SIVF_CHECK(++holder < nodes.GetNodeCount());
+  }
+  return {job_id, holder};
+}
+
+TEST(ImportRankTest, WipedNodeIsNotReadyWithoutItsRecordFile) {
+  MaintainedCollection collection(MakeOptions());
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t holder = UploadImportWithRecordFile(collection).second;
+  nodes.CrashNode(holder);
+  nodes.GetFileSystem(holder).Wipe();
+  std::map<size_t, MemoryFileSystem::Image> disks;
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    disks[node] = nodes.GetFileSystem(node).SaveImage();
+    for (const auto& [path, bytes] : disks[node]) {
+      if (!path.ends_with(".record")) continue;
+      ASSERT_OK(nodes.GetFileSystem(node).CorruptByte(path, 0));
+    }
+  }
+  nodes.StartNode(holder);
+  nodes.RunFor(10s);
+  EXPECT_THAT(nodes.GetService(holder).CheckReadiness(),
+              IsError(absl::StatusCode::kUnavailable, ".record"));
+
+  for (const auto& [node, disk] : disks) {
+    if (CountRecordFiles(nodes, node) == 0) continue;
+    nodes.CrashNode(node);
+    nodes.GetFileSystem(node).RestoreImage(disk);
+    nodes.StartNode(node);
+  }
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  EXPECT_EQ(CountRecordFiles(nodes, holder), 1);
+}
+
+TEST(ImportRankTest, RecordFileMovesAwayFromALostNode) {
+  MaintainedCollection::Options options = MakeOptions();
+  options.controller.repair_delay = 5s;
+  MaintainedCollection collection(options);
+  SimulatedNodes& nodes = collection.GetNodes();
+  const auto [job_id, holder] = UploadImportWithRecordFile(collection);
+  nodes.CrashNode(holder);
+  nodes.GetFileSystem(holder).Wipe();
+  ASSERT_TRUE(collection.WaitForManifest(
+      [&, node_id = nodes.GetNodeId(holder)](const proto::Manifest& manifest) {
+        return !HoldsRecordFile(manifest, node_id);
+      },
+      30s));
+  EXPECT_EQ(CountRecordFiles(nodes), 2);
+  ASSERT_OK(PublishImport(collection, job_id));
   collection.VerifyRows();
 }
 

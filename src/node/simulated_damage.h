@@ -285,6 +285,7 @@ class SimulatedDamage {
       const LogStatus log = collection->GetLog().GetStatus();
       return log.is_stable &&
              std::ranges::count(log.replica_node_ids, lost_id) == 0 &&
+             !HoldsRecordFile(nodes_.GetManifest(observer), lost_id) &&
              std::ranges::none_of(nodes_.GetManifest(observer).segments(),
                                   [&](const auto& segment) {
                                     return IsHolder(segment, lost_id);
@@ -320,7 +321,7 @@ class SimulatedDamage {
       const FileAudit audit = AuditFiles(nodes_, machine, manifest);
       return corrupt_temporary_names_.empty() &&
              std::ranges::find_first_of(files, corrupt_files_) == files.end() &&
-             audit.missing_count == 0 && audit.missing_record_count == 0;
+             audit.missing_count == 0;
     });
   }
 

@@ -52,19 +52,14 @@ inline std::optional<std::string> TakeIntactFile(
 struct FileAudit {
   size_t missing_count = 0;  // Assigned files that are absent or corrupt.
   size_t unassigned_count = 0;
-  // Of imports' records, which readiness does not cover. Excludes the files
-  // without any intact copy, whose import can only fail.
-  size_t missing_record_count = 0;
 };
 
-inline bool HasIntactCopy(SimulatedNodes& nodes,
-                          const proto::ImportRecordFile& info) {
-  for (size_t i = 0; i < nodes.GetNodeCount(); ++i) {
-    if (!nodes.IsRunning(i) ||
-        std::ranges::count(info.node_ids(), nodes.GetMachineNodeId(i)) == 0)
-      continue;
-    auto files = ReadWorkerFiles(nodes, i);
-    if (TakeIntactFile(files, info.file())) return true;
+inline bool HoldsRecordFile(const proto::Manifest& manifest,
+                            const NodeId& node_id) {
+  for (const proto::Job& job : manifest.jobs()) {
+    for (const proto::ImportRecordFile& info : job.import_record().files()) {
+      if (std::ranges::count(info.node_ids(), node_id) > 0) return true;
+    }
   }
   return false;
 }
@@ -73,7 +68,6 @@ inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
                             const proto::Manifest& manifest) {
   auto files = ReadWorkerFiles(nodes, node_index);
   size_t missing_count = 0;
-  size_t missing_record_count = 0;
   const auto expect_file = [&](const proto::FileReference& file) {
     if (!TakeIntactFile(files, file)) ++missing_count;
   };
@@ -86,13 +80,12 @@ inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
   for (const proto::Job& job : manifest.jobs()) {
     for (const proto::ImportRecordFile& info : job.import_record().files()) {
       if (std::ranges::count(info.node_ids(),
-                             nodes.GetMachineNodeId(node_index)) > 0 &&
-          !TakeIntactFile(files, info.file()) && HasIntactCopy(nodes, info)) {
-        ++missing_record_count;
+                             nodes.GetMachineNodeId(node_index)) > 0) {
+        expect_file(info.file());
       }
     }
   }
-  return {missing_count, files.size(), missing_record_count};
+  return {missing_count, files.size()};
 }
 
 // Returns all rows of an intact segment file, including the deleted ones.

@@ -105,7 +105,8 @@ class WorkerImpl final : public Worker {
       return absl::UnavailableError(
           absl::StrFormat("collection %d is not open", collection_id));
     }
-    return entry->second.reconciler->CheckReadiness();
+    SIVF_RETURN_IF_ERROR(entry->second.reconciler->CheckReadiness());
+    return CheckRecordFiles(*entry->second.context);
   }
 
   Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetModel(

@@ -1,5 +1,6 @@
 #include "worker/files/garbage_collector.h"
 
+#include <algorithm>
 #include <optional>
 #include <ranges>
 #include <set>
@@ -30,7 +31,11 @@ void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
   }
   for (const proto::Job& job : manifest.jobs()) {
     for (const proto::ImportRecordFile& info : job.import_record().files()) {
-      files.erase(GetFileKey(info.file()));
+      // During any transaction, the file may be in transit to this node.
+      if (std::ranges::count(info.node_ids(), node_id) > 0 ||
+          !manifest.transactions().empty()) {
+        files.erase(GetFileKey(info.file()));
+      }
     }
   }
 }

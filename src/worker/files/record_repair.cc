@@ -39,6 +39,17 @@ Task<absl::Status> InstallRecordFile(CollectionContext& context,
       info.file(), {info.node_ids().begin(), info.node_ids().end()}, throttle);
 }
 
+absl::Status CheckRecordFiles(const CollectionContext& context) {
+  for (const proto::ImportRecordFile& info : ListAssignedFiles(context)) {
+    const FileKey key = GetFileKey(info.file());
+    if (context.store.IsVerified(key)) continue;
+    return absl::UnavailableError(absl::StrFormat(
+        "file %s of an unpublished import is not verified or restored yet",
+        key.GetFileName()));
+  }
+  return absl::OkStatus();
+}
+
 Task<> RunRecordRepair(std::shared_ptr<CollectionContext> context,
                        Duration scrub_period) {
   EventLoop& loop = context->node.loop;

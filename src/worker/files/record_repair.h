@@ -14,6 +14,9 @@ Task<absl::Status> InstallRecordFile(CollectionContext& context,
                                      const proto::ImportRecordFile& info,
                                      Throttle& throttle);
 
+// Returns Unavailable unless this node has verified each of its copies.
+absl::Status CheckRecordFiles(const CollectionContext& context);
+
 // Until the collection is closed, restores the missing copies, and once per
 // `scrub_period` the corrupt ones.
 Task<> RunRecordRepair(std::shared_ptr<CollectionContext> context,
