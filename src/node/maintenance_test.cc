@@ -278,19 +278,28 @@ double MeasureRecall(MaintainedCollection& collection) {
   return match_count / 50 / queries.ids.size();
 }
 
+double MeasureRecallAfterImport(uint64_t seed, size_t copy_count) {
+  MaintainedCollection collection({.seed = seed, .segment_rows = 10'000});
+  const size_t distinct_count = 20'000 / copy_count;
+  std::vector<RowBatch> parts(copy_count,
+                              collection.GenerateRows(0, distinct_count));
+  for (RowId next_id = 0; RowBatch & part : parts) {
+    for (RowId& id : part.ids) id = next_id++;
+  }
+  EXPECT_OK(collection.WaitForJob(collection.StartImport(parts)));
+  return MeasureRecall(collection);
+}
+
 TEST(CalibrationTest, UnseenQueriesReachTheTargetWithoutExcessLists) {
-  for (const size_t copy_count : {1, 20}) {
-    MaintainedCollection collection({.segment_rows = 10'000});
-    const size_t distinct_count = 20'000 / copy_count;
-    std::vector<RowBatch> parts(copy_count,
-                                collection.GenerateRows(0, distinct_count));
-    for (RowId next_id = 0; RowBatch & part : parts) {
-      for (RowId& id : part.ids) id = next_id++;
+  // With 20 copies of each row, the recall varies by about 0.003 between seeds.
+  for (const auto& [copy_count, seed_count] : {std::pair(1, 1), {20, 4}}) {
+    double recall_sum = 0;
+    for (int seed = 1; seed <= seed_count; ++seed) {
+      const double recall = MeasureRecallAfterImport(seed, copy_count);
+      EXPECT_GE(recall, 0.95) << "copy_count=" << copy_count;
+      recall_sum += recall;
     }
-    ASSERT_OK(collection.WaitForJob(collection.StartImport(parts)));
-    const double recall = MeasureRecall(collection);
-    EXPECT_GE(recall, 0.95) << "copy_count=" << copy_count;
-    EXPECT_LE(recall, 0.985) << "copy_count=" << copy_count;
+    EXPECT_LE(recall_sum / seed_count, 0.985) << "copy_count=" << copy_count;
   }
 }
 
