@@ -25,7 +25,7 @@ constexpr uint64_t kSmallRowCount = 1'000'000;
 constexpr double kSmallUsedMissShare = 0.75;
 
 // With few lists, a minority of the queries can be much harder than the mean.
-// So below this size the margin is at least that of the second trial.
+// So below this size the margin is at least that of the third trial.
 constexpr uint64_t kTinyRowCount = 250'000;
 
 // Keeps the logarithm of a trial without a miss finite.
@@ -80,10 +80,13 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
   const double allowed_miss =
       (row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare) *
       (1 - target_recall);
-  const size_t first = row_count < kTinyRowCount ? 1 : 0;
+  const size_t first = row_count < kTinyRowCount ? 2 : 0;
   TrialSummary lower = SummarizeTrial(trials, first);
   if (lower.miss_bound <= allowed_miss) {
-    return RoundResult(kTrialMargins[first], lower.probe_count);
+    // These queries do not show at which margin hits begin to be missed.
+    const size_t index = std::max<size_t>(first, 1);
+    return RoundResult(kTrialMargins[index],
+                       SummarizeTrial(trials, index).probe_count);
   }
   for (size_t i = first + 1; i < kTrialMargins.size(); ++i) {
     const TrialSummary upper = SummarizeTrial(trials, i);

@@ -14,8 +14,8 @@
 namespace sivf {
 
 // Calibration searches once with each of these margins.
-inline constexpr std::array<float, 4> kTrialMargins = {kMinCalibratedMargin,
-                                                       kMinDotMargin, 2, 3.5};
+inline constexpr std::array<float, 5> kTrialMargins = {
+    kMinCalibratedMargin, -0.75, kMinDotMargin, 2, 3.5};
 
 // A stored row is compared with this many nearest rows, to find its near
 // duplicates.

@@ -77,10 +77,11 @@ TEST(FitMarginTest, RequiresALargerMarginForSmallCollections) {
 }
 
 TEST(FitMarginTest, StaysWithinItsLimits) {
-  EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, kRowCount).margin,
-            kMinCalibratedMargin);
+  EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, kRowCount).margin, -0.75);
+  EXPECT_NEAR(FitMargin(MakeTrials(0.045 / 3), 0.95, kRowCount).margin,
+              -std::log2(3), 0.001);
   EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, 249'999).margin, 0.5);
-  EXPECT_EQ(FitMargin(MakeTrials(0.5), 0.99, kRowCount).margin,
+  EXPECT_EQ(FitMargin(MakeTrials(0.25), 0.999, kRowCount).margin,
             kMaxCalibratedMargin);
 }
 

@@ -16,7 +16,7 @@ namespace {
 // ordinary search without a filter, whose first round was calibrated, except
 // under kDot.
 constexpr double kMissTolerance = 1.6;
-constexpr double kOrdinaryMissTolerance = 3;
+constexpr double kOrdinaryMissTolerance = 4.5;
 
 // Calibration says little about a search that is not ordinary, so its margin
 // is at least the first constant, and the second above the calibrated one.
@@ -33,7 +33,7 @@ constexpr float kMaxMarginOfK = 1;
 // part of the allowed share, since worse lists would have to make up for them.
 constexpr double kMaxRemainderShare = 0.6;
 constexpr size_t kDepthFactor = 4;
-constexpr double kDepthPerProbe = 2.5;
+constexpr double kDepthPerProbe = 2.25;
 
 // The first round of a filtered search is that for this multiple of k, which
 // suffices for broad filters.
@@ -63,16 +63,18 @@ float ComputePowerOfTwo(float exponent) {
          (1 + (fraction * (0.6565F + (0.3435F * fraction))));
 }
 
-float GetRequestMargin(const ProbeGoal& goal) {
+float GetRequestMargin(const ProbeGoal& goal, Metric metric) {
   // The bits of a float are nearly linear in its logarithm.
   const int32_t difference =
       std::bit_cast<int32_t>(static_cast<float>(goal.k)) -
       std::bit_cast<int32_t>(float{kCalibrationK});
   const float doubling_count =
       static_cast<float>(std::abs(difference)) * 0x1p-23F;
-  return std::max(
-      goal.has_filter ? kFilterMargin : 0,
-      std::min(kMarginPerDoublingOfK * doubling_count, kMaxMarginOfK));
+  // Under kDot, the first hits are long rows, which can be in any list.
+  const float k_factor = metric == Metric::kDot && difference < 0 ? 2 : 1;
+  return std::max(goal.has_filter ? kFilterMargin : 0,
+                  k_factor * std::min(kMarginPerDoublingOfK * doubling_count,
+                                      kMaxMarginOfK));
 }
 
 // Returns the part of the allowed share that an estimate for `list_count` lists
@@ -190,7 +192,8 @@ class ProbeRule {
         models_[0].metric == Metric::kDot
             ? std::max(goal_.calibrated_margin, kMinDotMargin)
             : goal_.calibrated_margin;
-    const float ordinary = calibrated + GetRequestMargin(goal_);
+    const float ordinary =
+        calibrated + GetRequestMargin(goal_, models_[0].metric);
     const float unusual =
         std::max(kUnusualMargin, calibrated + kUnusualExtraMargin);
     const float margin =

@@ -29,7 +29,7 @@ inline constexpr size_t kMinRankingDepth = 32;
 inline constexpr uint32_t kCalibrationK = 50;
 
 // Values of ProbeGoal::calibrated_margin.
-inline constexpr float kMinCalibratedMargin = -1;
+inline constexpr float kMinCalibratedMargin = -2;
 // Under kDot, unusual queries are harder to tell from ordinary ones.
 inline constexpr float kMinDotMargin = 0.5;
 inline constexpr float kUncalibratedMargin = 1.5;

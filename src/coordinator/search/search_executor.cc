@@ -76,6 +76,11 @@ class SearchExecutor {
       if (step == SearchStep::kApplyRule) {
         status = co_await ApplyProbeRule(context_, job_.scope, setup_, members,
                                          list_permits_);
+        // The few that need a deeper ranking must not delay the others.
+        if (Plans deepened = TakePlans(members, step);
+            status.ok() && !deepened.empty()) {
+          branches.Start(RunPlans(std::move(deepened)));
+        }
         plans.insert(plans.end(), members.begin(), members.end());
       } else if (step == SearchStep::kRoute) {
         status = co_await RouteQueries(context_, job_.scope, setup_, members,
