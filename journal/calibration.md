@@ -1,5 +1,7 @@
 # Calibrating the default nprobe
 
+This describes release 0.1.0. The [probe rule](../docs/recall.md) has replaced its constant `nprobe` and its drift check.
+
 ## Problem
 
 Unseen queries must reach recall@50 of 0.95 at the default `nprobe`, and every further list costs throughput. The engine

@@ -1,5 +1,7 @@
 # Finding rows that the model does not describe
 
+This describes release 0.1.0. The [probe rule](../docs/recall.md) has replaced the search of outlier rows.
+
 ## Problem
 
 After 300 rows from another subspace were added to 100,000, queries like them had a recall@50 of 0.84 (`l2`), 0.35 (`cosine`) and
