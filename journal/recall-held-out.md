@@ -8,8 +8,8 @@ The probe rule was developed against the recall suite, so that suite cannot show
 
 The held-out set has 75 cases in `tests/support/held_out_scenarios.py`. Its datasets, queries and filters are model-written, by an
 author who had not seen the rule, its fitting data or its documentation. Some are transformations of the suite's real text and image
-embeddings. The cases were debugged on release 0.1.0 only, and committed. Then they ran once on commit `82b4fc1`. No case was changed,
-dropped or repeated afterwards. Any later run is no longer held out.
+embeddings. The cases were debugged on release 0.1.0 only, and committed. Then they ran once on commit `82b4fc1`. No case was changed
+or dropped afterwards. The later runs at the end of this page are no longer held out.
 
 ```sh
 PYTHONPATH=tests .cache/venv/bin/python bench/measure_recall.py --set held-out --queries 1000 --real-directory DIRECTORY
@@ -226,3 +226,89 @@ Like `stale-centroids/l2/footwear`, these queries are a minority of the distribu
 | large-taxonomy/l2/unseen/k=10000 | **0.862 ± 0.015** | 26,123 | 2.6% | 20.0 | 38 of 1000 | 3.8% |
 | large-taxonomy/l2/unseen/rare-brand/k=10 | 1.000 ± 0.000 | 373 | 33.1% | 320.0 | 40 of 1000 | 4.1% |
 | large-taxonomy/l2/unseen/small-departments/k=10 | **0.918 ± 0.006** | 31,877 | 32.0% | 319.9 | 293 of 1000 | 28.2% |
+
+## After the correction, no longer held out
+
+The miss outside the set led to [a correction](probe-rule.md#mistakes-on-the-way) for estimates that rest on few lists, and to a higher least margin in small
+collections. Those drifted queries then had 0.974 to 0.990. The set ran again with 500 queries per case on `7e3ed3e` and on `54217a7`, and all 75 cases passed both
+times. The price is more rows: a median of 1.9 times the constant's. This is the run on `54217a7`:
+
+| Case | Recall | Scanned rows | Share | nprobe | Constant nprobe | Its share |
+| --- | --- | --- | --- | --- | --- | --- |
+| locations/l2/unseen/k=1 | 1.000 ± 0.000 | 767 | 0.8% | 1.5 | 1 of 316 | 0.5% |
+| locations/l2/unseen/k=100 | 0.999 ± 0.000 | 1,334 | 1.3% | 2.8 | 2 of 316 | 1.0% |
+| locations/l2/uniform/k=10 | 0.996 ± 0.002 | 572 | 0.6% | 2.2 | 2 of 316 | 0.5% |
+| locations/l2/unseen/top-brand/k=10 | 0.999 ± 0.001 | 137 | 1.2% | 2.4 | 2 of 316 | 1.0% |
+| manifold/l2/unseen/k=5 | 0.994 ± 0.002 | 1,816 | 1.8% | 5.8 | 3 of 316 | 1.0% |
+| manifold/l2/unseen/k=2000 | 0.985 ± 0.001 | 26,242 | 26.2% | 85.5 | 55 of 316 | 17.1% |
+| hashed-terms/cosine/unseen/k=10 | 0.999 ± 0.000 | 7,655 | 15.3% | 35.6 | 11 of 224 | 5.0% |
+| hashed-terms/cosine/short/k=10 | 0.994 ± 0.001 | 25,087 | 50.2% | 117.2 | 31 of 224 | 13.8% |
+| hashed-terms/dot/short/k=100 | 0.999 ± 0.000 | 32,417 | 64.8% | 147.0 | 36 of 224 | 16.3% |
+| binary-codes/l2/unseen/k=10 | 1.000 ± 0.000 | 68,001 | 68.0% | 211.9 | 29 of 316 | 9.4% |
+| binary-codes/dot/real-valued/k=50 | 0.998 ± 0.000 | 90,775 | 90.8% | 287.7 | 61 of 316 | 19.3% |
+| event-counts/l2/unseen/k=10 | 0.994 ± 0.001 | 7,152 | 7.2% | 17.8 | 8 of 316 | 3.4% |
+| event-counts/l2/unseen/k=500 | 0.996 ± 0.000 | 18,191 | 18.2% | 48.0 | 26 of 316 | 10.6% |
+| heavy-tails/l2/unseen/k=1 | 0.996 ± 0.003 | 4,473 | 4.5% | 10.4 | 4 of 316 | 1.9% |
+| heavy-tails/l2/unseen/k=50 | 0.987 ± 0.002 | 6,470 | 6.5% | 15.4 | 8 of 316 | 3.7% |
+| heavy-tails/cosine/unseen/k=10 | 0.995 ± 0.002 | 6,571 | 6.6% | 15.4 | 6 of 316 | 3.3% |
+| low-rank-copies/l2/unseen/k=10 | 0.961 ± 0.007 | 4,012 | 4.0% | 17.0 | 13 of 316 | 4.4% |
+| low-rank-copies/l2/unseen/k=100 | 0.962 ± 0.003 | 5,447 | 5.4% | 21.5 | 17 of 316 | 5.8% |
+| low-rank-copies/l2/copies/k=10 | 0.997 ± 0.001 | 2,119 | 2.1% | 5.2 | 3 of 316 | 1.3% |
+| low-rank-copies/l2/copies/k=1000 | 0.976 ± 0.002 | 6,820 | 6.8% | 19.7 | 17 of 316 | 6.9% |
+| templates/cosine/unseen/k=10 | 0.992 ± 0.001 | 27,170 | 27.2% | 108.6 | 41 of 316 | 11.1% |
+| templates/cosine/copies/k=20 | 1.000 ± 0.000 | 1,010 | 1.0% | 1.9 | 2 of 316 | 1.0% |
+| templates/cosine/copies/k=2000 | 0.972 ± 0.002 | 22,394 | 22.4% | 82.2 | 49 of 316 | 13.9% |
+| cross-modal/cosine/captions/k=10 | 1.000 ± 0.000 | 34,770 | 51.1% | 137.2 | 20 of 261 | 8.1% |
+| cross-modal/cosine/captions/k=200 | 0.999 ± 0.000 | 46,214 | 68.0% | 183.1 | 29 of 261 | 11.6% |
+| cross-modal/cosine/text-model/k=10 | 0.999 ± 0.001 | 49,192 | 72.3% | 193.0 | 74 of 261 | 28.6% |
+| recommender/dot/users/k=10 | 0.986 ± 0.002 | 37,598 | 37.6% | 127.3 | 63 of 316 | 19.9% |
+| recommender/dot/users/k=500 | 0.996 ± 0.000 | 57,965 | 58.0% | 189.2 | 86 of 316 | 27.3% |
+| recommender/dot/new-users/k=50 | 0.993 ± 0.001 | 84,959 | 85.0% | 279.2 | 180 of 316 | 54.7% |
+| recommender/dot/users/not-bestsellers/k=10 | 0.997 ± 0.001 | 40,506 | 62.6% | 208.0 | 24 of 316 | 5.7% |
+| unit-text/dot/scaled/k=1 | 0.998 ± 0.002 | 39,889 | 39.9% | 128.4 | 35 of 316 | 11.0% |
+| unit-text/dot/scaled/k=100 | 0.992 ± 0.000 | 48,910 | 48.9% | 155.8 | 65 of 316 | 20.5% |
+| unit-text/dot/analogies/k=10 | 0.998 ± 0.001 | 60,915 | 60.9% | 193.9 | 52 of 316 | 16.4% |
+| shop/cosine/unseen/expensive/k=10 | 1.000 ± 0.000 | 1,093 | 84.2% | 192.0 | 207 of 261 | 69.5% |
+| shop/cosine/footwear/cheap/k=100 | 0.999 ± 0.000 | 17,590 | 96.4% | 254.6 | 116 of 261 | 14.5% |
+| shop/cosine/unseen/price-band/k=20 | 0.999 ± 0.000 | 1,405 | 81.4% | 206.8 | 47 of 261 | 17.7% |
+| shop/cosine/footwear/not-footwear/k=10 | 0.999 ± 0.000 | 29,232 | 61.4% | 185.3 | 71 of 261 | 6.3% |
+| shop/cosine/unseen/bags-or-cheap/k=50 | 0.999 ± 0.000 | 5,537 | 52.7% | 130.8 | 71 of 261 | 23.1% |
+| shop/cosine/unseen/discount-footwear/k=1 | 1.000 ± 0.000 | 1,634 | 77.4% | 185.9 | 171 of 261 | 48.9% |
+| shop/cosine/unseen/rare-brand/k=10 | 1.000 ± 0.000 | 71 | 100.0% | 261.0 | 84 of 261 | 32.3% |
+| shop/cosine/unseen/in-stock/k=10 | 0.999 ± 0.000 | 7,937 | 12.0% | 30.9 | 9 of 261 | 3.6% |
+| shop/cosine/unseen/not-badly-rated/k=5000 | 0.999 ± 0.000 | 22,969 | 70.7% | 186.8 | 85 of 261 | 32.8% |
+| multilingual/dot/unseen/second-language/k=10 | 0.997 ± 0.001 | 11,861 | 93.6% | 304.5 | 215 of 316 | 47.5% |
+| multilingual/dot/unseen/other-languages/k=10 | 0.997 ± 0.001 | 68,513 | 90.9% | 293.7 | 208 of 316 | 55.1% |
+| multilingual/dot/unseen/rare-languages/k=100 | 0.999 ± 0.000 | 1,702 | 99.8% | 315.4 | 288 of 316 | 85.7% |
+| news/cosine/latest/k=10 | 0.997 ± 0.001 | 6,456 | 6.5% | 8.1 | 3 of 245 | 3.8% |
+| news/cosine/latest/k=200 | 0.997 ± 0.000 | 7,929 | 7.9% | 12.5 | 4 of 245 | 4.6% |
+| news/cosine/future/k=10 | 0.999 ± 0.001 | 7,280 | 7.3% | 10.9 | 4 of 245 | 4.4% |
+| news/cosine/earliest/last-10-days/k=10 | 0.998 ± 0.001 | 3,325 | 65.5% | 169.1 | 70 of 245 | 28.6% |
+| sorted-upserts/l2/unseen/k=10 | 0.994 ± 0.001 | 22,929 | 33.7% | 14.9 | 8 of 141 | 29.0% |
+| sorted-upserts/l2/footwear/k=100 | 0.999 ± 0.000 | 27,116 | 39.9% | 8.4 | 4 of 141 | 34.4% |
+| reembedded/cosine/old-model/k=10 | 0.992 ± 0.002 | 26,559 | 44.3% | 85.0 | 25 of 173 | 10.4% |
+| reembedded/cosine/new-model/k=10 | 0.996 ± 0.001 | 22,097 | 36.8% | 90.7 | 31 of 245 | 13.2% |
+| mass-delete/cosine/unseen/k=10 | 0.981 ± 0.002 | 3,493 | 35.4% | 110.7 | 60 of 316 | 19.6% |
+| mass-delete/cosine/unseen/k=1000 | 0.990 ± 0.000 | 8,206 | 83.1% | 260.1 | 201 of 316 | 64.9% |
+| footwear-left/l2/unseen/k=10 | 0.989 ± 0.004 | 34,962 | 171.6% | 134.0 | 187 of 261 | 60.0% |
+| sampled-centroids/cosine/unseen/k=10 | 0.991 ± 0.002 | 48,542 | 48.5% | 503.9 | 150 of 1024 | 17.2% |
+| stale-centroids/l2/unseen/k=10 | 0.987 ± 0.002 | 13,331 | 19.6% | 75.4 | 28 of 1024 | 13.4% |
+| stale-centroids/l2/footwear/k=50 | 0.977 ± 0.002 | 16,357 | 24.1% | 32.0 | 17 of 1024 | 18.9% |
+| mixed-fingerprints/l2/unseen/k=10 | 0.997 ± 0.001 | 41,154 | 60.5% | 183.6 | 28 of 2000 | 24.8% |
+| mixed-fingerprints/l2/footwear/k=100 | 0.997 ± 0.000 | 50,066 | 73.6% | 325.8 | 97 of 2000 | 57.2% |
+| mixed-fingerprints/l2/unseen/expensive/k=10 | 0.999 ± 0.001 | 1,242 | 95.7% | 1883.7 | 864 of 2000 | 54.4% |
+| small-text/cosine/unseen/k=1 | 0.990 ± 0.004 | 1,496 | 49.9% | 26.8 | 16 of 55 | 30.4% |
+| small-text/cosine/unseen/k=1000 | 0.994 ± 0.000 | 2,853 | 95.1% | 52.1 | 44 of 55 | 80.7% |
+| small-text/cosine/unseen/small-brands/k=10 | 0.995 ± 0.001 | 956 | 79.3% | 43.0 | 23 of 55 | 43.9% |
+| small-recommender/dot/users/k=10 | 0.987 ± 0.002 | 1,431 | 47.7% | 27.1 | 16 of 55 | 29.6% |
+| large-taxonomy/l2/unseen/k=1 | 1.000 ± 0.000 | 6,349 | 0.6% | 6.2 | 3 of 1000 | 0.3% |
+| large-taxonomy/l2/unseen/k=100 | 0.996 ± 0.000 | 9,719 | 1.0% | 9.5 | 4 of 1000 | 0.4% |
+| large-taxonomy/l2/unseen/k=10000 | 0.984 ± 0.003 | 73,686 | 7.4% | 72.2 | 51 of 1000 | 5.2% |
+| large-taxonomy/l2/unseen/rare-brand/k=10 | 1.000 ± 0.000 | 1,058 | 93.9% | 938.9 | 45 of 1000 | 4.6% |
+| large-taxonomy/l2/unseen/small-departments/k=10 | 0.998 ± 0.001 | 82,074 | 82.3% | 812.9 | 221 of 1000 | 21.3% |
+| shop-target-0.99/l2/unseen/k=10 | 1.000 ± 0.000 | 10,243 | 15.1% | 39.1 | 19 of 261 | 7.6% |
+| shop-target-0.99/l2/unseen/cheap/k=100 | 0.999 ± 0.000 | 11,987 | 65.7% | 158.1 | 122 of 261 | 45.2% |
+| text-target-0.99/cosine/unseen/k=10 | 0.996 ± 0.001 | 51,991 | 52.0% | 164.1 | 138 of 316 | 44.7% |
+| text-target-0.8/cosine/unseen/k=10 | 0.908 ± 0.005 | 6,467 | 6.5% | 19.9 | 7 of 316 | 2.3% |
+
+75 of 75 cases reached their target recall.
