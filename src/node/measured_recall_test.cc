@@ -118,5 +118,34 @@ TEST_F(MeasuredRecallTest, ControllerChangesTheFactorOncePerMeasurement) {
   EXPECT_NEAR(get_factor_after_samples(1), 2, 1e-9);
 }
 
+TEST_F(MeasuredRecallTest, RaisedFactorMakesSearchesMissFewerNeighbors) {
+  constexpr uint32_t kK = 50;
+  const RowBatch queries = collection_.GenerateRows(0, 300);
+  // ReportSamples replaces the real samples of the client's node.
+  const auto measure_miss = [&] {
+    const std::vector<SearchResult> results =
+        nodes_
+            .Search(collection_.GetClientIndex(), MaintainedCollection::kName,
+                    queries.GetVectors(), {.k = kK, .timeout = 30s})
+            .value();
+    double miss_sum = 0;
+    for (size_t i = 0; i < results.size(); ++i) {
+      miss_sum +=
+          1 - ComputeSampleRecall(results[i].hits,
+                                  collection_.FindNearestRows(
+                                      queries.GetVectors().GetRow(i), kK),
+                                  kK)
+                  .value_or(0);
+    }
+    return miss_sum;
+  };
+  const double first_miss = measure_miss();
+  ReportSamples(0.84);
+  nodes_.RunFor(30s);
+  ASSERT_GT(GetMeasuredRecall(0).miss_factor, 3);
+
+  EXPECT_LT(measure_miss(), first_miss / 2);
+}
+
 }  // namespace
 }  // namespace sivf
