@@ -25,6 +25,7 @@
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
+#include "sivf/worker.pb.h"
 
 namespace sivf {
 namespace {
@@ -111,6 +112,10 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
 }  // namespace
 
 absl::Status RunServer(ServerOptions options) {
+  // Builds protobuf's descriptors before any thread uses them. Their lazy
+  // initialization synchronizes in a way that ThreadSanitizer cannot see.
+  proto::ScanQueries::descriptor();
+  proto::NodeIntent::descriptor();
   proto::NodeRegistration& registration = options.node.registration;
   const NodeId node_id = registration.node_id();
   SIVF_ASSIGN_OR_RETURN(
