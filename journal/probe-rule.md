@@ -96,11 +96,28 @@ about 30 µs on ranking 2.25 times the lists and on two estimates, and the rest 
 take a second round, and on the safer bounds for [near duplicates](near-duplicates.md). A batch of 115 queries nearly always has such a query, and
 both estimates run on the event loop. Next steps: make the first decision while the batch waits, and let second rounds join the next batch.
 
+## Speed on forty machines
+
+At 300M rows and 65,536 lists the rule is **a regression**: 60,000 queries/s passed and 80,000 failed, where 0.1.0 passed 80,000 with Zipf
+and 100,000 with the uniform mix on the same machines ([the runs](../docs/benchmarks.md#searches-under-writes)). The 2% more CPU at 10M rows
+did not predict this.
+
+| At 100,000 queries/s | Lists probed | Rows scanned | Recall |
+|---|---|---|---|
+| 0.1.0, Zipf | 72 | 360,000 | 0.961 |
+| The rule, Zipf | 82 | 387,000 | 0.952–0.955 |
+| The rule, uniform | 98 | 447,000 | 0.954–0.956 |
+
+Two causes are likely, and neither is confirmed:
+
+- **The rule scans more rows for less recall.** The network was fitted on at most 13,000 lists. Refit it with up to 65,536.
+- **Batches take 2.3 to 2.9 main rounds and 2.1 to 3.2 routing passes,** although only 0.2 to 0.35% of the queries widen. A query whose
+  ranking must be deepened leaves its batch and gets a fan-out of its own. Deepen the ranking before the batch is sent.
+
 ## What remains
 
 - **A deleted region that is not well separated** misses 5 to 9% offline: its queries resemble ordinary ones, and neither a lower tolerance
   (8.5% instead of 8.9%) nor a sharper classifier (7.7%) helps much. The hits' distances say too little. Only the
   [measured recall](../docs/measured-recall.md) corrects it. Workers could report the dead rows that they pass.
 - **Unusual queries scan 1.5 to 4 times what they need,** often half of a small collection. No test has run them on hundreds of millions of rows.
-- **The network has seen at most 13,000 lists,** and the engine ran it with at most 2,048.
 - **Near duplicates make calibration pessimistic,** probably because a held-out item still attracts its centroid. Unseen items get 0.98 to 0.99.
