@@ -123,7 +123,8 @@ class ControllerImpl final : public Controller {
         // The end of a rolling upgrade needs another claim, for the limits.
         while (term->IsActive() &&
                (term->GetManifest()->has_limits() ||
-                !CheckNodesUpgraded(context_.directory).ok())) {
+                !CheckNodesUpgraded(context_.directory, kStateLimitsVersion)
+                     .ok())) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
         }
@@ -144,7 +145,7 @@ class ControllerImpl final : public Controller {
     if (!context_.IsElected()) {
       co_return absl::AbortedError("another node is the controller");
     }
-    if (CheckNodesUpgraded(context_.directory).ok()) {
+    if (CheckNodesUpgraded(context_.directory, kStateLimitsVersion).ok()) {
       *command.mutable_claim_collection()->mutable_limits() = state_limits_;
     }
     co_return co_await collection.Propose(command, deadline);

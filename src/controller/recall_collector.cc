@@ -86,7 +86,8 @@ Task<absl::Status> RecallCollector::UpdateMissFactor(Term& term) {
     co_return absl::OkStatus();
   }
   // A node of an older release would ignore the command.
-  if (!CheckNodesUpgraded(context_.directory).ok()) co_return absl::OkStatus();
+  if (!CheckNodesUpgraded(context_.directory, kStateLimitsVersion).ok())
+    co_return absl::OkStatus();
   LogInfo(
       "collection %s: %d sampled queries have recall %.3f, target %g; changing "
       "the miss factor from %.2f to %.2f",

@@ -12,15 +12,24 @@ namespace sivf {
 
 // Version 1 adds StateLimits, ImportRecord, target_recall and the miss factor
 // to release 0.1.0, which has 0. Its nodes also read segments of version 2.
-inline constexpr uint32_t kStateVersion = 1;
+inline constexpr uint32_t kStateLimitsVersion = 1;
 
-// Returns Unavailable if a node last ran an older release and is not removed.
-// One that is down counts too: it may return and apply the command.
-inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory) {
+// Version 2 adds the fields, commands and file formats whose comments name
+// kVerifiedStateVersion. Nodes of version 1 ignore or refuse them.
+inline constexpr uint32_t kVerifiedStateVersion = 2;
+
+// The version that this release registers.
+inline constexpr uint32_t kStateVersion = kVerifiedStateVersion;
+
+// Returns Unavailable if a node that is not removed last registered a version
+// below `required_version`. One that is down counts too: it may return and
+// apply the command.
+inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory,
+                                       uint32_t required_version) {
   const auto view = directory.GetView();
   if (view == nullptr) return absl::OkStatus();
   for (const auto& [node_id, member] : view->members) {
-    if (member.registration.state_version() < kStateVersion &&
+    if (member.registration.state_version() < required_version &&
         (member.is_live || member.state != proto::NodeIntent::REMOVED)) {
       return absl::UnavailableError(absl::StrFormat(
           "node %s has an older release, which would apply this request "

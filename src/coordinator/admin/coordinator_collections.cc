@@ -218,7 +218,8 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
   }
   if (update.layout) settings.set_layout(*update.layout);
   if (update.target_recall) {
-    SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_));
+    SIVF_CO_RETURN_IF_ERROR(
+        CheckNodesUpgraded(directory_, kStateLimitsVersion));
     settings.set_target_recall(*update.target_recall);
   }
   if (update.replication_factor) {

@@ -76,7 +76,7 @@ Service::Result<std::string> Coordinator::StartTraining(std::string name,
 }
 
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
-  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_));
+  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_, kStateLimitsVersion));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
   command.mutable_submit_job()->mutable_job()->mutable_import_record();
   co_return co_await CreateEntryHandle(std::move(name), std::move(command));

@@ -106,8 +106,9 @@ class SegmentBuilder {
                                                   task_.scope.owner_id());
     // Any node may come to hold the segment.
     const SegmentFeatures allowed_features =
-        CheckNodesUpgraded(context.directory).ok() ? kAllSegmentFeatures
-                                                   : kNoSegmentFeatures;
+        CheckNodesUpgraded(context.directory, kStateLimitsVersion).ok()
+            ? kAllSegmentFeatures
+            : kNoSegmentFeatures;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
