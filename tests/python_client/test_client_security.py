@@ -40,3 +40,14 @@ def test_untrusted_certificates_fail_without_retries(cluster, connect):
     assert not raised.value.outcome_unknown
     with pytest.raises(sivf.InvalidArgumentError, match=r"absent\.pem"):
         connect(cluster.get_endpoints(), ca_file="absent.pem")
+
+
+@pytest.mark.parametrize("host", ["node.invalid", "192.0.2.1", "127.1.invalid", "[2001:db8::1]"])
+def test_key_is_refused_with_a_remote_cleartext_endpoint(connect, monkeypatch, host):
+    endpoints = ["http://127.0.0.1:1", f"http://{host}:1"]  # A client connects only on demand.
+    monkeypatch.setenv("SIVF_API_KEY", "key")
+    with pytest.raises(sivf.InvalidArgumentError, match="API key in cleartext"):
+        connect(endpoints)
+    connect(endpoints, insecure=True)
+    connect(endpoints, api_key="")
+    connect([f"https://{host}:1", "http://localhost:1", "http://127.1.2.3:1", "http://[::1]:1"])

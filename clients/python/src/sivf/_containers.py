@@ -62,6 +62,9 @@ def get_elements(container: Any) -> Any:
     """Returns an iterable whose elements have the precision of the container's."""
     if isinstance(container, (*_TEXT_TYPES, Mapping)):
         raise TypeError(f"its type is {type(container).__name__}")
+    # Iterating over a table yields its column names, its columns or its rows, by library.
+    if hasattr(type(container), "columns"):
+        raise TypeError(f"it is a {type(container).__name__}, expected one of its columns")
     if isinstance(container, np.ndarray):
         return container.tolist() if container.dtype.kind in "iub" else container
     for method_name in ("to_pylist", "to_list", "tolist"):
@@ -73,10 +76,18 @@ def get_elements(container: Any) -> Any:
     # These methods keep 64-bit integers exact beside nulls, but widen float16 and float32.
     if any(isinstance(value, float) for value in values):
         # Only the array's type is used, because Arrow fills a dictionary's nulls with other values.
-        scalar_type = np.asarray(container).dtype.type
+        # Before pandas 2.2, a nullable column with NA becomes an array of objects.
+        numpy_dtype = getattr(getattr(container, "dtype", None), "numpy_dtype", np.dtype(object))
+        is_float = numpy_dtype.kind == "f"
+        scalar_type = (numpy_dtype if is_float else np.asarray(container).dtype).type
         if scalar_type in (np.float16, np.float32):
             return [scalar_type(value) if isinstance(value, float) else value for value in values]
     return values
+
+
+def has_polars_null(container: Any) -> bool:
+    """Some versions of Polars convert a null row of an Array column to its underlying values."""
+    return _has_type(container, "polars", "Series") and container.null_count() > 0
 
 
 def _split_columns(table: Any) -> list[tuple[Any, Any]] | None:

@@ -4,12 +4,13 @@ An Operation is a generator that yields each HTTP request as an Attempt and rece
 The blocking client and the asyncio client run the same operations.
 """
 
+import ipaddress
 import itertools
 import os
 import random
 import ssl
 import time
-from collections.abc import Generator, Sequence
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
@@ -44,6 +45,8 @@ MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
 # Ends the server's messages about an expired session or one of a dropped collection.
 INVALID_SESSION_SUFFIX = "open a new session"
+# Besides 5xx, a response with one of these is retried if its body is not one of sivf.
+RETRYABLE_FOREIGN_STATUSES = (200, 408, 429)
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,8 +71,17 @@ class Response:
     retry_after: str | None
 
 
+@dataclass(frozen=True, slots=True)
+class Postponed:
+    """The attempt waited for a connection, and was not sent. The operation yields a current one."""
+
+
+class ConnectError(Exception):
+    """Wraps a failure to connect, after which no byte of the request was sent."""
+
+
 T = TypeVar("T")
-Outcome = Response | Exception
+Outcome = Response | Postponed | Exception
 Operation = Generator[Attempt, Outcome, T]
 
 
@@ -82,6 +94,7 @@ class Dispatcher:
         api_key: str | None = None,
         ca_file: str | Path | None = None,
         retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S,
+        insecure: bool = False,
     ) -> None:
         urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self.endpoints = list(dict.fromkeys(map(_normalize_endpoint, urls)))
@@ -90,6 +103,8 @@ class Dispatcher:
         uses_tls = any(endpoint.startswith("https:") for endpoint in self.endpoints)
         self.ssl_context = _create_ssl_context(ca_file) if uses_tls else None
         self._headers = _create_authorization_headers(api_key)
+        if self._headers and not insecure:
+            _check_no_cleartext_endpoint(self.endpoints)
         self._retry_timeout_s = retry_timeout_s
         self._request_counter = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._exclusion_end_times = dict.fromkeys(self.endpoints, 0.0)
@@ -101,18 +116,30 @@ class Dispatcher:
         body: bytes | None = None,
         server_timeout_s: float = DEFAULT_SERVER_TIMEOUT_S,
         content_type: str = "application/json",
+        is_obsolete: Callable[[], bool] = lambda: False,
     ) -> Operation[Any]:
-        """Returns the JSON response. The request must be safe to repeat."""
+        """Returns the JSON response. The request must be safe to repeat.
+
+        Returns None instead if `is_obsolete` is true before an attempt.
+        """
         headers = {**self._headers, "Content-Type": content_type}
         timeout_s = server_timeout_s + NETWORK_TIMEOUT_S
         errors: dict[str, SivfError] = {}  # The latest of each endpoint.
         untrusted_endpoints = set()
         outcome_unknown = False
         delay_s, backoff_s, deadline = 0.0, MIN_BACKOFF_S, None
+        endpoint = self._select_endpoint(errors)
         while True:
-            endpoint = self._select_endpoint(errors)
+            if is_obsolete():
+                return None
             start_time = time.monotonic() + delay_s
             outcome = yield Attempt(delay_s, method, endpoint, path, headers, body, timeout_s)
+            if isinstance(outcome, Postponed):
+                if deadline is not None and start_time < deadline <= time.monotonic():
+                    result = max(errors.values(), key=_rank_error)
+                    break
+                endpoint, delay_s = self._replace_excluded_endpoint(endpoint, errors), 0.0
+                continue
             result = _decode_outcome(endpoint, outcome)
             if not isinstance(result, SivfError):
                 return result
@@ -120,9 +147,8 @@ class Dispatcher:
                 untrusted_endpoints.add(endpoint)
                 if len(untrusted_endpoints) == len(self.endpoints):
                     result = UnauthenticatedError(str(result))
-            # With UNKNOWN, the server refuses this attempt and cannot tell about earlier ones.
-            elif result.code != "UNKNOWN" or not str(result).endswith(INVALID_SESSION_SUFFIX):
-                outcome_unknown |= isinstance(outcome, Exception) or outcome.status >= 500
+            else:
+                outcome_unknown |= _may_be_applied(outcome, result)
             if not result.retryable:
                 break
             now = time.monotonic()
@@ -139,6 +165,7 @@ class Dispatcher:
             if min_delay_s > 0 or len(errors) == len(self.endpoints):
                 delay_s = min(min_delay_s + random.uniform(0.5, 1) * backoff_s, deadline - now)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
+            endpoint = self._select_endpoint(errors)
         result.outcome_unknown = outcome_unknown
         raise result
 
@@ -150,6 +177,14 @@ class Dispatcher:
         if included := [url for url in candidates if end_times[url] <= now]:
             return included[next(self._request_counter) % len(included)]
         return min(candidates, key=end_times.__getitem__)
+
+    def _replace_excluded_endpoint(self, endpoint: str, errors: dict[str, SivfError]) -> str:
+        """Returns `endpoint`, unless it is excluded and the selection has one that is not."""
+        now = time.monotonic()
+        if self._exclusion_end_times[endpoint] <= now:
+            return endpoint
+        replacement = self._select_endpoint(errors)
+        return replacement if self._exclusion_end_times[replacement] <= now else endpoint
 
 
 def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
@@ -167,7 +202,33 @@ def _create_authorization_headers(api_key: str | None) -> dict[str, str]:
     return {"Authorization": f"Bearer {key}"} if key else {}
 
 
-def _is_certificate_error(outcome: Outcome) -> bool:
+def _check_no_cleartext_endpoint(endpoints: Sequence[str]) -> None:
+    for url in map(urlsplit, endpoints):
+        if url.scheme == "http" and not _is_loopback_host(url.hostname or ""):
+            raise InvalidArgumentError(
+                f"the endpoint {url.geturl()} would receive the API key in cleartext; use https://,"
+                " or allow it with insecure=True (sivf-import: --insecure)"
+            )
+
+
+def _is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _may_be_applied(outcome: Response | Exception, error: SivfError) -> bool:
+    """Only a failure to connect or a node's own refusal shows that an attempt had no effect."""
+    if isinstance(outcome, Exception):
+        return not isinstance(outcome, ConnectError)
+    # With UNKNOWN, the server refuses this attempt and cannot tell about earlier ones.
+    if error.code == "UNKNOWN" and str(error).endswith(INVALID_SESSION_SUFFIX):
+        return False
+    return outcome.status >= 500 or isinstance(error, ConnectionFailedError)
+
+
+def _is_certificate_error(outcome: Response | Exception) -> bool:
     """aiohttp raises a subclass of ssl's error, and urllib3 wraps it."""
     causes = (outcome, *outcome.args) if isinstance(outcome, Exception) else ()
     return any(isinstance(cause, ssl.SSLCertVerificationError) for cause in causes)
@@ -187,28 +248,29 @@ def _normalize_endpoint(endpoint: str) -> str:
     return f"{url.scheme}://{url.netloc}{url.path.rstrip('/')}"
 
 
-def _decode_outcome(endpoint: str, outcome: Outcome) -> Any:
+def _decode_outcome(endpoint: str, outcome: Response | Exception) -> Any:
     """Returns the JSON response or a SivfError."""
     if isinstance(outcome, Exception):
+        cause = outcome.args[0] if isinstance(outcome, ConnectError) else outcome
         error = ConnectionFailedError(
-            f"no response from {endpoint}: {type(outcome).__name__}: {outcome}"
+            f"no response from {endpoint}: {type(cause).__name__}: {cause}"
         )
-        error.__cause__ = outcome
+        error.__cause__ = cause
         return error
     try:
         fields = orjson.loads(outcome.body)
         return fields if outcome.status == HTTPStatus.OK else decode_error(fields["error"])
     except (orjson.JSONDecodeError, KeyError, TypeError):
-        # For example, the error page of a proxy.
+        # The error page of a proxy, or a response that ended within its headers.
         error = ConnectionFailedError(
             f"{endpoint} answered {outcome.status} with {outcome.body[:200]!r}, expected a"
             " response of sivf"
         )
-        error.retryable = outcome.status >= 500 or outcome.status == HTTPStatus.TOO_MANY_REQUESTS
+        error.retryable = outcome.status >= 500 or outcome.status in RETRYABLE_FOREIGN_STATUSES
         return error
 
 
-def _get_overload_delay_s(outcome: Outcome) -> float:
+def _get_overload_delay_s(outcome: Response | Exception) -> float:
     if isinstance(outcome, Exception) or outcome.status != HTTPStatus.TOO_MANY_REQUESTS:
         return 0.0
     retry_after = outcome.retry_after or ""

@@ -10,7 +10,6 @@ import orjson
 from numpy.typing import NDArray
 
 from sivf._containers import convert_value
-from sivf._filters import convert_filter
 from sivf.errors import InvalidArgumentError
 from sivf.types import Attributes, Rows, SearchResult
 
@@ -35,10 +34,7 @@ def _convert_to_builtin(value: object) -> object:
 
 def encode_fields(fields: Mapping[str, object]) -> bytes:
     """Omits the fields that are None, so that the server applies its defaults."""
-    present = {name: value for name, value in fields.items() if value is not None}
-    if "filter" in present:
-        present["filter"] = convert_filter(present["filter"])
-    return encode_json(present)
+    return encode_json({name: value for name, value in fields.items() if value is not None})
 
 
 def encode_vector(vector: NDArray[np.float32]) -> str:

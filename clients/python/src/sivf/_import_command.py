@@ -55,6 +55,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
     add("--ca-file", help="default: $SIVF_CA_FILE")
     add("--api-key-file", type=Path, help="default: the key in $SIVF_API_KEY")
+    add("--insecure", action="store_true", help="allow sending the key to a remote http:// URL")
     arguments = parser.parse_args()
     arguments.endpoint = ",".join(arguments.endpoint or [endpoint or ""])
     if arguments.attributes is not None:
@@ -116,7 +117,9 @@ def run_import(arguments: argparse.Namespace) -> None:
         report_progress=display.show_progress,
     )
     api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)
-    client = Client(arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file)
+    client = Client(
+        arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file, insecure=arguments.insecure
+    )
     with client, contextlib.closing(display):
         import_dataset(client, arguments.collection, get_dataset, options)
     dataset = get_dataset()

@@ -1,7 +1,6 @@
 """The calls of the API as operations: batching, write sessions and waiting for jobs."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Unpack, cast
@@ -9,6 +8,8 @@ from typing import Any, Unpack, cast
 from sivf import _encoding as encoding
 from sivf import _validation as validation
 from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, INVALID_SESSION_SUFFIX, Dispatcher, Operation
+from sivf._filters import convert_filter
+from sivf._process import ProcessIdentity, get_process_identity
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
 from sivf.types import (
     AttributeRows,
@@ -30,6 +31,7 @@ MAX_IDS_PER_GET = 1000
 DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
+MAX_SESSIONS_PER_WRITE = 4
 
 
 class ClusterOperations:
@@ -76,13 +78,24 @@ def wait_for_job(
             report_progress(job["progress"])
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Session:
+    """A write session, whose counter must exist only once.
+
+    The server would acknowledge the writes of a second counter as retries, without applying them.
+    So a forked process does not use an inherited session, and a copy or pickle of one is None.
+    """
+
     session_id: str
-    # A forked process must not continue the sequence: the server would acknowledge its writes as
-    # retries of the parent's, without applying them.
-    process_id: int = field(default_factory=os.getpid)
+    process_identity: ProcessIdentity = field(default_factory=get_process_identity)
     sequence_numbers: Iterator[int] = field(default_factory=lambda: itertools.count(1))
+    is_invalid: bool = False  # The server has refused it.
+
+    def is_usable(self) -> bool:
+        return not self.is_invalid and self.process_identity == get_process_identity()
+
+    def __reduce__(self) -> tuple[type[None], tuple[()]]:
+        return type(None), ()
 
 
 class CollectionOperations:
@@ -147,9 +160,9 @@ class CollectionOperations:
     ) -> Operation[SearchResult]:
         """Returns the `k` rows nearest to `vector`, of shape (dimension,) or (1, dimension)."""
         query = validation.convert_query(vector)
-        timeout_ms = options.setdefault("timeout_ms", DEFAULT_SEARCH_TIMEOUT_MS)
-        fields = {"vector": encoding.encode_vector(query), "k": k, **options}
-        response = yield from self._post("search", fields, timeout_ms / 1000)
+        fields = _convert_search_options(options, DEFAULT_SEARCH_TIMEOUT_MS)
+        fields |= {"vector": encoding.encode_vector(query), "k": k}
+        response = yield from self._post("search", fields, fields["timeout_ms"] / 1000)
         return encoding.decode_search_result(response)
 
     def search_batch(
@@ -157,13 +170,13 @@ class CollectionOperations:
     ) -> Operation[list[SearchResult]]:
         """Returns one result per row of `vectors`. The results of one request share a snapshot."""
         matrix = validation.convert_vectors(vectors)
-        timeout_ms = options.setdefault("timeout_ms", DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
+        fields = _convert_search_options(options, DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
         batch_size = max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1)))
         results: list[SearchResult] = []
         for begin in range(0, len(matrix), batch_size):
             queries = list(map(encoding.encode_vector, matrix[begin : begin + batch_size]))
-            fields = {"vectors": queries, "k": k, **options}
-            response = yield from self._post("search_batch", fields, timeout_ms / 1000)
+            fields |= {"vectors": queries, "k": k}
+            response = yield from self._post("search_batch", fields, fields["timeout_ms"] / 1000)
             results += map(encoding.decode_search_result, response["results"])
         return results
 
@@ -212,20 +225,41 @@ class CollectionOperations:
     def _write_first_batch(
         self, action: str, fields: Mapping[str, object]
     ) -> Operation[tuple[_Session, Any]]:
-        session = self._session
-        if session is not None and session.process_id == os.getpid():
+        """Replaces a session that has expired, or whose collection was dropped."""
+        for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
+            session = yield from self._open_session_if_absent()
             try:
                 return session, (yield from self._write_in_session(session, action, fields))
             except SivfError as error:
                 if not str(error).endswith(INVALID_SESSION_SUFFIX):
                     raise
-                self._session = None
+                session.is_invalid = True
                 # A new session cannot deduplicate an attempt that may have been applied.
-                if error.outcome_unknown:
+                if error.outcome_unknown or remaining_count == 0:
                     raise
-        response = yield from self._post("sessions", {})
-        self._session = session = _Session(response["session_id"])
-        return session, (yield from self._write_in_session(session, action, fields))
+        raise AssertionError("the last iteration returns or raises")
+
+    def _get_session(self) -> _Session | None:
+        session = self._session
+        return session if session is not None and session.is_usable() else None
+
+    def _open_session_if_absent(self) -> Operation[_Session]:
+        """Uses the session of a concurrent call, if that is opened before this request is sent."""
+        while (session := self._get_session()) is None:
+            try:
+                response = yield from self._dispatcher.call(
+                    "POST",
+                    f"{self._path}/sessions",
+                    b"{}",
+                    is_obsolete=lambda: self._get_session() is not None,
+                )
+            except SivfError as error:
+                error.outcome_unknown = False  # The write has not been sent.
+                raise
+            if response is not None:
+                self._session = session = _Session(response["session_id"])
+                break
+        return session
 
     def _write_in_session(
         self, session: _Session, action: str, fields: Mapping[str, object]
@@ -233,6 +267,14 @@ class CollectionOperations:
         number = next(session.sequence_numbers)
         identity = {"session_id": session.session_id, "sequence_number": number}
         return self._post(action, {**fields, **identity})
+
+
+def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> dict[str, Any]:
+    """Returns the fields of all requests of a call. An iterator in the filter is read only here."""
+    fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
+    if "filter" in fields:
+        fields["filter"] = convert_filter(fields["filter"])
+    return {"timeout_ms": default_timeout_ms, **fields}
 
 
 def _split_ids(ids: Ids, batch_size: int) -> list[list[int]]:

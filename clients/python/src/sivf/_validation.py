@@ -3,15 +3,18 @@
 Each function raises InvalidArgumentError. `first_row` is the index that messages give row 0.
 """
 
+import contextlib
 import math
 import re
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
+import orjson
 from numpy.typing import NDArray
 
-from sivf._containers import list_values
+from sivf._containers import has_polars_null, list_values
+from sivf._encoding import encode_json
 from sivf.errors import InvalidArgumentError
 from sivf.types import (
     AttributeRows,
@@ -73,6 +76,9 @@ def convert_attributes(
             raise InvalidArgumentError(f"attributes[{index}] is {row!r:.80}, expected a mapping")
         rows[index] = {name: value for name, value in (row or {}).items() if value is not None}
         for name, value in rows[index].items():
+            # A date or a UUID is checked as the string that a request carries.
+            if not isinstance(value, AttributeValue):
+                rows[index][name] = orjson.loads(encode_json(value))
             # JSON would carry an infinity as null, which means absent.
             if isinstance(value, float) and math.isinf(value):
                 raise InvalidArgumentError(
@@ -104,6 +110,8 @@ def convert_query(vector: Vectors) -> NDArray[np.float32]:
 def _convert_to_array(vectors: Any) -> NDArray[Any]:
     """Stacks a column of arrays, and replaces a masked component by NaN."""
     try:
+        if has_polars_null(vectors):
+            raise ValueError("the column has a null")
         if isinstance(vectors, Iterator):
             # A generator may reuse its buffer.
             vectors = [np.array(_fill_masked(row)) for row in vectors]
@@ -189,7 +197,9 @@ def _measure_value(value: object, attribute_type: AttributeType) -> int | None:
     """Returns the stored size of `value` in bytes, or None if it is not of `attribute_type`."""
     match attribute_type, value:
         case "keyword", str(text):
-            return len(text.encode())
+            # An unpaired surrogate has no encoding in UTF-8.
+            with contextlib.suppress(UnicodeEncodeError):
+                return len(text.encode())
         case _, bool():
             return 1 if attribute_type == "bool" else None
         case "float", int(number) if -(2**63) <= number < 2**64:

@@ -3,13 +3,24 @@
 import asyncio
 import functools
 import io
+import math
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
 
 import aiohttp
 
-from sivf._dispatcher import CONNECT_TIMEOUT_S, Attempt, Dispatcher, Operation, Outcome, Response
+from sivf._dispatcher import (
+    CONNECT_TIMEOUT_S,
+    Attempt,
+    ConnectError,
+    Dispatcher,
+    Operation,
+    Outcome,
+    Postponed,
+    Response,
+)
 from sivf._operations import ClusterOperations, CollectionOperations
+from sivf._process import ProcessIdentity, get_process_identity
 from sivf.types import ClientOptions, CollectionSettings
 
 # Further requests wait for a connection, which does not count towards their timeout.
@@ -23,12 +34,12 @@ T = TypeVar("T")
 
 
 class AsyncTransport:
-    """Runs operations on persistent connections of one event loop."""
+    """Runs operations on persistent connections, which belong to one process and event loop."""
 
     def __init__(self, dispatcher: Dispatcher) -> None:
         self.dispatcher = dispatcher
-        self._session: aiohttp.ClientSession | None = None
-        self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        # An inherited pool stays here, since its finalizer would unregister the parent's sockets.
+        self._pools: dict[tuple[ProcessIdentity, asyncio.AbstractEventLoop], _ConnectionPool] = {}
 
     async def run(self, operation: Operation[T]) -> T:
         try:
@@ -36,21 +47,48 @@ class AsyncTransport:
             while True:
                 if attempt.delay_s > 0:
                     await asyncio.sleep(attempt.delay_s)
-                async with self._request_slots:
-                    outcome = await self._send(attempt)
-                attempt = operation.send(outcome)
+                endpoint = attempt.endpoint
+                slots = self._get_pool().slots[endpoint]
+                must_wait = slots.locked()
+                async with slots:
+                    if must_wait:
+                        attempt = operation.send(Postponed())
+                    if attempt.endpoint == endpoint:
+                        attempt = operation.send(await self._get_pool().send(attempt))
         except StopIteration as stop:
             return cast(T, stop.value)
 
     async def close(self) -> None:
-        session, self._session = self._session, None
-        if session is not None:
-            await session.close()
+        pool = self._pools.pop((get_process_identity(), asyncio.get_running_loop()), None)
+        if pool is not None:
+            await pool.close()
 
-    async def _send(self, attempt: Attempt) -> Outcome:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(limit=0, ssl=self.dispatcher.ssl_context or True)
-            self._session = aiohttp.ClientSession(connector=connector)
+    def _get_pool(self) -> "_ConnectionPool":
+        key = get_process_identity(), asyncio.get_running_loop()
+        if key not in self._pools:
+            for identity, loop in list(self._pools):
+                if loop.is_closed():
+                    self._pools.pop((identity, loop), None)
+            self._pools[key] = _ConnectionPool(self.dispatcher)
+        return self._pools[key]
+
+
+class _ConnectionPool:
+    """Each endpoint has its own slots, so that a silent node delays no request to another."""
+
+    def __init__(self, dispatcher: Dispatcher) -> None:
+        slot_count = math.ceil(MAX_CONCURRENT_REQUESTS / len(dispatcher.endpoints))
+        self.slots = {endpoint: asyncio.Semaphore(slot_count) for endpoint in dispatcher.endpoints}
+        connector = aiohttp.TCPConnector(limit=0, ssl=dispatcher.ssl_context or True)
+        self._session = aiohttp.ClientSession(connector=connector)
+        # Otherwise aiohttp repeats a PUT or DELETE after a lost response, and reports only the
+        # outcome of the repetition. It has no public option for this.
+        self._session._retry_connection = False
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def send(self, attempt: Attempt) -> Outcome:
         body = attempt.body or b""
         send_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
         timeout = aiohttp.ClientTimeout(
@@ -69,6 +107,8 @@ class AsyncTransport:
                 )
             async with response:
                 content = await response.read()
+        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+            return ConnectError(error)
         except (aiohttp.ClientError, TimeoutError) as error:
             return error
         return Response(response.status, content, response.headers.get("Retry-After"))
@@ -109,7 +149,7 @@ class AsyncCollection(_Facade[CollectionOperations]):
 
 
 class AsyncClient(_Facade[ClusterOperations]):
-    """`sivf.Client` with coroutines, for one event loop. Close it, or use `async with`."""
+    """`sivf.Client` with coroutines. Close it in each event loop, or use `async with`."""
 
     def __init__(self, endpoints: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
         self._transport = AsyncTransport(Dispatcher(endpoints, **options))

@@ -1,7 +1,6 @@
 """The blocking client, which runs operations with urllib3."""
 
 import functools
-import os
 import time
 from collections.abc import Callable, Sequence
 from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
@@ -9,8 +8,17 @@ from urllib.parse import urlsplit
 
 import urllib3
 
-from sivf._dispatcher import CONNECT_TIMEOUT_S, Attempt, Dispatcher, Operation, Outcome, Response
+from sivf._dispatcher import (
+    CONNECT_TIMEOUT_S,
+    Attempt,
+    ConnectError,
+    Dispatcher,
+    Operation,
+    Outcome,
+    Response,
+)
 from sivf._operations import ClusterOperations, CollectionOperations
+from sivf._process import get_process_identity
 from sivf.types import ClientOptions, CollectionSettings
 
 # More concurrent requests to one node use connections that are closed afterwards.
@@ -52,11 +60,11 @@ class Transport:
             )
             for endpoint in self.dispatcher.endpoints
         }
-        self._process_id = os.getpid()
+        self._process_identity = get_process_identity()
 
     def _send(self, attempt: Attempt) -> Outcome:
         # On an inherited connection, a forked process could read its parent's response.
-        if self._process_id != os.getpid():
+        if self._process_identity != get_process_identity():
             self._create_pools()
         if attempt.delay_s > 0:
             time.sleep(attempt.delay_s)
@@ -71,6 +79,8 @@ class Transport:
                 retries=False,
                 timeout=urllib3.Timeout(connect=connect_timeout_s, read=attempt.response_timeout_s),
             )
+        except urllib3.exceptions.ConnectTimeoutError as error:  # Also a refused connection.
+            return ConnectError(error)
         except urllib3.exceptions.HTTPError as error:
             return error
         return Response(response.status, response.data, response.headers.get("Retry-After"))

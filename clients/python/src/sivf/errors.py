@@ -11,8 +11,8 @@ class SivfError(Exception):
         code: The API's error code.
         retryable: Whether the same call may succeed later.
         missing_segment_ids: The segments for which a search was refused, where known.
-        outcome_unknown: Whether an attempt ended with 5xx or without a response. If so, a write
-            may have been applied, or may be applied later, at most once.
+        outcome_unknown: Whether a sent attempt ended with 5xx or without a node's response. If so,
+            a write may have been applied, or may be applied later, at most once.
         written_row_count: The number of leading rows or IDs of an `upsert` or `delete` that were
             acknowledged before the failed request.
     """

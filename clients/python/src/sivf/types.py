@@ -32,6 +32,7 @@ class ClientOptions(TypedDict, total=False):
     api_key: str | None  # Default: $SIVF_API_KEY.
     ca_file: str | Path | None  # Default: $SIVF_CA_FILE, or else the system's authorities.
     retry_timeout_s: float  # Counts from a request's first failure; 0 disables retries.
+    insecure: bool  # Allows sending the API key to an http:// endpoint that is not loopback.
 
 
 class MutableSettings(TypedDict, total=False):

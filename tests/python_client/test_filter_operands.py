@@ -1,0 +1,49 @@
+"""Every request of a call has the filter that the caller meant."""
+
+import datetime
+import uuid
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import sivf
+
+SCHEMA = {"seller": "keyword", "price": "float"}
+
+
+def test_iterators_in_a_filter_apply_to_every_request_of_a_batch(client, name):
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    products.upsert(range(3), np.ones((3, 1)), [{"seller": seller} for seller in "abc"])
+    clause = {"and": iter([{"not": {"field": "seller", "in": iter("ab")}}])}
+    results = products.search_batch(np.ones((30, 1)), k=10_000, filter=clause, timeout_ms=60_000)
+    assert [result.ids.tolist() for result in results] == [[2]] * 30
+
+
+@pytest.mark.parametrize("make_table", [pd.DataFrame, pl.DataFrame, pa.table])
+def test_table_is_refused_as_the_operand_of_in(client, make_table):
+    clause = {"field": "seller", "in": make_table({"seller": ["a", "b"]})}
+    with pytest.raises(sivf.InvalidArgumentError, match=r"DataFrame|Table"):
+        client.get_collection("absent").search([1], filter=clause)
+
+
+def test_widened_float32_matches_its_row_and_an_exact_fraction_only_itself(client, name):
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    narrow = np.float32([4.1, 4.3])  # One is smaller than its decimal, and one is larger.
+    prices = [*narrow, 1000000.1, 1000000.125, 1700009984.0, 1700010000.0]
+    products.upsert(range(6), np.ones((6, 1)), [{"price": price} for price in prices])
+    for row_id, price in enumerate(map(float, prices)):
+        for condition in ({"eq": price}, {"in": [price]}, {"gte": price, "lte": price}):
+            clause = {"field": "price", **condition}
+            result = products.search([1], filter=clause, timeout_ms=60_000)
+            assert result.ids.tolist() == [row_id], condition
+
+
+def test_date_and_uuid_are_strings_in_an_upsert_of_several_requests(client, name):
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    values = [datetime.date(2027, 1, 8), uuid.UUID(int=1)]
+    attributes = [{"seller": values[index % 2]} for index in range(10_001)]
+    products.upsert(range(10_001), np.ones((10_001, 1)), attributes)
+    assert products.get([0, 1]).attributes == [{"seller": str(value)} for value in values]
