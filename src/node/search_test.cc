@@ -315,6 +315,50 @@ TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   EXPECT_LT(partial_count, queries_.ids.size());
 }
 
+TEST_F(SeededSearchTest, PartialSearchRunsItsLaterRoundsOnTheOtherSegments) {
+  const proto::SegmentInfo cut_off = FindSegmentToCutOff();
+  for (const NodeId& node_id : cut_off.node_ids()) PauseNode(node_id);
+  for (const bool is_per_segment : {false, true}) {
+    // One list has fewer than k rows, so each search widens.
+    SearchOptions options{.k = 1000, .probe_count = 1, .allow_partial = true};
+    options.force_per_segment_routing = is_per_segment;
+    size_t partial_count = 0;
+    for (const SearchResult& result : Search(options)) {
+      const std::vector<SegmentId>& ids = result.missing_segment_ids;
+      EXPECT_EQ(std::set(ids.begin(), ids.end()).size(), ids.size());
+      ExpectEqualHolders(ids, cut_off);
+      ASSERT_EQ(result.hits.size(), options.k);
+      partial_count += !ids.empty();
+    }
+    EXPECT_GT(partial_count, 0);
+  }
+}
+
+TEST_F(SeededSearchTest, PartialSearchIsCompleteIfHoldersAnswerLate) {
+  const SearchOptions options{
+      .k = 1000, .probe_count = 1, .allow_partial = true};
+  const std::vector<SearchResult> expected = Search(options);
+  const proto::SegmentInfo cut_off = FindSegmentToCutOff();
+  for (const NodeId& node_id : cut_off.node_ids()) PauseNode(node_id);
+  SimulatedNodes& nodes = collection_.GetNodes();
+  EventLoop& loop = nodes.GetContext(collection_.GetClientIndex()).loop;
+  std::optional<absl::StatusOr<std::vector<SearchResult>>> actual;
+  Spawn(loop,
+        GetService().Search(MaintainedCollection::kName,
+                            {MakeRequestVectors(queries_.GetVectors()), options,
+                             loop.GetTime()}),
+        [&](auto results) { actual = std::move(results); });
+  nodes.RunFor(options.timeout * 4 / 5);
+  ASSERT_FALSE(actual.has_value());
+  for (size_t node = 0; node < kNodeCount; ++node) nodes.ResumeNode(node);
+  ASSERT_TRUE(nodes.RunUntil([&] { return actual.has_value(); }, 1min));
+  ASSERT_OK_AND_ASSIGN(const auto results, *actual);
+  for (size_t i = 0; const SearchResult& result : results) {
+    ASSERT_THAT(result.missing_segment_ids, testing::IsEmpty());
+    ASSERT_EQ(result.hits, expected[i++].hits);
+  }
+}
+
 TEST_F(SeededSearchTest, AnnouncedBurstIsOneBatchWithTheSameResults) {
   const SearchOptions options{.k = 10, .probe_count = 12};
   const std::vector<SearchResult> expected = Search(options);

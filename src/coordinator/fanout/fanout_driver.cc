@@ -99,6 +99,11 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
   MonotonicTime straggler_time = MonotonicTime::max();
+  const auto get_overdue_time = [&](MonotonicTime now) {
+    return stragglers.handle_overdue_outcome ? now + ((deadline - now) / 2)
+                                             : MonotonicTime::max();
+  };
+  MonotonicTime overdue_time = get_overdue_time(start_time);
   size_t large_filter_bytes = 0;
 
   while (!fanout.IsComplete() && loop_.GetTime() < deadline) {
@@ -106,6 +111,11 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       straggler_time = MonotonicTime::max();
       UpdateOutcome(fanout, outcome);
       stragglers.handle_partial_outcome(outcome);
+    }
+    if (loop_.GetTime() >= overdue_time) {
+      overdue_time = MonotonicTime::max();
+      UpdateOutcome(fanout, outcome);
+      stragglers.handle_overdue_outcome(outcome);
     }
     const MonotonicTime next_time = fanout.HandleTimeout(loop_.GetTime());
     for (size_t i = outcome.requests.size(); i < attempts.size(); ++i) {
@@ -130,7 +140,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     }
 
     co_await inbox->reply_arrived.WaitUntil(
-        std::min({next_time, straggler_time, deadline}));
+        std::min({next_time, straggler_time, overdue_time, deadline}));
     const MonotonicTime now = loop_.GetTime();
     for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
       absl::StatusOr<proto::ReadSegmentsResponse> response =
@@ -139,6 +149,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       fanout.HandleOutcome(index, response.ok(), now);
       if (response.ok()) {
         outcome.requests[index].response = *std::move(response);
+        overdue_time = std::min(overdue_time, get_overdue_time(now));
         if (stragglers.handle_partial_outcome && fanout.IsNearlyComplete()) {
           straggler_time =
               std::min(straggler_time,

@@ -71,6 +71,9 @@ class FanoutDriver {
     double delay_factor;
     // Called after that delay, and likewise after each later response.
     std::function<void(const SegmentReadOutcome&)> handle_partial_outcome;
+    // Optional. Called when half of the time until the deadline has passed, and
+    // likewise after each later response, however many workers lag behind.
+    std::function<void(const SegmentReadOutcome&)> handle_overdue_outcome;
   };
 
   FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)

@@ -65,6 +65,19 @@ ReadTargets SelectTargets(const ScanRound& round,
   return targets;
 }
 
+// Removes and returns the targets that the round must not ask.
+ReadTargets TakeExcludedTargets(const ScanRound& round, ReadTargets& targets) {
+  ReadTargets excluded;
+  std::erase_if(targets, [&](const ReadTarget& target) {
+    if (std::ranges::count(round.excluded.groups, target.group) == 0) {
+      return false;
+    }
+    excluded.push_back(target);
+    return true;
+  });
+  return excluded;
+}
+
 // Returns for each interval whether one of `targets` may have rows in it.
 std::vector<uint8_t> MarkIntervals(const SegmentLayout& layout,
                                    const ReadTargets& targets) {
@@ -123,8 +136,11 @@ void SetProbeRanges(std::span<const ProbeRange* const> ranges,
 // Maps the queries of one round to its requests, and the responses back.
 class RoundQueries {
  public:
-  RoundQueries(const ScanRound& round, std::span<QueryPlan* const> plans)
-      : round_(round), has_lists_(HasRoutedLists(round.step)) {
+  RoundQueries(const ScanRound& round, std::span<QueryPlan* const> plans,
+               ReadTargets excluded_targets)
+      : round_(round),
+        has_lists_(HasRoutedLists(round.step)),
+        excluded_targets_(std::move(excluded_targets)) {
     queries_.reserve(plans.size());
     for (QueryPlan* plan : plans) {
       queries_.push_back({plan, plan->ComputeMaxKey()});
@@ -134,10 +150,18 @@ class RoundQueries {
   // Call it in the order of SegmentReadOutcome::requests.
   void FillRequest(const ReadTargets& targets, proto::ScanQueries& scan);
 
-  // Ends the step of the plans that lack no segment in `outcome`, and with
+  // Ends the step of the plans that await no segment in `outcome`, and with
   // `is_final` of all others too. Appends those plans to `finished`.
   absl::Status FinishQueries(const SegmentReadOutcome& outcome, bool is_final,
                              std::vector<QueryPlan*>& finished);
+
+  // Appends to `forks` a fork of each waiting plan, whose step has ended with
+  // `outcome`.
+  absl::Status ForkQueries(const SegmentReadOutcome& outcome,
+                           std::vector<QueryPlan*>& forks) const;
+
+  // Supersedes the waiting plans, and appends them to `finished`.
+  void SupersedeQueries(std::vector<QueryPlan*>& finished);
 
  private:
   struct Query {
@@ -150,12 +174,13 @@ class RoundQueries {
 
   absl::Status CollectMatches(const SegmentReadOutcome& outcome,
                               RoundMatches& matches) const;
-  void RecordMissingSegments(const SegmentReadOutcome& outcome,
-                             const QueryPlan& plan,
+  void RecordMissingSegments(const ReadTargets& targets,
+                             const absl::Status& error, const QueryPlan& plan,
                              SegmentMatches& matches) const;
 
   const ScanRound& round_;
   const bool has_lists_;
+  const ReadTargets excluded_targets_;
   std::vector<Query> queries_;
   // Per request, indexes into `queries_`.
   std::vector<std::vector<uint32_t>> request_queries_;
@@ -234,7 +259,12 @@ absl::Status RoundQueries::FinishQueries(const SegmentReadOutcome& outcome,
         (!has_lists_ || std::ranges::any_of(plan->GetLists(), is_missing));
     if (lacks_segments && !is_final) continue;
     SegmentMatches& query_matches = matches[index].emplace();
-    if (lacks_segments) RecordMissingSegments(outcome, *plan, query_matches);
+    if (lacks_segments) {
+      RecordMissingSegments(outcome.missing_targets, outcome.last_error, *plan,
+                            query_matches);
+    }
+    RecordMissingSegments(excluded_targets_, round_.excluded.last_error, *plan,
+                          query_matches);
   }
   SIVF_RETURN_IF_ERROR(CollectMatches(outcome, matches));
   for (size_t index = 0; std::optional<SegmentMatches> & scanned : matches) {
@@ -244,6 +274,23 @@ absl::Status RoundQueries::FinishQueries(const SegmentReadOutcome& outcome,
     finished.push_back(std::exchange(plan, nullptr));
   }
   return absl::OkStatus();
+}
+
+absl::Status RoundQueries::ForkQueries(const SegmentReadOutcome& outcome,
+                                       std::vector<QueryPlan*>& forks) const {
+  RoundQueries forked = *this;
+  for (Query& query : forked.queries_) {
+    if (query.plan != nullptr) query.plan = round_.plans.ForkPlan(*query.plan);
+  }
+  return forked.FinishQueries(outcome, /*is_final=*/true, forks);
+}
+
+void RoundQueries::SupersedeQueries(std::vector<QueryPlan*>& finished) {
+  for (Query& query : queries_) {
+    if (query.plan == nullptr) continue;
+    query.plan->Supersede();
+    finished.push_back(std::exchange(query.plan, nullptr));
+  }
 }
 
 absl::Status RoundQueries::CollectMatches(const SegmentReadOutcome& outcome,
@@ -279,32 +326,63 @@ absl::Status RoundQueries::CollectMatches(const SegmentReadOutcome& outcome,
   return absl::OkStatus();
 }
 
-void RoundQueries::RecordMissingSegments(const SegmentReadOutcome& outcome,
+void RoundQueries::RecordMissingSegments(const ReadTargets& targets,
+                                         const absl::Status& error,
                                          const QueryPlan& plan,
                                          SegmentMatches& matches) const {
-  matches.last_error = outcome.last_error;
-  for (const proto::SegmentInfo* segment :
-       GetSegments(outcome.missing_targets)) {
+  for (const proto::SegmentInfo* segment : GetSegments(targets)) {
     if (!has_lists_ ||
         std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
           return segment->list_begin() <= list.list_id &&
                  list.list_id < segment->list_end();
         })) {
       matches.missing_segment_ids.push_back(segment->segment_id());
+      matches.last_error.Update(error);
     }
   }
 }
 
+// Returns the groups that forks at `outcome` must not ask.
+ExcludedGroups ExcludeMissingGroups(ExcludedGroups excluded,
+                                    const SegmentReadOutcome& outcome) {
+  for (const ReadTarget& target : outcome.missing_targets) {
+    excluded.groups.push_back(target.group);
+  }
+  excluded.last_error.Update(outcome.last_error);
+  return excluded;
+}
+
 }  // namespace
 
-Task<absl::Status> RunScanRound(const ScanRound& round,
-                                std::vector<QueryPlan*> plans,
-                                std::vector<QueryPlan*>& finished,
-                                absl::FunctionRef<void()> handle_early_finish) {
+Task<absl::Status> RunScanRound(
+    const ScanRound& round, std::vector<QueryPlan*> plans,
+    std::vector<QueryPlan*>& finished,
+    absl::FunctionRef<void()> handle_early_finish,
+    absl::FunctionRef<void(std::vector<QueryPlan*>, ExcludedGroups)>
+        handle_forks) {
   const StageTimer timer(round.context.loop, round.durations);
   ReadTargets targets = SelectTargets(round, plans);
-  RoundQueries queries(round, plans);
+  RoundQueries queries(round, plans, TakeExcludedTargets(round, targets));
   absl::Status status;
+  const auto finish_answered = [&](const SegmentReadOutcome& outcome) {
+    status.Update(queries.FinishQueries(outcome, /*is_final=*/false, finished));
+    if (!finished.empty()) handle_early_finish();
+  };
+  FanoutDriver::StragglerHandler stragglers{round.straggler_delay_factor,
+                                            finish_answered};
+  std::optional<size_t> forked_missing_count;
+  // A seed round ends early by itself, and the next one repeats it.
+  if (round.setup.options.allow_partial &&
+      round.step != SearchStep::kScanSeedLists) {
+    stragglers.handle_overdue_outcome = [&](const SegmentReadOutcome& outcome) {
+      finish_answered(outcome);
+      std::vector<QueryPlan*> forks;
+      status.Update(queries.ForkQueries(outcome, forks));
+      forked_missing_count = outcome.missing_targets.size();
+      handle_forks(std::move(forks),
+                   ExcludeMissingGroups(round.excluded, outcome));
+    };
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       const SegmentReadOutcome outcome,
       co_await round.context.fanout.ReadSegments(
@@ -312,13 +390,11 @@ Task<absl::Status> RunScanRound(const ScanRound& round,
           [&](const ReadTargets& held, proto::ReadSegmentsRequest& request) {
             queries.FillRequest(held, *request.mutable_scan());
           },
-          {round.straggler_delay_factor,
-           [&](const SegmentReadOutcome& partial_outcome) {
-             status.Update(queries.FinishQueries(partial_outcome,
-                                                 /*is_final=*/false, finished));
-             if (!finished.empty()) handle_early_finish();
-           }}));
+          std::move(stragglers)));
   SIVF_CO_RETURN_IF_ERROR(status);
+  if (forked_missing_count == outcome.missing_targets.size()) {
+    queries.SupersedeQueries(finished);
+  }
   co_return queries.FinishQueries(outcome, /*is_final=*/true, finished);
 }
 

@@ -13,10 +13,19 @@
 
 namespace sivf {
 
+// The groups that a fork does not ask, because an earlier round of its query
+// still waits for them. Their segments count as missing.
+struct ExcludedGroups {
+  std::vector<const SegmentGroup*> groups;
+  absl::Status last_error;  // Of that round.
+};
+
 struct ScanRound {
   const SearchContext& context;
   const ReadScope& scope;
   const SearchSetup& setup;
+  QueryPlans& plans;
+  const ExcludedGroups& excluded;
   SearchStep step;
   MonotonicTime deadline;
   // See FanoutDriver::StragglerHandler.
@@ -28,9 +37,16 @@ struct ScanRound {
 // appends each plan to `finished` after its QueryPlan::RecordScan. Calls
 // `handle_early_finish` whenever `finished` has plans that could proceed while
 // the others wait for a straggling worker. Requires at least one plan.
-Task<absl::Status> RunScanRound(const ScanRound& round,
-                                std::vector<QueryPlan*> plans,
-                                std::vector<QueryPlan*>& finished,
-                                absl::FunctionRef<void()> handle_early_finish);
+//
+// A round that waits until the deadline leaves no time for the next. With
+// `allow_partial`, it therefore passes forks of the waiting plans to
+// `handle_forks` when groups are overdue. They have ended the step without
+// those groups, and must run their remaining steps without them.
+Task<absl::Status> RunScanRound(
+    const ScanRound& round, std::vector<QueryPlan*> plans,
+    std::vector<QueryPlan*>& finished,
+    absl::FunctionRef<void()> handle_early_finish,
+    absl::FunctionRef<void(std::vector<QueryPlan*>, ExcludedGroups)>
+        handle_forks);
 
 }  // namespace sivf

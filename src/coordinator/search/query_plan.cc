@@ -14,9 +14,11 @@ constexpr size_t kMinSeededWorkerCount = 4;
 
 }  // namespace
 
-QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input)
+QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
+                     size_t query_index)
     : setup_(&setup),
       input_(&input),
+      query_index_(query_index),
       is_routing_shared_(sivf::IsRoutingShared(setup.layout, setup.options)) {
   if (setup.rule.has_value()) {
     probing_.emplace(*setup.rule);
@@ -24,6 +26,11 @@ QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input)
   } else if (setup.initial_probe_count > 0) {
     WidenTo(setup.initial_probe_count);
   }
+}
+
+QueryPlan::QueryPlan(QueryPlan plan, QueryInput& input)
+    : QueryPlan(std::move(plan)) {
+  input_ = &input;
 }
 
 void QueryPlan::ApplyRule() {
@@ -142,6 +149,11 @@ void QueryPlan::RecordScan(SegmentMatches scanned) {
   matches_.DiscardRows(kNoMaxKey);
 }
 
+void QueryPlan::Supersede() {
+  is_superseded_ = true;
+  step_ = SearchStep::kMergeTail;
+}
+
 void QueryPlan::FinishSeedScan() {
   if (matches_.missing_segment_ids.empty()) {
     lists_ = std::move(deferred_lists_);
@@ -157,7 +169,9 @@ void QueryPlan::FinishSeedScan() {
 void QueryPlan::FinishRound() {
   lists_ = std::vector<ProbedList>();
   step_ = SearchStep::kMergeTail;
-  if (!matches_.missing_segment_ids.empty()) return;
+  if (!matches_.missing_segment_ids.empty() && !setup_->options.allow_partial) {
+    return;
+  }
   TrainPredictor();
   if (!std::exchange(is_first_round_, false)) ++setup_->metrics.widening_count;
   const uint32_t list_count = setup_->layout.GetMaxListCount();
@@ -208,9 +222,41 @@ bool QueryPlan::RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed) {
 }
 
 QueryPlans::QueryPlans(const SearchSetup& setup,
-                       std::span<QueryInput* const> inputs) {
+                       std::span<QueryInput* const> inputs)
+    : queries_(inputs.size()) {
   plans_.reserve(inputs.size());
-  for (QueryInput* input : inputs) plans_.emplace_back(setup, *input);
+  for (QueryInput* input : inputs) {
+    plans_.emplace_back(setup, *input, plans_.size());
+  }
+}
+
+QueryPlan* QueryPlans::ForkPlan(const QueryPlan& plan) {
+  ++queries_[plan.GetQueryIndex()].running_plan_count;
+  return &forks_.emplace_back(plan, fork_inputs_.emplace_back(plan.GetInput()));
+}
+
+std::vector<QueryPlan*> QueryPlans::SelectResults(
+    std::span<QueryPlan* const> ended) {
+  const auto count_missing = [](QueryPlan* plan) {
+    return plan->GetMatches().missing_segment_ids.size();
+  };
+  std::vector<QueryPlan*> results;
+  for (QueryPlan* plan : ended) {
+    QueryState& query = queries_[plan->GetQueryIndex()];
+    --query.running_plan_count;
+    if (query.has_result) continue;
+    // Of two plans that lack equally many, the later one had more responses.
+    if (!plan->IsSuperseded() &&
+        (query.best_plan == nullptr ||
+         count_missing(plan) <= count_missing(query.best_plan))) {
+      query.best_plan = plan;
+    }
+    query.has_result =
+        query.best_plan != nullptr &&
+        (query.running_plan_count == 0 || count_missing(query.best_plan) == 0);
+    if (query.has_result) results.push_back(query.best_plan);
+  }
+  return results;
 }
 
 std::vector<QueryPlan*> QueryPlans::GetPointers() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <optional>
 #include <span>
 #include <vector>
@@ -38,9 +39,14 @@ struct ProbedList {
 // above a predicted threshold.
 class QueryPlan {
  public:
-  // Retains both arguments.
-  QueryPlan(const SearchSetup& setup, QueryInput& input);
+  // Retains `setup` and `input`.
+  QueryPlan(const SearchSetup& setup, QueryInput& input,
+            size_t query_index = 0);
 
+  // Copies `plan`, and retains `input`, which is a copy of its input.
+  QueryPlan(QueryPlan plan, QueryInput& input);
+
+  size_t GetQueryIndex() const { return query_index_; }
   SearchStep GetNextStep() const { return step_; }
   QueryInput& GetInput() const { return *input_; }
   // Of the current or last round.
@@ -86,6 +92,11 @@ class QueryPlan {
   // Ends a scan step with what its requests yielded.
   void RecordScan(SegmentMatches scanned);
 
+  // Ends a scan step and the plan without a result, because a fork has
+  // continued with the same matches.
+  void Supersede();
+  bool IsSuperseded() const { return is_superseded_; }
+
   // At kMergeTail: removes the rows that `has_changed` since the searched
   // snapshot. Returns false if a search without them could have other matches.
   bool RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed);
@@ -111,6 +122,7 @@ class QueryPlan {
 
   const SearchSetup* setup_;
   QueryInput* input_;
+  size_t query_index_;
   SearchStep step_ = SearchStep::kMergeTail;
   std::optional<AdaptiveProbing> probing_;  // Present if the setup has a rule.
   ProbeRange range_;
@@ -119,24 +131,39 @@ class QueryPlan {
   ThresholdSource threshold_source_ = ThresholdSource::kCandidates;
   bool is_routing_shared_;
   bool is_first_round_ = true;
+  bool is_superseded_ = false;
   bool is_ranked_ = true;  // Otherwise the round scans all lists by ID.
   std::vector<ProbedList> lists_;
   std::vector<ProbedList> deferred_lists_;  // They follow the seed round.
   SegmentMatches matches_;
 };
 
-// Owns one plan per input, at stable addresses.
+// Owns one plan per input and their forks, at stable addresses.
 class QueryPlans {
  public:
   QueryPlans(const SearchSetup& setup, std::span<QueryInput* const> inputs);
 
   std::vector<QueryPlan*> GetPointers();
 
-  // Returns the index of the input of `plan`.
-  size_t GetIndex(const QueryPlan& plan) const { return &plan - plans_.data(); }
+  // Returns a further plan of the same query, which proceeds independently.
+  QueryPlan* ForkPlan(const QueryPlan& plan);
+
+  // Takes each plan once, at kMergeTail. Returns the plans whose matches are
+  // the results of their queries, one per query over all calls: the first that
+  // lacks no segment, or once all have ended, the one that lacks the fewest.
+  std::vector<QueryPlan*> SelectResults(std::span<QueryPlan* const> ended);
 
  private:
+  struct QueryState {
+    size_t running_plan_count = 1;
+    QueryPlan* best_plan = nullptr;
+    bool has_result = false;
+  };
+
   std::vector<QueryPlan> plans_;
+  std::vector<QueryState> queries_;
+  std::list<QueryInput> fork_inputs_;
+  std::list<QueryPlan> forks_;
 };
 
 std::vector<QueryInput*> GetInputs(std::span<QueryPlan* const> plans);

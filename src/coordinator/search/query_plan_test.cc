@@ -184,6 +184,11 @@ TEST(QueryPlanTest, WidensByTheAdditionalListsUntilKRowsAreFound) {
       {.name = "missing segment",
        .replies = {{.keys = {5}, .lacks_segment = true}},
        .expected = {"lists 0-3 max inf", "nprobe 4 rows 1000 hits 5 partial"}},
+      {.name = "missing segment of a partial search",
+       .configure = [](PlanFixture& f) { f.options.allow_partial = true; },
+       .replies = {{.keys = {5}, .lacks_segment = true}, {{4, 6}}},
+       .expected = {"lists 0-3 max inf", "lists 4-15 max inf",
+                    "nprobe 16 rows 2000 hits 4,5,6 partial"}},
       {.name = "workers route",
        .configure =
            [](PlanFixture& f) { f.options.force_per_segment_routing = true; },

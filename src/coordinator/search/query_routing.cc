@@ -126,7 +126,7 @@ size_t CountLists(std::span<QueryPlan* const> plans) {
 }  // namespace
 
 Task<absl::Status> ApplyProbeRule(const SearchContext& context,
-                                  const ReadScope& scope,
+                                  MonotonicTime deadline,
                                   const SearchSetup& setup,
                                   std::vector<QueryPlan*> plans,
                                   std::vector<Semaphore::Permit>& permits) {
@@ -153,10 +153,10 @@ Task<absl::Status> ApplyProbeRule(const SearchContext& context,
   }
   if (auto permit = context.extra_lists.TryAcquire(unadmitted_list_count)) {
     permits.push_back(*std::move(permit));
-    co_return co_await RouteChunks(context, scope.deadline, plans, apply_rule);
+    co_return co_await RouteChunks(context, deadline, plans, apply_rule);
   }
   co_return co_await RouteChunks(
-      context, scope.deadline, plans, [&](std::span<QueryPlan* const> chunk) {
+      context, deadline, plans, [&](std::span<QueryPlan* const> chunk) {
         std::vector<QueryPlan*> unadmitted;
         std::ranges::remove_copy_if(chunk, std::back_inserter(unadmitted),
                                     is_admitted);
@@ -167,7 +167,7 @@ Task<absl::Status> ApplyProbeRule(const SearchContext& context,
 }
 
 Task<absl::Status> RouteQueries(const SearchContext& context,
-                                const ReadScope& scope,
+                                MonotonicTime deadline,
                                 const SearchSetup& setup,
                                 std::vector<QueryPlan*> plans,
                                 std::vector<Semaphore::Permit>& permits) {
@@ -183,8 +183,7 @@ Task<absl::Status> RouteQueries(const SearchContext& context,
       plans.resize(plans.size() - unadmitted.size());
     }
   }
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await RankLists(context, setup, scope.deadline, plans));
+  SIVF_CO_RETURN_IF_ERROR(co_await RankLists(context, setup, deadline, plans));
   std::ranges::for_each(plans, &QueryPlan::SelectThreshold);
   const auto assign_lists = [&] {
     std::ranges::for_each(plans, &QueryPlan::AssignLists);

@@ -22,7 +22,7 @@ inline constexpr uint32_t kMaxAdmittedProbeCount = 4096;
 // that their rankings occupy. If those exceed this node's limit, the rankings
 // are discarded after each use, and the workers route.
 Task<absl::Status> ApplyProbeRule(const SearchContext& context,
-                                  const ReadScope& scope,
+                                  MonotonicTime deadline,
                                   const SearchSetup& setup,
                                   std::vector<QueryPlan*> plans,
                                   std::vector<Semaphore::Permit>& permits);
@@ -32,7 +32,7 @@ Task<absl::Status> ApplyProbeRule(const SearchContext& context,
 // instead, which gives the same hits. See journal/admission-control.md.
 // Requires `plans` in ascending order of their probe counts.
 Task<absl::Status> RouteQueries(const SearchContext& context,
-                                const ReadScope& scope,
+                                MonotonicTime deadline,
                                 const SearchSetup& setup,
                                 std::vector<QueryPlan*> plans,
                                 std::vector<Semaphore::Permit>& permits);

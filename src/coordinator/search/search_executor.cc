@@ -41,7 +41,7 @@ Plans TakePlans(Plans& plans, SearchStep step) {
   });
   // Adjacent queries with similar counts share rankings and reads.
   std::ranges::sort(taken, {}, [](const QueryPlan* plan) {
-    return std::pair(plan->GetProbeCount(), plan);
+    return std::pair(plan->GetProbeCount(), plan->GetQueryIndex());
   });
   return taken;
 }
@@ -53,43 +53,52 @@ class SearchExecutor {
       : job_(job),
         context_(job.context),
         setup_(setup),
+        // After the scope's deadline, routing still names the missing segments.
+        routing_deadline_(job.options.allow_partial ? job.tail_deadline
+                                                    : job.scope.deadline),
         plans_(setup, inputs) {}
 
-  Task<absl::Status> Run() { return RunPlans(plans_.GetPointers()); }
+  Task<absl::Status> Run() { return RunPlans(plans_.GetPointers(), {}); }
 
  private:
   // Runs all remaining steps of `plans`, the earliest step first. The plans
   // stay together to share messages, except where `branches` continues some.
-  Task<absl::Status> RunPlans(Plans plans) {
+  Task<absl::Status> RunPlans(Plans plans, ExcludedGroups excluded) {
     TaskGroup branches(context_.loop);
     absl::Status status;
     while (status.ok()) {
-      if (Plans done = TakePlans(plans, SearchStep::kMergeTail);
+      if (Plans done =
+              plans_.SelectResults(TakePlans(plans, SearchStep::kMergeTail));
           !done.empty()) {
         branches.Start(FinishPlans(std::move(done)));
       }
       if (plans.empty()) break;
-      LimitMessageSize(plans, branches);
+      LimitMessageSize(plans, excluded, branches);
       const SearchStep step =
           std::ranges::min(plans, {}, &QueryPlan::GetNextStep)->GetNextStep();
       Plans members = TakePlans(plans, step);
       if (step == SearchStep::kApplyRule) {
-        status = co_await ApplyProbeRule(context_, job_.scope, setup_, members,
-                                         list_permits_);
+        status = co_await ApplyProbeRule(context_, routing_deadline_, setup_,
+                                         members, list_permits_);
         // The few that need a deeper ranking must not delay the others.
         if (Plans deepened = TakePlans(members, step);
             status.ok() && !deepened.empty()) {
-          branches.Start(RunPlans(std::move(deepened)));
+          branches.Start(RunPlans(std::move(deepened), excluded));
         }
         plans.insert(plans.end(), members.begin(), members.end());
       } else if (step == SearchStep::kRoute) {
-        status = co_await RouteQueries(context_, job_.scope, setup_, members,
-                                       list_permits_);
+        status = co_await RouteQueries(context_, routing_deadline_, setup_,
+                                       members, list_permits_);
         plans.insert(plans.end(), members.begin(), members.end());
       } else {
         status = co_await RunScanRound(
-            ConfigureRound(step), std::move(members), plans,
-            [&] { branches.Start(RunPlans(std::exchange(plans, {}))); });
+            ConfigureRound(step, excluded), std::move(members), plans,
+            [&] {
+              branches.Start(RunPlans(std::exchange(plans, {}), excluded));
+            },
+            [&](Plans forks, ExcludedGroups unanswered) {
+              branches.Start(RunPlans(std::move(forks), std::move(unanswered)));
+            });
       }
     }
     status.Update(co_await branches.Join());
@@ -97,7 +106,8 @@ class SearchExecutor {
   }
 
   // Moves plans to branches until each fan-out is within kMaxFanoutBytes.
-  void LimitMessageSize(Plans& plans, TaskGroup& branches) {
+  void LimitMessageSize(Plans& plans, const ExcludedGroups& excluded,
+                        TaskGroup& branches) {
     const proto::CollectionSettings& settings =
         job_.scope.snapshot.manifest->settings();
     const size_t record_bytes =
@@ -113,7 +123,7 @@ class SearchExecutor {
       const size_t query_bytes =
           fixed_bytes + ((*plan)->GetRange().GetSize() * sizeof(ListId));
       if (plan != first && byte_count + query_bytes > kMaxFanoutBytes) {
-        branches.Start(RunPlans({std::exchange(first, plan), plan}));
+        branches.Start(RunPlans({std::exchange(first, plan), plan}, excluded));
         byte_count = 0;
       }
       byte_count += query_bytes;
@@ -121,11 +131,13 @@ class SearchExecutor {
     plans.erase(plans.begin(), first);
   }
 
-  ScanRound ConfigureRound(SearchStep step) const {
+  ScanRound ConfigureRound(SearchStep step, const ExcludedGroups& excluded) {
     SearchStageMetrics& stages = context_.metrics.stages;
     ScanRound round{.context = context_,
                     .scope = job_.scope,
                     .setup = setup_,
+                    .plans = plans_,
+                    .excluded = excluded,
                     .step = step,
                     .deadline = job_.scope.deadline,
                     .straggler_delay_factor =
@@ -155,13 +167,14 @@ class SearchExecutor {
         {context_, job_.options, *snapshot, job_.scope.snapshot.index,
          job_.tail_deadline},
         std::move(plans), [this](const QueryPlan& plan, QueryOutcome outcome) {
-          job_.deliver(plans_.GetIndex(plan), std::move(outcome));
+          job_.deliver(plan.GetQueryIndex(), std::move(outcome));
         });
   }
 
   const SearchJob& job_;
   const SearchContext& context_;
   const SearchSetup& setup_;
+  const MonotonicTime routing_deadline_;
   QueryPlans plans_;
   // Held to the end, because a query's ranking outlasts its rounds.
   std::vector<Semaphore::Permit> list_permits_;

@@ -25,6 +25,9 @@ void SegmentMatches::AddRound(SegmentMatches round) {
   });
   AppendElements(std::move(round.asked_node_ids), asked_node_ids);
   AppendElements(std::move(round.missing_segment_ids), missing_segment_ids);
+  std::ranges::sort(missing_segment_ids);
+  missing_segment_ids.erase(std::ranges::unique(missing_segment_ids).begin(),
+                            missing_segment_ids.end());
   last_error.Update(std::move(round.last_error));
 }
 
