@@ -28,7 +28,7 @@ void PrintRecovery(const json::value& collection) {
   if (!version.empty()) {
     absl::PrintF(
         "%s: restarted the log; any write acknowledged with a "
-        "snapshot_version above %s is lost.\n",
+        "snapshot_version above %s may be lost.\n",
         name, version);
   }
   std::vector<std::vector<std::string>> table = {

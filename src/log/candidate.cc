@@ -246,7 +246,8 @@ Result<Epoch> Candidate::ClaimEpoch(StoredEpoch stored,
   }
   ++epoch;
   SIVF_CO_RETURN_IF_ERROR(
-      AddContext(co_await WriteStoredEpoch(context_, stored, epoch),
+      AddContext(co_await WriteStoredEpoch(context_, stored, epoch,
+                                           replica.GetCommittedConfiguration()),
                  "cannot claim an epoch in etcd"));
   co_return epoch;
 }

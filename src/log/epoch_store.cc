@@ -29,12 +29,11 @@ Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
 }
 
 Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
-                                    Epoch epoch) {
+                                    Epoch epoch, Configuration committed) {
   proto::LogEpochRecord& record = stored.record;
   record.set_epoch(epoch);
   record.set_candidate_node_id(context.node.node_id);
-  *record.mutable_committed_configuration() =
-      context.replica.GetCommittedConfiguration();
+  *record.mutable_committed_configuration() = std::move(committed);
   SIVF_CO_ASSIGN_OR_RETURN(std::string value, SerializeMessage(record));
   const absl::StatusOr<int64_t> new_revision =
       co_await context.node.store.CompareAndSwap(

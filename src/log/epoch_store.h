@@ -17,9 +17,9 @@ struct StoredEpoch {
 // Reads the record, and lets the replica learn its committed configuration.
 Result<StoredEpoch> ReadStoredEpoch(LogContext& context);
 
-// Records this node as the candidate of `epoch`, with the newest committed
+// Records this node as the candidate of `epoch`, with the `committed`
 // configuration. Yields Aborted unless the record still has `stored.revision`.
 Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
-                                    Epoch epoch);
+                                    Epoch epoch, Configuration committed);
 
 }  // namespace sivf::replication

@@ -25,14 +25,14 @@ class FeedClient {
   // replicas. Stops after some seconds, once no call waits for it.
   void RequestIndex(LogIndex index);
 
+  // Fetches one batch of entries, or a checkpoint.
+  Task<absl::Status> Fetch(NodeId node_id, bool is_parent);
+
  private:
   NodeId SelectParent();
   LogIndex GetMissingIndex() const;
   Task<> FetchMissingEntries();
   void StartDirectFetch();
-
-  // Fetches one batch of entries, or a checkpoint.
-  Task<absl::Status> Fetch(NodeId node_id, bool is_parent);
 
   Task<absl::Status> FetchCheckpoint(const NodeId& node_id);
 

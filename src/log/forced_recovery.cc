@@ -1,17 +1,40 @@
 #include "log/forced_recovery.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/str_join.h"
 #include "base/logging.h"
 #include "log/epoch_store.h"
+#include "log/node_ping.h"
+#include "log/validation.h"
 
 namespace sivf::replication {
 namespace {
 
 // Covers applying the log and serializing the state.
 constexpr Duration kForceTimeout = 30s;
+
+// The unreachable replicas may have held elections that neither the reachable
+// nodes nor a restored store know of. Positions compare by epoch first, so the
+// new history must exceed those epochs too.
+constexpr Epoch kForcedEpochGap = Epoch{1} << 20;
+
+// The store's record of a log, and the statuses that nodes reported afterwards.
+struct LogSurvey {
+  StoredEpoch stored;
+  StatusMap statuses;
+  NodeId most_recent_node_id;
+  NodeId highest_commit_node_id;
+  LogIndex last_kept_index = 0;
+
+  const proto::LogReplicaStatus& GetMostRecentStatus() const {
+    return statuses.at(most_recent_node_id);
+  }
+};
 
 // An unreachable node may have applied entries that the recovery discards. The
 // new history starts at a far higher index, so such a node restores a
@@ -21,67 +44,162 @@ LogIndex GetForcedIndex(Epoch epoch, LogIndex last_index) {
                   last_index + kForcedRecoveryIndexGap);
 }
 
-// Returns the node with the most recent log; of equal ones, a replica.
-const StatusMap::value_type& FindMostRecent(
-    const StatusMap& statuses, const Configuration& configuration) {
-  return *std::ranges::max_element(statuses, {}, [&](const auto& status) {
-    return std::pair(Position::FromProto(status.second.last()),
-                     IsMember(configuration, status.first));
+// Returns the node with the most recent log; of equal ones, the leader, or else
+// a replica.
+NodeId FindMostRecent(const StatusMap& statuses,
+                      const Configuration& configuration) {
+  return std::ranges::max_element(
+             statuses, {},
+             [&](const auto& status) {
+               return std::tuple(Position::FromProto(status.second.last()),
+                                 status.second.is_leader(),
+                                 IsMember(configuration, status.first));
+             })
+      ->first;
+}
+
+NodeId FindHighestCommit(const StatusMap& statuses) {
+  return std::ranges::max_element(
+             statuses, {},
+             [](const auto& status) {
+               return Position::FromProto(status.second.commit());
+             })
+      ->first;
+}
+
+// Uncommitted entries are kept too, but a later leader may have acknowledged
+// other ones at their indexes. An interrupted forced recovery has declared them
+// committed, and has left the true commit index in its configuration.
+LogIndex GetLastKeptIndex(const proto::LogReplicaStatus& status,
+                          const Configuration& committed) {
+  return Position::FromProto(status.last()) < GetPosition(committed)
+             ? std::min(status.commit().index(), committed.commit_index())
+             : status.commit().index();
+}
+
+bool CanRecoverSafely(const Replica& replica, const LogSurvey& survey) {
+  const StatusMap& statuses = survey.statuses;
+  const Configuration& configuration =
+      survey.GetMostRecentStatus().configuration();
+  const bool is_new = survey.stored.revision == 0 &&
+                      std::ranges::all_of(statuses, [](const auto& status) {
+                        return status.second.promised_epoch() == 0;
+                      });
+  if (is_new) {
+    return HasQuorum(configuration, [&](const NodeId& node_id) {
+      return statuses.contains(node_id);
+    });
+  }
+  const bool has_quorum = HasElectionQuorum(configuration, statuses);
+  return std::ranges::any_of(statuses, [&](const auto& entry) {
+    const auto& [node_id, status] = entry;
+    // A restarted replica recovers from a leader without an election.
+    return (has_quorum || (status.is_leader() && status.has_live_leader())) &&
+           IsMember(configuration, node_id) &&
+           Position::FromProto(status.last()) >=
+               GetPosition(replica.GetCommittedConfiguration());
   });
 }
 
-bool CanRecoverSafely(const Replica& replica, const StatusMap& statuses,
-                      const Configuration& configuration) {
-  return HasElectionQuorum(configuration, statuses) &&
-         std::ranges::any_of(statuses, [&](const auto& status) {
-           return IsMember(configuration, status.first) &&
-                  Position::FromProto(status.second.last()) >=
-                      GetPosition(replica.GetCommittedConfiguration());
-         });
+// Yields Unavailable if one of `node_ids` lacks a status although it runs.
+Task<absl::Status> CheckSilentNodesAreDown(
+    LogContext& context, const std::set<NodeId>& node_ids,
+    const std::vector<NodeId>& live_node_ids, const StatusMap& statuses) {
+  std::vector<NodeId> running_node_ids;
+  std::vector<NodeId> pinged_node_ids;
+  std::vector<Task<bool>> pings;
+  for (const NodeId& node_id : node_ids) {
+    if (statuses.contains(node_id)) continue;
+    if (absl::c_linear_search(live_node_ids, node_id)) {
+      running_node_ids.push_back(node_id);
+    } else {
+      pinged_node_ids.push_back(node_id);
+      pings.push_back(PingNode(context.node, node_id));
+    }
+  }
+  const auto responses =
+      co_await WaitForAll(context.node.loop, std::move(pings));
+  for (size_t i = 0; i < pinged_node_ids.size(); ++i) {
+    if (responses[i]) running_node_ids.push_back(pinged_node_ids[i]);
+  }
+  if (running_node_ids.empty()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StrFormat(
+      "the running nodes %s have not reported their entries of log %d, and may "
+      "have the most recent ones; repeat the command once they have loaded the "
+      "log and are reachable, or stop them to give up their entries",
+      absl::StrJoin(running_node_ids, ", "), context.collection_id));
 }
 
-}  // namespace
-
-Result<std::optional<LogIndex>> RequestForcedRecovery(
-    LogContext& context, std::vector<NodeId> live_node_ids,
-    std::vector<NodeId> spare_node_ids) {
-  SIVF_CO_RETURN_IF_ERROR(AddContext(
-      (co_await ReadStoredEpoch(context)).status(), "cannot read etcd"));
-  std::ranges::copy(GetMembers(context.replica.GetConfiguration()),
-                    std::back_inserter(live_node_ids));
-  const StatusMap statuses = co_await context.CollectStatuses(
-      live_node_ids, kGetStatus, proto::LogStatusRequest(),
-      [](const StatusMap& /*statuses*/) { return false; });
-  if (statuses.empty()) co_return context.MakeWaitError("any node");
-  const NodeId leader_node_id =
-      FindMostRecent(statuses, context.replica.GetConfiguration()).first;
-  const Configuration configuration =
-      statuses.at(leader_node_id).configuration();
-  if (CanRecoverSafely(context.replica, statuses, configuration)) {
-    co_return std::nullopt;
-  }
-
-  proto::LogForceRequest request;
-  const auto add_replicas = [&](const std::vector<NodeId>& node_ids,
-                                bool must_be_reachable) {
-    for (const NodeId& node_id : node_ids) {
-      if (request.replica_node_ids_size() < int{kLogReplicaCount} &&
-          (statuses.contains(node_id) || !must_be_reachable) &&
-          !absl::c_linear_search(request.replica_node_ids(), node_id)) {
-        request.add_replica_node_ids(node_id);
-      }
-    }
+// Yields nullopt if the log needs no forced recovery.
+Result<std::optional<LogSurvey>> SurveyLog(
+    LogContext& context, const std::vector<NodeId>& live_node_ids) {
+  const Replica& replica = context.replica;
+  absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context);
+  SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+  LogSurvey survey{.stored = *std::move(stored)};
+  std::set<NodeId> node_ids(live_node_ids.begin(), live_node_ids.end());
+  node_ids.insert(context.node.node_id);
+  const auto add_members = [&](const Configuration& configuration) {
+    std::ranges::copy(GetMembers(configuration),
+                      std::inserter(node_ids, node_ids.end()));
   };
-  request.add_replica_node_ids(leader_node_id);
-  add_replicas(GetMembers(configuration), /*must_be_reachable=*/true);
-  add_replicas(spare_node_ids, /*must_be_reachable=*/true);
-  if (request.replica_node_ids_size() == 1) {
-    co_return absl::FailedPreconditionError(absl::StrFormat(
-        "only %s can be a replica of log %d, but a write needs two; start "
-        "another node",
-        leader_node_id, context.collection_id));
+  add_members(replica.GetConfiguration());
+  // A status may name replicas that this node has not asked.
+  for (size_t asked_count = 0; asked_count < node_ids.size();) {
+    asked_count = node_ids.size();
+    survey.statuses = co_await context.CollectStatuses(
+        std::vector(node_ids.begin(), node_ids.end()), kGetStatus,
+        proto::LogStatusRequest(),
+        [](const StatusMap& /*statuses*/) { return false; });
+    for (const auto& [node_id, status] : survey.statuses) {
+      add_members(status.configuration());
+    }
   }
-  add_replicas(GetMembers(configuration), /*must_be_reachable=*/false);
+  if (survey.statuses.empty()) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("no node has loaded log %d", context.collection_id));
+  }
+  survey.most_recent_node_id =
+      FindMostRecent(survey.statuses, replica.GetConfiguration());
+  if (CanRecoverSafely(replica, survey)) co_return std::nullopt;
+  SIVF_CO_RETURN_IF_ERROR(co_await CheckSilentNodesAreDown(
+      context, node_ids, live_node_ids, survey.statuses));
+  survey.highest_commit_node_id = FindHighestCommit(survey.statuses);
+  survey.last_kept_index =
+      GetLastKeptIndex(survey.statuses.at(survey.highest_commit_node_id),
+                       replica.GetCommittedConfiguration());
+  co_return survey;
+}
+
+// Returns the leader and the reachable replicas, then as many reachable spares
+// as are missing.
+std::vector<NodeId> SelectReachableReplicas(const LogSurvey& survey,
+                                            std::vector<NodeId> spare_node_ids,
+                                            const ZoneMap& zones) {
+  std::vector<NodeId> selected = {survey.most_recent_node_id};
+  const auto is_ineligible = [&](const NodeId& node_id) {
+    return !survey.statuses.contains(node_id) ||
+           absl::c_linear_search(selected, node_id);
+  };
+  for (std::vector<NodeId> candidates :
+       {GetMembers(survey.GetMostRecentStatus().configuration()),
+        std::move(spare_node_ids)}) {
+    while (selected.size() < kLogReplicaCount) {
+      std::erase_if(candidates, is_ineligible);
+      if (candidates.empty()) break;
+      selected.push_back(
+          std::ranges::min(candidates, {}, [&](const NodeId& node_id) {
+            return zones.CountNodesInZone(node_id, selected);
+          }));
+    }
+  }
+  return selected;
+}
+
+// Sets the fields of `request` that follow from the nodes' statuses.
+void AssignStatusFields(const StatusMap& statuses,
+                        proto::LogForceRequest& request) {
+  request.clear_instances();
   for (const auto& [node_id, status] : statuses) {
     request.set_highest_promised_epoch(
         std::max(request.highest_promised_epoch(), status.promised_epoch()));
@@ -91,24 +209,104 @@ Result<std::optional<LogIndex>> RequestForcedRecovery(
       instance.set_instance_id(status.instance_id());
     }
   }
-  SIVF_CO_RETURN_IF_ERROR(
-      (co_await context.Call(leader_node_id, kForceLeadership, request,
-                             kForceTimeout))
-          .status());
-  co_return statuses.at(leader_node_id).last().index();
+}
+
+// Yields OK if this node holds all that the nodes of `survey` have committed,
+// and has the most recent log. A later epoch's uncommitted entries may conflict
+// with committed ones, which this call then fetches for the next attempt.
+Task<absl::Status> CheckOwnLog(LogContext& context, FeedClient& feed_client,
+                               const LogSurvey& survey) {
+  const Replica& replica = context.replica;
+  const Position commit = Position::FromProto(
+      survey.statuses.at(survey.highest_commit_node_id).commit());
+  NodeId other_node_id = survey.most_recent_node_id;
+  if (replica.GetCommitIndex() < commit.index &&
+      !replica.GetLog().Contains(commit)) {
+    other_node_id = survey.highest_commit_node_id;
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await feed_client.Fetch(other_node_id, /*is_parent=*/false));
+  } else if (replica.GetLog().GetLast() >=
+             Position::FromProto(survey.GetMostRecentStatus().last())) {
+    co_return absl::OkStatus();
+  }
+  co_return absl::AbortedError(
+      absl::StrFormat("%s has entries of log %d that %s lacks", other_node_id,
+                      context.collection_id, context.node.node_id));
+}
+
+}  // namespace
+
+Result<std::optional<RecoveryPlan>> PlanForcedRecovery(
+    LogContext& context, std::vector<NodeId> live_node_ids,
+    std::vector<NodeId> spare_node_ids, const ZoneMap& zones) {
+  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<LogSurvey> survey,
+                           co_await SurveyLog(context, live_node_ids));
+  if (!survey) co_return std::nullopt;
+  std::vector<NodeId> replica_node_ids =
+      SelectReachableReplicas(*survey, std::move(spare_node_ids), zones);
+  if (replica_node_ids.size() == 1) {
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "only %s can be a replica of log %d, but a write needs two; start "
+        "another node",
+        survey->most_recent_node_id, context.collection_id));
+  }
+  const proto::LogReplicaStatus& status = survey->GetMostRecentStatus();
+  for (const NodeId& node_id : GetMembers(status.configuration())) {
+    if (replica_node_ids.size() < kLogReplicaCount &&
+        !absl::c_linear_search(replica_node_ids, node_id)) {
+      replica_node_ids.push_back(node_id);
+    }
+  }
+  RecoveryPlan plan{.leader_node_id = survey->most_recent_node_id,
+                    .last_kept_index = survey->last_kept_index,
+                    .max_unforced_index =
+                        status.last().index() + (kForcedRecoveryIndexGap / 2)};
+  plan.request.mutable_replica_node_ids()->Assign(replica_node_ids.begin(),
+                                                  replica_node_ids.end());
+  AssignStatusFields(survey->statuses, plan.request);
+  co_return plan;
+}
+
+Task<absl::Status> RequestForcedRecovery(LogContext& context,
+                                         RecoveryPlan plan) {
+  co_return (co_await context.Call(plan.leader_node_id, kForceLeadership,
+                                   plan.request, kForceTimeout))
+      .status();
 }
 
 Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
+                                   FeedClient& feed_client,
+                                   std::vector<NodeId> live_node_ids,
                                    proto::LogForceRequest request) {
   Replica& replica = context.replica;
-  SIVF_CO_ASSIGN_OR_RETURN(const StoredEpoch stored,
-                           co_await ReadStoredEpoch(context));
+  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<LogSurvey> survey,
+                           co_await SurveyLog(context, live_node_ids));
+  if (!survey) {
+    co_return absl::AbortedError(absl::StrFormat(
+        "log %d has regained its quorum", context.collection_id));
+  }
+  SIVF_CO_RETURN_IF_ERROR(co_await CheckOwnLog(context, feed_client, *survey));
+  AssignStatusFields(survey->statuses, request);
   const Epoch epoch =
-      1 + std::max({stored.record.epoch(), replica.GetPromisedEpoch(),
-                    request.highest_promised_epoch()});
-  SIVF_CO_RETURN_IF_ERROR(co_await WriteStoredEpoch(context, stored, epoch));
+      kForcedEpochGap +
+      std::max({survey->stored.record.epoch(), replica.GetPromisedEpoch(),
+                request.highest_promised_epoch()});
+  Configuration configuration;
+  *configuration.mutable_position() =
+      Position{epoch, GetForcedIndex(epoch, replica.GetLog().GetLastIndex())}
+          .ToProto();
+  configuration.set_leader_node_id(context.node.node_id);
+  configuration.set_commit_index(survey->last_kept_index);
+  *configuration.mutable_replica_node_ids() = request.replica_node_ids();
+  *configuration.mutable_instances() = request.instances();
+  SIVF_CO_RETURN_IF_ERROR(ValidateMessage(configuration));
+  // The commit point. It fails if a candidate has claimed an epoch since the
+  // survey began, and every later candidate learns that its log is obsolete.
+  SIVF_CO_RETURN_IF_ERROR(AddContext(
+      co_await WriteStoredEpoch(context, survey->stored, epoch, configuration),
+      "cannot claim an epoch in etcd"));
+  replica.LearnCommittedConfiguration(configuration);
   const LogIndex last_index = replica.GetLog().GetLastIndex();
-  replica.ObserveEpoch(epoch);
   replica.AdvanceStableIndex(last_index);
   context.changed.NotifyAll();
   SIVF_CO_RETURN_IF_ERROR(co_await applier.WaitUntilApplied(
@@ -116,12 +314,6 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
 
   SIVF_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            co_await applier.CaptureCheckpoint());
-  Configuration configuration;
-  *configuration.mutable_position() =
-      Position{epoch, GetForcedIndex(epoch, last_index)}.ToProto();
-  configuration.set_leader_node_id(context.node.node_id);
-  *configuration.mutable_replica_node_ids() = request.replica_node_ids();
-  *configuration.mutable_instances() = request.instances();
   *checkpoint.header.mutable_position() = configuration.position();
   *checkpoint.header.mutable_configuration() = configuration;
   SIVF_CO_ASSIGN_OR_RETURN(
@@ -132,8 +324,9 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
         "epoch %d has superseded epoch %d", replica.GetPromisedEpoch(), epoch));
   }
   SIVF_CO_RETURN_IF_ERROR(applier.InstallCheckpoint(std::move(parsed)));
-  LogWarning("log %d: forced recovery discards all entries after index %d",
-             context.collection_id, last_index);
+  LogWarning(
+      "log %d: after a forced recovery, entries above index %d may be lost",
+      context.collection_id, survey->last_kept_index);
   replica.BecomeLeader(std::move(configuration));
   co_return absl::OkStatus();
 }

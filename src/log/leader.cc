@@ -135,7 +135,9 @@ Task<> Leader::PublishEpoch() {
                 GetPosition(stored->record.committed_configuration()) <
                     position)) {
       // The next iteration repeats a failed write.
-      (co_await WriteStoredEpoch(context_, *stored, epoch_)).IgnoreError();
+      (co_await WriteStoredEpoch(context_, *stored, epoch_,
+                                 replica_.GetCommittedConfiguration()))
+          .IgnoreError();
     }
     co_await context_.WaitUntil(context_.GetTime() + kPublishInterval, [&] {
       return GetPosition(replica_.GetCommittedConfiguration()) != position;

@@ -12,6 +12,8 @@ namespace {
 // A reachable replica of a new log recovers within a few syncs.
 constexpr Duration kRecoveryPollInterval = 10ms;
 
+constexpr Duration kForcedRecoveryRetryDelay = 500ms;
+
 // A replica that is paused or cut off cannot learn of its exclusion, so a read
 // index shows that it counts for less time than an exclusion takes.
 constexpr Duration kAdmissionLifetime = kExclusionDelay - 500ms;
@@ -122,15 +124,43 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
 }
 
 Result<std::optional<LogIndex>> LogNode::ForceRecovery(
-    std::vector<NodeId> spare_node_ids, MonotonicTime deadline) {
+    std::vector<NodeId> spare_node_ids, ZoneMap zones, MonotonicTime deadline) {
   const auto retained = shared_from_this();
-  if (context_.is_dropped) co_return context_.MakeWaitError("a recovery");
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::optional<LogIndex> last_kept_index,
-      co_await RequestForcedRecovery(context_, get_live_node_ids_(),
-                                     std::move(spare_node_ids)));
-  SIVF_CO_RETURN_IF_ERROR(co_await ApplyReadIndex(deadline));
-  co_return last_kept_index;
+  absl::Status status = context_.MakeWaitError("a recovery");
+  // Of the requests, each of which may take effect although its call has
+  // failed.
+  std::optional<RecoveryPlan> requested;
+  while (!context_.is_dropped && context_.GetTime() < deadline) {
+    const auto plan = co_await PlanForcedRecovery(
+        context_, get_live_node_ids_(), spare_node_ids, zones);
+    status = plan.status();
+    if (absl::IsFailedPrecondition(status)) break;
+    if (plan.ok() && plan->has_value()) {
+      if (!requested || (*plan)->last_kept_index < requested->last_kept_index) {
+        requested = **plan;
+      }
+      status = co_await RequestForcedRecovery(context_, **plan);
+      if (status.ok()) {
+        // The operator needs the result even if this node is slow to catch up.
+        (co_await ApplyReadIndex(deadline)).IgnoreError();
+        co_return requested->last_kept_index;
+      }
+    } else if (plan.ok()) {
+      status = co_await ApplyReadIndex(context_.GetTime() + kCallTimeout);
+      if (status.ok()) {
+        const bool was_forced = requested && applier_.GetAppliedIndex() >
+                                                 requested->max_unforced_index;
+        co_return was_forced ? std::optional(requested->last_kept_index)
+                             : std::nullopt;
+      }
+    }
+    co_await SleepFor(context_.node.loop, kForcedRecoveryRetryDelay);
+  }
+  if (!requested) co_return status;
+  co_return AddContext(
+      status, absl::StrFormat("the log may have restarted, without the writes "
+                              "that have a snapshot_version above %d",
+                              requested->last_kept_index));
 }
 
 LogStatus LogNode::GetStatus() const {
@@ -203,7 +233,8 @@ Result<proto::LogReplaceResponse> LogNode::Handle(
 Result<proto::LogForceResponse> LogNode::Handle(
     proto::LogForceRequest request) {
   SIVF_CO_RETURN_IF_ERROR(
-      co_await ForceLeadership(context_, applier_, std::move(request)));
+      co_await ForceLeadership(context_, applier_, feed_client_,
+                               get_live_node_ids_(), std::move(request)));
   candidate_.StartLeader();
   co_return proto::LogForceResponse();
 }

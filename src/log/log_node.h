@@ -39,7 +39,8 @@ class LogNode final : public ReplicatedLog,
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
                                     MonotonicTime deadline) override;
   Result<std::optional<LogIndex>> ForceRecovery(
-      std::vector<NodeId> spare_node_ids, MonotonicTime deadline) override;
+      std::vector<NodeId> spare_node_ids, ZoneMap zones,
+      MonotonicTime deadline) override;
   LogStatus GetStatus() const override;
   void Drop() override;
 

@@ -125,6 +125,8 @@ struct Registrations {
   std::map<NodeId, size_t> machine_indexes;
   // Their next processes report no instance, like those of release 0.1.0.
   std::set<NodeId> outdated_node_ids;
+  // They have no lease. All other nodes have one, even while they are down.
+  std::set<NodeId> expired_node_ids;
 };
 
 // The initial replicas are the nodes 0, 1 and 2.
@@ -145,13 +147,14 @@ class LogTestCluster : private AppliedHistory,
               NodeContext own = context;
               if (registrations.outdated_node_ids.contains(own.node_id))
                 own.instance_id = 0;
-              return std::make_shared<Node>(std::move(own), history, node_count,
-                                            options);
+              return std::make_shared<Node>(std::move(own), history,
+                                            registrations, node_count, options);
             }) {
     SetMinimumSeverity(Severity::kError);
   }
 
   AppliedHistory& GetHistory() { return *this; }
+  using Registrations::expired_node_ids;
   using Registrations::outdated_node_ids;
 
   ReplicatedLog& GetLog(size_t node_index) const {
@@ -242,13 +245,17 @@ class LogTestCluster : private AppliedHistory,
 
  private:
   struct Node {
-    Node(NodeContext node_context, AppliedHistory& history, size_t node_count,
+    Node(NodeContext node_context, AppliedHistory& history,
+         const Registrations& registrations, size_t node_count,
          LogOptions options)
         : context(std::move(node_context)),
           state_machine(context.loop, history) {
-      const auto get_live_node_ids = [node_count] {
+      const auto get_live_node_ids = [&registrations, node_count] {
         std::vector<NodeId> node_ids(node_count);
         for (size_t i = 0; i < node_count; ++i) node_ids[i] = GetNodeId(i);
+        std::erase_if(node_ids, [&](const NodeId& node_id) {
+          return registrations.expired_node_ids.contains(node_id);
+        });
         std::ranges::sort(node_ids);
         return node_ids;
       };

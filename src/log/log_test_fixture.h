@@ -85,12 +85,18 @@ class LogTestFixture : public ::testing::TestWithParam<uint64_t> {
                   cluster_->GetDeadline(node)));
   }
 
-  absl::Status ForceRecovery(size_t node, std::vector<NodeId> spare_node_ids) {
-    return cluster_
-        ->RunTask(node,
-                  cluster_->GetLog(node).ForceRecovery(
-                      std::move(spare_node_ids), cluster_->GetDeadline(node)))
-        .status();
+  absl::StatusOr<std::optional<LogIndex>> ForceRecovery(
+      size_t node, std::vector<NodeId> spare_node_ids, ZoneMap zones = {}) {
+    return cluster_->RunTask(node,
+                             cluster_->GetLog(node).ForceRecovery(
+                                 std::move(spare_node_ids), std::move(zones),
+                                 cluster_->GetDeadline(node, 30s)));
+  }
+
+  void ExpireLeases(const std::vector<size_t>& nodes) {
+    for (const size_t node : nodes) {
+      cluster_->expired_node_ids.insert(cluster_->GetNodeId(node));
+    }
   }
 
   void WipeNode(size_t node, CrashMode mode = CrashMode::kPowerLoss) {

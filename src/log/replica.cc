@@ -22,6 +22,8 @@ void Replica::Restore(EntryLog log, const proto::LogReplicaState& state,
   ObserveEpoch(std::max(state.promised_epoch(), log_.GetLast().epoch));
   RaiseStableIndex(stable_index);
   LearnCommittedConfiguration(state.committed_configuration());
+  // Peers or the store may have supplied a configuration during the load.
+  DetectRollback();
 }
 
 LogIndex Replica::GetMatchedIndex() const {
@@ -154,15 +156,20 @@ void Replica::LearnCommittedConfiguration(const Configuration& configuration) {
   if (GetPosition(configuration) > GetPosition(committed_configuration_)) {
     committed_configuration_ = configuration;
     ObserveEpoch(configuration.position().epoch());
-    // An exclusion commits only with both other replicas, so a disk that lacks
-    // it was rolled back. The copy of a peer must not stand in for it.
-    if (!has_reached_target_ && !GetExcludedNodeId(configuration).empty() &&
-        !IsSuspended(configuration, node_id_) &&
-        log_.GetLast() < GetPosition(configuration)) {
-      is_complete_ = false;
-    }
+    DetectRollback();
   }
   UpdateRole();
+}
+
+// An exclusion commits only with both other replicas, so a disk that lacks it
+// was rolled back. The copy of a peer must not stand in for it.
+void Replica::DetectRollback() {
+  if (!has_reached_target_ &&
+      !GetExcludedNodeId(committed_configuration_).empty() &&
+      !IsSuspended(committed_configuration_, node_id_) &&
+      log_.GetLast() < GetPosition(committed_configuration_)) {
+    is_complete_ = false;
+  }
 }
 
 bool Replica::LearnStablePosition(Position position) {
@@ -196,6 +203,9 @@ bool Replica::NeedsRecoveryTarget() const {
 
 void Replica::SetRecoveryTarget(Position target) {
   if (has_reached_target_) return;
+  // A vote during the confirmation of `target` may have reset the recovery,
+  // which must then wait for the first entry of that later epoch.
+  if (target.epoch != 0 && target.epoch < promised_epoch_) return;
   recovery_target_ = target;
   UpdateRole();
 }

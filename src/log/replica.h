@@ -148,6 +148,7 @@ class Replica {
   void RaiseStableIndex(LogIndex index);
   void LearnCommitFrom(const NodeId& witness_node_id,
                        uint64_t witness_instance_id, LogIndex index);
+  void DetectRollback();
   void ResetRecovery();
   void UpdateRole();
 

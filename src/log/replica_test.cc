@@ -64,6 +64,38 @@ TEST_F(ReplicaTest, RejectsLeaderAndCandidateOfLowerEpoch) {
               IsError(absl::StatusCode::kFailedPrecondition, "epoch 2"));
 }
 
+TEST_F(ReplicaTest, IgnoresRecoveryTargetThatPrecedesAVote) {
+  ElectLeader(1);
+  ASSERT_TRUE(SendLog());
+  const Position last = leader_.GetLog().GetLast();
+  follower_.MarkEntriesSynced(last);
+  proto::LogVoteRequest request;
+  request.set_epoch(2);
+  *request.mutable_last() = last.ToProto();
+  request.set_resets_recovery(true);
+  ASSERT_OK(follower_.HandleVote(request));
+
+  follower_.SetRecoveryTarget(last);
+  follower_.MarkStateSynced(follower_.GetState());
+  EXPECT_FALSE(follower_.IsRecovered());
+  EXPECT_TRUE(follower_.NeedsRecoveryTarget());
+}
+
+TEST_F(ReplicaTest, DetectsRollbackFromExclusionLearnedDuringTheLoad) {
+  Configuration exclusion = initial_;
+  *exclusion.mutable_position() = Position{1, 5}.ToProto();
+  AdmitInstance(exclusion, "a", 1);
+  AdmitInstance(exclusion, "b", 2);
+  FindOrAddInstance(exclusion, "c").set_state(Instance::EXCLUDED);
+  follower_.LearnCommittedConfiguration(exclusion);
+
+  ElectLeader(1);
+  proto::LogReplicaState state;
+  state.set_is_complete(true);
+  follower_.Restore(leader_.GetLog(), state, /*stable_index=*/0);
+  EXPECT_FALSE(follower_.GetStatus().is_complete());
+}
+
 TEST_F(ReplicaTest, LearnsCommitIndexFromConfigurationEntry) {
   ElectLeader(1);
   leader_.AdvanceCommitIndex(1);

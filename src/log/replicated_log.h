@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "cluster/node_context.h"
+#include "cluster/zone_map.h"
 #include "log/log_options.h"
 
 namespace sivf {
@@ -110,13 +111,15 @@ class ReplicatedLog {
                                             MonotonicTime deadline) = 0;
 
   // Restarts a log that has lost its quorum from the live node with the most
-  // recent entries, which may lose acknowledged ones, and yields the last index
-  // that it kept. Reachable nodes of `spare_node_ids` replace the unreachable
-  // replicas. Yields nullopt and changes nothing if the log can recover safely.
-  // Finishes once this node has applied a read index. Call it on one node, for
-  // an operator only.
+  // recent entries, which may lose acknowledged ones. Yields an index up to
+  // which none is lost. Reachable nodes of `spare_node_ids`, preferably in
+  // other `zones`, replace the unreachable replicas. Changes nothing while a
+  // live node does not report its entries. Yields nullopt and changes nothing
+  // if the log recovers safely, once this node has applied a read index. Call
+  // it on one node, for an operator only.
   virtual Task<absl::StatusOr<std::optional<LogIndex>>> ForceRecovery(
-      std::vector<NodeId> spare_node_ids, MonotonicTime deadline) = 0;
+      std::vector<NodeId> spare_node_ids, ZoneMap zones,
+      MonotonicTime deadline) = 0;
 
   virtual LogStatus GetStatus() const = 0;
 
@@ -129,7 +132,7 @@ class ReplicatedLog {
 class LogService {
  public:
   // Returns the IDs of the live nodes in ascending order: a hint from which the
-  // tree that distributes entries is built.
+  // tree that distributes entries is built. A forced recovery waits for them.
   using GetLiveNodeIds = std::function<std::vector<NodeId>()>;
 
   static std::unique_ptr<LogService> Start(const NodeContext& context,

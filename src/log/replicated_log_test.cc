@@ -337,6 +337,7 @@ TEST_P(ReplicatedLogTest, ForcedRecoveryDiscardsLostEntriesOnReturningNodes) {
   cluster_->CrashNode(follower_);
   cluster_->RunFor(1s);
   cluster_->HealPartitions();
+  ExpireLeases({leader_, follower_});
   EXPECT_THAT(ForceRecovery(3, {}),
               IsError(StatusCode::kFailedPrecondition, "a write needs two"));
   ASSERT_OK(ForceRecovery(3, {"n3"}));

@@ -34,7 +34,15 @@ absl::Status CheckReplicas(
                       node_ids.size(), distinct.size(), kLogReplicaCount));
 }
 
-absl::Status CheckConfiguration(const Configuration& configuration) {
+// The applier reserves memory for the remaining fragments.
+absl::Status CheckFragment(const proto::LogEntry& entry) {
+  return CheckAtMost("remaining_byte_count", entry.remaining_byte_count(),
+                     kMaxMessageBytes);
+}
+
+}  // namespace
+
+absl::Status ValidateMessage(const Configuration& configuration) {
   SIVF_RETURN_IF_ERROR(CheckReplicas(configuration.replica_node_ids()));
   if (IsJoint(configuration)) {
     SIVF_RETURN_IF_ERROR(CheckReplicas(configuration.next_replica_node_ids()));
@@ -47,18 +55,10 @@ absl::Status CheckConfiguration(const Configuration& configuration) {
                      configuration.position().index());
 }
 
-// The applier reserves memory for the remaining fragments.
-absl::Status CheckFragment(const proto::LogEntry& entry) {
-  return CheckAtMost("remaining_byte_count", entry.remaining_byte_count(),
-                     kMaxMessageBytes);
-}
-
-}  // namespace
-
 absl::Status ValidateMessage(const proto::LogAppendRequest& request) {
   SIVF_RETURN_IF_ERROR(CheckAtMost("epoch", request.epoch(), kMaxEpoch));
   if (request.has_committed_configuration()) {
-    SIVF_RETURN_IF_ERROR(CheckConfiguration(request.committed_configuration()));
+    SIVF_RETURN_IF_ERROR(ValidateMessage(request.committed_configuration()));
   }
   SIVF_RETURN_IF_ERROR(CheckAtMost("the batch's epoch",
                                    GetEndPosition(request.batch()).epoch,
@@ -97,7 +97,7 @@ absl::Status ValidateMessage(const proto::LogBatch& batch) {
     SIVF_RETURN_IF_ERROR(CheckFragment(entry));
     position = {entry.epoch(), position.index + 1};
     if (!entry.has_configuration()) continue;
-    SIVF_RETURN_IF_ERROR(CheckConfiguration(entry.configuration()));
+    SIVF_RETURN_IF_ERROR(ValidateMessage(entry.configuration()));
     if (GetPosition(entry.configuration()) != position) {
       return absl::InvalidArgumentError(absl::StrFormat(
           "entry %d of epoch %d has a configuration with another position",

@@ -9,6 +9,7 @@
 
 namespace sivf::replication {
 
+absl::Status ValidateMessage(const Configuration& configuration);
 absl::Status ValidateMessage(const proto::LogAppendRequest& request);
 absl::Status ValidateMessage(const proto::LogProposeRequest& request);
 absl::Status ValidateMessage(const proto::LogVoteRequest& request);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "metadata/task_methods.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -130,6 +131,40 @@ TEST_P(OperationsTest, RecoveryDiscardsExactlyTheSegmentsOfTwoLostHolders) {
   ASSERT_TRUE(nodes_.WaitUntilReady());
   EXPECT_EQ(GetRowCount(survivor), kRowCount - CountDiscardedRows(recovery));
   EXPECT_OK(nodes_.Compact(survivor, kName, /*is_full=*/true));
+}
+
+TEST_P(OperationsTest, RecoveryKeepsSegmentsOfASlowHolderWithoutALease) {
+  const proto::SegmentInfo segment = collection_.GetManifest().segments(0);
+  const size_t slow = GetNodeIndex(segment.node_ids(0));
+  const size_t lost = GetNodeIndex(segment.node_ids(1));
+  nodes_.CrashNode(lost);
+  nodes_.GetStore().SetReachable(SimulatedNodes::GetHostName(slow), false);
+  nodes_.RunFor(5s);
+  // The holder's process responds, but its report never arrives in time.
+  nodes_.GetContext(slow).transport.RegisterHandler(
+      kFindIntactFiles, [](const Transport::IncomingCall& /*call*/) {});
+
+  const CollectionRecovery recovery = Recover(FindOtherNode({slow, lost}));
+  EXPECT_THAT(recovery.error, IsError(absl::StatusCode::kUnavailable,
+                                      "did not report its files"));
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+}
+
+TEST_P(OperationsTest, RecoveryFailsIfEveryNodeHasLostTheModel) {
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    nodes_.CrashNode(node);
+    MemoryFileSystem::Image image = nodes_.GetFileSystem(node).SaveImage();
+    std::erase_if(
+        image, [](const auto& file) { return file.first.ends_with(".model"); });
+    nodes_.GetFileSystem(node).RestoreImage(image);
+  }
+  for (size_t node = 0; node < kNodeCount; ++node) nodes_.StartNode(node);
+  nodes_.RunFor(10s);
+
+  const CollectionRecovery recovery = Recover(client_);
+  EXPECT_THAT(recovery.error,
+              IsError(absl::StatusCode::kDataLoss, "routing model"));
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
 }
 
 TEST_P(OperationsTest, LogWaitsAfterLeaderRestartsBesideALostReplica) {

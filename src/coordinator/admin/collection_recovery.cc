@@ -1,5 +1,6 @@
 #include "coordinator/admin/collection_recovery.h"
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <utility>
@@ -7,6 +8,8 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "cluster/zone_map.h"
+#include "log/node_ping.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -15,41 +18,40 @@ namespace {
 // Covers the transfer of a checkpoint to the new replicas.
 constexpr Duration kLogTimeout = 60s;
 // A holder reads the files that it has not loaded.
-constexpr Duration kLiveHolderTimeout = 5min;
-constexpr Duration kAbsentHolderTimeout = 5s;
+constexpr Duration kHolderTimeout = 5min;
 
 using FileNonces = std::set<uint64_t>;
+using FileRequests = std::map<NodeId, proto::FindIntactFilesRequest>;
+
+// A node may run without a lease, for example while it cannot reach etcd.
+Task<bool> IsRunning(const NodeContext& context,
+                     const ClusterDirectory& directory, NodeId node_id) {
+  if (directory.GetView()->IsLive(node_id)) co_return true;
+  const bool has_responded = co_await replication::PingNode(context, node_id);
+  co_return has_responded || directory.GetView()->IsLive(node_id);
+}
 
 // Yields the files of `request` that the holder has intact.
 Task<absl::StatusOr<proto::FindIntactFilesResponse>> AskHolder(
     const NodeContext& context, const ClusterDirectory& directory,
     NodeId node_id, proto::FindIntactFilesRequest request) {
-  const bool was_live = directory.GetView()->IsLive(node_id);
-  auto response = co_await context.GetRpc().Call(
-      node_id, kFindIntactFiles, request,
-      context.loop.GetTime() +
-          (was_live ? kLiveHolderTimeout : kAbsentHolderTimeout));
-  if (response.ok()) co_return response;
-  if (!directory.GetView()->IsLive(node_id)) {
+  if (!co_await IsRunning(context, directory, node_id)) {
     co_return proto::FindIntactFilesResponse();
   }
+  auto response =
+      co_await context.GetRpc().Call(node_id, kFindIntactFiles, request,
+                                     context.loop.GetTime() + kHolderTimeout);
+  if (response.ok()) co_return response;
+  // The holder may be restarting, so its failure says nothing about its files.
   co_return absl::UnavailableError(
-      absl::StrFormat("node %s is live but does not report its files: %s",
+      absl::StrFormat("node %s was running but did not report its files: %s; "
+                      "repeat the command",
                       node_id, response.status().message()));
 }
 
 Task<absl::StatusOr<FileNonces>> FindIntactFiles(
     const NodeContext& context, const ClusterDirectory& directory,
-    CollectionId collection_id, const proto::Manifest& manifest) {
-  std::map<NodeId, proto::FindIntactFilesRequest> requests;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    for (const NodeId& node_id : segment.node_ids()) {
-      *requests[node_id].add_files() = segment.file();
-      if (segment.has_delete_bitmap()) {
-        *requests[node_id].add_files() = segment.delete_bitmap();
-      }
-    }
-  }
+    CollectionId collection_id, FileRequests requests) {
   std::vector<Task<absl::StatusOr<proto::FindIntactFilesResponse>>> calls;
   for (auto& [node_id, request] : requests) {
     request.mutable_scope()->set_collection_id(collection_id);
@@ -70,10 +72,19 @@ Task<absl::Status> DiscardLostSegments(const NodeContext& context,
                                        Collection& collection,
                                        CollectionRecovery& recovery) {
   const auto manifest = collection.GetLatestSnapshot().manifest;
+  FileRequests requests;
+  for (const proto::SegmentInfo& segment : manifest->segments()) {
+    for (const NodeId& node_id : segment.node_ids()) {
+      *requests[node_id].add_files() = segment.file();
+      if (segment.has_delete_bitmap()) {
+        *requests[node_id].add_files() = segment.delete_bitmap();
+      }
+    }
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       const FileNonces intact,
       co_await FindIntactFiles(context, directory, collection.GetId(),
-                               *manifest));
+                               std::move(requests)));
   proto::Command command;
   for (const proto::SegmentInfo& segment : manifest->segments()) {
     if (!intact.contains(segment.file().nonce()) ||
@@ -95,6 +106,44 @@ Task<absl::Status> DiscardLostSegments(const NodeContext& context,
   co_return index.status();
 }
 
+// Yields DataLoss if no running node has an intact copy of a routing model. Its
+// segments are not discarded, since they are intact.
+Task<absl::Status> CheckModels(const NodeContext& context,
+                               const ClusterDirectory& directory,
+                               const Collection& collection) {
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  const auto view = directory.GetView();
+  // Every node has a copy, so the first one usually suffices.
+  std::vector<NodeId> node_ids = {context.node_id};
+  for (const auto& [node_id, member] : view->members) {
+    if (node_id != context.node_id) node_ids.push_back(node_id);
+  }
+  for (const proto::ModelInfo& model : manifest->models()) {
+    FileNonces intact;
+    for (auto next = node_ids.begin(); intact.empty() && next != node_ids.end();
+         ++next) {
+      FileRequests requests;
+      *requests[*next].add_files() = model.file();
+      SIVF_CO_ASSIGN_OR_RETURN(
+          intact,
+          co_await FindIntactFiles(context, directory, collection.GetId(),
+                                   std::move(requests)));
+    }
+    // A training may have replaced the model meanwhile.
+    const auto& models = collection.GetLatestSnapshot().manifest->models();
+    if (intact.empty() &&
+        std::ranges::count(models, model.fingerprint(),
+                           &proto::ModelInfo::fingerprint) > 0) {
+      co_return absl::DataLossError(absl::StrFormat(
+          "no running node has an intact copy of a routing model; start a node "
+          "that has the file files/%d/*.model, or drop the collection and "
+          "restore a backup",
+          collection.GetId()));
+    }
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<CollectionRecovery> RecoverCollection(
@@ -109,14 +158,19 @@ Task<CollectionRecovery> RecoverCollection(
   }
   const MonotonicTime deadline = context.loop.GetTime() + kLogTimeout;
   const auto last_kept_index = co_await collection->GetLog().ForceRecovery(
-      std::move(spare_node_ids), deadline);
+      std::move(spare_node_ids),
+      ZoneMap(*directory.GetView(), &Member::AcceptsLogs), deadline);
   recovery.error = last_kept_index.status();
   if (!recovery.error.ok()) co_return recovery;
   recovery.last_kept_version = *last_kept_index;
-  recovery.error = (co_await collection->GetFreshSnapshot(deadline)).status();
+  recovery.error = (co_await collection->GetFreshSnapshot(
+                        context.loop.GetTime() + kLogTimeout))
+                       .status();
   if (!recovery.error.ok()) co_return recovery;
   recovery.error =
       co_await DiscardLostSegments(context, directory, *collection, recovery);
+  if (!recovery.error.ok()) co_return recovery;
+  recovery.error = co_await CheckModels(context, directory, *collection);
   co_return recovery;
 }
 

@@ -12,7 +12,8 @@ namespace sivf {
 
 // Restarts the collection's log if it cannot recover safely, then discards the
 // segments of which no reachable holder has an intact copy. Discards nothing if
-// a holder with an unexpired lease does not respond. Changes nothing in a
+// a node that has a lease or responds to a ping does not report what it holds.
+// Changes nothing in a
 // collection that is healthy or can repair itself.
 Task<CollectionRecovery> RecoverCollection(
     const NodeContext& context, const ClusterDirectory& directory,

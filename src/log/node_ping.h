@@ -1,0 +1,12 @@
+#pragma once
+
+#include "base/task.h"
+#include "cluster/node_context.h"
+
+namespace sivf::replication {
+
+// Yields whether a process of `node_id` responds within 2 s. It does so without
+// a lease, and while it loads its logs.
+Task<bool> PingNode(const NodeContext& context, NodeId node_id);
+
+}  // namespace sivf::replication
