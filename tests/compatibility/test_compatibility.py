@@ -16,10 +16,13 @@ from support.client import BRUTE_FORCE, Collection, Json
 from support.waiting import wait_until
 from support.workload import assert_rows_equal, get_fingerprints, run_client_command
 
-VERSIONS = ["0.1.0"]
+# Each release, with the format versions of its segments.
+VERSIONS = {"0.1.0": {1}, "0695b4c": {1, 2}}
 # A release may calibrate a collection again when it opens it.
 CHANGING_FIELDS = {"snapshot_version", "log_node_ids", "default_nprobe"}
-IS_PROJECTED_OFFSET = 26  # In the segment header.
+# In the segment header.
+FORMAT_VERSION_OFFSET = 8
+IS_PROJECTED_OFFSET = 26
 ALL_ROWS = {"and": []}
 FILTERS = [
     {"field": "name", "eq": "é3"},
@@ -30,8 +33,13 @@ FILTERS = [
 
 
 @pytest.fixture(params=VERSIONS)
-def fixture_directory(request, tmp_path) -> Path:
-    archive_path = Path(__file__).with_name(f"{request.param}.tar.xz")
+def version(request) -> str:
+    return request.param
+
+
+@pytest.fixture
+def fixture_directory(version, tmp_path) -> Path:
+    archive_path = Path(__file__).with_name(f"{version}.tar.xz")
     subprocess.run(["tar", "--extract", "-f", archive_path, "-C", tmp_path], check=True)
     return tmp_path
 
@@ -64,12 +72,13 @@ def assert_rows_and_searches_equal(mirror: MirroredCollection, queries: list) ->
     assert oracle.compute_recall(results, queries, 10) >= 0.98
 
 
-def test_fixture_has_every_kind_of_file(fixture_directory):
+def test_fixture_has_every_kind_of_file(version, fixture_directory):
     directory = fixture_directory / "cluster"
     for pattern in ["*.model", "*.bitmap", "checkpoint", "log-*", "*.wal"]:
         assert list(directory.rglob(pattern)), pattern
     segments = [path.read_bytes() for path in directory.rglob("*.segment")]
-    assert {segment[IS_PROJECTED_OFFSET] for segment in segments} == {0, 1}
+    assert {segment[IS_PROJECTED_OFFSET] for segment in segments} >= {0, 1}
+    assert {segment[FORMAT_VERSION_OFFSET] for segment in segments} == VERSIONS[version]
     description = read_json(fixture_directory / "expected.json")["projected"]["description"]
     assert any(segment["list_begin"] >= 8 for segment in description["segments"])
 

@@ -29,17 +29,19 @@ COLLECTIONS = {
     "projected": (4200, 64, {"metric": "l2", "list_count": 64}),
     "plain": (300, 12, {"metric": "cosine", "list_count": 4, "layout": "row_range"}),
     "dot": (200, 5, {"metric": "dot", "list_count": 4, "replication_factor": 3}),
+    "wide": (1600, 384, {"metric": "l2", "segment_rows": 4000}),
     "untrained": (0, 3, {"metric": "l2"}),
 }
 BACKUP_COLLECTION = "plain"
-LATENT_DIMENSION = 12
+MIN_LATENT_DIMENSION = 12
 
 
 def generate_rows(ids: Sequence[int], dimension: int, seed: int) -> tuple:
     """Returns IDs, vectors and attributes. Repeated small integers keep the archive small."""
     random = np.random.default_rng(seed)
-    latent = random.choice([-3, -1, 1, 3], (len(ids), LATENT_DIMENSION))
-    vectors = latent[:, np.arange(dimension) % LATENT_DIMENSION].astype(np.float32)
+    latent_dimension = max(MIN_LATENT_DIMENSION, dimension // 4)
+    latent = random.choice([-3, -1, 1, 3], (len(ids), latent_dimension))
+    vectors = latent[:, np.arange(dimension) % latent_dimension].astype(np.float32)
     attributes = [
         {"name": f"é{row_id % 7}", "price": row_id % 9 / 3, "stock": -seed, "active": row_id < 99}
         if row_id % 5 == 0
@@ -47,6 +49,17 @@ def generate_rows(ids: Sequence[int], dimension: int, seed: int) -> tuple:
         for row_id in ids
     ]
     return ids, vectors, attributes
+
+
+def generate_wide_centroids(dimension: int) -> np.ndarray:
+    """Returns enough centroids for 128 principal axes, of which 16 are near the rows.
+
+    Those lists are long enough to divide, so the segment has format version 2.
+    """
+    centroids = generate_rows(range(256), dimension, seed=6)[1]
+    centroids[:16] /= 64
+    centroids[16:] *= 2
+    return centroids
 
 
 def write_and_delete_row(mirror: MirroredCollection, row_id: int, dimension: int) -> Json:
@@ -76,12 +89,12 @@ def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Jso
     """Fills the collection `name`, saves its vectors, and returns its other expected values."""
     row_count, dimension, settings = COLLECTIONS[name]
     collection = cluster.get_collection(name)
-    collection.create(
-        dimension, attributes=SCHEMA, segment_rows=1000, auto_compaction=False, **settings
-    )
+    settings = {"segment_rows": 1000} | settings
+    collection.create(dimension, attributes=SCHEMA, auto_compaction=False, **settings)
     mirror = MirroredCollection(collection)
     if row_count > 0:
-        mirror.import_rows(*generate_rows(range(row_count), dimension, seed=1))
+        centroids = generate_wide_centroids(dimension) if name == "wide" else None
+        mirror.import_rows(*generate_rows(range(row_count), dimension, seed=1), centroids)
         collection.post("compact", full=True)
         # An import that replaces rows writes delete bitmaps.
         mirror.import_rows(*generate_rows(range(40), dimension, seed=2))

@@ -38,6 +38,25 @@ def encode_part(ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Js
     return b"".join(array.tobytes() for array in arrays) + json.dumps(attributes).encode()
 
 
+def import_parts(
+    collection: Collection, parts: Iterable[bytes], centroids: np.ndarray | None = None
+) -> None:
+    """Imports the nonempty `parts` in one job, and waits until it has succeeded."""
+    client = collection.client
+    job_id = collection.post("imports")["job_id"]
+    request = {}
+    for index, part in enumerate(parts):
+        client.call("PUT", f"/v1/jobs/{job_id}/parts/{index}", part)
+        request["part_count"] = index + 1
+    if centroids is not None:
+        part = np.array(centroids.shape, "<u4").tobytes() + centroids.astype("<f4").tobytes()
+        client.call("PUT", f"/v1/jobs/{job_id}/centroid_parts/0", part)
+        request["centroid_part_count"] = 1
+    client.call("POST", f"/v1/jobs/{job_id}/commit", request)
+    job = client.wait_for_job(job_id)
+    assert job["state"] == "succeeded", job
+
+
 def get_row_bits(rows: dict) -> dict:
     return {row_id: (vector.tobytes(), values) for row_id, (vector, values) in rows.items()}
 
@@ -68,14 +87,13 @@ class MirroredCollection:
         self._expect_rows(ids, vectors, attributes)
 
     def import_rows(
-        self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]
+        self,
+        ids: Sequence[int],
+        vectors: np.ndarray,
+        attributes: Sequence[Json],
+        centroids: np.ndarray | None = None,
     ) -> None:
-        client = self.collection.client
-        job_id = self.collection.post("imports")["job_id"]
-        client.call("PUT", f"/v1/jobs/{job_id}/parts/0", encode_part(ids, vectors, attributes))
-        client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
-        job = client.wait_for_job(job_id)
-        assert job["state"] == "succeeded", job
+        import_parts(self.collection, [encode_part(ids, vectors, attributes)], centroids)
         self._expect_rows(ids, vectors, attributes)
 
     def delete(self, ids: Iterable[int]) -> None:

@@ -77,20 +77,11 @@ def import_rows(
     centroids: np.ndarray | None = None,
 ) -> None:
     """Imports `rows[ids]` in one job, and waits until it has succeeded."""
-    client = collection.client
-    job_id = collection.post("imports")["job_id"]
-    parts = split_rows(ids, PART_BYTE_COUNT // rows[0].nbytes)
-    for index, part_ids in enumerate(parts):
-        part = encode_part(part_ids, rows[part_ids], get_attributes(part_ids))
-        client.call("PUT", f"/v1/jobs/{job_id}/parts/{index}", part)
-    request = {"part_count": len(parts)}
-    if centroids is not None:
-        part = np.array(centroids.shape, "<u4").tobytes() + centroids.astype("<f4").tobytes()
-        client.call("PUT", f"/v1/jobs/{job_id}/centroid_parts/0", part)
-        request["centroid_part_count"] = 1
-    client.call("POST", f"/v1/jobs/{job_id}/commit", request)
-    job = client.wait_for_job(job_id)
-    assert job["state"] == "succeeded", job
+    parts = (
+        encode_part(part_ids, rows[part_ids], get_attributes(part_ids))
+        for part_ids in split_rows(ids, PART_BYTE_COUNT // rows[0].nbytes)
+    )
+    import_parts(collection, parts, centroids)
 
 
 class LoadedScenario:
