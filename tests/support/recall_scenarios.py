@@ -9,7 +9,7 @@ from typing import Protocol
 import numpy as np
 
 from support import datasets, recall_datasets
-from support.attributes import OPERATORS, encode_part
+from support.attributes import OPERATORS, encode_part, import_parts
 from support.client import Collection, Json
 from support.recall_datasets import DatasetLoader, DatasetOptions
 from support.recall_measurement import BruteForce, RecallMeter, split_rows
