@@ -4,6 +4,8 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -68,6 +70,8 @@ struct ApiSecurity {
   TlsContext tls;
   ApiKeys keys;
   std::vector<CertificateExpiry> certificates;  // All that the node uses.
+  // If set, a request may name no other host that could be a public domain.
+  std::optional<std::vector<std::string>> own_host_names;
 };
 
 }  // namespace sivf

@@ -22,22 +22,28 @@ absl::Status MakeOverloadError(std::string_view resource, size_t limit) {
 ConnectionAccount::ConnectionAccount(HttpServerContext& context)
     : context_(&context),
       entry_(context.connections.AddEntry()),
-      unsent_bytes_(context.responses) {}
+      unsent_bytes_(context.responses) {
+  if (context.security.keys.IsEmpty() && Admit().ok()) MarkIdle();
+}
 
 ConnectionAccount::ConnectionAccount(ConnectionAccount&& other) noexcept
     : context_(std::exchange(other.context_, nullptr)),
       entry_(other.entry_),
+      is_refused_(other.is_refused_),
       in_flight_bytes_(other.in_flight_bytes_),
+      keyless_stream_count_(other.keyless_stream_count_),
       unsent_bytes_(std::move(other.unsent_bytes_)) {}
 
 ConnectionAccount::~ConnectionAccount() {
   if (context_ == nullptr) return;
   context_->in_flight_bytes -= in_flight_bytes_;
+  context_->keyless_stream_count -= keyless_stream_count_;
   context_->connections.RemoveEntry(entry_);
 }
 
-absl::Status ConnectionAccount::CheckAdmission() const {
-  if (entry_->IsAdmitted()) return absl::OkStatus();
+absl::Status ConnectionAccount::Admit() {
+  is_refused_ = !context_->connections.AdmitEntry(entry_);
+  if (!is_refused_) return absl::OkStatus();
   return MakeOverloadError("connections",
                            context_->limits.max_connection_count);
 }
@@ -54,6 +60,16 @@ absl::Status ConnectionAccount::SetInFlightBytes(size_t byte_count) {
   }
   if (byte_count < previous || total <= limit) return absl::OkStatus();
   return MakeOverloadError("body bytes in flight", limit);
+}
+
+bool ConnectionAccount::SetKeylessStreamCount(size_t stream_count) {
+  stream_count = IsAdmitted() || stream_count == 0 ? 0 : stream_count - 1;
+  const size_t previous = std::exchange(keyless_stream_count_, stream_count);
+  if (stream_count == previous) return true;
+  const size_t total = context_->keyless_stream_count +=
+      stream_count - previous;
+  return stream_count < previous ||
+         total <= context_->limits.max_keyless_stream_count;
 }
 
 absl::StatusOr<MemoryBudget::Reservation> ReserveResponse(

@@ -16,12 +16,19 @@ inline constexpr size_t kMaxSmallBodyBytes = size_t{128} << 10;
 // One connection's share of the server's totals. Not thread-safe.
 class ConnectionAccount {
  public:
+  // On a server without keys, admits the connection at once if possible.
   explicit ConnectionAccount(HttpServerContext& context);
   ConnectionAccount(ConnectionAccount&& other) noexcept;
   ~ConnectionAccount();
 
-  // Returns ResourceExhausted if the connection was one too many.
-  absl::Status CheckAdmission() const;
+  // Call it for each request with a valid key, so that other clients take no
+  // slot. Returns ResourceExhausted if the connection is one too many.
+  absl::Status Admit();
+
+  bool IsAdmitted() const { return entry_->IsAdmitted(); }
+
+  // Returns whether the latest attempt to admit the connection has failed.
+  bool IsRefused() const { return is_refused_; }
 
   // Makes an eviction post `Evict` of `connection` to `executor`.
   template <typename Connection>
@@ -45,17 +52,26 @@ class ConnectionAccount {
   // the server's total exceeds the limit.
   absl::Status SetInFlightBytes(size_t byte_count);
 
-  // The same for encoded responses, which are counted but never refused.
+  // The same for the encoded responses of an admitted connection, which are
+  // counted but never refused.
   void SetUnsentBytes(size_t byte_count) {
-    unsent_bytes_.Resize(byte_count <= kMaxSmallBodyBytes ? 0 : byte_count);
+    const bool is_counted = byte_count > kMaxSmallBodyBytes && IsAdmitted();
+    unsent_bytes_.Resize(is_counted ? byte_count : 0);
   }
+
+  // The same for the HTTP/2 streams of a connection that is not admitted, of
+  // which the first is free. Returns false if their number has grown and the
+  // server's total exceeds the limit.
+  [[nodiscard]] bool SetKeylessStreamCount(size_t stream_count);
 
   bool HasLargeBody() const { return in_flight_bytes_ > 0; }
 
  private:
   HttpServerContext* context_;  // Null after a move.
   const ConnectionTable::Handle entry_;
+  bool is_refused_ = false;
   size_t in_flight_bytes_ = 0;
+  size_t keyless_stream_count_ = 0;
   MemoryBudget::Reservation unsent_bytes_;
 };
 

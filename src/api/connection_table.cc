@@ -16,15 +16,14 @@ bool ConnectionTable::Entry::MarkBusy() {
   // Only an eviction changes the value concurrently.
   MonotonicTime expected = idle_start_time_;
   return expected != kEvicted &&
-         idle_start_time_.compare_exchange_strong(expected, kBusy);
+         (!is_admitted_ ||
+          idle_start_time_.compare_exchange_strong(expected, kBusy));
 }
 
 bool ConnectionTable::ReserveSocket() {
   const std::lock_guard lock(mutex_);
-  if (admitted_count_ >= max_connection_count_) {
-    EvictOldestIdleEntry(/*is_admitted=*/true);
-  }
-  if (refused_count_ > max_connection_count_ / 2) {
+  if (admitted_count_ + unadmitted_count_ >
+      max_connection_count_ + max_connection_count_ / 2) {
     EvictOldestIdleEntry(/*is_admitted=*/false);
   }
   return entries_.size() <
@@ -33,9 +32,22 @@ bool ConnectionTable::ReserveSocket() {
 
 ConnectionTable::Handle ConnectionTable::AddEntry() {
   const std::lock_guard lock(mutex_);
-  const bool is_admitted = admitted_count_ < max_connection_count_;
-  ++GetCount(is_admitted);
-  return entries_.emplace(entries_.end(), is_admitted);
+  ++unadmitted_count_;
+  return entries_.emplace(entries_.end());
+}
+
+bool ConnectionTable::AdmitEntry(Handle entry) {
+  if (entry->is_admitted_) return entry->MarkBusy();
+  const std::lock_guard lock(mutex_);
+  if (!entry->MarkBusy()) return false;
+  if (admitted_count_ >= max_connection_count_) {
+    EvictOldestIdleEntry(/*is_admitted=*/true);
+  }
+  if (admitted_count_ >= max_connection_count_) return false;
+  --unadmitted_count_;
+  ++admitted_count_;
+  entry->is_admitted_ = true;
+  return entry->MarkBusy();
 }
 
 void ConnectionTable::RemoveEntry(Handle entry) {

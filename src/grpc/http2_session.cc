@@ -241,6 +241,11 @@ void Http2Session::CancelStream(Http2StreamId stream_id) {
                             NGHTTP2_CANCEL);
 }
 
+void Http2Session::RefuseStream(Http2StreamId stream_id) {
+  nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, stream_id,
+                            NGHTTP2_REFUSED_STREAM);
+}
+
 void Http2Session::ReleaseWindow(Http2StreamId stream_id, size_t byte_count) {
   if (byte_count > 0) nghttp2_session_consume(session_, stream_id, byte_count);
 }

@@ -83,6 +83,9 @@ class Http2Session {
   // Resets the stream with the error code CANCEL.
   void CancelStream(Http2StreamId stream_id);
 
+  // Resets the stream with REFUSED_STREAM, so the peer may repeat its request.
+  void RefuseStream(Http2StreamId stream_id);
+
   // Lets the peer send `byte_count` more bytes. The stream may have closed.
   void ReleaseWindow(Http2StreamId stream_id, size_t byte_count);
 

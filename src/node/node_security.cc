@@ -103,6 +103,12 @@ absl::StatusOr<NodeSecurity> LoadNodeSecurity(
                               {api_files.certificate, api_files.private_key}));
   }
   SIVF_ASSIGN_OR_RETURN(security.api.keys, LoadApiKeys(options.security));
+  // With TLS, a browser verifies the host name itself.
+  if (!options.security.is_insecure && !security.api.tls.IsEnabled()) {
+    SIVF_ASSIGN_OR_RETURN(const NetworkAddress http_address,
+                          ParseNetworkAddress(options.http_address));
+    security.api.own_host_names = {http_address.host, advertised_host};
+  }
   for (const auto& [role, path] :
        {std::pair("node", node_files.certificate),
         {"ca", node_files.ca},

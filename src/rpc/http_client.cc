@@ -18,7 +18,8 @@ using boost::system::error_code;
 
 // Above the largest batch of search results.
 constexpr uint64_t kMaxResponseBytes = uint64_t{1} << 30;
-// Beast reads no more per system call than the buffer has capacity for.
+// Beast reads no more per system call than the buffer has capacity for. It is
+// also the buffer's limit, since Beast throws on a trailer field of 64 KiB.
 constexpr size_t kReadBufferBytes = size_t{32} << 10;
 // Below the idle timeout of common servers, whose close could race a request.
 constexpr Duration kMaxIdleDuration = 10s;
@@ -116,7 +117,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   AsioEventLoop& loop_;
   ByteStream stream_;
-  boost::beast::flat_buffer buffer_;
+  boost::beast::flat_buffer buffer_{kReadBufferBytes};
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
   std::function<bool(std::string_view)> is_body_sufficient_;

@@ -37,21 +37,6 @@ DecodedRequest DecodeRequest(const GrpcRequest& request) {
   return {request.handle, request.context.arrival_time, request.Bind()};
 }
 
-ServiceCall DecodeJsonRequest(const GrpcRequest& request,
-                              const ApiSecurity& security) {
-  const JsonRequestHeaders& headers = *request.json_headers;
-  return RouteRequest(
-      {.method =
-           headers.method == "HEAD" ? "GET" : std::string_view(headers.method),
-       .target = headers.target,
-       .body = request.message,
-       .arrival_time = request.context.arrival_time,
-       .bearer_token = headers.bearer_token,
-       .content_encoding = headers.content_encoding,
-       .certificates = security.certificates},
-      security.keys);
-}
-
 GrpcResponse EncodeResponse(ExecutedRequest& request) {
   return request.next_step.encode(Clock::now() - request.arrival_time);
 }
@@ -72,7 +57,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         stream_(std::move(stream)),
         timer_(executor_),
         deadline_(context.limits),
-        session_(context.security.keys, account_.CheckAdmission()) {}
+        session_(context.security.keys, [this] { return account_.Admit(); }) {}
 
   void Start(std::string_view received_bytes) {
     account_.EnableEviction(weak_from_this(), executor_);
@@ -83,6 +68,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
 
   // GOAWAY tells the client that it may repeat its later calls.
   void Evict() {
+    if (is_writing_) return Close();  // The client may never read.
     session_.Terminate();
     AdvanceSession();
   }
@@ -105,6 +91,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
     }
     account_.SetInFlightBytes(session_.GetInFlightBytes()).IgnoreError();
     account_.SetUnsentBytes(session_.GetUnsentBytes());
+    if (!account_.SetKeylessStreamCount(session_.GetKeylessStreamCount())) {
+      return Close();
+    }
     UpdateDeadline();
   }
 
@@ -170,7 +159,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         context_, executor_, arrival_time,
         handle.message_bytes > kMaxSmallBodyBytes,
         [this, request = std::move(request)] {
-          return DecodeJsonRequest(request, context_.security);
+          return DecodeJsonRequest(*request.json_headers, request.message,
+                                   request.context.arrival_time,
+                                   context_.security);
         },
         [this, handle](ApiResponse response) {
           session_.CompleteJsonRequest(handle, std::move(response));
@@ -234,8 +225,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   void UpdateDeadline() {
     // A connection beyond the limit only has the time to learn of its refusal.
     const bool was_waiting = std::exchange(
-        is_waiting_for_client_, is_writing_ || session_.IsWaitingForClient() ||
-                                    !account_.CheckAdmission().ok());
+        is_waiting_for_client_,
+        is_writing_ || session_.IsWaitingForClient() || account_.IsRefused());
     if (is_waiting_for_client_) {
       if (!was_waiting) deadline_.StartTransferTimeout();
     } else if (session_.GetPendingRequestCount() > 0) {

@@ -1,4 +1,5 @@
 #include <future>
+#include <list>
 
 #include "api/mock_node.h"
 #include "base/async.h"
@@ -46,6 +47,45 @@ TEST(GrpcConnectionTest, RefusesCallsBeyondTheConnectionLimitWhileNoneIsIdle) {
   EXPECT_OK(admitted.Call("ListCollections"));
   EXPECT_THAT(GrpcTestSocket(node.GetPort()).Call("ListCollections"),
               IsError(absl::StatusCode::kResourceExhausted, "1 connections"));
+}
+
+TEST(GrpcConnectionTest, AdmitsARefusedConnectionOnceAnotherIsIdle) {
+  MockNode node({.max_connection_count = 1});
+  EXPECT_CALL(node.GetService(), ListCollections())
+      .WillRepeatedly(Yield(Names()));
+  GrpcTestSocket first(node.GetPort());
+  const Http2StreamId stream_id = first.GetPeer().StartCall("Stream");
+  first.GetPeer().GetSession().SendData(stream_id, MakeGrpcPrefix(10));
+  ASSERT_OK(first.Call("ListCollections"));
+  GrpcTestSocket second(node.GetPort());
+  ASSERT_FALSE(second.Call("ListCollections").ok());
+  first.GetPeer().GetSession().CancelStream(stream_id);
+  ASSERT_OK(first.Call("ListCollections"));
+  // `first` becomes idle just after its response has left.
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  absl::Status status;
+  do {
+    status = second.Call("ListCollections");
+  } while (!status.ok() && std::chrono::steady_clock::now() < deadline);
+  EXPECT_OK(status);
+}
+
+TEST(GrpcConnectionTest, LimitsTheStreamsOfAllConnectionsWithoutAKey) {
+  ApiSecurity security;
+  ASSERT_OK(security.keys.AddKeys("read-write-key-1", Permission::kWrite));
+  const MockNode node({}, security);
+  // Returns whether the connection survives 30 unfinished requests.
+  const auto open_streams = [](GrpcTestSocket& client) {
+    for (int i = 0; i < 30; ++i)
+      client.GetPeer().StartCall("", {{"content-type", "text/plain"}});
+    client.Call("ListCollections").IgnoreError();
+    return absl::IsUnauthenticated(client.Call("ListCollections"));
+  };
+  std::list<GrpcTestSocket> clients;
+  while (clients.size() < 40 &&
+         open_streams(clients.emplace_back(node.GetPort()))) {
+  }
+  EXPECT_EQ(clients.size(), 512 / 29 + 1);
 }
 
 TEST(GrpcConnectionTest, NewConnectionReplacesTheLongestIdleOne) {

@@ -57,9 +57,10 @@ Http2Headers MakeJsonResponseHeaders(const ApiResponse& response) {
 
 }  // namespace
 
-GrpcSession::GrpcSession(const ApiKeys& keys, absl::Status refusal)
+GrpcSession::GrpcSession(const ApiKeys& keys,
+                         std::function<absl::Status()> admit)
     : keys_(keys),
-      refusal_(std::move(refusal)),
+      admit_(std::move(admit)),
       http2_(Http2Session::Role::kServer, *this) {}
 
 void GrpcSession::Receive(std::string_view bytes, MonotonicTime now) {
@@ -152,16 +153,9 @@ void GrpcSession::HandleHeader(Http2StreamId stream_id, std::string_view name,
   // An invalid header block has no HandleHeadersEnd.
   if (headers_.stream_id != stream_id) headers_ = {.stream_id = stream_id};
   headers_.byte_count += name.size() + value.size() + kHeaderOverheadBytes;
-  if (name == ":method") {
-    headers_.method = value;
-  } else if (name == "content-encoding") {
-    headers_.content_encoding = value;
-  } else if (name == "content-type") {
+  headers_.fields.AddField(name, value);
+  if (name == "content-type") {
     headers_.has_grpc_content_type = value.starts_with(kGrpcContentType);
-  } else if (name == ":path") {
-    headers_.path = value;
-  } else if (name == "authorization") {
-    headers_.authorization = value;
   } else if (name == "grpc-encoding") {
     headers_.encoding = value;
   } else if (name == "grpc-timeout") {
@@ -174,7 +168,7 @@ void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
   // Stream IDs ascend, so these would be a request's trailers.
   if (stream_id <= last_stream_id_) return;
   last_stream_id_ = stream_id;
-  if (headers.method != "POST" || !headers.has_grpc_content_type) {
+  if (headers.fields.method != "POST" || !headers.has_grpc_content_type) {
     return StartJsonCall(stream_id, headers);
   }
   absl::StatusOr<Call> call = CreateCall(headers);
@@ -199,10 +193,10 @@ void GrpcSession::HandleData(Http2StreamId stream_id, std::string_view bytes) {
   MarkReadable(stream_id, *call);
   if (call->json_headers == nullptr) return;
   // No public route has a body, so a client without a key occupies no memory.
-  const absl::Status access =
-      keys_.CheckAccess(call->json_headers->bearer_token, Permission::kRead);
-  if (!access.ok()) return FinishCall(stream_id, access);
-  if (call->buffered_bytes > kMaxBodyBytes)
+  if (keyless_stream_ids_.contains(stream_id)) {
+    return FinishCall(stream_id, call->json_headers->CheckKey(keys_));
+  }
+  if (call->next_message->size() > kMaxBodyBytes)
     FinishJsonCall(stream_id, MakeBodyLimitResponse());
 }
 
@@ -214,11 +208,11 @@ void GrpcSession::HandleInputEnd(Http2StreamId stream_id) {
 }
 
 void GrpcSession::HandleStreamClose(Http2StreamId stream_id) {
+  keyless_stream_ids_.erase(stream_id);
   RemoveCall(stream_id);
 }
 
-absl::Status GrpcSession::CheckAdmission(const RequestHeaders& headers) const {
-  SIVF_RETURN_IF_ERROR(refusal_);
+absl::Status GrpcSession::CheckHeaderSize(const RequestHeaders& headers) {
   if (headers.byte_count > Http2Session::kMaxHeaderListBytes) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "the request metadata has %d bytes, expected at most %d",
@@ -229,23 +223,32 @@ absl::Status GrpcSession::CheckAdmission(const RequestHeaders& headers) const {
 
 void GrpcSession::StartJsonCall(Http2StreamId stream_id,
                                 const RequestHeaders& headers) {
+  absl::Status status = CheckHeaderSize(headers);
+  const bool has_key = headers.fields.CheckKey(keys_).ok();
+  if (has_key && status.ok()) status = admit_();
+  if (!has_key) {
+    if (keyless_stream_ids_.size() >= kMaxKeylessStreamCount) {
+      return http2_.RefuseStream(stream_id);
+    }
+    keyless_stream_ids_.insert(stream_id);
+  }
   Call& call = calls_[stream_id];
-  call.json_headers = std::make_shared<JsonRequestHeaders>(
-      JsonRequestHeaders{headers.method, headers.path,
-                         std::string(ParseBearerToken(headers.authorization)),
-                         headers.content_encoding});
+  call.json_headers = std::make_shared<JsonRequestHeaders>(headers.fields);
   call.next_message.emplace();
-  const absl::Status admission = CheckAdmission(headers);
-  if (!admission.ok()) FinishCall(stream_id, admission);
+  if (!status.ok()) return FinishCall(stream_id, status);
+  call.buffered_bytes = headers.fields.GetByteCount();
+  buffered_bytes_ += call.buffered_bytes;
+  MarkReadable(stream_id, call);
 }
 
 absl::StatusOr<GrpcSession::Call> GrpcSession::CreateCall(
     const RequestHeaders& headers) const {
-  SIVF_RETURN_IF_ERROR(CheckAdmission(headers));
+  SIVF_RETURN_IF_ERROR(CheckHeaderSize(headers));
   Call call;
-  SIVF_ASSIGN_OR_RETURN(call.method, FindGrpcMethod(headers.path));
-  const std::string_view token = ParseBearerToken(headers.authorization);
+  SIVF_ASSIGN_OR_RETURN(call.method, FindGrpcMethod(headers.fields.target));
+  const std::string_view token = ParseBearerToken(headers.fields.authorization);
   SIVF_RETURN_IF_ERROR(keys_.CheckAccess(token, call.method->permission));
+  SIVF_RETURN_IF_ERROR(admit_());
   if (call.method->is_streaming) {
     call.write_access = keys_.CheckAccess(token, Permission::kWrite);
   }

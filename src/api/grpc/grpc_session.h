@@ -2,14 +2,17 @@
 
 #include <cstddef>
 #include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <unordered_set>
 #include <vector>
 
 #include "api/grpc/grpc_methods.h"
+#include "api/http/request_headers.h"
 #include "api/http/routes.h"
 #include "grpc/grpc_wire.h"
 #include "grpc/http2_session.h"
@@ -20,14 +23,6 @@ namespace sivf {
 struct GrpcRequestHandle {
   Http2StreamId stream_id = 0;
   size_t message_bytes = 0;
-};
-
-// The headers of a request to the JSON API, which shares the connection.
-struct JsonRequestHeaders {
-  std::string method;
-  std::string target;
-  std::string bearer_token;
-  std::string content_encoding;
 };
 
 struct GrpcRequest {
@@ -54,10 +49,13 @@ class GrpcSession final : private Http2Listener {
   static constexpr size_t kMaxPendingRequestCount = 4096;
   static constexpr size_t kMaxPendingRequestBytes = kMaxBodyBytes;
   static constexpr size_t kMaxUnsentBytes = size_t{4} << 20;
+  // Further JSON requests without a valid key are reset with REFUSED_STREAM.
+  static constexpr size_t kMaxKeylessStreamCount = 32;
 
-  // `keys` must outlive the session. Unless `refusal` is OK, every call fails
-  // with it.
-  explicit GrpcSession(const ApiKeys& keys, absl::Status refusal = {});
+  // `keys` must outlive the session. It calls `admit` for each call with a
+  // valid key, which fails unless the result is OK.
+  explicit GrpcSession(const ApiKeys& keys,
+                       std::function<absl::Status()> admit = absl::OkStatus);
 
   void Receive(std::string_view bytes, MonotonicTime now);
 
@@ -87,6 +85,10 @@ class GrpcSession final : private Http2Listener {
   // Returns the number of requests that await CompleteRequest.
   size_t GetPendingRequestCount() const { return pending_request_count_; }
 
+  // Returns the number of JSON requests without a valid key whose responses the
+  // client has yet to accept.
+  size_t GetKeylessStreamCount() const { return keyless_stream_ids_.size(); }
+
   // Returns the size of all requests that are buffered or pending.
   size_t GetInFlightBytes() const;
 
@@ -103,10 +105,7 @@ class GrpcSession final : private Http2Listener {
     Http2StreamId stream_id = 0;
     size_t byte_count = 0;
     bool has_grpc_content_type = false;
-    std::string method;
-    std::string content_encoding;
-    std::string path;
-    std::string authorization;
+    JsonRequestHeaders fields;  // gRPC shares the method, the path and the key.
     std::string encoding = "identity";
     std::optional<std::string> timeout;
   };
@@ -122,7 +121,8 @@ class GrpcSession final : private Http2Listener {
     // A unary call executes only once it is known to have no second message.
     // A JSON request's body accumulates here.
     std::optional<std::string> next_message;
-    size_t buffered_bytes = 0;  // Of the two members above.
+    // Of the two members above, and of an incomplete request's `json_headers`.
+    size_t buffered_bytes = 0;
     size_t withheld_window_bytes = 0;
     size_t pending_request_count = 0;
     bool is_readable = false;  // Whether it is in `readable_stream_ids_`.
@@ -137,7 +137,7 @@ class GrpcSession final : private Http2Listener {
   void HandleInputEnd(Http2StreamId stream_id) override;
   void HandleStreamClose(Http2StreamId stream_id) override;
 
-  absl::Status CheckAdmission(const RequestHeaders& headers) const;
+  static absl::Status CheckHeaderSize(const RequestHeaders& headers);
   void StartJsonCall(Http2StreamId stream_id, const RequestHeaders& headers);
   absl::StatusOr<Call> CreateCall(const RequestHeaders& headers) const;
   Call* FindCall(Http2StreamId stream_id);
@@ -156,13 +156,14 @@ class GrpcSession final : private Http2Listener {
   void RemoveCall(Http2StreamId stream_id);
 
   const ApiKeys& keys_;
-  const absl::Status refusal_;
+  const std::function<absl::Status()> admit_;
   Http2Session http2_;
   MonotonicTime receive_time_;
   RequestHeaders headers_;
   Http2StreamId last_stream_id_ = 0;
 
   std::unordered_map<Http2StreamId, Call> calls_;
+  std::unordered_set<Http2StreamId> keyless_stream_ids_;
   // The calls with unexamined input, which take turns.
   std::deque<Http2StreamId> readable_stream_ids_;
   MonotonicTime next_deadline_ = MonotonicTime::max();

@@ -149,6 +149,35 @@ TEST_F(GrpcSessionTest, JsonBodyIsRefusedBeyondTheLimitsOrWithoutAKey) {
   EXPECT_EQ(get_status_code(1), "401");
 }
 
+TEST_F(GrpcSessionTest,
+       UnfinishedJsonRequestCountsItsHeadersAndAwaitsTheClient) {
+  client_.StartCall(std::string(15'000, 'a'), {{"content-type", "text/plain"}});
+  EXPECT_THAT(ExchangeBytes(), IsEmpty());
+  EXPECT_GE(server_.GetInFlightBytes(), 15'000);
+  EXPECT_TRUE(server_.IsWaitingForClient());
+}
+
+TEST_F(GrpcSessionTest, ExecutesFewRequestsWithoutAKeyAtATime) {
+  ASSERT_OK(keys_.AddKeys("read-write-key-1", Permission::kWrite));
+  const auto send_requests = [&](const std::string& authorization) {
+    for (int i = 0; i < 200; ++i) {
+      client_.GetSession().SendTrailers(
+          client_.StartCall("", {{"content-type", "text/plain"},
+                                 {"authorization", authorization}}),
+          {});
+    }
+    return ExchangeBytes();
+  };
+  const std::vector<GrpcRequest> requests = send_requests("none");
+  EXPECT_THAT(requests, SizeIs(32));
+  EXPECT_THAT(send_requests("Bearer read-write-key-1"), SizeIs(200));
+  for (const GrpcRequest& request : requests) {
+    server_.CompleteJsonRequest(request.handle, {.body = "{}"});
+  }
+  ExchangeBytes();
+  EXPECT_THAT(send_requests("none"), SizeIs(32));
+}
+
 TEST_F(GrpcSessionTest, RefusedCallsReturnTheirReceiveWindow) {
   const std::string body =
       MakeGrpcPrefix(kMaxBodyBytes + 1) + std::string(3 << 20, 'x');

@@ -5,8 +5,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http/parser.hpp>
-#include <boost/beast/http/string_body.hpp>
+#include <boost/beast/http/error.hpp>
+#include <boost/beast/http/status.hpp>
 #include <chrono>
 #include <memory>
 #include <optional>
@@ -16,7 +16,7 @@
 #include "api/connection_limits.h"
 #include "api/grpc/grpc_connection.h"
 #include "api/http/api_dispatch.h"
-#include "base/quoted_text.h"
+#include "api/http/request_parser.h"
 #include "rpc/byte_stream.h"
 
 namespace sivf {
@@ -29,7 +29,6 @@ using Clock = std::chrono::steady_clock;
 
 // A proxy that offers both needs HTTP/2, which carries gRPC as well as JSON.
 constexpr std::string_view kAlpnProtocols = "h2,http/1.1";
-constexpr size_t kMaxHeaderBytes = size_t{16} << 10;
 constexpr size_t kSmallReadBytes = size_t{16} << 10;
 constexpr size_t kLargeReadBytes = size_t{256} << 10;
 
@@ -41,23 +40,10 @@ ApiResponse MakeParserError(ErrorCode error) {
   if (error == http::error::body_limit) return MakeBodyLimitResponse();
   if (error == http::error::header_limit) {
     return MakeProtocolError(absl::StrFormat(
-        "the request header exceeds the limit of %d bytes", kMaxHeaderBytes));
+        "the request header or trailer exceeds the limit of %d bytes",
+        RequestParser::kMaxHeaderBytes));
   }
   return MakeProtocolError("malformed HTTP request: " + error.message());
-}
-
-// Beast ignores any other coding. It would yield an empty body, and then parse
-// the actual body as the next request (RFC 9112, 6.3).
-absl::Status CheckTransferEncoding(const http::fields& headers) {
-  const auto header = headers.find(http::field::transfer_encoding);
-  if (header == headers.end() ||
-      (headers.count(http::field::transfer_encoding) == 1 &&
-       boost::beast::iequals(header->value(), "chunked"))) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(
-      absl::StrFormat("Transfer-Encoding has %s, expected only 'chunked'",
-                      QuoteText(header->value())));
 }
 
 // Reads a request, calls the service, writes the response, and repeats.
@@ -85,7 +71,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
-  void Evict() { Close(); }
+  // Only a connection that is not admitted can be evicted during a call.
+  void Evict() {
+    is_evicted_ = true;
+    if (!is_in_call_) Close();
+  }
 
  private:
   void HandleHandshake(const absl::Status& status) {
@@ -123,9 +113,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void BeginRequest() {
     parser_.emplace();
-    parser_->eager(true);
-    parser_->header_limit(kMaxHeaderBytes);
-    parser_->body_limit(kMaxBodyBytes);
+    is_header_checked_ = false;
     has_sent_continue_ = false;
     is_head_ = false;
     if (buffer_.size() > 0) {
@@ -133,10 +121,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
       return ParseRequest();
     }
     if (buffer_.capacity() >= kLargeReadBytes) buffer_.shrink_to_fit();
-    if (account_.CheckAdmission().ok()) {
-      deadline_.StartIdleTimeout();
-    } else {
+    if (account_.IsRefused()) {
       deadline_.StartTransferTimeout();
+    } else {
+      deadline_.StartIdleTimeout();
     }
     account_.MarkIdle();
     ReadRequest();
@@ -170,9 +158,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     if (kHttp2Preface.starts_with(bytes)) return ReadRequest();
     is_protocol_known_ = true;
-    const absl::Status admission = account_.CheckAdmission();
-    if (admission.ok()) return ParseRequest();
-    Refuse(MakeErrorResponse(admission));
+    ParseRequest();
   }
 
   void ParseRequest() {
@@ -183,40 +169,34 @@ class Connection : public std::enable_shared_from_this<Connection> {
       if (buffer_.size() == 0) return BeginRequest();
     }
     ErrorCode error;
-    while (buffer_.size() > 0 && !parser_->is_done() && !error) {
-      buffer_.consume(parser_->put(buffer_.data(), error));
-    }
-    // The parser does not bound chunk extensions and trailers.
-    if (error == http::error::need_more && buffer_.size() > kMaxHeaderBytes) {
-      error = http::error::header_limit;
-    }
-    if (error && error != http::error::need_more) {
-      return Refuse(MakeParserError(error));
-    }
+    buffer_.consume(parser_->Parse(GetUnparsedBytes(), error));
+    if (error) return Refuse(MakeParserError(error));
     if (!parser_->is_header_done()) return ReadRequest();
 
-    const auto& request = parser_->get();
-    absl::Status status = CheckTransferEncoding(request);
+    absl::Status status;
+    if (!std::exchange(is_header_checked_, true)) status = CheckHeader();
     if (status.ok()) status = ReserveBodyMemory();
     if (!status.ok()) return Refuse(MakeErrorResponse(status));
     if (parser_->is_done()) return DispatchRequest();
-    if (!has_sent_continue_ && request.version() >= 11 &&
-        boost::beast::iequals(request[http::field::expect], "100-continue")) {
+    if (!has_sent_continue_ && parser_->ExpectsContinue()) {
       return SendContinue();
     }
     ReadRequest();
   }
 
+  absl::Status CheckHeader() {
+    SIVF_RETURN_IF_ERROR(parser_->CheckTransferEncoding());
+    key_status_ = parser_->GetHeaders().CheckKey(context_.security.keys);
+    if (key_status_.ok()) return account_.Admit();
+    parser_->DiscardBody();  // No public route has one.
+    return absl::OkStatus();
+  }
+
   absl::Status ReserveBodyMemory() {
-    const auto& request = parser_->get();
     const size_t body_bytes =
-        parser_->content_length().value_or(request.body().size());
-    if (body_bytes > kMaxSmallBodyBytes && !account_.HasLargeBody()) {
-      // Only a client with a key may use the shared budget for large bodies.
-      SIVF_RETURN_IF_ERROR(context_.security.keys.CheckAccess(
-          ParseBearerToken(request[http::field::authorization]),
-          Permission::kRead));
-    }
+        parser_->content_length().value_or(parser_->GetBodyBytes());
+    // Only a client with a key may use the shared budget for large bodies.
+    if (body_bytes > kMaxSmallBodyBytes) SIVF_RETURN_IF_ERROR(key_status_);
     return account_.SetInFlightBytes(body_bytes);
   }
 
@@ -230,9 +210,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void DispatchRequest() {
     deadline_.Disable();
+    is_in_call_ = true;
     arrival_time_ = Clock::now();
     keeps_alive_ = parser_->keep_alive();
-    is_head_ = parser_->get().method() == http::verb::head;
+    is_head_ = parser_->GetHeaders().method == "HEAD";
     DispatchApiRequest(
         context_, executor_, arrival_time_, account_.HasLargeBody(),
         [this] { return DecodeRequest(); },
@@ -241,16 +222,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   // Also frees the request's body.
   ServiceCall DecodeRequest() {
-    const auto request = parser_->release();
-    return RouteRequest(
-        {.method = is_head_ ? "GET" : std::string_view(request.method_string()),
-         .target = request.target(),
-         .body = request.body(),
-         .arrival_time = arrival_time_,
-         .bearer_token = ParseBearerToken(request[http::field::authorization]),
-         .content_encoding = request[http::field::content_encoding],
-         .certificates = context_.security.certificates},
-        context_.security.keys);
+    return DecodeJsonRequest(parser_->GetHeaders(), parser_->TakeBody(),
+                             arrival_time_, context_.security);
   }
 
   // Answers before the end of the request, and so ends the connection.
@@ -261,6 +234,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void SendResponse(ApiResponse response) {
+    is_in_call_ = false;
+    if (is_evicted_) return Close();
     response_body_ = std::move(response.body);
     response_header_.clear();
     absl::StrAppendFormat(
@@ -321,9 +296,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionDeadline deadline_;
 
   boost::beast::flat_buffer buffer_;
-  std::optional<http::request_parser<http::string_body>> parser_;
+  std::optional<RequestParser> parser_;
+  absl::Status key_status_;  // Of the request in `parser_`.
   MonotonicTime arrival_time_;
   bool is_protocol_known_ = false;
+  bool is_header_checked_ = false;
+  bool is_in_call_ = false;
+  bool is_evicted_ = false;
   bool has_sent_continue_ = false;
   bool is_head_ = false;
   bool keeps_alive_ = false;

@@ -24,6 +24,7 @@ struct HttpServerContext {
   ConnectionTable connections{limits.max_connection_count};
   std::atomic<size_t> call_count = 0;  // Requests that await their reply.
   std::atomic<size_t> in_flight_bytes = 0;
+  std::atomic<size_t> keyless_stream_count = 0;
   MemoryBudget responses{limits.max_response_bytes, "unsent responses"};
 };
 

@@ -18,8 +18,13 @@ struct HttpLimits {
   static constexpr size_t kSocketsPerConnectionSlot = 2;
 
   // A further connection replaces the one that has been idle for the longest
-  // time. If none is idle, it is answered with 429 and closed.
+  // time. If none is idle, it is answered with 429. With API keys, a
+  // connection counts from its first request with a valid one.
   size_t max_connection_count = 8192;
+  // The HTTP/2 requests in progress on all connections that have presented no
+  // valid key, beyond the first of each. A connection that exceeds it is
+  // closed. Each holds at most a header and a static file.
+  size_t max_keyless_stream_count = 512;
   // The total size of the large request bodies in flight, above which a request
   // with a large body is answered with 429. Bodies that MemoryBudget would call
   // small get its additional share. The connection count bounds the smallest.

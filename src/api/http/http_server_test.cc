@@ -4,6 +4,7 @@
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <list>
 
 #include "api/mock_node.h"
 #include "base/async.h"
@@ -186,6 +187,50 @@ TEST(HttpServerTest, RefusesMalformedHttp) {
   }
 }
 
+TEST(HttpServerTest, RefusesLongTrailerAfterALargeBody) {
+  MockNode node;
+  for (const size_t trailer_bytes : {17'000, 70'000}) {
+    // How the reads divide the trailer depends on the size of the body.
+    for (size_t body_bytes = 200'000; body_bytes < 600'000;
+         body_bytes += 50'000) {
+      const Response response = RawConnection(node).Exchange(absl::StrFormat(
+          "%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\nX: %s\r\n\r\n",
+          kDeleteLine, body_bytes, MakeDeleteBody(body_bytes),
+          std::string(trailer_bytes, 'a')));
+      EXPECT_EQ(response.result_int(), 400);
+      EXPECT_THAT(response.body(), HasSubstr("16384 bytes"));
+    }
+  }
+}
+
+TEST(HttpServerTest, TrailerDoesNotActAsAHeader) {
+  MockNode node;
+  ExpectDeletes(node, 1);
+  EXPECT_EQ(RawConnection(node)
+                .Exchange(absl::StrFormat(
+                    "%sTransfer-Encoding: chunked\r\n\r\n14\r\n%s\r\n0\r\n"
+                    "Content-Encoding: gzip\r\n\r\n",
+                    kDeleteLine, MakeDeleteBody(20)))
+                .result_int(),
+            200);
+}
+
+TEST(HttpServerTest, LimitsTheWholeHeaderWhenItArrivesInPieces) {
+  const MockNode node;
+  const auto get_status_code = [&](int piece_count) {
+    RawConnection connection(node);
+    connection.Send("GET /livez HTTP/1.1\r\na");
+    for (int i = 0; i < piece_count; ++i) {
+      std::this_thread::sleep_for(10ms);
+      connection.Send(": " + std::string(1990, 'b') + "\r\na");
+    }
+    return connection.Exchange(":\r\n\r\n").result_int();
+  };
+  EXPECT_EQ(get_status_code(8), 200);
+  EXPECT_EQ(get_status_code(9), 400);
+  EXPECT_EQ(get_status_code(40), 400);
+}
+
 TEST(HttpServerTest, RefusesTransferCodingsOtherThanChunked) {
   const MockNode node;
   for (const char* coding :
@@ -300,6 +345,50 @@ TEST(HttpServerTest, NewConnectionReplacesTheLongestIdleOne) {
   EXPECT_TRUE(second.WaitForClose());
   EXPECT_EQ(first.Exchange(kLivenessRequest).result_int(), 200);
   EXPECT_EQ(third.Exchange(kLivenessRequest).result_int(), 200);
+}
+
+constexpr std::string_view kKeyField =
+    "Authorization: Bearer read-write-key-1\r\n";
+
+ApiSecurity MakeSecurityWithKey() {
+  ApiSecurity security;
+  SIVF_CHECK(
+      security.keys.AddKeys("read-write-key-1", Permission::kWrite).ok());
+  return security;
+}
+
+TEST(HttpServerTest, ConnectionsWithoutAKeyDisplaceOnlyEachOther) {
+  constexpr size_t kConnectionLimit = 8;
+  MockNode node({.max_connection_count = kConnectionLimit},
+                MakeSecurityWithKey());
+  const std::string request =
+      MakeDeleteHeader(20, kKeyField) + MakeDeleteBody(20);
+  ExpectDeletes(node, 3);
+  RawConnection authenticated(node);
+  ASSERT_EQ(authenticated.Exchange(request).result_int(), 200);
+  std::list<RawConnection> keyless;
+  while (keyless.size() < 5 * kConnectionLimit) {
+    // Every second connection stays within an unfinished request.
+    const std::string next_request = keyless.size() % 2 == 0 ? "GET /" : "";
+    ASSERT_EQ(keyless.emplace_back(node)
+                  .Exchange(std::string(kLivenessRequest) + next_request)
+                  .result_int(),
+              200);
+  }
+  EXPECT_TRUE(keyless.front().WaitForClose());
+  EXPECT_EQ(authenticated.Exchange(request).result_int(), 200);
+  EXPECT_EQ(RawConnection(node).Exchange(request).result_int(), 200);
+}
+
+TEST(HttpServerTest, ConnectionWithAKeyReplacesTheLongestIdleOne) {
+  MockNode node({.max_connection_count = 1}, MakeSecurityWithKey());
+  const std::string request =
+      MakeDeleteHeader(20, kKeyField) + MakeDeleteBody(20);
+  ExpectDeletes(node, 2);
+  RawConnection first(node);
+  ASSERT_EQ(first.Exchange(request).result_int(), 200);
+  EXPECT_EQ(RawConnection(node).Exchange(request).result_int(), 200);
+  EXPECT_TRUE(first.WaitForClose());
 }
 
 TEST(HttpServerTest, ClosesIdleAndStalledConnections) {
