@@ -68,6 +68,8 @@ void AddCredentialOptions(CLI::App& command, ClientCredentials& credentials) {
           "Certificate authorities to trust (default: the system's)")
       ->type_name("FILE")
       ->envname("SIVF_CA_FILE");
+  command.add_flag("--insecure", credentials.is_insecure,
+                   "Permit sending the API key to http:// beyond loopback");
 }
 
 }  // namespace

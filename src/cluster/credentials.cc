@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
+#include <optional>
 #include <set>
 
 #include "absl/cleanup/cleanup.h"
@@ -12,20 +14,9 @@ namespace sivf {
 namespace {
 
 constexpr const char* kCaKeyFileName = "ca.key";
+constexpr const char* kHostsDirectoryName = "hosts";
 constexpr std::chrono::days kAuthorityValidity{20 * 365};
 constexpr size_t kApiKeyRandomBytes = 32;
-
-// Returns the contents of `path`, after writing `initial_contents` if it is
-// absent.
-absl::StatusOr<std::string> ReadOrCreateFile(
-    const Path& path, const std::string& initial_contents) {
-  FileSystem& file_system = GetPosixFileSystem();
-  absl::StatusOr<std::string> contents = ReadWholeFile(file_system, path);
-  if (!absl::IsNotFound(contents.status())) return contents;
-  SIVF_RETURN_IF_ERROR(
-      WriteFileAtomically(file_system, path, initial_contents));
-  return initial_contents;
-}
 
 absl::StatusOr<CertifiedKey> ReadOrGenerateAuthority(const Path& directory) {
   FileSystem& file_system = GetPosixFileSystem();
@@ -50,18 +41,76 @@ absl::Status WriteHostCertificate(const Path& host_directory,
   return WriteFileAtomically(file_system, files.certificate, key.certificate);
 }
 
-// Creates the cluster's file `name` and each host's copy where they are absent.
-absl::Status CreateSharedFile(const CredentialsRequest& request,
-                              const char* name,
-                              const std::string& initial_contents) {
-  SIVF_ASSIGN_OR_RETURN(
-      const std::string contents,
-      ReadOrCreateFile(request.directory / name, initial_contents));
-  for (const std::string& host : request.hosts) {
-    const Path copy =
-        GetHostCredentialsDirectory(request.directory, host) / name;
-    SIVF_RETURN_IF_ERROR(ReadOrCreateFile(copy, contents).status());
+// The contents of a file, or nothing if it is absent.
+using OptionalFile = std::optional<std::string>;
+
+absl::StatusOr<OptionalFile> ReadOptionalFile(const Path& path) {
+  absl::StatusOr<std::string> contents =
+      ReadWholeFile(GetPosixFileSystem(), path);
+  if (absl::IsNotFound(contents.status())) return std::nullopt;
+  return contents;
+}
+
+// Returns the hosts whose directories are complete. ca.pem is written last, but
+// an operator may have supplied it before the first certificate.
+absl::StatusOr<std::vector<std::string>> ListExistingHosts(
+    const Path& directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  auto hosts = file_system.ListDirectory(directory / kHostsDirectoryName);
+  if (absl::IsNotFound(hosts.status())) return std::vector<std::string>();
+  SIVF_RETURN_IF_ERROR(hosts.status());
+  std::erase_if(*hosts, [&](const std::string& host) {
+    const SecurityOptions options{GetHostCredentialsDirectory(directory, host)};
+    const TlsFiles files = options.GetTlsFiles();
+    return !file_system.GetFileVersion(files.ca).ok() ||
+           !file_system.GetFileVersion(files.certificate).ok();
+  });
+  return hosts;
+}
+
+struct PendingFile {
+  Path path;
+  std::string contents;
+};
+
+// Appends to `files` the cluster's file `name` if this is the first run, and
+// its copy for each new host that lacks one. An existing host's files stay as
+// they are, since removing or changing one revokes access. For the same reason,
+// a new host gets a copy only if all existing hosts have that very file.
+absl::Status PlanSharedFile(const CredentialsRequest& request,
+                            const std::vector<std::string>& existing_hosts,
+                            const char* name, std::string initial_contents,
+                            std::vector<PendingFile>& files) {
+  const auto get_host_path = [&](const std::string& host) {
+    return GetHostCredentialsDirectory(request.directory, host) / name;
+  };
+  const Path path = request.directory / name;
+  SIVF_ASSIGN_OR_RETURN(OptionalFile contents, ReadOptionalFile(path));
+  if (!contents.has_value() && existing_hosts.empty()) {
+    contents = std::move(initial_contents);
+    files.push_back({path, *contents});
   }
+  std::vector<Path> missing_copies;
+  for (const std::string& host : request.hosts) {
+    if (std::ranges::find(existing_hosts, host) != existing_hosts.end())
+      continue;
+    SIVF_ASSIGN_OR_RETURN(const OptionalFile copy,
+                          ReadOptionalFile(get_host_path(host)));
+    if (!copy.has_value()) missing_copies.push_back(get_host_path(host));
+  }
+  if (missing_copies.empty()) return absl::OkStatus();
+  for (const std::string& host : existing_hosts) {
+    SIVF_ASSIGN_OR_RETURN(const OptionalFile copy,
+                          ReadOptionalFile(get_host_path(host)));
+    if (copy == contents) continue;
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s differs from %s, so one of them may grant revoked access; make "
+        "them equal, or create %s yourself",
+        path.string(), get_host_path(host).string(),
+        missing_copies.front().string()));
+  }
+  if (!contents.has_value()) return absl::OkStatus();
+  for (const Path& copy : missing_copies) files.push_back({copy, *contents});
   return absl::OkStatus();
 }
 
@@ -98,30 +147,47 @@ absl::Status GenerateCredentials(const CredentialsRequest& request) {
         IssueCertificate(authority, {names.begin(), names.end()},
                          request.validity));
   }
+  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> existing_hosts,
+                        ListExistingHosts(request.directory));
+  std::vector<PendingFile> files;
+  const Path ca_key_path = request.directory / kCaKeyFileName;
+  SIVF_ASSIGN_OR_RETURN(const OptionalFile ca_key,
+                        ReadOptionalFile(ca_key_path));
+  if (!ca_key.has_value() && !existing_hosts.empty()) {
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "%s is absent, expected the authority that host %s trusts",
+        ca_key_path.string(), existing_hosts.front()));
+  }
+  if (!ca_key.has_value())
+    files.push_back({ca_key_path, authority.private_key});
+  for (const char* name : {kReadWriteKeyFileName, kReadOnlyKeyFileName}) {
+    SIVF_RETURN_IF_ERROR(
+        PlanSharedFile(request, existing_hosts, name,
+                       GenerateRandomHex(kApiKeyRandomBytes) + "\n", files));
+  }
+  SIVF_RETURN_IF_ERROR(PlanSharedFile(request, existing_hosts, kCaFileName,
+                                      authority.certificate, files));
 
   const absl::Cleanup restore_umask = [mask = umask(S_IRWXG | S_IRWXO)] {
     umask(mask);
   };
   SIVF_RETURN_IF_ERROR(
       GetPosixFileSystem().CreateDirectories(request.directory));
-  SIVF_RETURN_IF_ERROR(ReadOrCreateFile(request.directory / kCaKeyFileName,
-                                        authority.private_key)
-                           .status());
   for (size_t i = 0; i < request.hosts.size(); ++i) {
     SIVF_RETURN_IF_ERROR(WriteHostCertificate(
         GetHostCredentialsDirectory(request.directory, request.hosts[i]),
         host_keys[i]));
   }
-  for (const char* name : {kReadWriteKeyFileName, kReadOnlyKeyFileName}) {
-    SIVF_RETURN_IF_ERROR(CreateSharedFile(
-        request, name, GenerateRandomHex(kApiKeyRandomBytes) + "\n"));
+  for (const auto& [path, contents] : files) {
+    SIVF_RETURN_IF_ERROR(
+        WriteFileAtomically(GetPosixFileSystem(), path, contents));
   }
-  return CreateSharedFile(request, kCaFileName, authority.certificate);
+  return absl::OkStatus();
 }
 
 Path GetHostCredentialsDirectory(const Path& directory,
                                  const std::string& host) {
-  return directory / "hosts" / host;
+  return directory / kHostsDirectoryName / host;
 }
 
 }  // namespace sivf

@@ -40,10 +40,11 @@ struct CredentialsRequest {
   std::chrono::days validity{825};
 };
 
-// Creates the authority and the API keys in `request.directory` unless they
-// exist, and a directory with a new certificate for each host. Keeps a host's
-// existing ca.pem and API keys. Only the owner can read the new files. Not
-// thread-safe, because it changes the umask while it runs.
+// Creates the authority and the API keys in `request.directory` on the first
+// run, and a directory with a new certificate for each host. Keeps an existing
+// host's ca.pem and API keys. Returns FailedPrecondition, and writes nothing,
+// if a new host needs one of those files and its copies differ. Only the owner
+// can read the new files. Not thread-safe, because it changes the umask.
 absl::Status GenerateCredentials(const CredentialsRequest& request);
 
 // Returns the directory that GenerateCredentials creates for `host`.

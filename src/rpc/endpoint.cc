@@ -4,6 +4,7 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
+#include "rpc/tcp_socket.h"
 
 namespace sivf {
 namespace {
@@ -47,6 +48,12 @@ absl::StatusOr<ParsedEndpoint> ParseEndpoint(
       if (uses_tls) {
         endpoint.tls = credentials.tls.IsEnabled() ? credentials.tls
                                                    : GetDefaultClientContext();
+      } else if (!credentials.api_key.empty() && !credentials.is_insecure &&
+                 !IsLoopbackHost(address->host)) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "endpoint \"%s\" would receive the API key in cleartext, expected "
+            "https:// or a loopback host; pass --insecure to permit that",
+            url));
       }
       return endpoint;
     }

@@ -16,6 +16,8 @@ struct ClientCredentials {
   // For https:// URLs. The default trusts the operating system's authorities.
   TlsContext tls;
   std::string api_key;  // Sent as a bearer token unless it is empty.
+  // Permits sending `api_key` without TLS to a host other than loopback.
+  bool is_insecure = false;
 };
 
 // Interchangeable servers.
@@ -32,7 +34,8 @@ struct ParsedEndpoint {
 };
 
 // Returns InvalidArgument unless `url` has the form
-// "http[s]://host[:port][/prefix]".
+// "http[s]://host[:port][/prefix]", and FailedPrecondition if the key of
+// `credentials` would leave this machine in cleartext.
 absl::StatusOr<ParsedEndpoint> ParseEndpoint(
     std::string_view url, const ClientCredentials& credentials);
 
