@@ -20,8 +20,8 @@ namespace json = boost::json;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kPollInterval = 1s;
 
-// Work that began before the first call may still assign a segment to the node,
-// and a query may still read from it, so the node must stay empty this long.
+// Work that began before the first call may still assign a log replica to the
+// node, and a query may still read from it, so it must stay empty this long.
 constexpr int kEmptyPollCount = 3;
 
 struct DrainArguments {
@@ -50,8 +50,9 @@ Task<absl::StatusOr<json::value>> ChangeNodeState(
     if (arguments.state == "active" || empty_count == kEmptyPollCount) {
       co_return node;
     }
-    progress.ShowStep(absl::StrFormat("%d segments and %d log replicas remain",
-                                      segment_count, log_count));
+    progress.ShowStep(absl::StrFormat(
+        "%d segments or import files and %d log replicas remain", segment_count,
+        log_count));
     co_await SleepFor(loop, kPollInterval);
   }
 }

@@ -127,15 +127,20 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
 }
 
 Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
-                                      MonotonicTime deadline) {
+                                      MonotonicTime deadline,
+                                      IntentCheck check) {
   const std::string key = MakeClusterKey(KeyKind::kIntent, intent.node_id());
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
     const proto::NodeIntent known = copy_.GetIntent(intent.node_id());
     if (known.state() == intent.state()) break;
+    if (check) SIVF_CO_RETURN_IF_ERROR(check(view_));
     intent.set_version(known.version() + 1);
-    co_await mirror_.AttemptWrite({key, SerializeMessage(intent).value()},
-                                  deadline);
+    const StoreMirror::Write write{
+        .key = key,
+        .value = SerializeMessage(intent).value(),
+        .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
+    co_await mirror_.AttemptWrite(write, deadline);
   }
   co_await WaitForTwoCopies(deadline);
   co_return absl::OkStatus();

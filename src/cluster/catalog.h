@@ -49,9 +49,13 @@ class Catalog {
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline);
 
-  // Stores the state of a member. The view includes it. Idempotent.
-  Task<absl::Status> SetIntent(proto::NodeIntent intent,
-                               MonotonicTime deadline);
+  using IntentCheck = std::function<absl::Status(const ClusterView&)>;
+
+  // Stores the state of a member. The view includes it. Idempotent. Yields the
+  // error of `check` instead of changing the state; no member's state changes
+  // between the view that `check` accepts and the write.
+  Task<absl::Status> SetIntent(proto::NodeIntent intent, MonotonicTime deadline,
+                               IntentCheck check = nullptr);
 
   // Writes a tombstone, which frees the collection's name. Idempotent.
   Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,

@@ -96,22 +96,25 @@ class EtcdStore final : public KeyValueStore {
   Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) override {
-    const json::object comparison = CompareRevision(key, expected_revision);
-    const json::object put = {{"request_put",
-                               {{"key", absl::Base64Escape(key)},
-                                {"value", absl::Base64Escape(value)},
-                                {"lease", std::to_string(lease_id)}}}};
-    const json::object request = {{"compare", json::array(1, comparison)},
-                                  {"success", json::array(1, put)}};
-    SIVF_CO_ASSIGN_OR_RETURN(
-        const EtcdGateway::Response response,
-        co_await gateway_.Call("/v3/kv/txn", request, deadline));
-    if (GetJsonBool(response.body, "/succeeded")) {
-      co_return GetJsonInteger(response.body, "/header/revision");
-    }
-    co_return MakeComparisonError(
-        response, absl::StrFormat("key %s no longer has revision %d", key,
-                                  expected_revision));
+    return WriteKeyIf(CompareRevision(key, expected_revision), {key, value},
+                      lease_id,
+                      absl::StrFormat("key %s no longer has revision %d", key,
+                                      expected_revision),
+                      deadline);
+  }
+
+  Task<absl::StatusOr<int64_t>> ComparePrefixAndSwap(
+      std::string prefix, int64_t max_revision, std::string key,
+      std::string value, MonotonicTime deadline) override {
+    json::object comparison = SelectPrefix(prefix);
+    comparison["target"] = "MOD";
+    comparison["result"] = "LESS";
+    comparison["mod_revision"] = std::to_string(max_revision + 1);
+    return WriteKeyIf(
+        std::move(comparison), {key, value}, /*lease_id=*/0,
+        absl::StrFormat("a key with prefix %s was written after revision %d",
+                        prefix, max_revision),
+        deadline);
   }
 
   Task<absl::Status> DeleteKeys(std::vector<KeyValue> entries,
@@ -171,6 +174,25 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
+  Task<absl::StatusOr<int64_t>> WriteKeyIf(json::object comparison,
+                                           KeyValue entry, LeaseId lease_id,
+                                           std::string conflict_message,
+                                           MonotonicTime deadline) {
+    const json::object put = {{"request_put",
+                               {{"key", absl::Base64Escape(entry.key)},
+                                {"value", absl::Base64Escape(entry.value)},
+                                {"lease", std::to_string(lease_id)}}}};
+    const json::object request = {{"compare", json::array(1, comparison)},
+                                  {"success", json::array(1, put)}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/kv/txn", request, deadline));
+    if (GetJsonBool(response.body, "/succeeded")) {
+      co_return GetJsonInteger(response.body, "/header/revision");
+    }
+    co_return MakeComparisonError(response, conflict_message);
+  }
+
   Task<absl::StatusOr<Range>> ReadRange(json::object request,
                                         MonotonicTime deadline) {
     const Duration page_timeout =

@@ -48,6 +48,11 @@ bool IsFinished(const proto::Job& job) {
          job.state() == proto::Job::FAILED;
 }
 
+bool HasUnpublishedFiles(const proto::Job& job) {
+  return job.kind() != proto::Job::BACKUP && !IsFinished(job) &&
+         !job.is_published();
+}
+
 bool IsOwnerActive(const proto::Manifest& manifest, LogIndex owner_id) {
   const proto::Job* job = FindJob(manifest, owner_id);
   return job != nullptr ? !IsFinished(*job)

@@ -66,6 +66,9 @@ inline constexpr int kBackupRenewalsPerTimeout = 4;
 
 bool IsFinished(const proto::Job& job);
 
+// Returns whether the job may own files that a later commit reads or names.
+bool HasUnpublishedFiles(const proto::Job& job);
+
 // Returns whether `owner_id` names an open transaction or an unfinished job.
 bool IsOwnerActive(const proto::Manifest& manifest, LogIndex owner_id);
 

@@ -41,4 +41,8 @@ inline constexpr Method<proto::FindIntactFilesRequest,
                         proto::FindIntactFilesResponse>
     kFindIntactFiles{{119, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::CountUnpublishedFilesRequest,
+                        proto::CountUnpublishedFilesResponse>
+    kCountUnpublishedFiles{{138, TrafficClass::kBulk}};
+
 }  // namespace sivf

@@ -283,6 +283,11 @@ absl::Status MemoryFileSystem::SyncDirectory(const Path& directory) {
   return absl::OkStatus();
 }
 
+void MemoryFileSystem::ForgetDirectoryOperations() {
+  const std::lock_guard lock(mutex_);
+  unsynced_operations_.clear();
+}
+
 void MemoryFileSystem::LosePower(UnsyncedChanges changes) {
   const std::lock_guard lock(mutex_);
   const bool keeps_subset = changes == UnsyncedChanges::kKeepRandomSubset;

@@ -64,6 +64,10 @@ class MemoryFileSystem final : public FileSystem {
   // Linux, they stay readable but never become durable.
   void SetSyncFailing(bool is_failing);
 
+  // Does the same to the unsynced creations, renames and removals, as a failed
+  // SyncDirectory may.
+  void ForgetDirectoryOperations();
+
  private:
   struct Inode;
   class MemoryFile;

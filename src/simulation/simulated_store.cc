@@ -43,6 +43,17 @@ class SimulatedStore::Client final : public KeyValueStore {
         });
   }
 
+  Task<absl::StatusOr<int64_t>> ComparePrefixAndSwap(
+      std::string prefix, int64_t max_revision, std::string key,
+      std::string value, MonotonicTime deadline) override {
+    return SendRequest<absl::StatusOr<int64_t>>(
+        deadline, [prefix = std::move(prefix), max_revision,
+                   entry = Entry{{std::move(key), std::move(value)}}](
+                      SimulatedStore& store, auto respond) {
+          respond(store.ComparePrefixAndSwap(prefix, max_revision, entry));
+        });
+  }
+
   Task<absl::Status> DeleteKeys(std::vector<KeyValue> entries,
                                 MonotonicTime deadline) override {
     return SendRequest<absl::Status>(
@@ -171,6 +182,20 @@ absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
   image_.entries[key] = std::move(entry);
   NotifyWatches();
   return image_.revision;
+}
+
+absl::StatusOr<int64_t> SimulatedStore::ComparePrefixAndSwap(
+    const std::string& prefix, int64_t max_revision, Entry entry) {
+  int64_t key_revision = 0;
+  for (const KeyValue& stored : ReadPrefix(prefix).entries) {
+    if (stored.revision > max_revision) {
+      return absl::AbortedError(
+          absl::StrFormat("key %s has revision %d, expected at most %d",
+                          stored.key, stored.revision, max_revision));
+    }
+    if (stored.key == entry.key_value.key) key_revision = stored.revision;
+  }
+  return CompareAndSwap(std::move(entry), key_revision);
 }
 
 absl::Status SimulatedStore::DeleteKeys(const std::vector<KeyValue>& entries) {

@@ -76,6 +76,9 @@ class SimulatedStore {
   KeyValueStore::Range ReadPrefix(const std::string& prefix) const;
   absl::StatusOr<int64_t> CompareAndSwap(Entry entry,
                                          int64_t expected_revision);
+  absl::StatusOr<int64_t> ComparePrefixAndSwap(const std::string& prefix,
+                                               int64_t max_revision,
+                                               Entry entry);
   absl::Status DeleteKeys(const std::vector<KeyValue>& entries);
   void AddWatch(Watch watch);
   // Returns false, and does not notify, if there is no change for `watch`.

@@ -84,6 +84,10 @@ class WorkerImpl final : public Worker {
       return ReadFile(std::move(request), deadline);
     });
     rpc.Serve(kPing, [this](auto, MonotonicTime) { return AnswerPing(); });
+    rpc.Serve(kCountUnpublishedFiles,
+              [this](auto request, MonotonicTime deadline) {
+                return CountFilesForDrain(std::move(request), deadline);
+              });
     ServeTask(kReadRows, ServeRows);
     ServeTask(kStageImportPart, StageImportPart);
     ServeTask(kInstallFiles, InstallFiles);
@@ -235,6 +239,13 @@ class WorkerImpl final : public Worker {
         const OpenedCollection opened,
         co_await Resolve(request.collection_id(), deadline));
     co_return co_await opened.context->transfer.ReadChunk(request);
+  }
+
+  Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>> CountFilesForDrain(
+      proto::CountUnpublishedFilesRequest request, MonotonicTime deadline) {
+    SIVF_CO_RETURN_IF_ERROR(co_await directory_.RefreshView(deadline));
+    co_return co_await RunTask(CountUnpublishedFiles, /*slots=*/nullptr,
+                               std::move(request), deadline);
   }
 
   // Unless `slots` is null, each call of `handler` holds one of its units.

@@ -61,16 +61,18 @@ Task<absl::Status> InstallModel(const Scope& scope,
   proto::InstallFilesRequest request;
   *request.add_models() = model;
   std::vector<InstallTask> tasks;
-  for (const NodeId& node_id : scope.term.GetNodes().GetLiveNodes()) {
+  const NodeIds node_ids = scope.term.GetNodes().GetLiveNodes();
+  for (const NodeId& node_id : node_ids) {
     tasks.push_back(InstallOnNode(scope, node_id, request));
   }
   const auto results =
       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks));
   size_t copy_count = 0;
   absl::Status error;
-  for (const auto& result : results) {
-    copy_count += result.ok();
-    error.Update(result.status());
+  const NodeIds draining_ids = scope.term.GetNodes().GetDrainingNodes();
+  for (size_t i = 0; i < results.size(); ++i) {
+    copy_count += results[i].ok() && !ContainsNode(draining_ids, node_ids[i]);
+    error.Update(results[i].status());
   }
   const size_t replication_factor =
       scope.term.GetManifest()->settings().replication_factor();
@@ -81,22 +83,19 @@ Task<absl::Status> InstallModel(const Scope& scope,
                              copy_count, replication_factor));
 }
 
-Task<absl::Status> ConfirmFiles(const Scope& scope,
-                                const proto::CommitTransactions& edit) {
-  InstallOptions options;
-  for (const proto::ModelInfo& model : edit.added_models()) {
-    SIVF_CO_RETURN_IF_ERROR(co_await InstallModel(scope, model));
-    options.model = &model;
-  }
-  std::vector<SegmentCopy> copies;
-  for (const auto* segments :
-       {&edit.added_segments(), &edit.updated_segments()}) {
-    for (const proto::SegmentInfo& segment : *segments) {
-      copies.push_back(
-          {segment, {segment.node_ids().begin(), segment.node_ids().end()}});
+Task<absl::Status> InstallRecordFiles(const Scope& scope,
+                                      std::vector<RecordFileCopy> copies) {
+  std::map<NodeId, proto::InstallFilesRequest> requests;
+  for (const auto& [file, destinations] : copies) {
+    for (const NodeId& node_id : destinations) {
+      *requests[node_id].add_record_files() = file;
     }
   }
-  co_return (co_await InstallSegments(scope, std::move(copies), options))
+  std::vector<InstallTask> tasks;
+  for (auto& [node_id, request] : requests) {
+    tasks.push_back(InstallOnNode(scope, node_id, std::move(request)));
+  }
+  co_return (co_await CollectResults(scope.term.GetLoop(), std::move(tasks)))
       .status();
 }
 

@@ -16,6 +16,11 @@ struct SegmentCopy {
   NodeIds destination_node_ids;
 };
 
+struct RecordFileCopy {
+  proto::ImportRecordFile file;  // Its `node_ids` have the file.
+  NodeIds destination_node_ids;
+};
+
 struct InstallOptions {
   // The model of the segments, if the manifest may lack it.
   const proto::ModelInfo* model = nullptr;
@@ -29,13 +34,12 @@ Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
                                                InstallOptions options);
 
 // Makes one attempt to sync and load `model` on all live nodes. Succeeds if at
-// least `replication_factor` of them do.
+// least `replication_factor` do that are not draining.
 Task<absl::Status> InstallModel(const Scope& scope,
                                 const proto::ModelInfo& model);
 
-// Makes one attempt to install every file that `edit` adds on its holders
-// again, which restores those that a restarted holder has lost.
-Task<absl::Status> ConfirmFiles(const Scope& scope,
-                                const proto::CommitTransactions& edit);
+// Makes one attempt to verify and sync each file on all its destinations.
+Task<absl::Status> InstallRecordFiles(const Scope& scope,
+                                      std::vector<RecordFileCopy> copies);
 
 }  // namespace sivf

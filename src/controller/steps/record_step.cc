@@ -1,7 +1,7 @@
 #include "controller/steps/record_step.h"
 
 #include <algorithm>
-#include <span>
+#include <iterator>
 #include <utility>
 #include <vector>
 
@@ -30,8 +30,11 @@ Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
       workers, workers.begin() + static_cast<ptrdiff_t>(
                                      scope.term.GetLoop().GenerateRandomBits() %
                                      workers.size()));
-  workers.resize(scope.term.GetManifest()->settings().replication_factor());
-  const Duration timeout = EstimateTaskTimeout(scope, 0, 0);
+  workers =
+      Placement({}, scope.term.GetNodes().GetWorkerZones())
+          .ChooseHolders(
+              {}, scope.term.GetManifest()->settings().replication_factor(),
+              /*row_count=*/0, workers);
 
   proto::BuildRecordFilesRequest build;
   build.set_import_job_id(job_id);
@@ -39,17 +42,13 @@ Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::BuildRecordFilesResponse built,
       co_await CallWorker(scope, workers.front(), kBuildRecordFiles,
-                          std::move(build), timeout));
-  proto::InstallFilesRequest install;
-  *install.mutable_record_files() = built.files();
-  std::vector<Task<absl::StatusOr<proto::InstallFilesResponse>>> tasks;
-  for (const NodeId& node_id : std::span(workers).subspan(1)) {
-    tasks.push_back(
-        CallWorker(scope, node_id, kInstallFiles, install, timeout));
+                          std::move(build), EstimateTaskTimeout(scope, 0, 0)));
+  std::vector<RecordFileCopy> copies;
+  for (const proto::ImportRecordFile& file : built.files()) {
+    copies.push_back({file, {std::next(workers.begin()), workers.end()}});
   }
   SIVF_CO_RETURN_IF_ERROR(
-      (co_await CollectResults(scope.term.GetLoop(), std::move(tasks)))
-          .status());
+      co_await InstallRecordFiles(scope, std::move(copies)));
 
   proto::ExtendImportRecord extension;
   extension.set_job_id(job_id);

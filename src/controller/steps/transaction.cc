@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "controller/steps/install_step.h"
+#include "controller/steps/confirm_step.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -149,22 +149,27 @@ Task<absl::Status> Transaction::Commit(proto::CommitTransactions edit) const {
     return scope_.term.GetManifest()->restart_index() >
            commit.confirmation_index();
   };
-  for (int attempt = 1;; ++attempt) {
-    SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
+  bool is_confirmed = false;
+  for (int attempt = 1;;) {
+    // A drain reports a restart before it ends, so the view then shows it.
     SIVF_CO_RETURN_IF_ERROR(co_await scope_.term.RefreshAddresses());
-    if (needs_confirmation() ||
-        (attempt == 1 &&
+    SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
+    SIVF_CO_RETURN_IF_ERROR(CheckMoves(scope_.term, commit));
+    if (needs_confirmation() || !HasEligibleHolders(scope_.term, commit) ||
+        (!is_confirmed &&
          scope_.term.GetAddressIndex() >= commit.confirmation_index())) {
       commit.set_confirmation_index(scope_.term.GetManifest()->restart_index());
-      SIVF_CO_RETURN_IF_ERROR(co_await ConfirmFiles(scope_, commit));
+      SIVF_CO_ASSIGN_OR_RETURN(commit, co_await ConfirmFiles(scope_, commit));
+      is_confirmed = true;
+      continue;
     }
     const absl::Status status =
         (co_await scope_.term.Propose(OmitUnchangedFields(command))).status();
-    const bool is_transient =
-        (absl::IsAborted(status) && needs_confirmation()) ||
-        absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
-        absl::IsResourceExhausted(status);
-    if (!is_transient || attempt == kMaxCommitAttempts) co_return status;
+    if (absl::IsAborted(status) && needs_confirmation()) continue;
+    const bool is_transient = absl::IsUnavailable(status) ||
+                              absl::IsDeadlineExceeded(status) ||
+                              absl::IsResourceExhausted(status);
+    if (!is_transient || attempt++ == kMaxCommitAttempts) co_return status;
     co_await SleepFor(scope_.term.GetLoop(), kCommitRetryDelay);
   }
 }

@@ -1,48 +1,71 @@
 // The Coordinator's method that drains and removes nodes. It only records the
 // intent; the controller moves the segments and log replicas.
 
-#include <algorithm>
+#include <string_view>
 #include <utility>
-#include <vector>
 
+#include "cluster/catalog.h"
+#include "coordinator/admin/node_assignments.h"
 #include "coordinator/coordinator.h"
-#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
 
+// Only live nodes can take over from a live one. A node that is down serves
+// nothing already, so other absences must not prevent its repair.
 absl::Status CheckRemainingNodes(const ClusterView& view, const NodeId& node_id,
-                                 const Collection& collection) {
+                                 const CollectionList& collections) {
+  const auto drained = view.members.find(node_id);
+  if (drained == view.members.end()) return absl::OkStatus();
+  const bool is_live = drained->second.is_live;
   size_t worker_count = 0;
   size_t log_host_count = 0;
   for (const auto& [member_id, member] : view.members) {
-    if (member_id == node_id) continue;
+    if (member_id == node_id || (is_live && !member.is_live)) continue;
     worker_count += member.AcceptsSegments() ? 1 : 0;
     log_host_count += member.AcceptsLogs() ? 1 : 0;
   }
-  const size_t replication_factor =
-      collection.GetLatestSnapshot().manifest->settings().replication_factor();
-  if (worker_count >= replication_factor &&
-      log_host_count >= kLogReplicaCount) {
-    return absl::OkStatus();
+  const std::string_view condition = is_live ? "live and active" : "active";
+  if (drained->second.AcceptsLogs() && log_host_count < kLogReplicaCount) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "without node %s, %d log hosts are %s, expected at least %d; add a "
+        "node first",
+        node_id, log_host_count, condition, kLogReplicaCount));
   }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "without node %s, %d workers and %d log hosts are active, expected at "
-      "least %d and %d for collection %s; add a node first",
-      node_id, worker_count, log_host_count, replication_factor,
-      kLogReplicaCount, collection.GetName()));
+  for (const auto& collection : collections) {
+    const size_t replication_factor = collection->GetLatestSnapshot()
+                                          .manifest->settings()
+                                          .replication_factor();
+    if (drained->second.AcceptsSegments() &&
+        worker_count < replication_factor) {
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "without node %s, %d workers are %s, expected at least the "
+          "replication_factor %d of collection %s; add a node first",
+          node_id, worker_count, condition, replication_factor,
+          collection->GetName()));
+    }
+  }
+  return absl::OkStatus();
 }
 
-void AddAssignments(const Collection& collection,
-                    NodeAssignments& assignments) {
-  const NodeId& node_id = assignments.intent.node_id();
-  assignments.segment_count +=
-      std::ranges::count_if(collection.GetLatestSnapshot().manifest->segments(),
-                            [&](const proto::SegmentInfo& segment) {
-                              return IsHolder(segment, node_id);
-                            });
-  assignments.log_count += std::ranges::count(
-      collection.GetLog().GetStatus().replica_node_ids, node_id);
+// An activation voids the count, and the check of the remaining nodes.
+absl::Status CheckStillDraining(const ClusterView& view,
+                                const NodeId& node_id) {
+  const auto member = view.members.find(node_id);
+  if (member != view.members.end() &&
+      member->second.state != proto::NodeIntent::ACTIVE) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(
+      absl::StrFormat("node %s was activated during this request", node_id));
+}
+
+CollectionList CopyCollections(const CollectionRegistry& registry) {
+  CollectionList collections;
+  for (const auto& [id, collection] : registry.GetCollections()) {
+    collections.push_back(collection);
+  }
+  return collections;
 }
 
 }  // namespace
@@ -57,24 +80,38 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
     co_return absl::NotFoundError(
         absl::StrFormat("the cluster has no node '%s'", intent.node_id()));
   }
-  NodeAssignments assignments{.intent = std::move(intent)};
-  // A copy, because the registry may change during a suspension.
-  const auto collections = registry_.GetCollections();
-  for (const auto& [id, collection] : collections) {
-    if (assignments.intent.state() != proto::NodeIntent::ACTIVE) {
-      SIVF_CO_RETURN_IF_ERROR(
-          (co_await collection->GetFreshSnapshot(deadline)).status());
-      SIVF_CO_RETURN_IF_ERROR(
-          CheckRemainingNodes(*view, member->first, *collection));
-    }
-    AddAssignments(*collection, assignments);
+  Catalog& catalog = directory_.GetCatalog();
+  if (intent.state() == proto::NodeIntent::ACTIVE) {
+    SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(intent, deadline));
+    co_return CountAssignments(CopyCollections(registry_), intent);
   }
-  if (assignments.intent.state() == proto::NodeIntent::REMOVED &&
-      assignments.segment_count + assignments.log_count > 0) {
+  // Removing the nodes that are gone is how an operator completes the catalog.
+  if (member->second.is_live) {
+    SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
+  }
+  // The state precedes the count, which is final only for a draining node.
+  if (member->second.state == proto::NodeIntent::ACTIVE) {
+    SIVF_CO_RETURN_IF_ERROR(co_await RefreshSnapshots(
+        context_.loop, CopyCollections(registry_), deadline));
+    proto::NodeIntent drain = intent;
+    drain.set_state(proto::NodeIntent::DRAINING);
+    SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(
+        drain, deadline, [&](const ClusterView& current_view) {
+          return CheckRemainingNodes(current_view, member->first,
+                                     CopyCollections(registry_));
+        }));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(NodeAssignments assignments,
+                           co_await CountRemainingAssignments(
+                               context_, directory_, CopyCollections(registry_),
+                               std::move(intent), deadline));
+  if (assignments.segment_count + assignments.log_count > 0) {
     assignments.intent.set_state(proto::NodeIntent::DRAINING);
   }
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await directory_.GetCatalog().SetIntent(assignments.intent, deadline));
+  SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(
+      assignments.intent, deadline, [&](const ClusterView& current_view) {
+        return CheckStillDraining(current_view, member->first);
+      }));
   co_return assignments;
 }
 

@@ -62,7 +62,7 @@ Task<absl::Status> FileStore::WriteFile(FileKey key,
   tracked_files_.erase(key);
   const auto version = co_await WriteAndRename(key, write_contents);
   if (version.ok()) {
-    ++rename_count_;
+    unsynced_files_[key] = ++rename_count_;
     tracked_files_[key] = {*version, /*is_verified=*/true};
   } else {
     // Garbage collection repeats a failed removal.
@@ -91,6 +91,13 @@ Task<absl::Status> FileStore::SyncDirectory() {
   const Semaphore::Permit lock = co_await sync_mutex_.Acquire();
   if (synced_rename_count_ >= required_count) co_return absl::OkStatus();
   const uint64_t covered_count = rename_count_;
+  if (has_sync_failed_) {
+    // A copy, because the table may change during a suspension.
+    const std::map<FileKey, uint64_t> unsynced_files = unsynced_files_;
+    for (const auto& [key, rename_count] : unsynced_files) {
+      SIVF_CO_RETURN_IF_ERROR(co_await RewriteDirectoryEntry(key));
+    }
+  }
   // The process that created the directories may have crashed before it synced
   // their parents.
   std::vector<Path> directories = {directory_};
@@ -98,11 +105,16 @@ Task<absl::Status> FileStore::SyncDirectory() {
     directories.push_back(directory_.parent_path());
     directories.push_back(node_.data_directory);
   }
+  has_sync_failed_ = true;
   for (const Path& directory : directories) {
     SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk(
         [&] { return node_.file_system.SyncDirectory(directory); }));
   }
+  has_sync_failed_ = false;
   synced_rename_count_ = covered_count;
+  std::erase_if(unsynced_files_, [&](const auto& entry) {
+    return entry.second <= covered_count;
+  });
   co_return absl::OkStatus();
 }
 
@@ -204,6 +216,7 @@ Task<absl::StatusOr<FileStore::Listing>> FileStore::ListFiles() {
 }
 
 Task<absl::Status> FileStore::RemoveFile(FileKey key) {
+  unsynced_files_.erase(key);
   tracked_files_.erase(key);
   return RunOnDisk(
       [this, key] { return node_.file_system.RemovePath(GetPath(key)); });
@@ -279,6 +292,17 @@ Task<absl::StatusOr<FileVersion>> FileStore::WriteAndRename(
         node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key)));
     return file->GetVersion();
   });
+}
+
+Task<absl::Status> FileStore::RewriteDirectoryEntry(FileKey key) {
+  const FileLock lock = co_await LockFile(key);
+  const absl::Status status = co_await RunOnDisk([&] {
+    SIVF_RETURN_IF_ERROR(
+        node_.file_system.RenameFile(GetPath(key), GetTemporaryPath(key)));
+    return node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key));
+  });
+  // FindLostFiles reports a file that another process has removed.
+  co_return absl::IsNotFound(status) ? absl::OkStatus() : status;
 }
 
 }  // namespace sivf

@@ -25,6 +25,11 @@ inline constexpr uint64_t kFileChunkBytes = uint64_t{1} << 20;
 absl::Status CheckFileChecksum(const proto::FileReference& file,
                                uint32_t checksum);
 
+// Returns whether `error` of a read proves that the file is missing or corrupt.
+inline bool IsFileDamaged(const absl::Status& error) {
+  return absl::IsNotFound(error) || absl::IsDataLoss(error);
+}
+
 // One collection's directory of immutable files. A file has its final name only
 // when it is complete. Whoever writes or removes a file holds its lock. Use it
 // on the event loop.
@@ -77,7 +82,8 @@ class FileStore {
       const std::string& contents);
 
   // Makes the names of all files written so far durable. Concurrent calls share
-  // the work.
+  // the work. A failed sync may discard directory entries for good, so the next
+  // call first writes them again. Requires that the caller holds no file lock.
   Task<absl::Status> SyncDirectory();
 
   // Yields DataLoss unless the whole file matches its reference.
@@ -125,6 +131,7 @@ class FileStore {
   absl::Status CheckVersion(FileKey key, FileVersion expected) const;
   Task<absl::StatusOr<FileVersion>> WriteAndRename(
       FileKey key, const ContentWriter& write_contents);
+  Task<absl::Status> RewriteDirectoryEntry(FileKey key);
 
   const NodeContext& node_;
   const Path directory_;
@@ -135,6 +142,10 @@ class FileStore {
   // Starts at 1, because an earlier process may have left unsynced renames.
   uint64_t rename_count_ = 1;
   uint64_t synced_rename_count_ = 0;
+  // The files that were renamed since the last successful sync, each with its
+  // `rename_count_`.
+  std::map<FileKey, uint64_t> unsynced_files_;
+  bool has_sync_failed_ = false;
   bool is_removed_ = false;
 };
 

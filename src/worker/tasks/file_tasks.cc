@@ -1,13 +1,59 @@
+#include <algorithm>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "metadata/manifest.h"
 #include "worker/files/part_file.h"
 #include "worker/files/record_repair.h"
 #include "worker/tasks/tasks.h"
 #include "worker/tasks/wire_rows.h"
 
 namespace sivf {
+namespace {
+
+// Loading a segment that an earlier process wrote verifies only a part of it.
+Task<absl::Status> InstallSegment(const TaskContext& task,
+                                  const proto::SegmentInfo& segment,
+                                  const proto::Manifest& manifest,
+                                  Throttle& copy_throttle) {
+  CollectionContext& context = task.context;
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await context.cache.LoadSegment(segment, manifest, copy_throttle))
+          .status());
+  if (context.store.IsVerified(GetFileKey(segment.file()))) {
+    co_return absl::OkStatus();
+  }
+  Throttle throttle = task.MakeThrottle();
+  const absl::Status status =
+      co_await context.store.VerifyFile(segment.file(), throttle);
+  SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
+  if (!IsFileDamaged(status)) co_return status;
+  context.cache.ReportCorruption(segment.file(), status);
+  co_return (
+      co_await context.cache.LoadSegment(segment, manifest, copy_throttle))
+      .status();
+}
+
+// Returns whether the file can be restored from this process's memory, whatever
+// the disk has. Models and bitmaps are verified copies. A segment is a mapping,
+// which outlives only the removal or replacement of its file.
+bool IsIntactInMemory(const CollectionContext& context,
+                      const proto::FileReference& file) {
+  return context.cache.IsLoaded(file) &&
+         (file.kind() != proto::FileReference::SEGMENT ||
+          absl::IsNotFound(context.cache.GetFileError(GetFileKey(file))));
+}
+
+bool IsUnpublished(const Snapshot& snapshot, FileKey key) {
+  if (key.kind == proto::FileReference::MODEL) return false;
+  const proto::Job* job = FindJob(*snapshot.manifest, key.owner_id);
+  return job != nullptr
+             ? HasUnpublishedFiles(*job)
+             : FindTransaction(*snapshot.manifest, key.owner_id) != nullptr;
+}
+
+}  // namespace
 
 Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
     const TaskContext& task, const proto::InstallFilesRequest& request) {
@@ -28,17 +74,16 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
         (co_await context.cache.LoadModel(model, throttle)).status());
   }
   const auto manifest = context.GetLatestManifest();
-  LiveSegment loaded;
   SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
       context.node.loop, request.segments_size(), kMaxConcurrentFileCount,
       [&](int index) {
-        return StoreResult(context.cache.LoadSegment(request.segments(index),
-                                                     *manifest, throttle),
-                           loaded);
+        return InstallSegment(task, request.segments(index), *manifest,
+                              throttle);
       }));
   for (const proto::ImportRecordFile& file : request.record_files()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await InstallRecordFile(context, file, throttle));
+    SIVF_CO_RETURN_IF_ERROR(task.CheckNodeActive());
   }
   if (!request.models().empty() || !request.segments().empty() ||
       !request.record_files().empty()) {
@@ -56,11 +101,19 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
                               ViewValidVectors(request.rows(), task.settings));
         return SerializePartFile(request.rows(), vectors);
       }));
+  FileStore& store = task.context.store;
   proto::StageImportPartResponse response;
   SIVF_CO_ASSIGN_OR_RETURN(
       *response.mutable_file(),
-      co_await task.context.store.CreateFile(proto::FileReference::IMPORT_PART,
-                                             task.scope.owner_id(), contents));
+      co_await store.CreateFile(proto::FileReference::IMPORT_PART,
+                                task.scope.owner_id(), contents));
+  if (const absl::Status status = task.CheckNodeActive(); !status.ok()) {
+    // Otherwise the drain would wait for the import.
+    const FileKey key = GetFileKey(response.file());
+    const FileStore::FileLock lock = co_await store.LockFile(key);
+    SIVF_CO_RETURN_IF_ERROR(co_await store.RemoveFile(key));
+    co_return status;
+  }
   co_return response;
 }
 
@@ -71,16 +124,34 @@ Task<absl::StatusOr<proto::FindIntactFilesResponse>> FindIntactFiles(
   proto::FindIntactFilesResponse response;
   for (const proto::FileReference& file : request.files()) {
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
-    const absl::Status status =
-        context.cache.IsLoaded(file)
-            ? absl::OkStatus()
-            : co_await context.store.VerifyFile(file, throttle);
+    co_await context.cache.CheckFiles(std::vector(1, GetFileKey(file)));
+    const bool is_known_intact = IsIntactInMemory(context, file) ||
+                                 (context.cache.IsIntact(file) &&
+                                  context.store.IsVerified(GetFileKey(file)));
+    absl::Status status;
+    if (!is_known_intact) {
+      status = co_await context.store.VerifyFile(file, throttle);
+    }
     if (status.ok()) {
       response.add_nonces(file.nonce());
-    } else if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) {
+    } else if (!IsFileDamaged(status)) {
       co_return status;  // The file may be intact.
     }
   }
+  co_return response;
+}
+
+Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>>
+CountUnpublishedFiles(const TaskContext& task,
+                      const proto::CountUnpublishedFilesRequest& /*request*/) {
+  SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
+                           co_await task.context.store.ListFiles());
+  listing.files.merge(listing.temporary_files);
+  const Snapshot& snapshot = task.context.collection->GetLatestSnapshot();
+  proto::CountUnpublishedFilesResponse response;
+  response.set_file_count(std::ranges::count_if(
+      listing.files,
+      [&](FileKey key) { return IsUnpublished(snapshot, key); }));
   co_return response;
 }
 

@@ -91,6 +91,7 @@ Task<absl::StatusOr<proto::BuildRecordFilesResponse>> BuildRecordFiles(
   SIVF_CO_RETURN_IF_ERROR(
       co_await WriteIds(task, ids, /*min_id_count=*/1, response));
   SIVF_CO_RETURN_IF_ERROR(co_await task.context.store.SyncDirectory());
+  SIVF_CO_RETURN_IF_ERROR(task.CheckNodeActive());
   co_return response;
 }
 

@@ -20,6 +20,17 @@ absl::Status TaskContext::CheckCancellation() const {
   return absl::OkStatus();
 }
 
+absl::Status TaskContext::CheckNodeActive() const {
+  const auto view = context.directory.GetView();
+  const auto member = view->members.find(context.node.node_id);
+  if (member == view->members.end() ||
+      member->second.state == proto::NodeIntent::ACTIVE) {
+    return absl::OkStatus();
+  }
+  return absl::UnavailableError(absl::StrFormat(
+      "node %s is draining and accepts no new file", context.node.node_id));
+}
+
 absl::StatusOr<const proto::SegmentInfo*> GetPublishedSegment(
     const proto::Manifest& manifest, SegmentId segment_id) {
   if (const auto* info = FindSegment(manifest, segment_id)) return info;

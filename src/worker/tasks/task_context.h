@@ -15,6 +15,11 @@ struct TaskContext {
   // Requires that this node has applied the owner.
   absl::Status CheckCancellation() const;
 
+  // Returns Unavailable if this node is draining or removed. A task calls it
+  // after writing files whose holders no commit checks, so that a drain either
+  // counts those files or they are refused.
+  absl::Status CheckNodeActive() const;
+
   // Returns a throttle that cancels as CheckCancellation does.
   Throttle MakeThrottle(uint64_t bytes_per_second = 0) const {
     return {context.node.loop, bytes_per_second,

@@ -49,4 +49,8 @@ inline constexpr size_t kMaxConcurrentFileCount = 16;
 Task<absl::StatusOr<proto::FindIntactFilesResponse>> FindIntactFiles(
     const TaskContext& task, const proto::FindIntactFilesRequest& request);
 
+Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>>
+CountUnpublishedFiles(const TaskContext& task,
+                      const proto::CountUnpublishedFilesRequest& request);
+
 }  // namespace sivf

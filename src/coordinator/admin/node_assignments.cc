@@ -1,0 +1,139 @@
+#include "coordinator/admin/node_assignments.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "base/async.h"
+#include "metadata/manifest.h"
+#include "metadata/task_methods.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kMaxConcurrentCollectionCount = 64;
+
+// A node that has just stopped keeps its lease for seconds.
+constexpr Duration kFileCountTimeout = 2s;
+
+bool IsEmpty(const NodeAssignments& assignments) {
+  return assignments.segment_count + assignments.log_count == 0;
+}
+
+uint64_t CountFiles(const proto::Manifest& manifest, const NodeId& node_id) {
+  uint64_t file_count = 0;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    file_count += IsHolder(segment, node_id) ? 1 : 0;
+  }
+  for (const proto::Job& job : manifest.jobs()) {
+    for (const proto::ImportRecordFile& file : job.import_record().files()) {
+      file_count += std::ranges::count(file.node_ids(), node_id);
+    }
+  }
+  return file_count;
+}
+
+Task<absl::Status> IgnoreErrorIfDropped(const Collection& collection,
+                                        Task<absl::Status> task) {
+  const absl::Status status = co_await task;
+  const bool is_dropped = collection.IsClosed() ||
+                          collection.GetLatestSnapshot().manifest->is_dropped();
+  co_return is_dropped ? absl::OkStatus() : status;
+}
+
+Task<absl::Status> VisitCollections(
+    EventLoop& loop, const CollectionList& collections,
+    std::function<Task<absl::Status>(Collection&)> visit) {
+  co_return co_await RunConcurrently(
+      loop, collections.size(), kMaxConcurrentCollectionCount,
+      [&](size_t index) {
+        Collection& collection = *collections[index];
+        return IgnoreErrorIfDropped(collection, visit(collection));
+      });
+}
+
+Task<absl::Status> RefreshSnapshot(Collection& collection,
+                                   MonotonicTime deadline) {
+  co_return (co_await collection.GetFreshSnapshot(deadline)).status();
+}
+
+// The controller reads the node states again before its next commit, and the
+// log rejects a commit that it prepared earlier.
+Task<absl::Status> FenceCommits(Collection& collection,
+                                MonotonicTime deadline) {
+  proto::Command command;
+  command.mutable_report_restart();
+  co_return (co_await collection.Propose(command, deadline)).status();
+}
+
+// Only the node and the controller know these files. If the node does not
+// report them, each transaction and job that may have one there counts as one.
+Task<absl::Status> AddUnpublishedFiles(const NodeContext& context,
+                                       Collection& collection,
+                                       NodeAssignments& assignments,
+                                       MonotonicTime deadline) {
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  const uint64_t owner_count =
+      manifest->transactions_size() +
+      std::ranges::count_if(manifest->jobs(), HasUnpublishedFiles);
+  if (owner_count == 0) co_return absl::OkStatus();
+  proto::CountUnpublishedFilesRequest request;
+  request.mutable_scope()->set_collection_id(collection.GetId());
+  request.mutable_scope()->set_min_index(collection.GetLatestSnapshot().index);
+  request.mutable_scope()->set_is_read_only(true);
+  const auto response = co_await context.GetRpc().Call(
+      assignments.intent.node_id(), kCountUnpublishedFiles, request,
+      std::min(deadline, context.loop.GetTime() + kFileCountTimeout));
+  assignments.segment_count +=
+      response.ok() ? response->file_count() : owner_count;
+  co_return absl::OkStatus();
+}
+
+}  // namespace
+
+Task<absl::Status> RefreshSnapshots(EventLoop& loop, CollectionList collections,
+                                    MonotonicTime deadline) {
+  co_return co_await VisitCollections(
+      loop, collections, [&](Collection& collection) {
+        return RefreshSnapshot(collection, deadline);
+      });
+}
+
+NodeAssignments CountAssignments(const CollectionList& collections,
+                                 const proto::NodeIntent& intent) {
+  NodeAssignments assignments{.intent = intent};
+  for (const std::shared_ptr<Collection>& collection : collections) {
+    if (collection->IsClosed()) continue;
+    assignments.segment_count +=
+        CountFiles(*collection->GetLatestSnapshot().manifest, intent.node_id());
+    assignments.log_count += std::ranges::count(
+        collection->GetLog().GetStatus().replica_node_ids, intent.node_id());
+  }
+  return assignments;
+}
+
+Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
+    const NodeContext& context, ClusterDirectory& directory,
+    CollectionList collections, proto::NodeIntent intent,
+    MonotonicTime deadline) {
+  EventLoop& loop = context.loop;
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RefreshSnapshots(loop, collections, deadline));
+  NodeAssignments assignments = CountAssignments(collections, intent);
+  // The commits replace a node that is down, or else the work is repeated.
+  if (IsEmpty(assignments) && directory.GetView()->IsLive(intent.node_id())) {
+    SIVF_CO_RETURN_IF_ERROR(co_await VisitCollections(
+        loop, collections, [&](Collection& collection) {
+          return AddUnpublishedFiles(context, collection, assignments,
+                                     deadline);
+        }));
+  }
+  // A fence makes every open commit confirm its files, so it comes last.
+  if (!IsEmpty(assignments)) co_return assignments;
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await VisitCollections(loop, collections, [&](Collection& collection) {
+        return FenceCommits(collection, deadline);
+      }));
+  co_return CountAssignments(collections, intent);
+}
+
+}  // namespace sivf

@@ -1,0 +1,33 @@
+// Determines what a draining node still holds.
+
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/cluster_directory.h"
+#include "metadata/collection.h"
+#include "service/service.h"
+
+namespace sivf {
+
+using CollectionList = std::vector<std::shared_ptr<Collection>>;
+
+// Yields OK once the latest state of each collection includes every command
+// that was acknowledged before this call.
+Task<absl::Status> RefreshSnapshots(EventLoop& loop, CollectionList collections,
+                                    MonotonicTime deadline);
+
+// Counts what the latest applied states of `collections` assign to the node.
+NodeAssignments CountAssignments(const CollectionList& collections,
+                                 const proto::NodeIntent& intent);
+
+// Counts all that the node holds, also for work that is not committed yet. If
+// both counts are 0, no later commit assigns the node a file until it is active
+// again. Requires that the store has a state other than ACTIVE for the node.
+Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
+    const NodeContext& context, ClusterDirectory& directory,
+    CollectionList collections, proto::NodeIntent intent,
+    MonotonicTime deadline);
+
+}  // namespace sivf

@@ -1,0 +1,229 @@
+// Drains and losses of nodes beside work that is not committed yet.
+
+#include <algorithm>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/logging.h"
+#include "node/maintained_collection.h"
+#include "node/simulated_files.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+using State = proto::NodeIntent::State;
+
+constexpr const char* kName = MaintainedCollection::kName;
+
+proto::NodeIntent MakeIntent(size_t node_index, State state) {
+  proto::NodeIntent intent;
+  intent.set_node_id(SimulatedNodes::GetNodeId(node_index));
+  intent.set_state(state);
+  return intent;
+}
+
+class UncommittedFilesTest : public testing::Test {
+ protected:
+  UncommittedFilesTest() {
+    SetMinimumSeverity(Severity::kError);
+    const std::vector<NodeId> replica_ids =
+        collection_.GetCollection().GetLog().GetStatus().replica_node_ids;
+    for (size_t index = 0; spare_indexes_.size() < 2; ++index) {
+      if (index != controller_index_ && index != collection_.GetClientIndex() &&
+          std::ranges::count(replica_ids, nodes_.GetNodeId(index)) == 0) {
+        spare_indexes_.push_back(index);
+      }
+    }
+  }
+
+  NodeAssignments RequestRemoval(size_t node_index) {
+    return collection_
+        .Call(&Service::SetNodeState,
+              MakeIntent(node_index, proto::NodeIntent::REMOVED))
+        .value();
+  }
+
+  void RemoveAndStopNode(size_t node_index) {
+    for (int attempt = 0; RequestRemoval(node_index).intent.state() !=
+                          proto::NodeIntent::REMOVED;
+         ++attempt) {
+      ASSERT_LT(attempt, 1000);
+      nodes_.RunFor(200ms);
+    }
+    nodes_.CrashNode(node_index);
+  }
+
+  std::set<std::string> ListFiles(size_t node_index, std::string_view suffix) {
+    std::set<std::string> names;
+    for (const auto& [name, contents] : ReadWorkerFiles(nodes_, node_index)) {
+      if (name.ends_with(suffix)) names.insert(name);
+    }
+    return names;
+  }
+
+  // Returns once the spare nodes have both copies of an unpublished segment.
+  std::string StartSlowImport() {
+    nodes_.GetExecutorDelays().background = {300ms, 600ms};
+    std::vector<RowBatch> parts;
+    while (parts.size() < 10) {
+      parts.push_back(collection_.GenerateRows(parts.size() * 400, 400));
+    }
+    const std::string job_id =
+        collection_.StartImport(parts, collection_.GenerateRows(0, 4)).value();
+    const auto have_common_segment = [&] {
+      const auto names = ListFiles(spare_indexes_[0], ".segment");
+      return std::ranges::any_of(
+          ListFiles(spare_indexes_[1], ".segment"),
+          [&](const std::string& name) { return names.contains(name); });
+    };
+    for (int step = 0; !have_common_segment(); ++step) {
+      SIVF_CHECK(step < 1000);
+      nodes_.RunFor(100ms);
+    }
+    EXPECT_EQ(collection_.GetManifest().segments_size(), 0);
+    return job_id;
+  }
+
+  // Expects that the first commit of segments names none of `node_indexes`.
+  void ExpectPublicationWithout(const std::vector<size_t>& node_indexes) {
+    ASSERT_TRUE(collection_.WaitForManifest(
+        [](const auto& manifest) { return manifest.segments_size() > 0; },
+        10min));
+    for (const size_t index : node_indexes) {
+      EXPECT_EQ(std::ranges::count_if(collection_.GetManifest().segments(),
+                                      [&](const auto& segment) {
+                                        return IsHolder(
+                                            segment, nodes_.GetNodeId(index));
+                                      }),
+                0);
+    }
+    nodes_.GetExecutorDelays() = {};
+    collection_.VerifyRows();
+  }
+
+  MaintainedCollection collection_{{.node_count = 7, .segment_rows = 10}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+  const size_t controller_index_ = collection_.FindController().value();
+  // Two nodes that are only workers.
+  std::vector<size_t> spare_indexes_;
+};
+
+TEST_F(UncommittedFilesTest, RemovalWaitsUntilUnpublishedSegmentsHaveMoved) {
+  const std::string job_id = StartSlowImport();
+  for (const size_t index : spare_indexes_) {
+    EXPECT_GT(RequestRemoval(index).segment_count, 0);
+  }
+  ExpectPublicationWithout(spare_indexes_);
+  for (const size_t index : spare_indexes_) RemoveAndStopNode(index);
+  EXPECT_OK(collection_.WaitForJob(job_id));
+  collection_.VerifyRows();
+}
+
+TEST_F(UncommittedFilesTest, CommitReplacesAHolderThatWasLostDuringTheJob) {
+  StartSlowImport();
+  nodes_.CrashNode(spare_indexes_[0]);
+  ExpectPublicationWithout({spare_indexes_[0]});
+}
+
+TEST_F(UncommittedFilesTest, JobRebuildsASegmentWhoseHoldersWereBothLost) {
+  StartSlowImport();
+  nodes_.RunFor(1s);
+  for (const size_t index : spare_indexes_) nodes_.CrashNode(index);
+  ExpectPublicationWithout(spare_indexes_);
+}
+
+TEST_F(UncommittedFilesTest,
+       ControllerWithAStaleViewAssignsNothingAfterADrain) {
+  collection_.UpsertRows(0, 200);
+  nodes_.GetStore().SetReachable(nodes_.GetHostName(controller_index_), false);
+  ASSERT_EQ(RequestRemoval(spare_indexes_[0]).intent.state(),
+            proto::NodeIntent::REMOVED);
+  ASSERT_OK(collection_.Call(&Service::StartCompaction, kName, false));
+  ExpectPublicationWithout({spare_indexes_[0]});
+}
+
+TEST_F(UncommittedFilesTest, RemovalWaitsForAnImportPart) {
+  const RowBatch rows = collection_.GenerateRows(0, 50);
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.UploadParts(spare_indexes_[0], {rows}));
+  EXPECT_EQ(RequestRemoval(spare_indexes_[0]).segment_count, 1);
+  EXPECT_EQ(RequestRemoval(spare_indexes_[1]).segment_count, 0);
+  ASSERT_OK(collection_.Call(&Service::CommitImport, job_id,
+                             ImportOptions{.part_count = 1}));
+  RemoveAndStopNode(spare_indexes_[0]);
+  EXPECT_OK(collection_.WaitForJob(job_id));
+  collection_.ExpectRows(rows);
+  collection_.VerifyRows();
+}
+
+TEST_F(UncommittedFilesTest, RecordOfAnEarlierImportIsCommittedOnActiveNodes) {
+  ASSERT_OK(collection_.Call(&Service::StartImport, kName));
+  nodes_.GetExecutorDelays().background = {300ms, 600ms};
+  // The search of this row's ID delays the commit.
+  collection_.UpsertRows(0, 1);
+  ASSERT_OK(collection_.StartImport({collection_.GenerateRows(0, 10)}));
+  std::vector<size_t> holder_indexes;
+  for (int step = 0; holder_indexes.size() < 2; ++step) {
+    ASSERT_LT(step, 10'000);
+    nodes_.RunFor(10ms);
+    holder_indexes.clear();
+    for (size_t index = 0; index < nodes_.GetNodeCount(); ++index) {
+      if (!ListFiles(index, ".record").empty()) holder_indexes.push_back(index);
+    }
+  }
+  ASSERT_EQ(collection_.GetManifest().segments_size(), 0);
+  EXPECT_GT(RequestRemoval(holder_indexes[0]).segment_count, 0);
+  ExpectPublicationWithout({holder_indexes[0]});
+  const auto& files = collection_.GetManifest().jobs(0).import_record().files();
+  ASSERT_EQ(files.size(), 1);
+  EXPECT_THAT(files[0].node_ids(),
+              testing::UnorderedElementsAre(
+                  nodes_.GetNodeId(holder_indexes[1]),
+                  testing::Ne(nodes_.GetNodeId(holder_indexes[0]))));
+}
+
+TEST(RemainingNodesTest, AcceptsOneOfTwoConcurrentDrains) {
+  MaintainedCollection collection({});
+  SimulatedNodes& nodes = collection.GetNodes();
+  const auto start_drain = [&](size_t index) {
+    return nodes.GetService(index).SetNodeState(
+        MakeIntent(index, proto::NodeIntent::DRAINING));
+  };
+  nodes.GetStore().SetLatency({50ms, 50ms});
+  std::vector<StatusCode> codes;
+  for (const size_t index : {0, 1}) {
+    Spawn(nodes.GetContext(index).loop, start_drain(index),
+          [&](const auto& result) { codes.push_back(result.status().code()); });
+  }
+  ASSERT_TRUE(nodes.RunUntil([&] { return codes.size() == 2; }, 1min));
+  EXPECT_THAT(codes, testing::UnorderedElementsAre(
+                         StatusCode::kOk, StatusCode::kInvalidArgument));
+}
+
+TEST(RemainingNodesTest, CountsOnlyLiveNodesUnlessTheDrainedOneIsDown) {
+  MaintainedCollection collection({});
+  const size_t down_index = (collection.GetClientIndex() + 1) % 4;
+  collection.GetNodes().CrashNode(down_index);
+  collection.GetNodes().RunFor(20s);
+  EXPECT_THAT(collection.Call(&Service::SetNodeState,
+                              MakeIntent(collection.GetClientIndex(),
+                                         proto::NodeIntent::DRAINING)),
+              IsError(StatusCode::kInvalidArgument, "2 log hosts are live"));
+  EXPECT_OK(
+      collection.Call(&Service::SetNodeState,
+                      MakeIntent(down_index, proto::NodeIntent::DRAINING)));
+}
+
+TEST(RemainingNodesTest, KeepsThreeLogHostsWithoutACollection) {
+  SimulatedNodes nodes(/*seed=*/1, /*node_count=*/3);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  EXPECT_THAT(nodes.Call(0, &Service::SetNodeState,
+                         MakeIntent(2, proto::NodeIntent::DRAINING)),
+              IsError(StatusCode::kInvalidArgument, "2 log hosts"));
+}
+
+}  // namespace
+}  // namespace sivf
