@@ -10,7 +10,8 @@ namespace sivf {
 namespace {
 
 // journal/projected-codes.md and journal/near-duplicates.md have the
-// measurements behind these constants.
+// measurements behind these constants, and so does
+// journal/bug-codes-discard-neighbors.md.
 
 // The widths of the bounds, in standard deviations of the codes' errors.
 constexpr float kRowDeviationCount = 2.7F;
@@ -24,21 +25,17 @@ constexpr float kWideRefinementDeviationCount = 2.7F;
 // among rows so close together that rounding is the main error.
 constexpr float kMinRoundingMarginShare = 0.25F;
 constexpr float kMaxRoundingMarginShare = 0.5F;
-// A list's gains hold for the distances at which they were calibrated. They
-// apply up to these multiples of that range. Beyond it, a row's bound assumes
-// no further distance outside the primary space, and a block's bound grows with
-// kFarBlockGainShare of its gain.
-constexpr float kRowRangeFactor = 2.6F;
+// A list's block gain holds for the distances at which it was calibrated. It
+// applies up to this multiple of that range. Beyond it, a block's bound grows
+// with kFarBlockGainShare of its gain.
 constexpr float kBlockRangeFactor = 2;
 constexpr float kFarBlockGainShare = 0.5F;
-// A gain above 1 assumes distance outside the primary space, of which a query
-// unlike the rows may have a smaller share. That distance is limited to this
-// share of the query's own from the list's centroid, for a row that is closer
-// than the centroid by kCloserRadiusShare of the radius in the primary space.
-constexpr float kOuterDistanceShare = 0.8F;
-constexpr float kCloserRadiusShare = 0.5F;
 // Isotropic rows calibrate to a gain that is too high for other queries.
 constexpr float kMaxBlockGain = 0.9F;
+// The neighbors of a query from outside a list lie at the near edges of their
+// blocks. An unprojected block's bound has no slack for that, unlike a
+// projected one, so its gain is multiplied by this.
+constexpr float kUnprojectedBlockGainShare = 0.85F;
 // A projected block's calibrated gain includes distance outside the primary
 // space, so it is too high for a query that has little of it.
 constexpr float kMaxProjectedBlockGain = 0.58F;
@@ -187,7 +184,6 @@ void PreparedQuery::MeasureList(ListId list_id, ListId upcoming_list_id) {
   }
   const double outer_distance = distance - primary_distance;
   centroid_distance_ = std::sqrt(distance);
-  primary_centroid_distance_ = std::sqrt(primary_distance);
   // A cosine distance has an absolute rounding error.
   const double error = kFloat32Error * distance +
                        (metric_ == Metric::kCosine
@@ -218,21 +214,14 @@ void PreparedQuery::ComputeRunTerms(const ListEncoding& encoding,
   if (centroid_distance_ > 2 * encoding.radius) {
     slope *= std::max(kMinSlopeShare, 2 * encoding.radius / centroid_distance_);
   }
-  const float gap = std::max(
-      primary_centroid_distance_ - kCloserRadiusShare * encoding.radius,
-      primary_centroid_distance_ / 2);
-  const float max_gain =
-      1 + kOuterDistanceShare * std::max(0.0F, terms.refinements.constant) /
-              std::max(gap * gap, std::numeric_limits<float>::min());
-  const float outer_gain = encoding.row_gain * ListEncoding::kGainUnit - 1;
-  const float whole_gain = std::min(max_gain, 1 + gain_factor_ * outer_gain);
-  const float far_row_gain = 1 / (1 + slope);
-  const float row_gain = whole_gain / (1 + slope);
+  // A row may equal the query outside the primary space, as another view of its
+  // item does. So no bound assumes a distance there.
+  const float row_gain = 1 / (1 + slope);
   const float range = encoding.GetNeighborDistance() * encoding.range_share *
                       ListEncoding::kGainUnit;
   const float block_gain =
-      gain_factor_ * std::min(max_block_gain_ * max_gain,
-                              encoding.block_gain * ListEncoding::kGainUnit);
+      (layout_->IsProjected() ? 1 : kUnprojectedBlockGainShare) * gain_factor_ *
+      std::min(max_block_gain_, encoding.block_gain * ListEncoding::kGainUnit);
   terms.centroids = {
       .offset_weight = 1,
       .gain = block_gain,
@@ -244,10 +233,7 @@ void PreparedQuery::ComputeRunTerms(const ListEncoding& encoding,
                 .gain = row_gain,
                 .offset_margin = row_gain * kOffsetError,
                 .squared_scale_margin = row_gain * width * width / slope,
-                .floor = floor,
-                .far_gain = far_row_gain,
-                .far_offset = (1 - 1 / whole_gain) * far_row_gain *
-                              kRowRangeFactor * range};
+                .floor = floor};
   terms.refinements.rounding_margin =
       floor *
       std::clamp(floor / std::max(range, std::numeric_limits<float>::min()),

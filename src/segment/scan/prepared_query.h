@@ -106,7 +106,6 @@ class PreparedQuery {
   // Set by MeasureList.
   RunTerms list_terms_;          // Complete under kDot.
   float centroid_distance_ = 0;  // Euclidean.
-  float primary_centroid_distance_ = 0;
 };
 
 }  // namespace sivf
