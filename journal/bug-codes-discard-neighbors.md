@@ -30,6 +30,10 @@ The other 27 datasets, with 64 to 768 dimensions and up to 90 factors among thos
 bounds remain statistical: the block bound of projected lists stays, since removing it changed none of these figures. We found
 no data on which the wide layout lost neighbors before the fix.
 
+With the smaller loss, 20,000 Gaussian rows got 0.9973 at a `target_recall` of 0.99, above the 0.996 that
+`test_target_recall_sets_the_recall_and_the_scanned_rows` allows. The least margin of small collections had been making up for the
+loss. For a target above 0.98 it is now −0.75 instead of 0.5, so the fit decides.
+
 **Tests.** `ItemViewTest` (0.82 before) and `AbsentCategoryTest` (0.988 before).
 
 **Cost.** More rows reach the refinement. An earlier trial of the row bound alone took about 1.5 times the CPU per query on 1M

@@ -27,6 +27,9 @@ constexpr double kSmallUsedMissShare = 0.75;
 // With few lists, a minority of the queries can be much harder than the mean.
 // So below this size the margin is at least that of the third trial.
 constexpr uint64_t kTinyRowCount = 250'000;
+// Above this target, that margin would leave a quarter of the permitted miss,
+// so the least one is that of the second trial.
+constexpr double kHighTargetRecall = 0.98;
 
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
@@ -80,7 +83,8 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
   const double allowed_miss =
       (row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare) *
       (1 - target_recall);
-  const size_t first = row_count < kTinyRowCount ? 2 : 0;
+  const size_t first_tiny = target_recall > kHighTargetRecall ? 1 : 2;
+  const size_t first = row_count < kTinyRowCount ? first_tiny : 0;
   TrialSummary lower = SummarizeTrial(trials, first);
   if (lower.miss_bound <= allowed_miss) {
     // These queries do not show at which margin hits begin to be missed.

@@ -81,6 +81,7 @@ TEST(FitMarginTest, StaysWithinItsLimits) {
   EXPECT_NEAR(FitMargin(MakeTrials(0.045 / 3), 0.95, kRowCount).margin,
               -std::log2(3), 0.001);
   EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, 249'999).margin, 0.5);
+  EXPECT_EQ(FitMargin(MakeTrials(0), 0.99, 249'999).margin, -0.75);
   EXPECT_EQ(FitMargin(MakeTrials(0.25), 0.999, kRowCount).margin,
             kMaxCalibratedMargin);
 }
