@@ -11,7 +11,9 @@
 namespace sivf {
 namespace {
 
-constexpr double kReferenceProbeFactor = 16;
+// The probe rule skips some near lists, so its lists reach beyond their count.
+constexpr double kExactProbeFactor = 4;
+constexpr double kQuantizedProbeFactor = 16;
 
 // A query that probed few lists may lack neighbors far beyond 16 times as many,
 // so a check may always scan this many components, in about 3 ms.
@@ -24,24 +26,44 @@ constexpr Duration kWorkPerHit = 1us;
 constexpr Duration kWorkPerList = 50ns;
 constexpr Duration kUnbatchedWorkPerNode = 150us;
 
-}  // namespace
-
-SearchOptions MakeReferenceOptions(const SearchOptions& options,
-                                   uint32_t probe_count,
-                                   const SegmentLayout& layout,
-                                   uint32_t dimension) {
-  const double component_count =
+// Returns the lists that hold `component_count` components, at least
+// `min_count` and at most all.
+uint32_t CountLists(double component_count, double min_count,
+                    const SegmentLayout& layout, uint32_t dimension) {
+  const double stored_count =
       std::max(1.0, static_cast<double>(layout.GetRowCount()) * dimension);
   const double list_count = layout.GetMaxListCount();
-  const double reference_count = std::max(
-      kReferenceProbeFactor * probe_count,
-      std::ceil(list_count * kMinQuantizedComponentCount / component_count));
-  return {.k = options.k,
-          .probe_count =
-              static_cast<uint32_t>(std::min(reference_count, list_count)),
-          .is_exact = component_count <= kMinExactComponentCount,
-          .is_background = true,
-          .compiled_filter = options.compiled_filter};
+  return static_cast<uint32_t>(
+      std::min(std::max(min_count,
+                        std::ceil(list_count * component_count / stored_count)),
+               list_count));
+}
+
+}  // namespace
+
+uint32_t CountCheapExactLists(const SegmentLayout& layout, uint32_t dimension) {
+  return CountLists(kMinExactComponentCount, 1, layout, dimension);
+}
+
+std::vector<SearchOptions> MakeReferenceSearches(const SearchOptions& options,
+                                                 uint32_t probe_count,
+                                                 const SegmentLayout& layout,
+                                                 uint32_t dimension) {
+  const SearchOptions exact{
+      .k = options.k,
+      .probe_count =
+          CountLists(kMinExactComponentCount, kExactProbeFactor * probe_count,
+                     layout, dimension),
+      .is_exact = true,
+      .is_background = true,
+      .compiled_filter = options.compiled_filter};
+  if (exact.probe_count == layout.GetMaxListCount()) return {exact};
+  SearchOptions wide = exact;
+  wide.probe_count =
+      CountLists(kMinQuantizedComponentCount,
+                 kQuantizedProbeFactor * probe_count, layout, dimension);
+  wide.is_exact = false;
+  return {exact, wide};
 }
 
 Duration EstimateQueryWork(const SearchOptions& options,

@@ -1,10 +1,11 @@
-// The search that checks a sampled query, its cost and its outcome.
+// The searches that check a sampled query, their cost and their outcome.
 
 #pragma once
 
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "base/types.h"
 #include "coordinator/fanout/segment_layout.h"
@@ -12,12 +13,17 @@
 
 namespace sivf {
 
-// Returns the options of a search that finds nearly all neighbors which one
-// with `options` and `probe_count` lists has missed.
-SearchOptions MakeReferenceOptions(const SearchOptions& options,
-                                   uint32_t probe_count,
-                                   const SegmentLayout& layout,
-                                   uint32_t dimension);
+// Returns how many lists an exact search scans in a few milliseconds, or 1.
+uint32_t CountCheapExactLists(const SegmentLayout& layout, uint32_t dimension);
+
+// Returns the options of searches that together find nearly all neighbors which
+// one with `options` and `probe_count` lists has missed. The first is exact, so
+// it finds those that the codes discard. Unless it scans all lists, a second
+// one finds those in farther lists.
+std::vector<SearchOptions> MakeReferenceSearches(const SearchOptions& options,
+                                                 uint32_t probe_count,
+                                                 const SegmentLayout& layout,
+                                                 uint32_t dimension);
 
 // Estimates the CPU time, on all nodes, of one query of a batch.
 Duration EstimateQueryWork(const SearchOptions& options,

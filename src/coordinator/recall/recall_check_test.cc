@@ -8,30 +8,33 @@
 namespace sivf {
 namespace {
 
-TEST(RecallCheckTest, ReferenceIsExhaustiveOrMuchWider) {
+TEST(RecallCheckTest, ReferenceIsExactAndExhaustiveOrMuchWider) {
   struct Case {
     uint64_t row_count;
     uint32_t probe_count;
-    uint32_t expected_probe_count;
-    bool expected_is_exact;
+    // Of the exact search, then of any quantized one.
+    std::vector<uint32_t> expected_probe_counts;
   };
-  const std::vector<Case> cases = {{1 << 17, 1, 1024, true},
-                                   {1 << 21, 1, 1024, false},
-                                   {1 << 25, 1, 64, false},
-                                   {1 << 25, 10, 160, false},
-                                   {1 << 25, 100, 1024, false}};
+  const std::vector<Case> cases = {
+      {1 << 17, 1, {1024}},        {1 << 21, 1, {64, 1024}},
+      {1 << 25, 1, {4, 64}},       {1 << 25, 10, {40, 160}},
+      {1 << 25, 100, {400, 1024}}, {1 << 25, 300, {1024}}};
   for (const Case& test_case : cases) {
     const auto manifest = std::make_shared<proto::Manifest>();
     manifest->add_models()->set_list_count(1024);
     proto::SegmentInfo& segment = *manifest->add_segments();
     segment.set_row_count(test_case.row_count);
     segment.set_list_end(1024);
-    const SearchOptions expected{.k = 7,
-                                 .probe_count = test_case.expected_probe_count,
-                                 .is_exact = test_case.expected_is_exact,
-                                 .is_background = true,
-                                 .compiled_filter = "filter"};
-    EXPECT_EQ(MakeReferenceOptions(
+    std::vector<SearchOptions> expected;
+    expected.reserve(test_case.expected_probe_counts.size());
+    for (const uint32_t probe_count : test_case.expected_probe_counts) {
+      expected.push_back({.k = 7,
+                          .probe_count = probe_count,
+                          .is_exact = expected.empty(),
+                          .is_background = true,
+                          .compiled_filter = "filter"});
+    }
+    EXPECT_EQ(MakeReferenceSearches(
                   {.k = 7, .allow_partial = true, .compiled_filter = "filter"},
                   test_case.probe_count, SegmentLayout(manifest), 128),
               expected)

@@ -1,6 +1,7 @@
 #include "coordinator/recall/recall_measurement.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <span>
 #include <utility>
@@ -144,32 +145,73 @@ Task<absl::StatusOr<double>> HoldOutDuplicates(const SearchContext& context,
   co_return probe_count_sum / static_cast<double>(inputs.size());
 }
 
-// Compares a search with each of `options` but the last with that of the last.
-// Omits the queries that have no neighbor.
-Task<absl::StatusOr<RecallTrials>> RunTrials(
+// Per search, the results of all queries.
+using SearchResults = std::vector<std::vector<SearchResult>>;
+
+// Concurrently, because workers retain a replaced snapshot only for seconds.
+Task<absl::StatusOr<SearchResults>> SearchConcurrently(
     const SearchContext& context, const ReadScope& scope,
-    const std::vector<QueryInput>& inputs, std::vector<SearchOptions> options) {
-  // Concurrently, because workers retain a replaced snapshot only for seconds.
+    const std::vector<QueryInput>& inputs,
+    std::vector<SearchOptions> searches) {
   std::vector<Task<absl::StatusOr<std::vector<SearchResult>>>> tasks;
-  tasks.reserve(options.size());
-  for (const SearchOptions& trial_options : options) {
-    tasks.push_back(SearchAll(context, scope, inputs, trial_options));
+  tasks.reserve(searches.size());
+  for (const SearchOptions& options : searches) {
+    tasks.push_back(SearchAll(context, scope, inputs, options));
   }
-  const auto searches = co_await WaitForAll(context.loop, std::move(tasks));
-  for (const auto& search : searches) SIVF_CO_RETURN_IF_ERROR(search.status());
+  SearchResults results;
+  for (auto& search : co_await WaitForAll(context.loop, std::move(tasks))) {
+    SIVF_CO_RETURN_IF_ERROR(search.status());
+    results.push_back(*std::move(search));
+  }
+  co_return results;
+}
+
+// Returns the hits of one query in all of `searches`, with repetitions.
+std::vector<Hit> CollectHits(
+    std::span<const std::vector<SearchResult>> searches, size_t query) {
+  std::vector<Hit> hits;
+  for (const std::vector<SearchResult>& results : searches) {
+    std::ranges::copy(results[query].hits, std::back_inserter(hits));
+  }
+  return hits;
+}
+
+// Compares each of the first `trial_count` searches with the others together.
+// Omits the queries that have no neighbor.
+RecallTrials ScoreTrials(const SearchResults& searches, size_t trial_count,
+                         uint32_t k) {
   RecallTrials trials;
-  for (size_t query = 0; query < inputs.size(); ++query) {
-    const std::vector<Hit>& truth = (*searches.back())[query].hits;
+  for (size_t query = 0; query < searches.front().size(); ++query) {
+    const std::vector<Hit> truth =
+        CollectHits(std::span(searches).subspan(trial_count), query);
     if (truth.empty()) continue;
     trials.emplace_back();
-    for (const auto& search : std::span(searches).first(searches.size() - 1)) {
-      const SearchResult& result = (*search)[query];
+    for (const auto& results : std::span(searches).first(trial_count)) {
+      const SearchResult& result = results[query];
       trials.back().push_back(
-          {ComputeSampleRecall(result.hits, truth, options[0].k).value(),
+          {ComputeSampleRecall(result.hits, truth, k).value(),
            result.stats.probe_count});
     }
   }
-  co_return trials;
+  return trials;
+}
+
+// Returns the searches that together yield calibration's truth: an exact one of
+// the nearest lists, and unless those are all, a wider one with the codes.
+std::vector<SearchOptions> MakeTruthSearches(const ReadScope& scope,
+                                             SearchOptions options,
+                                             double probe_count) {
+  const uint32_t list_count = scope.layout->GetMaxListCount();
+  SearchOptions exact = options;
+  exact.probe_count = CountCheapExactLists(
+      *scope.layout, scope.snapshot.manifest->settings().dimension());
+  exact.is_exact = true;
+  if (exact.probe_count == list_count) return {exact};
+  options.k = kTruthK;
+  options.probe_count =
+      std::max({kMinTruthProbeCount, list_count / kListsPerTruthProbe,
+                static_cast<uint32_t>(kTruthProbeFactor * probe_count)});
+  return {exact, options};
 }
 
 }  // namespace
@@ -197,8 +239,9 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
       {.k = request.k, .probe_count = request.probe_count},
       {.k = request.k, .probe_count = kMaxListCount, .is_exact = true}};
   SIVF_CO_ASSIGN_OR_RETURN(
-      const RecallTrials trials,
-      co_await RunTrials(context, scope, inputs, std::move(options)));
+      const SearchResults searches,
+      co_await SearchConcurrently(context, scope, inputs, std::move(options)));
+  const RecallTrials trials = ScoreTrials(searches, 1, request.k);
   if (trials.empty()) {
     co_return absl::InvalidArgumentError(
         "the collection has too few rows to measure recall");
@@ -231,12 +274,12 @@ Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
   for (const float margin : kTrialMargins) {
     options.emplace_back(base).trial_margin = margin;
   }
-  options.emplace_back(base).k = kTruthK;
-  options.back().probe_count =
-      std::max({kMinTruthProbeCount,
-                scope.layout->GetMaxListCount() / kListsPerTruthProbe,
-                static_cast<uint32_t>(kTruthProbeFactor * probe_count)});
-  co_return co_await RunTrials(context, scope, inputs, std::move(options));
+  std::ranges::copy(MakeTruthSearches(scope, base, probe_count),
+                    std::back_inserter(options));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const SearchResults searches,
+      co_await SearchConcurrently(context, scope, inputs, std::move(options)));
+  co_return ScoreTrials(searches, kTrialMargins.size(), kCalibrationK);
 }
 
 }  // namespace sivf

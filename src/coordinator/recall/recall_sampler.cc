@@ -1,6 +1,8 @@
 #include "coordinator/recall/recall_sampler.h"
 
+#include <algorithm>
 #include <chrono>
+#include <iterator>
 #include <utility>
 
 #include "base/async.h"
@@ -127,16 +129,23 @@ Task<Duration> RecallSampler::CheckQuery(Collection& collection,
   }
   const ReadScope scope = foreground_fanout_.CreateScope(*snapshot, deadline);
   const auto dimension = static_cast<uint32_t>(query.vector.size());
-  const SearchOptions options = MakeReferenceOptions(
-      query.options, query.result.stats.probe_count, *scope.layout, dimension);
-  const SearchOutcomes outcomes = co_await SearchSnapshot(
-      context_, scope, CreateQueryInputs({query.vector, dimension}), options);
-  if (!outcomes.ok() || !outcomes->front().ok()) {
-    co_return EstimateCheckWork(options, nullptr, *scope.layout, dimension);
+  Duration work{};
+  std::vector<Hit> reference_hits;
+  for (const SearchOptions& options :
+       MakeReferenceSearches(query.options, query.result.stats.probe_count,
+                             *scope.layout, dimension)) {
+    const SearchOutcomes outcomes = co_await SearchSnapshot(
+        context_, scope, CreateQueryInputs({query.vector, dimension}), options);
+    const SearchResult* reference =
+        outcomes.ok() && outcomes->front().ok() ? &*outcomes->front() : nullptr;
+    work += EstimateCheckWork(
+        options, reference != nullptr ? &reference->stats : nullptr,
+        *scope.layout, dimension);
+    if (reference == nullptr) co_return work;
+    std::ranges::copy(reference->hits, std::back_inserter(reference_hits));
   }
-  const SearchResult& reference = *outcomes->front();
   const std::optional<double> recall =
-      ComputeSampleRecall(query.result.hits, reference.hits, options.k);
+      ComputeSampleRecall(query.result.hits, reference_hits, query.options.k);
   if (recall.has_value() &&
       untaken_samples_.samples_size() < kMaxUntakenSampleCount) {
     proto::RecallSample& sample = *untaken_samples_.add_samples();
@@ -145,8 +154,7 @@ Task<Duration> RecallSampler::CheckQuery(Collection& collection,
     sample.set_recall(*recall);
     sample.set_query_count(query_count);
   }
-  co_return EstimateCheckWork(options, &reference.stats, *scope.layout,
-                              dimension);
+  co_return work;
 }
 
 Task<absl::StatusOr<proto::ExchangeRecallResponse>>
