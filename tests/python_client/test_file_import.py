@@ -20,6 +20,7 @@ import sivf
 from sivf.importer import ImportOptions, import_dataset, open_dataset
 from support.cluster import COMMAND_TIMEOUT_S
 from support.oracle import generate_vectors
+from support.waiting import wait_until
 
 SHARD_ROWS = 100
 VECTORS = generate_vectors(3 * SHARD_ROWS, 4, seed=1).astype(np.float16)
@@ -313,12 +314,12 @@ def test_invalid_hdf5_file_names_the_cause(run_import, client, name):
 def interrupt_import(start_import, proxy):
     """Signals an import once the node has handled the request with the given path suffix."""
 
-    def interrupt(path_suffix: str, signal_number: int = signal.SIGKILL) -> str:
+    def interrupt(path_suffix: str, signal_number: int = signal.SIGKILL, options=()) -> str:
         is_started = threading.Event()
         proxy.drop_next_response(
             path_suffix, lambda: is_started.wait() and process.send_signal(signal_number)
         )
-        process = start_import(*SHARD_ARGUMENTS)
+        process = start_import(*SHARD_ARGUMENTS, *options)
         is_started.set()
         output, _ = process.communicate(timeout=COMMAND_TIMEOUT_S)
         assert process.returncode != 0, output
@@ -369,6 +370,46 @@ def test_outdated_state_restarts_the_upload(
 
     assert list_part_indexes(proxy) == set(range(PART_COUNT))
     assert_imported(client.get_collection(collection.name))
+
+
+def test_import_is_not_resumed_without_allow_repeated_ids(interrupt_import, run_import):
+    write_metadata(LAST_METADATA, 0)
+    interrupt_import("/parts/12", options=["--allow-repeated-ids"])
+    output = run_import(*SHARD_ARGUMENTS, expected_status=1)
+    assert "100 rows repeat an ID" in output
+
+
+def test_state_of_a_published_import_succeeds_only_while_its_rows_are_stored(
+    interrupt_import, start_import, run_import, client, collection
+):
+    interrupt_import("/commit")
+    (state_file,) = Path().glob("sivf-import-*.json")
+    state = state_file.read_text()
+    job_path = f"/v1/jobs/{json.loads(state)['job_id']}"
+    wait_until(lambda: collection.client.call("GET", job_path)["state"] == "succeeded", "the job")
+    run_import(*SHARD_ARGUMENTS)
+
+    state_file.write_text(state)
+    (products := client.get_collection(collection.name)).delete(IDS[-1:])
+    process = start_import(*SHARD_ARGUMENTS)
+    output, _ = process.communicate(timeout=COMMAND_TIMEOUT_S)
+
+    assert process.returncode == 1
+    assert f"row {IDS[-1]} was changed or deleted since" in output
+    assert products.describe()["row_count"] == len(IDS) - 1
+
+
+def test_import_of_other_files_does_not_cancel_an_unfinished_job(
+    interrupt_import, start_import, run_import, proxy
+):
+    interrupt_import("/parts/12")
+    np.save("other.npy", VECTORS[:1])
+    process = start_import("other.npy", "--first-id", "0")
+    output, _ = process.communicate(timeout=COMMAND_TIMEOUT_S)
+    assert process.returncode == 0, output
+    proxy.requests.clear()
+    run_import(*SHARD_ARGUMENTS)
+    assert 0 not in list_part_indexes(proxy)
 
 
 def test_file_modified_during_the_upload_publishes_nothing(run_import, proxy, client, name):

@@ -245,3 +245,95 @@ def test_only_a_selected_column_of_numbers_is_refused_for_its_commas():
         open_dataset("vectors.npy", "m.csv")
     expected = {0: (0, {"sizes": "1,200"}), 1: (1, {"sizes": "38,40,42"}), 2: (2, {})}
     assert read_rows("vectors.npy", "m.csv", attribute_columns=["sizes"]) == expected
+
+
+GRID = [(0, 0), (0, 1), (1, 0), (1, 1)]
+
+
+def write_grid(vector_pattern: str, metadata_pattern: str) -> tuple[list[str], list[str]]:
+    return write_pairs(
+        [vector_pattern.format(*numbers) for numbers in GRID],
+        [metadata_pattern.format(*numbers) for numbers in GRID],
+    )
+
+
+@pytest.mark.parametrize(
+    "patterns",
+    [
+        ("gpu{0}/batch{1}", "batch{1}_gpu{0}"),
+        ("gpu{0}/batch{1}", "batch={1}/part-{0}"),
+        ("emb_{0}_{1}", "meta_{0}_{1}"),
+    ],
+)
+def test_numbers_that_follow_the_same_word_correspond(patterns):
+    write_grid(*patterns)
+    rows = read_rows("v", "m", attribute_columns=[])
+    assert rows == {index: (index,) for index in range(4)}
+
+
+def test_numbers_without_common_words_need_an_explicit_order():
+    paths = write_grid("rank{0}/step{1}", "batch{1}_gpu{0}")
+    with pytest.raises(sivf.InvalidArgumentError, match="several pairings match"):
+        open_dataset("v", "m")
+    assert read_rows(*paths) == {index: (index,) for index in range(4)}
+
+
+def test_directories_of_different_shards_are_refused():
+    write_grid("gpu{0}/batch{1}", "gpu{0}/batch{1}")
+    with pytest.raises(sivf.InvalidArgumentError, match="matches m/gpu0/batch0"):
+        open_dataset("v/gpu0", "m/gpu1")
+    assert read_rows("v/gpu1", "m/gpu1") == {2: (2,), 3: (3,)}
+
+
+def test_number_after_the_last_dot_orders_and_pairs_shards():
+    numbers = [1, 2, 10]
+    for index, number in enumerate(numbers):
+        write_shard(f"v/shard.{number}/emb.npy", index)
+        write_shard(f"m/part.{number}", index)
+    expected = {index: (index,) for index in range(3)}
+    assert read_rows("v") == expected
+    vector_paths = [f"v/shard.{number}/emb.npy" for number in numbers]
+    assert read_rows(vector_paths, ["m/part.1", "m/part.10", "m/part.2"]) == expected
+
+
+@pytest.mark.parametrize("argument", ["export", "export/country=de"])
+def test_partition_key_above_a_subdirectory_is_a_column(argument):
+    write_shard("export/country=de/img_emb/0.npy", 0)
+    write_shard("export/country=de/metadata/0.parquet", 0)
+    assert read_rows(argument, argument) == {0: (0, {"country": "de"})}
+
+
+def test_unequal_partition_keys_above_the_arguments_are_refused():
+    paths = write_shard("country=de/emb/0.npy", 0), write_shard("country=fr/meta/0.parquet", 0)
+    with pytest.raises(sivf.InvalidArgumentError, match="country=fr, expected country=de"):
+        open_dataset(*paths)
+
+
+@pytest.mark.parametrize("log_name", ["_delta_log", "metadata/v2.metadata.json", "_spark_metadata"])
+@pytest.mark.parametrize("argument", ["table/data/k=1", "table/data/k=1/0.parquet", "link"])
+def test_part_of_a_table_with_a_log_is_refused(log_name, argument):
+    write_shard("table/data/k=1/0.parquet", 0, embedding=[[0]])
+    Path("link").symlink_to("table/data")
+    Path("table", log_name).mkdir(parents=True)
+    with pytest.raises(sivf.InvalidArgumentError, match="may contain deleted rows"):
+        open_dataset(argument)
+
+
+@pytest.mark.parametrize("make_link", [Path.symlink_to, Path.hardlink_to])
+def test_file_that_is_reached_twice_is_refused(make_link):
+    path = Path(write_shard("v/0.npy", 0)).absolute()
+    make_link(Path("v/latest.npy"), path)
+    for arguments in ("v", [path, path]):
+        with pytest.raises(sivf.InvalidArgumentError, match="is the same file as"):
+            open_dataset(arguments)
+
+
+@pytest.mark.parametrize(
+    "file_name", ["0.parquet.bak", "0.parquet.a81f", "1.tmp", "_tmp/0.parquet"]
+)
+def test_copy_beside_the_shards_is_refused_unless_it_is_named(file_name):
+    write_shard("v/0.parquet.gzip", 0, embedding=[[0]])
+    path = write_shard(f"v/{file_name}", 1, embedding=[[1]])
+    with pytest.raises(sivf.InvalidArgumentError, match=f"{file_name} may be a backup"):
+        open_dataset("v")
+    assert read_rows(path) == {1: (1,)}

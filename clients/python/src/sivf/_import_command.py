@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import functools
+import hashlib
 import os
 import signal
 import sys
@@ -52,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--list-count", type=int, help="number of lists, if a model is trained")
     add("--segment-rows", type=int, help="maximum rows per segment")
     add("--max-part-rows", type=int, help="maximum rows per request")
-    add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
+    add("--state-file", type=Path, help="default: sivf-import-COLLECTION-HASH.json")
     add("--ca-file", help="default: $SIVF_CA_FILE")
     add("--api-key-file", type=Path, help="default: the key in $SIVF_API_KEY")
     add("--insecure", action="store_true", help="allow sending the key to a remote http:// URL")
@@ -91,6 +92,13 @@ class ProgressDisplay:
         self._bar.close()
 
 
+def make_default_state_path(arguments: argparse.Namespace) -> Path:
+    """Differs between imports of different files, since an import cancels an outdated job."""
+    paths = [os.path.abspath(path) for path in (*arguments.files, *arguments.metadata)]
+    digest = hashlib.sha256(repr(paths).encode()).hexdigest()
+    return Path(f"sivf-import-{arguments.collection}-{digest[:12]}.json")
+
+
 def run_import(arguments: argparse.Namespace) -> None:
     # The name becomes part of a path.
     make_collection_path(arguments.collection)
@@ -113,7 +121,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         segment_rows=arguments.segment_rows,
         max_part_rows=arguments.max_part_rows,
         allow_repeated_ids=arguments.allow_repeated_ids,
-        state_file=arguments.state_file or Path(f"sivf-import-{arguments.collection}.json"),
+        state_file=arguments.state_file or make_default_state_path(arguments),
         report_progress=display.show_progress,
     )
     api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)
@@ -121,8 +129,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file, insecure=arguments.insecure
     )
     with client, contextlib.closing(display):
-        import_dataset(client, arguments.collection, get_dataset, options)
-    dataset = get_dataset()
+        dataset = import_dataset(client, arguments.collection, get_dataset, options)
     ids = f"column {dataset.id_column!r}" if dataset.id_column else dataset.first_id or 0
     print(
         f"Imported {dataset.row_count} rows of dimension {dataset.dimension} into"

@@ -1,10 +1,10 @@
 """Pairs vector files with their metadata, and reads them as rows."""
 
-import contextlib
+import dataclasses
 import itertools
 import os
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -12,19 +12,27 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from sivf._validation import MAX_ID, convert_attributes, convert_vectors
+from sivf._validation import MAX_ID, convert_vectors
 from sivf.errors import InvalidArgumentError
-from sivf.importer.discovery import list_files, read_partitions
-from sivf.importer.parquet import (
-    ColumnSource,
-    ParquetFile,
+from sivf.importer.attribute_columns import infer_attribute_type, read_attribute_column
+from sivf.importer.discovery import list_files
+from sivf.importer.file_errors import report_file_errors
+from sivf.importer.file_versions import FileVersion, read_file_version
+from sivf.importer.parquet import ColumnSource, ParquetFile, convert_id_column, is_parquet_file
+from sivf.importer.partitions import (
     Partition,
     PartitionColumns,
-    convert_id_column,
-    is_parquet_file,
+    read_partitions,
+    read_path_partition,
 )
 from sivf.importer.shard_names import pair_files
-from sivf.importer.text_tables import TEXT_SUFFIXES, TextFile
+from sivf.importer.text_tables import (
+    CSV_DELIMITERS,
+    JSON_LINES_SUFFIXES,
+    TEXT_SUFFIXES,
+    CsvFile,
+    JsonLinesFile,
+)
 from sivf.importer.vector_files import (
     SUFFIXES,
     Hdf5Vectors,
@@ -41,24 +49,14 @@ PANDAS_INDEX_COLUMN = re.compile(r"__index_level_\d+__")
 METRICS_BY_DISTANCE: dict[str, Metric] = {"euclidean": "l2", "angular": "cosine", "dot": "dot"}
 
 
-@contextlib.contextmanager
-def report_file_errors(path: Path) -> Iterator[None]:
-    """Raises the errors of reading or checking `path` as InvalidArgumentError, naming it."""
-    try:
-        yield
-    except InvalidArgumentError as error:
-        raise InvalidArgumentError(f"{path}: {error}") from None
-    except (OSError, ValueError, pa.ArrowException) as error:
-        raise InvalidArgumentError(
-            f"{path}: the file is unreadable, truncated or corrupt: {error}"
-        ) from error
-
-
 @dataclass(frozen=True)
 class Shard:
     vectors: VectorFile
     metadata: ColumnSource | None  # The columns of IDs and attributes; may be the vector file.
     partitions: list[PartitionColumns]
+    # All keys in its paths. Those above the dataset are columns only if they are asked for.
+    path_partition: PartitionColumns
+    versions: list[FileVersion]  # Of its files, from before they were first read.
 
     @property
     def row_count(self) -> int:
@@ -75,14 +73,23 @@ class Shard:
         vector_file = self.vectors.file if isinstance(self.vectors, ParquetVectors) else None
         return list(dict.fromkeys(filter(None, [self.metadata, *self.partitions, vector_file])))
 
-    def find_source(self, column: str) -> ColumnSource:
+    def find_source(self, column: str) -> ColumnSource | None:
+        sources = [*self.sources, self.path_partition]
+        return next((source for source in sources if column in source.column_types), None)
+
+    def get_source(self, column: str) -> ColumnSource:
         """If no source has `column`, returns one whose methods raise an error that names it."""
-        if not self.sources:
+        source = self.find_source(column) or next(iter(self.sources), None)
+        if source is None:
             raise InvalidArgumentError(
-                f"there is no column {column!r}; give files that have it with --metadata"
+                f"{self.vectors.path}: there is no column {column!r}; give files that have it with"
+                " --metadata"
             )
-        sources = (source for source in self.sources if column in source.column_types)
-        return next(sources, self.sources[0])
+        return source
+
+    def check_unchanged(self) -> None:
+        for version in self.versions:
+            version.check_unchanged()
 
 
 @dataclass(frozen=True)
@@ -93,6 +100,7 @@ class Dataset:
     id_column: str | None
     first_id: int | None  # Without either, the IDs count from 0.
     attribute_types: dict[str, AttributeType]
+    has_default_attributes: bool = True
 
     @property
     def dimension(self) -> int:
@@ -115,20 +123,47 @@ class Dataset:
             )
         return METRICS_BY_DISTANCE[distances[0]]
 
+    def apply_schema(self, schema: Mapping[str, AttributeType]) -> "Dataset":
+        """Returns the dataset for a collection with the attributes `schema`; none if it is new.
+
+        A declared type replaces the inferred one, and a declared key of an enclosing partition
+        becomes a column. Raises InvalidArgumentError if an undeclared column's type is ambiguous.
+        """
+        types = {name: schema.get(name, value) for name, value in self.attribute_types.items()}
+        for name in schema if self.has_default_attributes else ():
+            if any(name in shard.path_partition.column_types for shard in self.shards):
+                types[name] = schema[name]
+        for name, shard in itertools.product(types, self.shards):
+            source = shard.find_source(name)
+            is_inferred_float = name not in schema and types[name] == "float"
+            if source and is_inferred_float and (values := source.get_merged_values(name)):
+                raise InvalidArgumentError(
+                    f"{source.path}: column {name!r} has {values[0]} and {values[1]}, which are"
+                    " equal as numbers; create the collection first, with the type keyword or float"
+                )
+        return dataclasses.replace(self, attribute_types=types)
+
     def read_batches(
         self, batch_rows: int, skipped_batch_count: int = 0
     ) -> Iterator[tuple[Shard, int, Rows]]:
         """Yields each batch with its shard and its first row's index there.
 
-        A batch has `batch_rows` rows, unless it is the last of its shard.
+        A batch has `batch_rows` rows, unless it is the last of its shard. Raises
+        InvalidArgumentError if a file has changed since the dataset was opened.
         """
         first_id = self.first_id or 0
         for shard in self.shards:
             first_rows = range(0, shard.row_count, batch_rows)
             if skipped_batch_count < len(first_rows):
                 batches = self._read_shard(shard, first_rows, first_id, skipped_batch_count)
-                for first_row, rows in zip(first_rows[skipped_batch_count:], batches, strict=True):
+                for first_row in first_rows[skipped_batch_count:]:
+                    try:
+                        rows = next(batches)
+                    finally:
+                        # A change also explains any error of the read.
+                        shard.check_unchanged()
                     yield shard, first_row, rows
+                next(batches, None)
             skipped_batch_count = max(skipped_batch_count - len(first_rows), 0)
             first_id += shard.row_count
 
@@ -137,9 +172,12 @@ class Dataset:
     ) -> Iterator[Rows]:
         columns: dict[ColumnSource, list[str]] = {}
         for name in self.attribute_types:
-            columns.setdefault(shard.find_source(name), []).append(name)
+            if source := shard.find_source(name):
+                columns.setdefault(source, []).append(name)
         attribute_columns = {source: list(names) for source, names in columns.items()}
         id_sources = [source for source in shard.sources if self.id_column in source.column_types]
+        if self.id_column and not id_sources:
+            id_sources = [shard.path_partition]
         for source in id_sources:
             columns.setdefault(source, []).append(self.id_column or "")
         matrices = shard.vectors.read_batches(first_rows.step)
@@ -161,8 +199,9 @@ class Dataset:
                 ids = _read_ids({key: tables[key] for key in id_sources}, self.id_column, first_row)
             else:
                 ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
-            with report_file_errors(shard.paths[-1]):
-                attributes = _merge_attributes(tables, attribute_columns, first_row)
+            attributes: list[dict[str, AttributeValue]] = []
+            if self.attribute_types:
+                attributes = self._merge_attributes(tables, attribute_columns, first_row, len(ids))
             yield Rows(ids, vectors, attributes)
         # A suspended reader would close its file in a finalizer, which ignores KeyboardInterrupt.
         with report_file_errors(shard.vectors.path):
@@ -170,6 +209,25 @@ class Dataset:
         for source, reader in readers.items():
             with report_file_errors(source.path):
                 next(reader, None)
+
+    def _merge_attributes(
+        self,
+        tables: dict[ColumnSource, pa.Table],
+        columns: dict[ColumnSource, list[str]],
+        first_row: int,
+        row_count: int,
+    ) -> list[dict[str, AttributeValue]]:
+        rows: list[dict[str, AttributeValue]] = [{} for _ in range(row_count)]
+        for source, names in columns.items():
+            for name in names:
+                attribute_type = self.attribute_types[name]
+                values = read_attribute_column(
+                    source, tables[source], name, attribute_type, first_row
+                )
+                for row, value in zip(rows, values, strict=True):
+                    if value is not None:
+                        row[name] = value
+        return rows
 
 
 def _read_ids(
@@ -187,13 +245,6 @@ def _read_ids(
                     f" in {next(iter(tables)).path}; both files must have the same row order"
                 )
     return id_arrays[0]
-
-
-def _merge_attributes(
-    tables: dict[ColumnSource, pa.Table], columns: dict[ColumnSource, list[str]], first_row: int
-) -> list[dict[str, AttributeValue]]:
-    arrays = {name: tables[source][name] for source, names in columns.items() for name in names}
-    return convert_attributes(pa.table(arrays), first_row)
 
 
 def open_dataset(
@@ -223,7 +274,11 @@ def open_dataset(
     if metadata_files:
         is_order_explicit = (vector_files, metadata_files) == (vector_arguments, metadata_arguments)
         metadata_files = pair_files(vector_files, metadata_files, is_order_explicit)
-    shards = _open_shards(vector_files, metadata_files, vector_column)
+    partition_lists = [
+        read_partitions(metadata_arguments, metadata_files),
+        read_partitions(vector_arguments, vector_files),
+    ]
+    shards = _open_shards(vector_files, metadata_files, partition_lists, vector_column)
     columns = _list_metadata_columns(shards)
     if first_id is not None:
         max_first_id = MAX_ID + 1 - sum(shard.row_count for shard in shards)
@@ -233,10 +288,27 @@ def open_dataset(
             raise InvalidArgumentError(f"--first-id is {first_id}, expected 0 to {max_first_id}")
     elif id_column is None:
         id_column = _find_id_column(shards)
+    for shard in shards if id_column else ():
+        source = shard.get_source(id_column or "")
+        with report_file_errors(source.path):
+            source.check_id_column(id_column or "")
+    has_default_attributes = attribute_columns is None
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
-    attribute_types = _check_columns(shards, id_column, attribute_columns)
-    return Dataset(shards, id_column, first_id, attribute_types)
+    types = {
+        name: infer_attribute_type(_list_sources(shards, name), name) for name in attribute_columns
+    }
+    return Dataset(shards, id_column, first_id, types, has_default_attributes)
+
+
+def _list_sources(shards: list[Shard], column: str) -> list[ColumnSource]:
+    """Omits the shards whose format stores no trace of a column without values."""
+    sources = [shard.get_source(column) for shard in shards]
+    return [
+        source
+        for source in sources
+        if column in source.column_types or not source.omits_empty_columns
+    ] or sources
 
 
 def _find_id_column(shards: list[Shard]) -> str | None:
@@ -246,6 +318,12 @@ def _find_id_column(shards: list[Shard]) -> str | None:
         raise InvalidArgumentError(
             f"the files have the ID columns {names}, expected one; select it with --id-column"
         )
+    for file in (shard.vectors for shard in shards if not names):
+        if isinstance(file, Hdf5Vectors) and file.id_datasets:
+            raise InvalidArgumentError(
+                f"{file.path} has the dataset {file.id_datasets[0]!r}, but IDs are not read from"
+                " HDF5; give them with --metadata, or --first-id for consecutive IDs"
+            )
     return names[0] if names else None
 
 
@@ -256,13 +334,19 @@ def _list_paths(paths: Paths) -> list[Path]:
 
 
 def _open_shards(
-    vector_paths: list[Path], metadata_paths: list[Path], vector_column: str | None
+    vector_paths: list[Path],
+    metadata_paths: list[Path],
+    partition_lists: list[list[Partition]],
+    vector_column: str | None,
 ) -> list[Shard]:
     shards: list[Shard] = []
-    partition_lists = [read_partitions(paths) for paths in (metadata_paths, vector_paths) if paths]
+    empty_file_versions: list[FileVersion] = []
     for index, path in enumerate(vector_paths):
         with report_file_errors(path):
+            versions = list(map(read_file_version, [path, *metadata_paths[index : index + 1]]))
             vectors = open_vector_file(path, vector_column)
+        if isinstance(vectors, Hdf5Vectors):
+            versions += vectors.source_versions
         metadata: ColumnSource | None = (
             vectors.file if isinstance(vectors, ParquetVectors) else None
         )
@@ -270,28 +354,33 @@ def _open_shards(
             with report_file_errors(metadata_paths[index]):
                 metadata = _open_metadata(metadata_paths[index], vectors)
         if vectors.shape[0] == 0:
+            empty_file_versions += versions
             continue
         if shards and vectors.shape[1] != (first := shards[0].vectors).shape[1]:
             raise InvalidArgumentError(
                 f"{path}: the dimension is {vectors.shape[1]}, expected {first.shape[1]} as in"
                 f" {first.path}"
             )
-        partitions = [partition_list[index] for partition_list in partition_lists]
+        path_keys = read_path_partition(path)
         if metadata_paths:
+            metadata_keys = read_path_partition(metadata_paths[index])
             with report_file_errors(metadata_paths[index]):
-                _check_equal_partitions(partitions[0], partitions[1], path)
+                _check_equal_partitions(metadata_keys, path_keys, path)
+            path_keys |= metadata_keys
+        partitions = [partition_list[index] for partition_list in partition_lists if partition_list]
         columns = [PartitionColumns(path, vectors.shape[0], keys) for keys in partitions if keys]
-        shards.append(Shard(vectors, metadata, columns))
+        path_partition = PartitionColumns(path, vectors.shape[0], path_keys)
+        shards.append(Shard(vectors, metadata, columns, path_partition, versions))
     if not shards:
         raise InvalidArgumentError(f"the {len(vector_paths)} vector files have no rows")
+    shards[-1].versions.extend(empty_file_versions)
     return shards
 
 
 def _check_equal_partitions(actual: Partition, expected: Partition, vector_path: Path) -> None:
     """Pairing by name ignores a key whose value is equal in all files of a list."""
     for key in sorted(actual.keys() & expected.keys()):
-        # The types are inferred per list of files.
-        if str(actual[key]) != str(expected[key]):
+        if actual[key] != expected[key]:
             raise InvalidArgumentError(
                 f"the partition is {key}={actual[key]}, expected {key}={expected[key]} as in"
                 f" {vector_path}"
@@ -302,8 +391,10 @@ def _open_metadata(path: Path, vectors: VectorFile) -> ColumnSource:
     metadata: ColumnSource
     if path.suffix.lower() == ".parquet" or is_parquet_file(path):
         metadata = ParquetFile(path)
-    elif path.suffix.lower() in TEXT_SUFFIXES:
-        metadata = TextFile(path)
+    elif path.suffix.lower() in CSV_DELIMITERS:
+        metadata = CsvFile(path, vectors.shape[0])
+    elif path.suffix.lower() in (*JSON_LINES_SUFFIXES, ".json"):
+        metadata = JsonLinesFile(path)
     else:
         raise InvalidArgumentError(
             f"the extension is {path.suffix!r}, expected one of {('.parquet', *TEXT_SUFFIXES)}"
@@ -321,30 +412,8 @@ def _list_metadata_columns(shards: list[Shard]) -> list[str]:
     columns = (
         name
         for shard in shards
-        for source in filter(None, [shard.metadata, *shard.partitions])
+        for source in shard.sources
         for name in source.column_types
         if not PANDAS_INDEX_COLUMN.fullmatch(name) and name != shard.vectors.column
     )
     return list(dict.fromkeys(columns))
-
-
-def _check_columns(
-    shards: list[Shard], id_column: str | None, attribute_columns: Sequence[str]
-) -> dict[str, AttributeType]:
-    """Returns the attributes' types. pandas saves integers as floats if a value is missing."""
-    types: dict[str, AttributeType] = {}
-    for shard in shards if id_column or attribute_columns else ():
-        with report_file_errors(shard.paths[-1]):
-            if id_column:
-                shard.find_source(id_column).check_id_column(id_column)
-            for name in attribute_columns:
-                actual = shard.find_source(name).get_attribute_type(name)
-                if actual is None or actual == (expected := types.setdefault(name, actual)):
-                    continue
-                if {actual, expected} != {"integer", "float"}:
-                    raise InvalidArgumentError(
-                        f"column {name!r} has type {actual}, expected {expected} as in earlier"
-                        " files"
-                    )
-                types[name] = "float"
-    return {name: types.get(name, "keyword") for name in attribute_columns}

@@ -1,27 +1,29 @@
-"""Finds the files below directories, and the columns that Hive partitions give them."""
+"""Finds the data files below directories, each once."""
 
 import logging
 import os
 import re
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
-from typing import Any
-from urllib.parse import unquote
-
-import pyarrow as pa
-import pyarrow.dataset as ds
 
 from sivf.errors import InvalidArgumentError
-from sivf.importer.parquet import Partition, is_parquet_file
-from sivf.importer.shard_names import list_numbers
+from sivf.importer.parquet import is_parquet_file
+from sivf.importer.shard_names import list_numbers, remove_extension
 from sivf.importer.vector_files import SUFFIXES
 
 # A directory with one of these beside its shards would otherwise be imported in part.
 UNSUPPORTED_VECTOR_SUFFIXES = (".npz", ".fvecs", ".bvecs", ".fbin", ".u8bin", ".i8bin", ".arrow")
 # Spark's summaries and uncommitted output, which `pyarrow.dataset` omits too.
 WRITER_FILE_NAMES = ("_SUCCESS", "_metadata", "_common_metadata", "_temporary", "__MACOSX")
-# Delta, Hudi and Iceberg keep Parquet files whose rows were deleted or replaced.
-TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/*.metadata.json*")
+# Delta, Hudi, Iceberg and Spark's streams keep files whose rows were deleted or never committed.
+TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/*.metadata.json*", "_spark_metadata")
+# The paths of backups and unfinished files: a directory that starts with an underscore and is no
+# partition, or a name that continues after .parquet with neither a number nor a codec.
+COPY_PATTERN = re.compile(
+    r"(^|/)_[^/=]*/|\.(bak|old|orig|part|temp|tmp)$|~$"
+    r"|\.parquet(?!([-._](\d+|br|brotli|gz|gzip|lz4|snappy|zst|zstd))*$)[^/]+$",
+    re.IGNORECASE,
+)
 MAX_LOGGED_PATH_COUNT = 5
 
 _logger = logging.getLogger(__name__)
@@ -54,35 +56,44 @@ def list_files(
             files += _select_data_files(path, entries, accepted_suffixes)
         else:
             files.append(path)
+    _check_no_repeated_file(files)
+    _check_no_enclosing_table(files)
     return files
 
 
-def read_partitions(files: Sequence[Path]) -> list[Partition]:
-    """Returns each file's values of all keys in directories named KEY=VALUE, null where absent.
-
-    The keys include those of the directories that directly enclose all files, so naming a
-    partition keeps its column.
-    """
-    directories = [os.path.dirname(os.path.abspath(file)) for file in files]
-    root = Path(os.path.commonpath(directories))
-    while "=" in root.name:
-        root = root.parent
-    relative_paths = [Path(directory).relative_to(root) for directory in directories]
-    parts = (part for path in relative_paths for part in path.parts if "=" in part)
-    names = list(dict.fromkeys(unquote(part.partition("=")[0]) for part in parts))
-    partitioning = ds.HivePartitioning(pa.schema([(name, pa.string()) for name in names]))
-    rows = [ds.get_partition_keys(partitioning.parse(f"{path}/")) for path in relative_paths]
-    columns = {name: _infer_column([row.get(name) for row in rows]) for name in names}
-    return [{name: columns[name][index] for name in names} for index in range(len(files))]
+def _check_no_repeated_file(files: Sequence[Path]) -> None:
+    paths_by_identity: dict[object, Path] = {}
+    for file in files:
+        status = file.stat()
+        # Some network file systems have no inode numbers.
+        identity = status.st_dev, status.st_ino or file.resolve()
+        if identity in paths_by_identity:
+            raise InvalidArgumentError(
+                f"{file} is the same file as {paths_by_identity[identity]}, so its rows would be"
+                " imported twice; name only one of them"
+            )
+        paths_by_identity[identity] = file
 
 
-def _infer_column(texts: list[str | None]) -> "pa.Array[Any]":
-    """Arrow's own inference would drop the zeros of 007, and read 64-bit integers as strings."""
-    column = pa.array(texts, pa.string())
-    are_integers = all(re.fullmatch(r"0|-?[1-9][0-9]{0,17}", text) for text in texts if text)
-    if column.null_count == len(column):
-        return pa.nulls(len(column))
-    return column.cast(pa.int64()) if are_integers and "" not in texts else column
+def _check_no_enclosing_table(files: Sequence[Path]) -> None:
+    """An argument may name a partition of a table, one of its files, or a link to either."""
+    paths = (
+        path
+        for file in files
+        if _get_format(file) == ".parquet"
+        for path in (Path(os.path.abspath(file)), file.resolve())
+    )
+    for directory in dict.fromkeys(parent for path in paths for parent in path.parents):
+        _check_no_table_log(directory)
+
+
+def _check_no_table_log(directory: Path) -> None:
+    for pattern in TABLE_LOG_PATTERNS:
+        if (table_log := next(directory.glob(pattern), None)) is not None:
+            raise InvalidArgumentError(
+                f"{directory} has {table_log.relative_to(directory)}, so its files may contain"
+                " deleted rows; export the table as plain Parquet"
+            )
 
 
 def _walk(directory: Path, visited_directories: dict[Path, Path]) -> Iterator[Path]:
@@ -96,13 +107,10 @@ def _walk(directory: Path, visited_directories: dict[Path, Path]) -> Iterator[Pa
             " rows would be imported twice; name only one of them"
         )
     visited_directories[resolved_path] = directory
-    for pattern in TABLE_LOG_PATTERNS:
-        if (table_log := next(directory.glob(pattern), None)) is not None:
-            raise InvalidArgumentError(
-                f"{directory} has {table_log.relative_to(directory)}, so its files may contain"
-                " deleted rows; export the table as plain Parquet"
-            )
-    entries = sorted(directory.iterdir(), key=lambda entry: (list_numbers(entry.stem), entry.name))
+    _check_no_table_log(directory)
+    entries = sorted(
+        directory.iterdir(), key=lambda entry: (list_numbers(remove_extension(entry.name)), entry)
+    )
     for entry in entries:
         if not entry.name.startswith(".") and entry.name not in WRITER_FILE_NAMES:
             yield from _walk(entry, visited_directories) if entry.is_dir() else [entry]
@@ -127,9 +135,18 @@ def _select_data_files(directory: Path, entries: list[Path], suffixes: Sequence[
             *files_by_format,
             ", ".join(map(str, ignored[:MAX_LOGGED_PATH_COUNT])),
         )
-    return [path for path in entries if formats[path] in files_by_format]
+    files = [path for path in entries if formats[path] in files_by_format]
+    for file in files:
+        if COPY_PATTERN.search(file.relative_to(directory).as_posix()):
+            raise InvalidArgumentError(
+                f"{file} may be a backup or an unfinished copy of other rows; remove it, or name"
+                " the files to import"
+            )
+    return files
 
 
 def _get_format(path: Path) -> str:
     suffix = path.suffix.lower()
+    if path.match("part-*.json"):  # Spark's name for JSON Lines.
+        return ".jsonl"
     return ".parquet" if suffix not in SUFFIXES and is_parquet_file(path) else suffix

@@ -14,17 +14,22 @@ from typing import Any, Literal
 import numpy as np
 import orjson
 
-from sivf._encoding import encode_fields, encode_import_part
+from sivf._encoding import encode_fields, encode_import_part, encode_json
 from sivf._operations import wait_for_job
 from sivf._validation import check_attributes, check_vectors, make_collection_path
 from sivf.client import Client
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError
-from sivf.importer.dataset import Dataset, report_file_errors
+from sivf.importer.dataset import Dataset
+from sivf.importer.file_errors import report_file_errors
+from sivf.importer.stored_rows import find_unequal_row
 from sivf.types import AttributeType, CollectionInfo, Metric, Rows
 
-# With the largest attributes, a part still fits the server's limit of 64 MiB on a body.
+# Together they fit the server's limit of 64 MiB on a body.
 MAX_PART_VECTOR_BYTES = 24 << 20
+MAX_PART_ATTRIBUTE_BYTES = 39 << 20
 MAX_PART_ROWS_WITH_ATTRIBUTES = 8192
+# Fits the largest attributes, even if JSON escapes each of their bytes with six.
+MAX_PART_ROWS_WITH_LARGE_ATTRIBUTES = 1536
 CONCURRENT_UPLOAD_COUNT = 4
 PART_SERVER_TIMEOUT_S = 60.0
 # A job expires after an hour without a part, and checking the rows may take longer.
@@ -58,6 +63,7 @@ class _State:
     input_digest: str
     uploaded_part_count: int = 0
     uploaded_row_count: int = 0
+    part_rows: int = 0  # The check of the rows may have lowered it.
 
 
 def import_dataset(
@@ -65,8 +71,8 @@ def import_dataset(
     collection_name: str,
     dataset: Dataset | Callable[[], Dataset],
     options: ImportOptions | None = None,
-) -> None:
-    """Publishes all rows atomically, and returns when they are searchable.
+) -> Dataset:
+    """Publishes all rows atomically. Once they are searchable, returns them with their final types.
 
     Creates the collection if it is absent. A row replaces one with the same ID, unless that ID
     was upserted or deleted after the import began. Invalid input raises InvalidArgumentError
@@ -78,7 +84,16 @@ def import_dataset(
         if callable(dataset):
             job.reserve()
             dataset = dataset()
+        dataset = dataset.apply_schema(_read_schema(client, collection_name))
         _Importer(client, collection_name, dataset, options or ImportOptions(), job).run()
+    return dataset
+
+
+def _read_schema(client: Client, collection_name: str) -> dict[str, AttributeType]:
+    try:
+        return client.get_collection(collection_name).describe()["attributes"]
+    except NotFoundError:
+        return {}
 
 
 class _ReservedJob:
@@ -133,6 +148,7 @@ class _Importer:
     def run(self) -> None:
         digest = self._compute_input_digest()
         state = self._resume_job(digest) or self._start_job(digest)
+        self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
             self._job.close()  # A resumed import keeps its own job.
             self._save_state(state)
@@ -155,16 +171,13 @@ class _Importer:
         return self._transport.run(self._transport.dispatcher.call(method, path, body, **options))
 
     def _compute_input_digest(self) -> str:
-        """Covers what determines the parts. A file is represented by its size and its mtime."""
+        """Covers what determines the parts. A file is represented by its version."""
         dataset, options = self._dataset, self._options
         inputs: list[object] = [self._name, self._part_rows, options.metric, self._layout]
         inputs += [dataset.id_column, dataset.first_id, dataset.attribute_types]
+        inputs.append(options.allow_repeated_ids)
         for shard in dataset.shards:
-            inputs.append(shard.vectors.column)
-            for path in shard.paths:
-                with report_file_errors(path):
-                    status = path.stat()
-                inputs.append((str(path.resolve()), status.st_size, status.st_mtime_ns))
+            inputs += [shard.vectors.column, shard.versions]
         return hashlib.sha256(repr(inputs).encode()).hexdigest()
 
     def _resume_job(self, digest: str) -> _State | None:
@@ -177,12 +190,29 @@ class _Importer:
             raise InvalidArgumentError(
                 f"{path} is not the state of an import; delete it, or choose another --state-file"
             ) from None
-        if self._get_job_state(state) == "failed":
+        if (job_state := self._get_job_state(state)) == "failed":
             return None
         if state.input_digest != digest:
             self._call("DELETE", f"/v1/jobs/{state.job_id}")
+            self._delete_state()
             return None
+        if job_state == "succeeded":
+            self._check_stored_rows(path)
         return state
+
+    def _check_stored_rows(self, state_file: Path) -> None:
+        """An earlier run may have published long ago. Importing again could undo later writes."""
+        row_id = find_unequal_row(
+            self._client.get_collection(self._name),
+            self._dataset,
+            self._options.allow_repeated_ids,
+            lambda row_count: self._options.report_progress(Progress("checking", row_count)),
+        )
+        if row_id is not None:
+            raise InvalidArgumentError(
+                f"an interrupted run has already published this import, and row {row_id} was"
+                f" changed or deleted since; to import all rows again, delete {state_file}"
+            )
 
     def _get_job_state(self, state: _State) -> str:
         try:
@@ -254,6 +284,8 @@ class _Importer:
                 check_vectors(rows.vectors, metric, first_row)
             with report_file_errors(shard.paths[-1]):
                 check_attributes(rows.attributes, schema, first_row)
+            if len(encode_json(rows.attributes)) > MAX_PART_ATTRIBUTE_BYTES:
+                self._part_rows = min(self._part_rows, MAX_PART_ROWS_WITH_LARGE_ATTRIBUTES)
             if checks_ids:
                 ids[row_count : row_count + len(rows.ids)] = rows.ids
             row_count += len(rows.ids)
@@ -303,8 +335,8 @@ class _Importer:
         return len(rows.ids)
 
     def _commit_job(self, state: _State) -> None:
-        if self._compute_input_digest() != state.input_digest:
-            raise InvalidArgumentError("an input file was modified during the import")
+        for shard in self._dataset.shards:
+            shard.check_unchanged()
         body = encode_fields({"part_count": state.uploaded_part_count, **self._layout})
         self._call("POST", f"/v1/jobs/{state.job_id}/commit", body)
 
@@ -334,5 +366,6 @@ class _Importer:
             temporary_path.replace(path)
 
     def _delete_state(self) -> None:
-        if self._options.state_file is not None:
-            self._options.state_file.unlink(missing_ok=True)
+        if (path := self._options.state_file) is not None:
+            path.unlink(missing_ok=True)
+            path.with_name(f"{path.name}.tmp").unlink(missing_ok=True)  # Left by a killed run.

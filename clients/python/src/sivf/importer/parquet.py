@@ -1,7 +1,8 @@
 """Reads vectors, IDs and attributes from Parquet columns."""
 
 import abc
-from collections.abc import Iterator, Sequence
+import contextlib
+from collections.abc import Generator, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -12,14 +13,14 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
+from sivf.importer.text_values import ATTRIBUTE_TYPES
 from sivf.types import AttributeType
 
 # Without a buffer, Arrow reads each column of a row group into memory at once.
 READ_BUFFER_BYTES = 1 << 20
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
 PARQUET_MAGIC = b"PAR1"
-
-Partition = dict[str, Any]  # An Arrow scalar per key.
+SCAN_BATCH_ROWS = 1 << 16
 
 
 class ColumnSource(abc.ABC):
@@ -28,6 +29,8 @@ class ColumnSource(abc.ABC):
     path: Path
     row_count: int
     column_types: dict[str, pa.DataType]
+    is_text = False  # If so, the strings are parsed as the attribute's type.
+    omits_empty_columns = False  # If so, an absent column is one without values.
 
     @abc.abstractmethod
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
@@ -41,46 +44,21 @@ class ColumnSource(abc.ABC):
         column_type = self.column_types[name]
         return column_type.value_type if isinstance(column_type, pa.DictionaryType) else column_type
 
-    def get_attribute_type(self, name: str) -> AttributeType | None:
-        """Returns None for Arrow's null type, which pandas gives a column without values."""
-        column_type = self.get_column_type(name)
-        if pa.types.is_null(column_type):
-            return None
-        if _is_string(column_type):
-            return "keyword"
-        if pa.types.is_boolean(column_type):
-            return "bool"
-        if pa.types.is_decimal(column_type):
-            return "integer" if column_type.scale == 0 else "float"
-        if _is_number(column_type):
-            return "integer" if pa.types.is_integer(column_type) else "float"
-        raise InvalidArgumentError(
-            f"column {name!r} has type {column_type}, expected strings, numbers or booleans; omit"
-            " it with --attributes"
-        )
+    @abc.abstractmethod
+    def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
+        """Returns the types that the column may become, narrowest first."""
+
+    def get_merged_values(self, name: str) -> tuple[str, str] | None:
+        """Returns two different values that would become the same float, if there are any."""
+        return None
 
     def check_id_column(self, name: str) -> None:
         column_type = self.get_column_type(name)
-        if not (pa.types.is_integer(column_type) or _is_string(column_type)):
+        if not (_is_integer(column_type) or _is_string(column_type)):
             raise InvalidArgumentError(
                 f"the ID column {name!r} has type {column_type}, expected integers or decimal"
                 " strings"
             )
-
-
-class PartitionColumns(ColumnSource):
-    """The constant columns in the names of a file's directories."""
-
-    def __init__(self, path: Path, row_count: int, partition: Partition) -> None:
-        self.path = path
-        self.row_count = row_count
-        self.column_types = {name: value.type for name, value in partition.items()}
-        self._partition = partition
-
-    def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
-        for begin in range(0, self.row_count, row_count):
-            size = min(row_count, self.row_count - begin)
-            yield pa.table({name: pa.repeat(self._partition[name], size) for name in columns})
 
 
 class ParquetFile(ColumnSource):
@@ -89,6 +67,7 @@ class ParquetFile(ColumnSource):
     def __init__(self, path: Path) -> None:
         self.path = path
         with pq.ParquetFile(path) as file:
+            check_unique_names(file.schema_arrow.names)
             self.row_count = file.metadata.num_rows
             self.column_types = {field.name: field.type for field in file.schema_arrow}
             self._range_columns = _read_range_columns(file.schema_arrow)
@@ -102,6 +81,31 @@ class ParquetFile(ColumnSource):
                 " save it as a column, or omit it with --attributes and --first-id"
             )
         return super().get_column_type(name)
+
+    def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
+        column_type = self.get_column_type(name)
+        # pandas gives a column without values the type null or float64.
+        if pa.types.is_null(column_type) or (
+            column_type == pa.float64() and not self._has_values(name)
+        ):
+            return ATTRIBUTE_TYPES
+        if _is_string(column_type):
+            return ("keyword",)
+        if pa.types.is_boolean(column_type):
+            return ("bool",)
+        # pandas saves integers as floats if a value is missing.
+        if _is_integer(column_type):
+            return "integer", "float"
+        if pa.types.is_decimal(column_type) or pa.types.is_floating(column_type):
+            return ("float",)
+        raise InvalidArgumentError(
+            f"column {name!r} has type {column_type}, expected strings, numbers or booleans; omit"
+            " it with --attributes"
+        )
+
+    def _has_values(self, name: str) -> bool:
+        with contextlib.closing(self._read_stored_tables([name], SCAN_BATCH_ROWS)) as tables:
+            return any(not np.isnan(np.asarray(table[name])).all() for table in tables)
 
     def find_vector_column(self, name: str | None) -> str:
         """Returns `name` after checking its type, or by default the only list of numbers."""
@@ -139,7 +143,9 @@ class ParquetFile(ColumnSource):
                 }
             )
 
-    def _read_stored_tables(self, columns: list[str], row_count: int) -> Iterator[pa.Table]:
+    def _read_stored_tables(
+        self, columns: list[str], row_count: int
+    ) -> Generator[pa.Table, None, None]:
         with pq.ParquetFile(
             self.path,
             buffer_size=READ_BUFFER_BYTES,
@@ -155,6 +161,11 @@ class ParquetFile(ColumnSource):
                 pending = table.to_batches()
             if any(map(len, pending)):
                 yield pa.Table.from_batches(pending)
+
+
+def check_unique_names(names: Sequence[str]) -> None:
+    if len(set(names)) < len(names):
+        raise InvalidArgumentError(f"the column names {names} are not unique")
 
 
 def is_parquet_file(path: Path) -> bool:
@@ -181,8 +192,17 @@ def convert_vector_column(
 
 def convert_id_column(table: pa.Table, name: str, first_row: int) -> NDArray[np.uint64]:
     _check_no_null(table, name, first_row)
+    column: Any = table[name]
     try:
-        return np.asarray(table[name].cast(pa.uint64()))
+        if isinstance(column.type, pa.DictionaryType):
+            column = column.cast(column.type.value_type)
+        if _is_string(column.type):
+            column = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
+            # Arrow would also accept 0x1F.
+            others = column.filter(pc.invert(pc.ascii_is_decimal(column)))
+            if len(others) > 0:
+                raise pa.ArrowInvalid(repr(others[0].as_py()))
+        return np.asarray(column.cast(pa.uint64()))
     except pa.ArrowInvalid as error:
         raise InvalidArgumentError(
             f"the ID column {name!r} has a value that is not a uint64: {error}"
@@ -208,6 +228,11 @@ def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:
 
 def _is_number(column_type: pa.DataType) -> bool:
     return pa.types.is_floating(column_type) or pa.types.is_integer(column_type)
+
+
+def _is_integer(column_type: pa.DataType) -> bool:
+    is_whole_decimal = pa.types.is_decimal(column_type) and column_type.scale == 0
+    return is_whole_decimal or pa.types.is_integer(column_type)
 
 
 def _is_string(column_type: pa.DataType) -> bool:

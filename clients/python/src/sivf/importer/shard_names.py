@@ -1,5 +1,6 @@
 """Pairs vector files with metadata files by what their paths say about the shard."""
 
+import glob
 import itertools
 import os
 import re
@@ -20,6 +21,13 @@ WRITER_SUFFIX = re.compile(
 SHARD_INDEX = re.compile(
     r"(\d+)[-_]of[-_]\d+|^part[-.](\d+)|^(?:img_emb_|text_emb_|metadata_)?(\d+)$"
 )
+# Any other text after the last dot may identify the shard, as in part.10.
+EXTENSION = re.compile(r"\.(npy|parquet|parq|pq|hdf5|h5|csv|tsv|jsonl?|ndjson)$", re.IGNORECASE)
+MAX_REORDERED_NUMBER_COUNT = 5
+# A number, with the word that directly precedes it, if any.
+LABELED_NUMBER = re.compile(r"(?:([^\W\d_]+)[-_.=/ ]?)?([0-9]+)")
+# A number that may identify a shard, unlike the version in emb_v2.
+SHARD_NUMBER = re.compile(r"(?<![0-9])(?<!^v)(?<![\W_]v)[0-9]+")
 
 
 class _ShardKey(NamedTuple):
@@ -27,6 +35,11 @@ class _ShardKey(NamedTuple):
 
     words: tuple[str, ...]
     numbers: tuple[int, ...]
+
+
+class _ShardKeys(NamedTuple):
+    keys: list[_ShardKey]
+    labels: list[str]  # Of the keys' numbers. Empty if the paths have unequal numbers of them.
 
 
 def pair_files(
@@ -43,9 +56,8 @@ def pair_files(
             " vector file"
         )
     paired_paths = _match_names(vector_paths, metadata_paths, is_order_explicit)
-    if len(vector_paths) == 1:
-        # These paths have no others in their lists to differ from.
-        _check_no_better_sibling(vector_paths[0], paired_paths[0])
+    # The keys omit the numbers that all paths of a list share.
+    _check_no_better_sibling(vector_paths[0], paired_paths[0])
     for vector_path, metadata_path in zip(vector_paths, paired_paths, strict=True):
         actual, expected = _parse_shard_index(metadata_path), _parse_shard_index(vector_path)
         if None not in (actual, expected) and actual != expected:
@@ -60,17 +72,36 @@ def list_numbers(text: str) -> list[int]:
     return [int(digits) for digits in re.findall(r"[0-9]+", text)]
 
 
+def remove_extension(name: str) -> str:
+    return EXTENSION.sub("", name)
+
+
 def _match_names(
     vector_paths: Sequence[Path], metadata_paths: Sequence[Path], is_order_explicit: bool
 ) -> list[Path]:
     # The writers' suffixes are compared first, since two Spark jobs number their parts alike.
     normalizers: list[Callable[[str], str]] = [str, _remove_writer_suffix]
     for normalize in normalizers:
-        vector_keys = _compute_keys(vector_paths, normalize)
-        metadata_keys = _compute_keys(metadata_paths, normalize)
-        paths_by_key = dict(zip(metadata_keys, metadata_paths, strict=True))
-        if sorted(vector_keys) == sorted(paths_by_key):
-            return [paths_by_key[key] for key in vector_keys]
+        vector_keys, vector_labels = _compute_keys(vector_paths, normalize)
+        metadata_keys, metadata_labels = _compute_keys(metadata_paths, normalize)
+        orders = _list_number_orders(vector_labels, metadata_labels)
+        pairings = []
+        for order in orders:
+            keys = [_reorder_numbers(key, order) for key in metadata_keys]
+            paths_by_key = dict(zip(keys, metadata_paths, strict=True))
+            if sorted(vector_keys) == sorted(paths_by_key):
+                pairings.append([paths_by_key[key] for key in vector_keys])
+        if is_order_explicit and list(metadata_paths) in pairings:
+            return list(metadata_paths)
+        if any(pairing != pairings[0] for pairing in pairings):
+            raise InvalidArgumentError(
+                f"the numbers in {vector_paths[-1]} follow the words {vector_labels}, and those in"
+                f" {metadata_paths[-1]} follow {metadata_labels}, so several pairings match; use"
+                " the same words, or name the files one by one, in the same order"
+            )
+        if pairings:
+            return pairings[0]
+        metadata_keys = [_reorder_numbers(key, orders[0]) for key in metadata_keys]
     vector_words, metadata_words = (
         {word for key in keys for word in key.words} for keys in (vector_keys, metadata_keys)
     )
@@ -89,54 +120,101 @@ def _match_names(
     )
 
 
-def _compute_keys(paths: Sequence[Path], normalize: Callable[[str], str]) -> list[_ShardKey]:
-    names = [normalize(os.path.splitext(os.path.abspath(path))[0].lower()) for path in paths]
+def _list_number_orders(
+    vector_labels: list[str], metadata_labels: list[str]
+) -> list[tuple[int, ...]]:
+    """Returns the possible orders of a metadata key's numbers. An empty order changes none.
+
+    Numbers that follow the same word correspond. So do those at the same position if the names
+    differ only in the first word, as emb_0_1 and meta_0_1 do.
+    """
+    count = len(vector_labels)
+    if (
+        count != len(metadata_labels)
+        or count > MAX_REORDERED_NUMBER_COUNT
+        or vector_labels[1:] == metadata_labels[1:]
+    ):
+        return [()]
+
+    def count_equal_labels(order: tuple[int, ...]) -> int:
+        labels = zip(vector_labels, order, strict=True)
+        return sum(label == metadata_labels[index] != "" for label, index in labels)
+
+    orders = list(itertools.permutations(range(count)))
+    max_equal_count = max(map(count_equal_labels, orders))
+    return [order for order in orders if count_equal_labels(order) == max_equal_count]
+
+
+def _reorder_numbers(key: _ShardKey, order: tuple[int, ...]) -> _ShardKey:
+    return _ShardKey(key.words, tuple(key.numbers[index] for index in order) or key.numbers)
+
+
+def _compute_keys(paths: Sequence[Path], normalize: Callable[[str], str]) -> _ShardKeys:
+    names = [normalize(remove_extension(os.path.abspath(path)).lower()) for path in paths]
     word_lists = [re.findall(r"[^\W\d_]+", name) for name in names]
     common_words = set(word_lists[0]).intersection(*word_lists)
     number_lists = list(map(list_numbers, names))
+    labels = []
     if len(set(map(len, number_lists))) == 1:
         is_varying = [len(set(column)) > 1 for column in zip(*number_lists, strict=True)]
         number_lists = [list(itertools.compress(numbers, is_varying)) for numbers in number_lists]
-    return [
+        labeled_numbers = itertools.compress(LABELED_NUMBER.findall(names[0]), is_varying)
+        labels = [word if word in common_words else "" for word, _ in labeled_numbers]
+    keys = [
         _ShardKey(tuple(word for word in words if word not in common_words), tuple(numbers))
         for words, numbers in zip(word_lists, number_lists, strict=True)
     ]
+    return _ShardKeys(keys, labels)
 
 
 def _parse_shard_index(path: Path) -> int | None:
     """Returns None unless the name follows a known scheme."""
-    match = SHARD_INDEX.search(path.stem.lower())
+    match = SHARD_INDEX.search(remove_extension(path.name).lower())
     return None if match is None else int("".join(match.groups("")))
 
 
 def _check_no_better_sibling(vector_path: Path, metadata_path: Path) -> None:
-    """Refuses a pair if a file beside one of them has the shard of the other."""
-    vector_keys, metadata_keys = map(_compute_sibling_keys, (vector_path, metadata_path))
-    actual, expected = metadata_keys.pop(metadata_path), vector_keys.pop(vector_path)
-    if actual == expected or not (actual.numbers and expected.numbers):
-        return
-    for path, key, sibling_keys in (
-        (vector_path, expected, metadata_keys),
-        (metadata_path, actual, vector_keys),
-    ):
-        for sibling, sibling_key in sibling_keys.items():
-            if sibling_key == key:
+    """Refuses a pair if a sibling of one of them has the shard of the other."""
+    paths = [Path(os.path.abspath(path)) for path in (vector_path, metadata_path)]
+    root = Path(os.path.commonpath([path.parent for path in paths]))
+    siblings = [_compute_sibling_shards(root, path) for path in paths]
+    for side, other_side in ((0, 1), (1, 0)):
+        path, other_shards = paths[side], siblings[other_side]
+        # Any number in the name of a file without siblings may be its shard.
+        name_numbers = list_numbers(_remove_writer_suffix(remove_extension(path.name)))
+        shard = siblings[side][path]
+        shards = [shard] if shard else [(number,) for number in name_numbers]
+        if other_shards[paths[other_side]] in shards:
+            return
+        for sibling, sibling_shard in other_shards.items():
+            if sibling_shard in shards:
+                given_paths = vector_path, metadata_path
                 raise InvalidArgumentError(
-                    f"{metadata_path} is given for {vector_path}, but the name of {path} matches"
-                    f" {sibling}; give the two files of one shard"
+                    f"{metadata_path} is given for {vector_path}, but the name of"
+                    f" {given_paths[side]} matches {os.path.relpath(sibling)}; give the two files"
+                    " of one shard"
                 )
 
 
-def _compute_sibling_keys(path: Path) -> dict[Path, _ShardKey]:
-    """Covers `path` and the files beside it whose names differ from its name only in numbers."""
+def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, tuple[int, ...]]:
+    """Returns the sorted varying numbers of `path` and its siblings.
 
-    def remove_numbers(file: Path) -> str:
-        return re.sub(r"[0-9]+", "0", _remove_writer_suffix(file.name))
+    A sibling is a file whose path below `root` differs from `path` only in numbers.
+    """
 
-    pattern = remove_numbers(path)
-    siblings = [file for file in path.parent.glob("*") if remove_numbers(file) == pattern]
-    paths = list({path, *siblings})
-    return dict(zip(paths, _compute_keys(paths, _remove_writer_suffix), strict=True))
+    def remove_numbers(name: str) -> str:
+        return SHARD_NUMBER.sub("0", _remove_writer_suffix(name))
+
+    siblings = [root]
+    for name in path.relative_to(root).parts:
+        pattern = "*" if SHARD_NUMBER.search(name) else glob.escape(name)
+        entries = (entry for directory in siblings for entry in directory.glob(pattern))
+        siblings = [
+            entry for entry in entries if remove_numbers(entry.name) == remove_numbers(name)
+        ]
+    paths = list(dict.fromkeys([path, *siblings]))
+    keys = _compute_keys(paths, _remove_writer_suffix).keys
+    return {file: tuple(sorted(key.numbers)) for file, key in zip(paths, keys, strict=True)}
 
 
 def _remove_writer_suffix(name: str) -> str:

@@ -1,5 +1,11 @@
-"""Reads IDs and attributes from CSV and JSON Lines files."""
+"""Reads IDs and attributes from CSV and JSON Lines files, as text."""
 
+import abc
+import codecs
+import collections
+import functools
+import itertools
+import json
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -7,123 +13,211 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.csv
-import pyarrow.json
 
 from sivf.errors import InvalidArgumentError
-from sivf.importer.parquet import ColumnSource
+from sivf.importer import text_values
+from sivf.importer.csv_quoting import check_quoting
+from sivf.importer.parquet import ColumnSource, check_unique_names
 from sivf.types import AttributeType
 
 CSV_DELIMITERS = {".csv": ",", ".tsv": "\t"}
-TEXT_SUFFIXES = (*CSV_DELIMITERS, ".jsonl", ".ndjson")
-# A number would lose the zeros of a code such as 007 or 0x1F.
-CODE_PATTERN = r"^\s*[-+]?0[0-9xX]"
-# Arrow rounds an ID above 2**63 to a float.
-LONG_INTEGER_PATTERN = r"^\s*[0-9]{19,}\s*$"
-# 1,200 is 1200 or 1.2, depending on the locale. The others are 1,200.50, 1.200,50 and 4,5.
-FORMATTED_NUMBER_PATTERN = (
-    r"^\s*[-+]?([0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?|([0-9]{1,3}(\.[0-9]{3})+|[0-9]+),[0-9]+)\s*$"
-)
-PLAIN_NUMBER_PATTERN = r"^\s*([-+]?[0-9]*\.?[0-9]+|NA|N/A|NaN|nan)\s*$"
+JSON_LINES_SUFFIXES = (".jsonl", ".ndjson")
+TEXT_SUFFIXES = (*CSV_DELIMITERS, *JSON_LINES_SUFFIXES)
+MAX_CSV_BLOCK_BYTES = 1 << 28
+MAX_HEADER_BYTES = 1 << 16
+JSON_LINES_PER_CHUNK = 1 << 14
 
 
 class TextFile(ColumnSource):
-    """Holds the table in memory only while it reads. The types depend on all rows."""
+    """Holds the table in memory only while it reads."""
+
+    is_text = True
 
     def __init__(self, path: Path) -> None:
         self.path = path
         table = self._read_table()
-        if len(set(table.column_names)) < table.num_columns:
-            raise InvalidArgumentError(f"the column names {table.column_names} are not unique")
         self.row_count = table.num_rows
-        # pandas writes an unnamed index as a column without a name.
-        self.column_types = {field.name: field.type for field in table.schema if field.name}
-        # JSON quotes only strings, so its types are never ambiguous.
-        names = self.column_types if path.suffix.lower() in CSV_DELIMITERS else ()
-        self._formatted_numbers = {name: _find_formatted_number(table[name]) for name in names}
+        self.column_types = {field.name: field.type for field in table.schema}
+        self._fitting_types: dict[str, tuple[AttributeType, ...]] = {}
+        self._column_errors: dict[str, str] = {}
+        for name in table.column_names:
+            self._inspect_column(name, table[name])
 
-    def get_attribute_type(self, name: str) -> AttributeType | None:
-        if (text := self._formatted_numbers.get(name)) is not None:
+    def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
+        self.get_column_type(name)
+        if name in self._column_errors:
             raise InvalidArgumentError(
-                f"column {name!r} has the number {text!r}, whose comma is ambiguous; save it"
-                " without thousands separators and with a decimal point, save it as strings in"
-                " JSON Lines or Parquet, or omit it with --attributes"
+                f"column {name!r} {self._column_errors[name]}, or omit it with --attributes"
             )
-        return super().get_attribute_type(name)
+        return self._fitting_types[name]
 
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
         table = self._read_table().select(list(dict.fromkeys(columns)))
         for begin in range(0, self.row_count, row_count):
             yield table.slice(begin, row_count)
 
+    @abc.abstractmethod
     def _read_table(self) -> pa.Table:
-        suffix = self.path.suffix.lower()
-        try:
-            if suffix in CSV_DELIMITERS:
-                return _read_csv(self.path, CSV_DELIMITERS[suffix])
-            return _read_json_lines(self.path)
-        except (pa.ArrowInvalid, UnicodeDecodeError) as error:
+        """Returns columns of strings, with null for an absent value."""
+
+    @abc.abstractmethod
+    def _inspect_column(self, name: str, column: Any) -> None:
+        """Records the column's fitting types or its error."""
+
+
+class CsvFile(TextFile):
+    """Omits the rows of empty fields, unless `expected_row_count` includes them."""
+
+    def __init__(self, path: Path, expected_row_count: int) -> None:
+        self._expected_row_count = expected_row_count
+        self._merged_values: dict[str, tuple[str, str] | None] = {}
+        super().__init__(path)
+
+    def get_merged_values(self, name: str) -> tuple[str, str] | None:
+        return self._merged_values[name]
+
+    def _inspect_column(self, name: str, column: Any) -> None:
+        values = text_values.list_distinct_values(column)
+        self._fitting_types[name] = text_values.list_fitting_types(values)
+        self._merged_values[name] = text_values.find_merged_values(values)
+        if (text := text_values.find_formatted_number(values)) is not None:
+            self._column_errors[name] = (
+                f"has the number {text!r}, whose comma is ambiguous; save it without thousands"
+                " separators and with a decimal point, save it as strings in JSON Lines or Parquet"
+            )
+
+    def _read_table(self) -> pa.Table:
+        delimiter = CSV_DELIMITERS[self.path.suffix.lower()]
+        content = self.path.read_bytes().removeprefix(codecs.BOM_UTF8)
+        if not content or content.isspace():
+            return pa.table({})
+        header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
+        if delimiter not in header and set(header) & set(",;\t|"):
             raise InvalidArgumentError(
-                f"{error}; expected UTF-8, with a header line and commas in .csv or tabs in .tsv,"
-                " or with one object per line in .jsonl"
+                f"the header {header!r:.200} has one column, expected the delimiter {delimiter!r}"
+            )
+        try:
+            table = _parse_csv(content, delimiter)
+        except (pa.ArrowInvalid, UnicodeDecodeError) as error:
+            check_quoting(content, delimiter)
+            raise InvalidArgumentError(
+                f"{error}; expected UTF-8, with a header line and commas in .csv or tabs in .tsv"
             ) from None
+        names = table.column_names
+        if any(name != name.strip() for name in names):
+            raise InvalidArgumentError(
+                f"the header {names} has spaces around its delimiters, which the values would keep"
+            )
+        check_quoting(content, delimiter)
+        # pandas writes an unnamed index as the first column, and a spreadsheet empty columns.
+        for index, name in enumerate(names[1:], 1):
+            if not name and any(names[:index]) and table.column(index).null_count < len(table):
+                raise InvalidArgumentError(
+                    f"column {index + 1} has values, but no name; expected the header in line 1"
+                )
+        check_unique_names(list(filter(None, names)))
+        if len(table) > self._expected_row_count:
+            table = table.filter(functools.reduce(pc.or_, map(pc.is_valid, table.columns)))
+        return table.select([index for index, name in enumerate(names) if name])
 
 
-def _read_csv(path: Path, delimiter: str) -> pa.Table:
-    def read_file(options: pyarrow.csv.ConvertOptions) -> pa.Table:
-        layout = pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True)
-        return pyarrow.csv.read_csv(path, parse_options=layout, convert_options=options)
-
-    table = read_file(pyarrow.csv.ConvertOptions())
-    names = table.column_names
-    if len(names) == 1 and set(names[0]) & set(",;\t|"):
-        raise InvalidArgumentError(
-            f"the header {names[0]!r} has one column, expected the delimiter {delimiter!r}"
-        )
-    if any(name != name.strip() for name in names):
-        raise InvalidArgumentError(
-            f"the header {names} has spaces around its delimiters, which the values would keep"
-        )
-    # In a column of text only an empty field is missing, since NA may be a country's code.
-    texts = read_file(
-        pyarrow.csv.ConvertOptions(
-            column_types=dict.fromkeys(names, pa.string()),
-            null_values=[""],
-            strings_can_be_null=True,
-        )
+def _parse_csv(content: bytes, delimiter: str) -> pa.Table:
+    # Arrow drops the LF of a quoted CR LF that spans two blocks.
+    block_bytes = MAX_CSV_BLOCK_BYTES
+    while b"\r" in content[block_bytes - 1 :: block_bytes]:
+        block_bytes -= 1
+    blocks = pyarrow.csv.ReadOptions(block_size=min(block_bytes, len(content) + 1))
+    layout = pyarrow.csv.ParseOptions(delimiter=delimiter, newlines_in_values=True)
+    # A thread of Arrow that released Python's bytes during the interpreter's exit would abort.
+    stream = pa.BufferOutputStream()
+    stream.write(content)
+    buffer = stream.getvalue()
+    names = pyarrow.csv.open_csv(pa.BufferReader(buffer), blocks, layout).schema.names
+    conversion = pyarrow.csv.ConvertOptions(
+        column_types=dict.fromkeys(names, pa.large_string()),
+        null_values=[""],
+        strings_can_be_null=True,
     )
-    columns = [
-        text if _is_text(column.type, text) else column
-        for column, text in zip(table.columns, texts.columns, strict=True)
-    ]
-    return pa.Table.from_arrays(columns, names)
+    return pyarrow.csv.read_csv(pa.BufferReader(buffer), blocks, layout, conversion)
 
 
-def _read_json_lines(path: Path) -> pa.Table:
-    table = pyarrow.json.read_json(path)
-    names = [field.name for field in table.schema if pa.types.is_temporal(field.type)]
-    if not names:
-        return table
-    schema = pa.schema([(name, pa.string()) for name in names])
-    options = pyarrow.json.ParseOptions(explicit_schema=schema)
-    return pyarrow.json.read_json(path, parse_options=options)
+class _JsonNumber(str):
+    """A number as it is written. Arrow's reader would round long integers."""
+
+    __slots__ = ()
 
 
-def _find_formatted_number(column: Any) -> str | None:
-    """Returns a value with a comma, if `column` is text that consists of numbers only."""
-    if not pa.types.is_string(column.type):
-        return None
-    others = column.filter(pc.invert(pc.match_substring_regex(column, PLAIN_NUMBER_PATTERN)))
-    # The result is null if there is no other value.
-    are_numbers = pc.all(pc.match_substring_regex(others, FORMATTED_NUMBER_PATTERN)).as_py()
-    return str(others[0].as_py()) if are_numbers else None
+_JSON_KINDS = {
+    str: "strings",
+    _JsonNumber: "numbers",
+    bool: "booleans",
+    list: "arrays",
+    dict: "objects",
+}
 
 
-def _is_text(inferred_type: pa.DataType, texts: Any) -> bool:
-    if pa.types.is_string(inferred_type) or pa.types.is_temporal(inferred_type):
-        return True
-    if pa.types.is_null(inferred_type):
-        return bool(texts.null_count < len(texts))
-    pattern = CODE_PATTERN
-    if pa.types.is_floating(inferred_type):
-        pattern += f"|{LONG_INTEGER_PATTERN}"
-    return bool(pc.any(pc.match_substring_regex(texts, pattern)).as_py())
+class JsonLinesFile(TextFile):
+    omits_empty_columns = True
+
+    def __init__(self, path: Path) -> None:
+        self._value_kinds: dict[str, set[str]] = collections.defaultdict(set)
+        super().__init__(path)
+
+    def _inspect_column(self, name: str, column: Any) -> None:
+        match sorted(self._value_kinds[name]):
+            case ["strings"]:
+                self._fitting_types[name] = ("keyword",)
+            case [] | ["numbers"] | ["booleans"]:
+                values = text_values.list_distinct_values(column)
+                types = text_values.list_fitting_types(values, may_be_codes=False)
+                self._fitting_types[name] = types
+            case kinds:
+                self._column_errors[name] = (
+                    f"has {' and '.join(kinds)}; save it as only strings, numbers or booleans"
+                )
+
+    def _read_table(self) -> pa.Table:
+        objects = _parse_json_lines(self.path)
+        tables = []
+        while chunk := list(itertools.islice(objects, JSON_LINES_PER_CHUNK)):
+            # The column without a name keeps the rows of a chunk that has no other.
+            names = dict.fromkeys(itertools.chain([""], *chunk))
+            tables.append(pa.table({name: self._convert_column(name, chunk) for name in names}))
+        if not tables:
+            return pa.table({})
+        return pa.concat_tables(tables, promote_options="default").drop_columns([""])
+
+    def _convert_column(self, name: str, objects: list[dict[str, Any]]) -> Any:
+        values = [fields.get(name) for fields in objects]
+        value_types = set(map(type, values)) - {type(None)}
+        self._value_kinds[name].update(_JSON_KINDS[value_type] for value_type in value_types)
+        if not value_types <= {str, _JsonNumber}:
+            values = [None if value is None else json.dumps(value) for value in values]
+        return pa.array(values, pa.large_string())
+
+
+def _parse_json_lines(path: Path) -> Iterator[dict[str, Any]]:
+    decoder = json.JSONDecoder(
+        object_pairs_hook=_make_json_object,
+        parse_float=_JsonNumber,
+        parse_int=_JsonNumber,
+        parse_constant=lambda name: None if name == "NaN" else _JsonNumber(name),
+    )
+    with path.open("rb") as file:
+        for line_number, line in enumerate(file, 1):
+            try:
+                if not (text := line.decode().removeprefix("\ufeff").strip()):
+                    continue
+                if not isinstance(fields := decoder.decode(text), dict):
+                    raise ValueError(f"it has {_JSON_KINDS.get(type(fields), 'null')}")
+            except (ValueError, RecursionError) as error:
+                raise InvalidArgumentError(
+                    f"line {line_number}: {error}; expected UTF-8, with one JSON object per line"
+                ) from None
+            yield fields
+
+
+def _make_json_object(members: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(fields := dict(members)) < len(members):
+        check_unique_names([name for name, _ in members])
+    return fields

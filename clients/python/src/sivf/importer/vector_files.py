@@ -1,6 +1,7 @@
 """One reader of vectors per file format."""
 
 import math
+import posixpath
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Protocol
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 
 from sivf._validation import check_matrix
 from sivf.errors import InvalidArgumentError
+from sivf.importer.hdf5_storage import check_storage
 from sivf.importer.parquet import ParquetFile, convert_vector_column, is_parquet_file
 
 SUFFIXES = (".npy", ".parquet", ".hdf5", ".h5")
@@ -68,9 +70,13 @@ class ParquetVectors:
     def __init__(self, path: Path, column: str | None) -> None:
         self.path = path
         self.file = ParquetFile(path)
+        self.column = ""
+        self.shape: tuple[int, ...] = (0, 0)
+        if self.file.row_count == 0:  # pandas then saves the vectors with the type null.
+            return
         self.column = self.file.find_vector_column(column)
-        self.shape: tuple[int, ...] = (self.file.row_count, self.file.read_dimension(self.column))
-        if self.shape[0] > 0 and self.shape[1] == 0:
+        self.shape = (self.file.row_count, self.file.read_dimension(self.column))
+        if self.shape[1] == 0:
             raise InvalidArgumentError(f"column {self.column!r} is null or empty in row 0")
 
     def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
@@ -79,7 +85,13 @@ class ParquetVectors:
 
 
 class Hdf5Vectors:
-    """`distance` is the metric's name in ann-benchmarks, if the file states one."""
+    """An HDF5 dataset.
+
+    Attributes:
+        distance: The metric's name in ann-benchmarks, if the file states one.
+        id_datasets: The names of the datasets beside it that look like IDs, which are not read.
+        source_versions: Those of the files that store the vectors.
+    """
 
     def __init__(self, path: Path, dataset_name: str) -> None:
         self.path = path
@@ -93,8 +105,12 @@ class Hdf5Vectors:
                 )
             self.shape: tuple[int, ...] = dataset.shape
             check_matrix(self.shape, dataset.dtype)
+            self.source_versions = check_storage(dataset)
+            group = file[posixpath.dirname(dataset_name) or "/"]
+            self.id_datasets = [name for name in group if name.lower() in ("id", "ids")]
             distance = file.attrs.get("distance")
-        self.distance: str | None = distance.decode() if isinstance(distance, bytes) else distance
+        distance = distance.decode() if isinstance(distance, bytes) else distance
+        self.distance = None if distance is None else str(distance)
 
     def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
         with h5py.File(self.path, "r") as file:

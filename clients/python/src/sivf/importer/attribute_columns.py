@@ -1,0 +1,68 @@
+"""Chooses one type for a column of all files, and converts its values without changing them."""
+
+import math
+import sys
+from collections.abc import Sequence
+from typing import Any
+
+import pyarrow as pa
+
+from sivf._containers import list_values
+from sivf.errors import InvalidArgumentError
+from sivf.importer.file_errors import report_file_errors
+from sivf.importer.parquet import ColumnSource
+from sivf.importer.text_values import ATTRIBUTE_TYPES, parse_text
+from sivf.types import AttributeType, AttributeValue
+
+
+def infer_attribute_type(sources: Sequence[ColumnSource], name: str) -> AttributeType:
+    """Returns the narrowest type that fits the column `name` of all `sources`."""
+    common_types = ATTRIBUTE_TYPES
+    for source in sources:
+        with report_file_errors(source.path):
+            types = source.list_attribute_types(name)
+            if set(types).isdisjoint(common_types):
+                raise InvalidArgumentError(
+                    f"column {name!r} has type {types[0]}, expected {common_types[0]} as in earlier"
+                    " files"
+                )
+        common_types = tuple(candidate for candidate in common_types if candidate in types)
+    if common_types != ATTRIBUTE_TYPES:
+        return common_types[0]
+    # No file has a value.
+    is_float = any(source.get_column_type(name) == pa.float64() for source in sources)
+    return "float" if is_float else "keyword"
+
+
+def read_attribute_column(
+    source: ColumnSource, table: pa.Table, name: str, attribute_type: AttributeType, first_row: int
+) -> list[AttributeValue | None]:
+    """Returns the values of the column `name` in `table`, a batch of `source`."""
+    with report_file_errors(source.path):
+        values = list_values(table[name])
+        for index, value in enumerate(values):
+            try:
+                if source.is_text and value is not None:
+                    values[index] = parse_text(value, attribute_type)
+                if attribute_type == "float":
+                    values[index] = _convert_to_float(values[index])
+            except InvalidArgumentError as error:
+                raise InvalidArgumentError(
+                    f"attribute {name!r} of row {first_row + index} {error}"
+                ) from None
+    return values
+
+
+def _convert_to_float(value: Any) -> Any:
+    """Refuses what would be stored as another value. Returns a value of another type unchanged."""
+    if type(value) is int:
+        if value.bit_length() >= sys.float_info.max_exp or float(value) != value:
+            raise InvalidArgumentError(
+                f"is {value!r:.80}, which the type float would round; save the column as integers"
+                " or strings in all files, and declare it so"
+            )
+        return float(value)
+    # JSON would carry an infinity as null, which means absent.
+    if isinstance(value, float) and math.isinf(value):
+        raise InvalidArgumentError(f"is {value}, expected a finite number")
+    return value

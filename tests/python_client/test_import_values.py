@@ -1,0 +1,247 @@
+"""The importer reads exactly the files' values, or refuses them with the cause."""
+
+from decimal import Decimal
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import sivf
+from sivf.importer import Dataset, import_dataset, open_dataset
+
+
+@pytest.fixture(autouse=True)
+def working_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def open_text_shards(suffix: str, *texts: str, row_count: int = 1) -> Dataset:
+    for index, text in enumerate(texts):
+        np.save(f"emb_{index}.npy", np.ones((row_count if text else 0, 1)))
+        Path(f"part-{index}{suffix}").write_bytes(text.encode())
+    return open_dataset(".", ".")
+
+
+def read_column(dataset: Dataset, schema=None) -> list[str]:
+    """Returns the representations of the attribute `x`, which distinguish 1, 1.0 and True."""
+    batches = dataset.apply_schema(schema or {}).read_batches(2)
+    return [repr(row.get("x")) for _, _, rows in batches for row in rows.attributes]
+
+
+@pytest.mark.parametrize(
+    ("texts", "expected"),
+    [
+        (["12E3", "120E2"], ["12E3", "120E2"]),
+        (["+4915112", "4915112"], ["+4915112", "4915112"]),
+        (["10115", "01067"], ["10115", "01067"]),
+        (["9007199254740993", "1.0"], ["9007199254740993", "1.0"]),
+        (["9007199254740993", "NA"], [9007199254740993, None]),
+        ([str(2**63), "1"], [str(2**63), "1"]),
+        (["1", "1.5E10", "-1e-05", "+.5"], [1.0, 1.5e10, -1e-5, 0.5]),
+        (["TRUE", "false"], [True, False]),
+        (["NA", "DE"], ["NA", "DE"]),
+    ],
+)
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_csv_column_gets_the_narrowest_type_that_keeps_all_values(texts, expected, is_sharded):
+    if is_sharded:
+        dataset = open_text_shards(".csv", *(f"x\n{text}\n" for text in texts))
+    else:
+        dataset = open_text_shards(".csv", "\n".join(["x", *texts]), row_count=len(texts))
+    assert read_column(dataset) == list(map(repr, expected))
+
+
+@pytest.mark.parametrize(
+    ("text", "attribute_type", "expected"),
+    [
+        ("10115", "keyword", "10115"),
+        ("NA", "float", None),
+        ("12E3", "float", 12000.0),
+        ("9007199254740993.0", "integer", 9007199254740993),
+        ("1", "bool", True),
+    ],
+)
+def test_text_is_parsed_as_the_declared_type(text, attribute_type, expected):
+    dataset = open_text_shards(".csv", f"x\n{text}\n")
+    assert read_column(dataset, {"x": attribute_type}) == [repr(expected)]
+
+
+@pytest.mark.parametrize(
+    ("text", "attribute_type", "message"),
+    [
+        ("9007199254740993", "float", "would round"),
+        ("4503599627370497.5", "integer", "expected a value of type integer"),
+        ("1e999", "float", "expected a finite number"),
+        ("yes", "bool", "expected a value of type bool"),
+    ],
+)
+def test_text_that_the_declared_type_would_change_is_refused(text, attribute_type, message):
+    dataset = open_text_shards(".csv", f"x\n{text}\n")
+    with pytest.raises(sivf.InvalidArgumentError, match=f"part-0.csv: .* row 0 .*{message}"):
+        read_column(dataset, {"x": attribute_type})
+
+
+def test_texts_that_become_one_number_need_a_declared_type():
+    dataset = open_text_shards(".csv", 'x\n"1.1"\n"1.10"\n', row_count=2)
+    with pytest.raises(sivf.InvalidArgumentError, match=r"has 1\.1 and 1\.10"):
+        read_column(dataset)
+    assert read_column(dataset, {"x": "keyword"}) == ["'1.1'", "'1.10'"]
+
+
+@pytest.mark.parametrize(
+    ("lines", "expected"),
+    [
+        ([f'{{"x": {2**63 + 1}}}', '{"x": 5}'], [str(2**63 + 1), "5"]),
+        ([f'{{"x": {2**62 + 1}}}', '{"x": NaN}', "{}", ""], [2**62 + 1, None, None]),
+        (['\ufeff{"x": 1e16}\r\n\r\n', '{"x": 1}'], [1e16, 1.0]),
+        (['{"x": "NA"}', '{"x": "1"}'], ["NA", "1"]),
+    ],
+)
+@pytest.mark.parametrize("suffix", [".jsonl", ".json"])
+def test_json_lines_keep_their_numbers(suffix, lines, expected):
+    assert read_column(open_text_shards(suffix, *lines)) == list(map(repr, expected))
+
+
+@pytest.mark.parametrize(
+    ("suffix", "text", "message"),
+    [
+        (".csv", 'x,y\n"27\\" monitor",1\n', "line 2 continues after its closing quote"),
+        (".csv", 'y,x\n1,"27\\""\n', "line 2 has no closing quote"),
+        (".csv", 'x\n"C:\\\\dir, b"\n', "may be one escaped backslash"),
+        (".tsv", 'x\n"Star Wars" poster\n', "continues after its closing quote"),
+        (".tsv", 'x\n"Heroes"\n', "may be part of the value"),
+        (".csv", "x,,y\n1,2,3\n", "column 2 has values, but no name"),
+        (".jsonl", '{"x": 1, "x": 2}', "line 1: .* not unique"),
+        (".jsonl", '[{"x": 1}]', "line 1: it has arrays"),
+        (".jsonl", '{"x": [1]}', "column 'x' has arrays"),
+    ],
+)
+def test_text_that_would_be_altered_is_refused(suffix, text, message):
+    with pytest.raises(sivf.InvalidArgumentError, match=message):
+        open_text_shards(suffix, text)
+
+
+@pytest.mark.parametrize("suffix", [".csv", ".tsv"])
+def test_rfc_4180_quoting_is_read_exactly(suffix):
+    titles = ['27" monitor', '"Heroes"', "a,\tb", "C:\\dir,\t\\\\", '\\"', "a\r\nb"]
+    text = pd.DataFrame({"x": titles}).to_csv(sep="," if suffix == ".csv" else "\t")
+    dataset = open_text_shards(suffix, text, row_count=len(titles))
+    assert read_column(dataset) == list(map(repr, titles))
+
+
+@pytest.mark.parametrize("block_bytes", [1 << 20, 1 << 28])
+def test_quoted_line_break_at_a_block_boundary_is_kept(monkeypatch, block_bytes):
+    monkeypatch.setattr("sivf.importer.text_tables.MAX_CSV_BLOCK_BYTES", block_bytes)
+    text = "x\n" + "a" * ((1 << 20) - 6) + '\n"b\r\nc"\n'
+    assert text.index("\r") == (1 << 20) - 1
+    assert read_column(open_text_shards(".csv", text, row_count=2))[1] == repr("b\r\nc")
+
+
+def test_empty_columns_and_surplus_empty_rows_of_a_spreadsheet_are_omitted():
+    text = "\ufeffx,,\r\n,,\r\n1,,\r\n"
+    assert read_column(open_text_shards(".csv", text)) == ["1"]
+    assert read_column(open_text_shards(".csv", text, row_count=2)) == ["None", "1"]
+
+
+def test_integers_are_not_rounded_because_of_another_shard():
+    def write_shard(index: int, values) -> None:
+        frame = pd.DataFrame({"x": values, "embedding": [[1.0]] * len(values)})
+        frame.to_parquet(f"part-{index}.parquet")
+
+    write_shard(0, [2**60 + 1])
+    write_shard(1, [np.nan])
+    write_shard(2, [])
+    assert read_column(open_dataset(".")) == [repr(2**60 + 1), "None"]
+    write_shard(1, [0.5])
+    with pytest.raises(sivf.InvalidArgumentError, match=r"part-0\.parquet: .* would round"):
+        read_column(open_dataset("."))
+
+
+def test_columns_of_both_files_of_a_pair_are_attributes():
+    ids = pa.array([Decimal(2**64 - 1)], pa.decimal128(20, 0))
+    pq.write_table(pa.table({"id": ids, "embedding": [[1.0]], "category": ["a"]}), "v.parquet")
+    Path("m.csv").write_text(f"id,price\n{2**64 - 1},9.5\n")
+    ((_, _, rows),) = open_dataset("v.parquet", "m.csv").read_batches(1)
+    assert (rows.ids.tolist(), rows.attributes) == ([2**64 - 1], [{"category": "a", "price": 9.5}])
+
+
+def test_import_uses_the_types_and_partition_keys_of_its_collection(client, name):
+    schema = {"zip": "keyword", "in_stock": "bool", "sku": "keyword"}
+    products = client.create_collection(name, 1, attributes=schema)
+    (directory := Path("run=1/zip=10115/in_stock=true/data")).mkdir(parents=True)
+    np.save(directory / "emb.npy", [[1]])
+    (directory / "meta.csv").write_text("sku\n12\n")
+    import_dataset(client, name, open_dataset(directory, directory))
+    assert products.get([0]).attributes == [{"zip": "10115", "in_stock": True, "sku": "12"}]
+
+
+def test_rows_whose_json_is_mostly_escapes_fit_in_parts(client, name):
+    row_count = 3000
+    columns = {key: ["\x01" * 1000] * row_count for key in "abcd"}
+    pq.write_table(pa.table({"embedding": [[1.0]] * row_count, **columns}), "data.parquet")
+    import_dataset(client, name, open_dataset("data.parquet"))
+    assert client.get_collection(name).describe()["row_count"] == row_count
+
+
+def write_hdf5(path: str, row_count: int) -> None:
+    with h5py.File(path, "w") as file:
+        file["train"] = np.ones((row_count, 2), np.float32)
+
+
+def write_virtual_hdf5(row_count: int = 4) -> None:
+    layout = h5py.VirtualLayout((row_count, 2), np.float32)
+    write_hdf5("a.h5", 2)
+    write_hdf5("b.h5", 3)
+    layout[:2] = h5py.VirtualSource("a.h5", "train", (2, 2))
+    layout[2:4] = h5py.VirtualSource("b.h5", "train", (3, 2))[1:]
+    with h5py.File("all.h5", "w") as file:
+        file.create_virtual_dataset("train", layout)
+
+
+def write_unfinished_hdf5(path: str, chunks) -> None:
+    with h5py.File(path, "w") as file:
+        dataset = file.create_dataset("train", (3, 2), np.float32, chunks=chunks)
+        if chunks:
+            dataset[:2] = 1
+
+
+@pytest.mark.parametrize(
+    ("damage", "message"),
+    [
+        (Path("b.h5").unlink, r"b\.h5, which does not exist"),
+        (lambda: write_hdf5("a.h5", 1), "lacks rows of its source"),
+        (lambda: write_hdf5("b.h5", 2), "lacks rows of its source"),
+        (lambda: write_virtual_hdf5(5), "has sources for 8 of 10 values"),
+        (lambda: write_unfinished_hdf5("b.h5", (2, 2)), "never written"),
+        (lambda: write_unfinished_hdf5("all.h5", None), "never written"),
+    ],
+)
+def test_hdf5_rows_that_would_be_fill_values_are_refused(damage, message):
+    write_virtual_hdf5()
+    assert [rows.vectors.sum() for _, _, rows in open_dataset("all.h5").read_batches(4)] == [8]
+    damage()
+    with pytest.raises(sivf.InvalidArgumentError, match=message):
+        open_dataset("all.h5")
+
+
+def test_hdf5_ids_are_not_ignored():
+    with h5py.File("data.h5", "w") as file:
+        file["train"], file["ids"] = np.ones((2, 2)), [7, 8]
+    with pytest.raises(sivf.InvalidArgumentError, match="has the dataset 'ids'"):
+        open_dataset("data.h5")
+    assert open_dataset("data.h5", first_id=0).row_count == 2
+
+
+@pytest.mark.parametrize("replaced_path", ["all.h5", "b.h5"])
+def test_file_replaced_after_its_header_was_read_is_refused(client, name, replaced_path):
+    write_virtual_hdf5()
+    dataset = open_dataset("all.h5")
+    write_hdf5("new.h5", 500)
+    Path("new.h5").replace(replaced_path)
+    with pytest.raises(sivf.InvalidArgumentError, match=f"{replaced_path} was modified during"):
+        import_dataset(client, name, dataset)
+    assert name not in client.list_collections()
