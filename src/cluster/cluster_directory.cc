@@ -68,6 +68,11 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   bool IsReplacement() const override { return claim_.IsReplacement(); }
 
+  bool IsStoreAvailable() const override {
+    return lease_id_ != 0 &&
+           loop_.GetTime() < renewal_time_ + (3 * kLeaseRenewalInterval);
+  }
+
   void Subscribe(std::function<void()> callback) override {
     subscribers_.push_back(std::move(callback));
   }

@@ -72,6 +72,9 @@ class ClusterDirectory {
   // address. Requires a view.
   virtual bool IsReplacement() const = 0;
 
+  // Returns whether the store has renewed this node's lease recently.
+  virtual bool IsStoreAvailable() const = 0;
+
   // Calls `callback` after each change of the view.
   virtual void Subscribe(std::function<void()> callback) = 0;
 

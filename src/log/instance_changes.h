@@ -14,7 +14,7 @@ namespace sivf::replication {
 struct ReplicaObservation {
   std::optional<uint64_t> instance_id;  // Set while a process responds.
   bool can_commit = false;  // That process is recovered, and its disk works.
-  bool is_lost = false;     // Calls have failed for the exclusion delay.
+  bool is_lost = false;  // Calls or writes have failed for the exclusion delay.
 };
 
 using ReplicaObserver = absl::FunctionRef<ReplicaObservation(const NodeId&)>;

@@ -34,6 +34,13 @@ constexpr Duration kPublishInterval = 2s;
 
 constexpr Duration kReplacementTimeout = 3s;
 
+// Keeps `failure_time` at the start of the present run of failures.
+void UpdateFailureTime(bool has_failed, MonotonicTime now,
+                       MonotonicTime& failure_time) {
+  failure_time =
+      has_failed ? std::min(failure_time, now) : MonotonicTime::max();
+}
+
 }  // namespace
 
 std::shared_ptr<Leader> Leader::Start(LogContext& context) {
@@ -96,6 +103,8 @@ Task<> Leader::Run() {
   LogInfo("log %d: %s leads epoch %d", context_.collection_id,
           context_.node.node_id, epoch_);
   while (IsActive()) {
+    UpdateFailureTime(!context_.storage_status.ok(), context_.GetTime(),
+                      storage_failure_time_);
     UpdatePeers();
     AdvanceIndexes();
     AdvanceInstances();
@@ -248,7 +257,24 @@ void Leader::UpdatePeers() {
   }
 }
 
+// A replica that cannot write can neither commit nor vote. Unless it is
+// excluded, the other two cannot recover from a restart of one of them.
 ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
+  const MonotonicTime failure_time =
+      node_id == context_.node.node_id
+          ? storage_failure_time_
+          : peers_.at(node_id)->storage_failure_time;
+  if (context_.GetTime() - kExclusionDelay >= failure_time) {
+    return {.is_lost = true};
+  }
+  if (failure_time != MonotonicTime::max() &&
+      IsSuspended(replica_.GetConfiguration(), node_id)) {
+    return {};
+  }
+  return ObserveProcess(node_id);
+}
+
+ReplicaObservation Leader::ObserveProcess(const NodeId& node_id) const {
   if (node_id == context_.node.node_id) {
     return {
         .instance_id = context_.node.instance_id,
@@ -441,6 +467,8 @@ void Leader::HandleAppendResponse(
   }
   peer.response_time = context_.GetTime();
   peer.failure_time = MonotonicTime::max();
+  UpdateFailureTime(!response->storage_error().empty(), context_.GetTime(),
+                    peer.storage_failure_time);
   peer.last_response = *response;
   context_.PinEntriesAfter(response->matched_index(), kLagPinDuration);
   // These stay valid if the instance restarts: it then recovers as much.

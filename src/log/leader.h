@@ -49,6 +49,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
     MonotonicTime response_time;
     // When the first call since the last response failed.
     MonotonicTime failure_time = MonotonicTime::max();
+    // Since when all responses have had a storage error.
+    MonotonicTime storage_failure_time = MonotonicTime::max();
     // Of the last response. The indexes below are those of this instance.
     std::optional<uint64_t> instance_id;
     LogIndex synced_index = 0;  // Reported while recovered.
@@ -74,6 +76,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void AdvanceReplacement();
   void UpdatePeers();
   ReplicaObservation ObserveReplica(const NodeId& node_id) const;
+  ReplicaObservation ObserveProcess(const NodeId& node_id) const;
   // Whether the process that last responded for `node_id` may count.
   bool IsCounted(const NodeId& node_id) const;
   bool IsResponsive(const NodeId& node_id) const;
@@ -100,6 +103,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   const MonotonicTime start_time_;
   LogIndex released_index_;  // The last entry that may be sent to peers.
   MonotonicTime next_release_time_ = MonotonicTime::min();
+  // As in Peer, for this replica.
+  MonotonicTime storage_failure_time_ = MonotonicTime::max();
   // Shared with pending calls, which may outlive a peer's membership.
   std::map<NodeId, std::shared_ptr<Peer>> peers_;
   std::map<uint64_t, ProposerState> proposers_;

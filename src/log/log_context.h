@@ -113,7 +113,8 @@ struct LogContext {
   Notifier changed;
   bool is_loaded = false;
   bool is_dropped = false;
-  absl::Status storage_status;  // Of the last access to the log files.
+  absl::Status storage_status;       // Of the last access to the log files.
+  bool needs_storage_probe = false;  // A write is due even without entries.
   // An error while the files lack what this replica has synced.
   absl::Status lost_files_status;
   // Until when a leader that reaches a quorum, perhaps this node, is presumed.

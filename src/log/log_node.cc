@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "log/epoch_store.h"
 #include "log/forced_recovery.h"
 
 namespace sivf::replication {
@@ -178,11 +179,13 @@ LogStatus LogNode::GetStatus() const {
                          GetPosition(replica.GetCommittedConfiguration());
   status.excluded_node_id =
       GetExcludedNodeId(replica.GetCommittedConfiguration());
-  status.is_caught_up = catch_up_status_.ok() &&
-                        context_.lost_files_status.ok() &&
-                        (!IsMember(configuration, context_.node.node_id) ||
-                         (replica.IsRecovered() && replica.IsReadable() &&
-                          replica.IsAdmitted() && IsAdmissionRecent()));
+  status.is_started =
+      replica.GetCommittedConfiguration().position().index() > 0;
+  status.has_applied_read_index = catch_up_status_.ok();
+  status.is_caught_up = IsCaughtUp();
+  status.has_been_caught_up = has_been_caught_up_;
+  status.is_instance_stored = is_instance_stored_ || !IsMemberNode();
+  status.can_write = context_.storage_status.ok();
   status.waiting_reason = GetWaitingReason();
   return status;
 }
@@ -190,6 +193,11 @@ LogStatus LogNode::GetStatus() const {
 void LogNode::Drop() {
   context_.is_dropped = true;
   proposer_.FailAll(context_.MakeWaitError("an append"));
+  context_.changed.NotifyAll();
+}
+
+void LogNode::ProbeStorage() {
+  context_.needs_storage_probe = context_.replica.IsStoring();
   context_.changed.NotifyAll();
 }
 
@@ -245,6 +253,8 @@ Task<> LogNode::Run() {
   context_.SpawnTask(candidate_.Run());
   context_.SpawnTask(feed_client_.Run());
   context_.SpawnTask(CatchUp());
+  context_.SpawnTask(RecordFirstCatchUp());
+  context_.SpawnTask(ConfirmInstanceIsStored());
   context_.SpawnTask(StopWhenReplaced());
   co_await storage_.Run();
 }
@@ -254,22 +264,79 @@ Task<> LogNode::CatchUp() {
     read_start_time_ = context_.GetTime();
     catch_up_status_ = co_await ApplyReadIndex(read_start_time_ + kCallTimeout);
   }
-  const auto is_member = [this] {
-    return IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
-  };
-  while (co_await context_.WaitUntil(MonotonicTime::max(), is_member)) {
+  context_.changed.NotifyAll();
+  const Replica& replica = context_.replica;
+  while (co_await context_.WaitUntil(MonotonicTime::max(),
+                                     [this] { return IsMemberNode(); })) {
     const MonotonicTime start_time = context_.GetTime();
-    if ((co_await GetReadIndex(start_time + kCallTimeout)).ok()) {
-      read_start_time_ = start_time;
-      co_await SleepFor(
-          context_.node.loop,
-          start_time + kAdmissionCheckInterval - context_.GetTime());
+    const bool was_admitted = replica.IsAdmitted();
+    const absl::StatusOr<LogIndex> index =
+        co_await GetReadIndex(start_time + kCallTimeout);
+    if (!index.ok()) continue;
+    // The index is fixed, so that continuous writes do not postpone readiness.
+    if (!was_admitted || !replica.IsAdmitted()) {
+      catch_up_index_.reset();
+    } else if (!catch_up_index_ || !IsAdmissionRecent()) {
+      catch_up_index_ = *index;
+      feed_client_.RequestIndex(*index);
+      context_.changed.NotifyAll();
     }
+    read_start_time_ = start_time;
+    co_await context_.WaitUntil(start_time + kAdmissionCheckInterval, [&] {
+      return replica.IsAdmitted() != was_admitted;
+    });
+    if (!replica.IsAdmitted()) catch_up_index_.reset();
   }
+}
+
+Task<> LogNode::RecordFirstCatchUp() {
+  has_been_caught_up_ = co_await context_.WaitUntil(
+      MonotonicTime::max(), [this] { return IsCaughtUp(); });
+}
+
+// Until then, the earlier instance could win an election together with a
+// replica whose disk is rolled back.
+Task<> LogNode::ConfirmInstanceIsStored() {
+  const NodeContext& node = context_.node;
+  const auto is_admitted = [this] {
+    return IsMemberNode() && context_.replica.IsRecovered() &&
+           context_.replica.IsAdmitted();
+  };
+  for (Duration delay = kRecoveryPollInterval;
+       co_await context_.WaitUntil(MonotonicTime::max(), is_admitted);
+       delay = std::min(2 * delay, kAdmissionCheckInterval)) {
+    const absl::StatusOr<StoredEpoch> stored =
+        co_await ReadStoredEpoch(context_);
+    is_instance_stored_ =
+        stored.ok() &&
+        stored->record.committed_configuration().position().index() > 0 &&
+        !HasOtherInstance(stored->record.committed_configuration(),
+                          node.node_id, node.instance_id);
+    if (is_instance_stored_) break;
+    co_await SleepFor(node.loop, delay);
+  }
+}
+
+bool LogNode::IsMemberNode() const {
+  return IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
 }
 
 bool LogNode::IsAdmissionRecent() const {
   return context_.GetTime() < read_start_time_ + kAdmissionLifetime;
+}
+
+bool LogNode::HasReachedCatchUpIndex() const {
+  return catch_up_index_ &&
+         std::min(applier_.GetAppliedIndex(),
+                  context_.replica.GetSyncedIndex()) >= *catch_up_index_;
+}
+
+bool LogNode::IsCaughtUp() const {
+  const Replica& replica = context_.replica;
+  return catch_up_status_.ok() && context_.lost_files_status.ok() &&
+         (!IsMemberNode() || (replica.IsRecovered() && replica.IsReadable() &&
+                              replica.IsAdmitted() && IsAdmissionRecent() &&
+                              HasReachedCatchUpIndex()));
 }
 
 Task<> LogNode::StopWhenReplaced() {
@@ -305,7 +372,7 @@ std::string LogNode::GetWaitingReason() const {
       !status.ok()) {
     return absl::StrFormat("the log has no leader: %s", GetMessage(status));
   }
-  if (IsMember(replica.GetConfiguration(), context_.node.node_id)) {
+  if (IsMemberNode()) {
     if (!replica.IsRecovered()) {
       return "this log replica is recovering from a leader that the third "
              "replica or etcd confirms";
@@ -316,6 +383,9 @@ std::string LogNode::GetWaitingReason() const {
     }
     if (catch_up_status_.ok() && !IsAdmissionRecent()) {
       return "this log replica reaches no quorum, and may have been excluded";
+    }
+    if (catch_up_status_.ok() && !HasReachedCatchUpIndex()) {
+      return "this log replica is storing the entries that it has missed";
     }
   }
   return std::string(GetMessage(catch_up_status_));

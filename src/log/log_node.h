@@ -44,6 +44,9 @@ class LogNode final : public ReplicatedLog,
   LogStatus GetStatus() const override;
   void Drop() override;
 
+  // See LogService::ProbeStorage.
+  void ProbeStorage();
+
   // Whether the RPC handlers may be called.
   bool IsServing() const { return context_.is_loaded && !context_.is_dropped; }
 
@@ -61,7 +64,13 @@ class LogNode final : public ReplicatedLog,
   Task<> Run();
   // Applies one read index. A replica then obtains one periodically.
   Task<> CatchUp();
+  Task<> RecordFirstCatchUp();
+  // Polls the store on a replica until it names no earlier instance.
+  Task<> ConfirmInstanceIsStored();
+  bool IsMemberNode() const;
   bool IsAdmissionRecent() const;
+  bool HasReachedCatchUpIndex() const;
+  bool IsCaughtUp() const;
   Task<> StopWhenReplaced();
   Task<absl::Status> ApplyReadIndex(MonotonicTime deadline);
   std::string GetWaitingReason() const;
@@ -82,6 +91,10 @@ class LogNode final : public ReplicatedLog,
   absl::Status catch_up_status_;
   MonotonicTime
       read_start_time_;  // Of the last read index that CatchUp obtained.
+  // A replica's first read index since it last may not have counted.
+  std::optional<LogIndex> catch_up_index_;
+  bool has_been_caught_up_ = false;
+  bool is_instance_stored_ = false;
 };
 
 }  // namespace sivf::replication

@@ -68,7 +68,9 @@ Task<> LogStorage::Run() {
       SetStorageStatus(co_await WriteRecord());
       needs_new_checkpoint_ = true;
     } else if (!context_.storage_status.ok() || HasUnsyncedEntries() ||
-               (replica.IsStoring() && replica.HasUnsyncedState())) {
+               (replica.IsStoring() &&
+                (replica.HasUnsyncedState() || context_.needs_storage_probe))) {
+      context_.needs_storage_probe = false;
       SetStorageStatus(co_await WriteRecord());
     } else if (removed_index_ < checkpoint_index_) {
       removed_index_ = checkpoint_index_;

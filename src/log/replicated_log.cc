@@ -52,6 +52,13 @@ class LogServiceImpl final : public LogService {
         });
   }
 
+  void ProbeStorage() override {
+    for (const auto& [collection_id, entry] : logs_) {
+      if (const std::shared_ptr<LogNode> log = entry.lock())
+        log->ProbeStorage();
+    }
+  }
+
   std::map<NodeId, NodeId> GetRelayNodeIds() const override {
     return router_.GetRelayNodeIds();
   }

@@ -66,9 +66,17 @@ struct LogStatus {
   bool is_stable = false;
   // The replica without which the other two can recover, or an empty ID.
   NodeId excluded_node_id;
-  // Whether this process has applied a read index obtained after it started
-  // and, if it is a replica, has finished recovering and counts in quorums.
+  // Whether this node knows that the log has had a leader.
+  bool is_started = false;
+  // Whether this process has applied a read index obtained after it started.
+  bool has_applied_read_index = false;
+  // Whether it has, and, if it is a replica, has finished recovering, counts in
+  // quorums, and has synced what was committed while it did not.
   bool is_caught_up = false;
+  bool has_been_caught_up = false;  // At any time in this process.
+  // False on a replica until the store names no earlier instance of its node.
+  bool is_instance_stored = false;
+  bool can_write = false;  // Whether the last access to the files succeeded.
   // What this node waits for, for an operator. Empty if nothing.
   std::string waiting_reason;
 };
@@ -150,6 +158,10 @@ class LogService {
 
   // Deletes the files of a log that was dropped while this node was down.
   virtual void DeleteLogFiles(CollectionId collection_id) = 0;
+
+  // Makes each replica write to its files, so that an idle one notices a disk
+  // that has failed.
+  virtual void ProbeStorage() = 0;
 
   // Maps each node that this one does not reach directly to the node that
   // relays its log calls.

@@ -124,6 +124,13 @@ Task<absl::Status> CollectionRegistry::DropCollection(
       collection->GetId(), deadline);
 }
 
+std::optional<MonotonicTime> CollectionRegistry::FindCreationTime(
+    CollectionId collection_id) const {
+  const auto found = creation_times_.find(collection_id);
+  if (found == creation_times_.end()) return std::nullopt;
+  return found->second;
+}
+
 void CollectionRegistry::ApplyCatalog() {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   for (auto next = collections_.begin(); next != collections_.end();) {
@@ -131,6 +138,7 @@ void CollectionRegistry::ApplyCatalog() {
     if (!view->dropped_ids.Contains(id)) continue;
     const auto open = collections_.extract(id);
     LogInfo("dropping collection '%s'", open.mapped()->GetName());
+    creation_times_.erase(id);
     open.mapped()->Close();
     NotifyDrop(id);
   }
@@ -138,6 +146,7 @@ void CollectionRegistry::ApplyCatalog() {
     if (!collections_.contains(id)) OpenCollection(entry);
     collections_.at(id)->SetName(entry.name());
   }
+  has_applied_view_ = true;
   std::erase_if(unopened_ids_, [&](CollectionId id) {
     if (!view->dropped_ids.Contains(id)) return collections_.contains(id);
     log_service_->DeleteLogFiles(id);
@@ -149,6 +158,8 @@ void CollectionRegistry::ApplyCatalog() {
 void CollectionRegistry::OpenCollection(const proto::CatalogEntry& entry) {
   const auto collection = collections_[entry.collection_id()] =
       std::make_shared<Collection>(loop_, disk_executor_, *log_service_, entry);
+  if (has_applied_view_)
+    creation_times_[entry.collection_id()] = loop_.GetTime();
   Spawn(loop_, ResumeDrop(collection));
   // The fence ends once the log has served a read, or has been dropped.
   Spawn(loop_, collection->FenceEarlierProcess(directory_.IsReplacement()),

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -54,6 +55,11 @@ class CollectionRegistry {
   Task<absl::Status> DropCollection(std::shared_ptr<Collection> collection,
                                     MonotonicTime deadline);
 
+  // Returns when this process opened a collection that was absent from its
+  // first view, or else nullopt.
+  std::optional<MonotonicTime> FindCreationTime(
+      CollectionId collection_id) const;
+
  private:
   void ApplyCatalog();
   void OpenCollection(const proto::CatalogEntry& entry);
@@ -73,6 +79,8 @@ class CollectionRegistry {
   ClusterDirectory& directory_;
   std::unique_ptr<LogService> log_service_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;
+  bool has_applied_view_ = false;
+  std::map<CollectionId, MonotonicTime> creation_times_;
   // Have files here, and are neither open nor known to be dropped.
   std::set<CollectionId> unopened_ids_;
   std::vector<Listener> listeners_;

@@ -44,7 +44,8 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
                                 std::set<FileKey> files) {
   Collection& collection = *context.collection;
   // Before that, the manifest may predate a file's assignment to this node.
-  if (collection.IsClosed() || !collection.GetLog().GetStatus().is_caught_up) {
+  if (collection.IsClosed() ||
+      !collection.GetLog().GetStatus().has_applied_read_index) {
     return {};
   }
   const auto manifests = collection.GetRetainedManifests();

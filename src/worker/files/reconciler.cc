@@ -247,7 +247,7 @@ Task<> Reconciler::RunLoad(FileKey key,
   if (!status.ok()) {
     // The files of a manifest that is being replayed may already be deleted.
     const bool is_first_error =
-        context_->collection->GetLog().GetStatus().is_caught_up &&
+        context_->collection->GetLog().GetStatus().has_applied_read_index &&
         load_errors_.insert_or_assign(key, status).second;
     co_await SleepFor(
         context_->node.loop,
