@@ -67,7 +67,9 @@ class WorkerImpl final : public Worker {
         bulk_request_bytes_(node.loop, kMaxBulkRequestBytes),
         locked_bytes_(node.loop, options.max_locked_bytes),
         segment_reader_(node_, options),
-        disk_monitor_(node_, directory) {
+        disk_monitor_(node_, directory, [&registry] {
+          registry.GetLogService().ProbeStorage();
+        }) {
     registry.AddListener(
         {.on_open = [this](const auto& opened) { OpenCollection(opened); },
          .on_drop =

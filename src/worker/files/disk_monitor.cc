@@ -1,5 +1,6 @@
 #include "worker/files/disk_monitor.h"
 
+#include <algorithm>
 #include <memory>
 #include <utility>
 
@@ -16,12 +17,6 @@ constexpr int kStallIntervalCount = 5;
 constexpr int kHangIntervalCount = 60;
 constexpr size_t kSampledNodeCount = 7;
 
-absl::Status MakeStallError(const NodeContext& node) {
-  return absl::UnavailableError(absl::StrFormat(
-      "the disk is stalled: syncing a file in %s takes over %d s",
-      node.data_directory.string(), kStallIntervalCount * kProbeInterval / 1s));
-}
-
 absl::Status SyncProbeFile(const NodeContext& node) {
   using enum FileSystem::OpenMode;
   const Path path = node.data_directory / "disk_probe";
@@ -35,8 +30,9 @@ absl::Status SyncProbeFile(const NodeContext& node) {
 }  // namespace
 
 DiskMonitor::DiskMonitor(const NodeContext& node,
-                         const ClusterDirectory& directory)
-    : node_(node), directory_(directory) {
+                         const ClusterDirectory& directory,
+                         std::function<void()> on_failure)
+    : node_(node), directory_(directory), on_failure_(std::move(on_failure)) {
   Spawn(node_.loop, ProbeRepeatedly());
   Spawn(node_.loop, CompareWithOtherNodes());
 }
@@ -44,8 +40,7 @@ DiskMonitor::DiskMonitor(const NodeContext& node,
 absl::Status DiskMonitor::CheckReadiness() const {
   const bool is_tolerated =
       is_stall_shared_ && probe_interval_count_ <= kHangIntervalCount;
-  return is_stalled_ && !is_tolerated ? MakeStallError(node_)
-                                      : absl::OkStatus();
+  return is_stalled_ && !is_tolerated ? MakeStallError() : absl::OkStatus();
 }
 
 Task<> DiskMonitor::ProbeRepeatedly() {
@@ -55,20 +50,46 @@ Task<> DiskMonitor::ProbeRepeatedly() {
     Spawn(loop,
           RunOn(loop, node_.disk_executor,
                 [this] { return SyncProbeFile(node_); }),
-          [this](const absl::Status&) { is_probing_ = false; });
+          [this](const absl::Status& status) { HandleProbeResult(status); });
     probe_interval_count_ = 0;
     while (is_probing_) {
       if (probe_interval_count_++ == kStallIntervalCount &&
           !std::exchange(is_stalled_, true)) {
-        LogError("%s", GetMessage(MakeStallError(node_)));
+        LogError("%s", GetMessage(MakeStallError()));
       }
       co_await SleepFor(loop, kProbeInterval);
     }
-    if (probe_interval_count_ <= kStallIntervalCount &&
+    if (probe_interval_count_ <= kStallIntervalCount && failure_count_ == 0 &&
         std::exchange(is_stalled_, false)) {
       LogInfo("the disk is no longer stalled");
     }
   }
+}
+
+void DiskMonitor::HandleProbeResult(const absl::Status& status) {
+  is_probing_ = false;
+  if (!status.ok()) on_failure_();
+  if (status.ok() || absl::IsResourceExhausted(status)) {
+    failure_count_ = 0;
+    return;
+  }
+  last_error_ = status;
+  failure_count_ = std::min(failure_count_ + 1, kStallIntervalCount + 1);
+  if (failure_count_ > kStallIntervalCount &&
+      !std::exchange(is_stalled_, true)) {
+    LogError("%s", GetMessage(MakeStallError()));
+  }
+}
+
+absl::Status DiskMonitor::MakeStallError() const {
+  if (failure_count_ > 0) {
+    return absl::UnavailableError(
+        absl::StrFormat("the disk is stalled: %s", GetMessage(last_error_)));
+  }
+  return absl::UnavailableError(absl::StrFormat(
+      "the disk is stalled: syncing a file in %s takes over %d s",
+      node_.data_directory.string(),
+      kStallIntervalCount * kProbeInterval / 1s));
 }
 
 Task<> DiskMonitor::CompareWithOtherNodes() {

@@ -1,0 +1,52 @@
+// What a node reports to a load balancer and to an operator who restarts nodes.
+
+#include <string>
+#include <vector>
+
+#include "base/logging.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+using absl::StatusCode;
+
+class ReadinessTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr size_t kNodeCount = 4;
+
+  ReadinessTest() {
+    SetMinimumSeverity(Severity::kError);
+    collection_.UpsertRows(0, 100);
+    nodes_.RunFor(1s);
+  }
+
+  // Returns the nodes of the log's replicas, the leader first.
+  std::vector<size_t> GetReplicaIndexes() {
+    std::vector<size_t> indexes;
+    for (const NodeId& node_id :
+         collection_.GetCollection().GetLog().GetStatus().replica_node_ids) {
+      indexes.push_back(std::stoul(node_id.substr(1)));
+    }
+    return indexes;
+  }
+
+  MaintainedCollection collection_{{GetParam(), kNodeCount}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+};
+
+TEST_P(ReadinessTest, IdleReplicaWhoseSyncsFailIsUnreadyAndThenReplaced) {
+  const size_t failed = GetReplicaIndexes()[1];
+  nodes_.GetFileSystem(failed).SetSyncFailing(true);
+  nodes_.RunFor(6s);
+  EXPECT_FALSE(nodes_.GetService(failed).CheckReadiness().ok());
+  nodes_.RunFor(2min);
+  EXPECT_THAT(GetReplicaIndexes(), testing::Not(testing::Contains(failed)));
+  EXPECT_THAT(nodes_.GetService(failed).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "the disk is stalled"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace sivf
