@@ -1,3 +1,4 @@
+#include "log/log_methods.h"
 #include "log/log_test_fixture.h"
 
 namespace sivf {
@@ -80,6 +81,21 @@ TEST_P(ForcedRecoveryTest, LeavesALogUnchangedWhoseReplicaRecoversFromALeader) {
   cluster_->RunFor(400ms);
   ASSERT_OK_AND_ASSIGN(const auto kept_index, ForceRecovery(3, {"n3"}));
   EXPECT_EQ(kept_index, std::nullopt);
+}
+
+TEST_P(ForcedRecoveryTest, RefusesARequestThatArrivesAfterAnElection) {
+  StartCluster(4);
+  proto::LogForceRequest request;
+  request.set_collection_id(LogTestCluster::kCollectionId);
+  for (const char* node_id : {"n0", "n1", "n2"}) {
+    request.add_replica_node_ids(node_id);
+  }
+  const Rpc rpc = cluster_->GetContext(3).GetRpc();
+  EXPECT_THAT(cluster_->RunTask(3, rpc.Call("n0", replication::kForceLeadership,
+                                            request, cluster_->GetDeadline(3))),
+              IsError(StatusCode::kAborted, "regained its quorum"));
+  AppendEntries(3, 1);
+  EXPECT_LT(last_index_, kForcedRecoveryIndexGap);
 }
 
 TEST_P(ForcedRecoveryTest, NodesAgreeWhenAReplicaReturnsDuringTheRecovery) {

@@ -65,7 +65,10 @@ bool Leader::IsActive() const {
 absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
     proto::LogProposeRequest request) {
   ProposerState& proposer = proposers_[request.proposer_id()];
-  if (request.epoch() != epoch_ || IsLeaving() ||
+  // A successor needs a log that no longer grows, and the store for its
+  // election.
+  const bool is_handing_over = IsLeaving() && is_store_available_;
+  if (request.epoch() != epoch_ || is_handing_over ||
       request.request_number() < proposer.request_number) {
     return absl::FailedPreconditionError(absl::StrFormat(
         "%s no longer accepts request %d of epoch %d", context_.node.node_id,
@@ -134,6 +137,7 @@ Task<> Leader::PublishEpoch() {
     const absl::StatusOr<StoredEpoch> stored =
         co_await ReadStoredEpoch(context_);
     if (!IsActive()) break;
+    is_store_available_ = stored.ok();
     const Position position = GetPosition(replica_.GetCommittedConfiguration());
     if (stored.ok() && stored->record.epoch() > epoch_) {
       // The store would not confirm this epoch to a restarted replica.

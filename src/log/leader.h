@@ -103,6 +103,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   const MonotonicTime start_time_;
   LogIndex released_index_;  // The last entry that may be sent to peers.
   MonotonicTime next_release_time_ = MonotonicTime::min();
+  bool is_store_available_ = true;  // At the last read of the log's record.
   // As in Peer, for this replica.
   MonotonicTime storage_failure_time_ = MonotonicTime::max();
   // Shared with pending calls, which may outlive a peer's membership.

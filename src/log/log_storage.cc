@@ -13,6 +13,7 @@ constexpr Duration kWriteRetryDelay = 200ms;
 constexpr Duration kCheckpointRetryDelay = 2s;
 
 constexpr Duration kFileCheckInterval = 1s;
+constexpr Duration kMaxRewriteDelay = 1min;
 
 // A node that is no member keeps its files this long after a leader's message,
 // because the leader may be preparing it as a replacement.
@@ -216,6 +217,17 @@ Task<> LogStorage::CheckFiles(std::function<absl::Status()> check,
     RequestRewrite(status);
   } else if (!status.ok() && applier_.GetBoundaryIndex() > checkpoint_index_) {
     needs_new_checkpoint_ = true;
+  } else if (status.ok()) {
+    rewrite_delay_ = Duration::zero();
+    next_rewrite_time_ = MonotonicTime::min();
+  } else if (!needs_new_checkpoint_ &&
+             context_.GetTime() >= next_rewrite_time_) {
+    // The rewritten file may be lost again. The delay grows, because the error
+    // also lasts while the last entries cannot be applied.
+    rewrite_delay_ =
+        std::clamp(2 * rewrite_delay_, kFileCheckInterval, kMaxRewriteDelay);
+    next_rewrite_time_ = context_.GetTime() + rewrite_delay_;
+    RequestRewrite(status);
   }
   if (!status.ok()) context_.changed.NotifyAll();
   context_.lost_files_status = std::move(status);

@@ -60,6 +60,9 @@ class LogStorage {
   // Counts the operations that may have removed or replaced a file.
   uint64_t removal_count_ = 0;
   MonotonicTime next_file_check_time_ = MonotonicTime::min();
+  // Pace the rewrites for an error that an earlier rewrite has not ended.
+  Duration rewrite_delay_ = Duration::zero();
+  MonotonicTime next_rewrite_time_ = MonotonicTime::min();
   MonotonicTime next_scrub_time_;
   uint64_t scrubbed_file_number_ = 0;
 };
