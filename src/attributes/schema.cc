@@ -84,6 +84,13 @@ absl::StatusOr<const proto::AttributeField*> FindAttributeField(
       (names.empty() ? "none" : names));
 }
 
+AttributeValue MakeExactNumber(double number) {
+  if (number == std::trunc(number) && std::abs(number) < kMaxExactInteger) {
+    return static_cast<int64_t>(number);
+  }
+  return number;
+}
+
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value) {
   if (GetAttributeType(value) == field.type()) return EncodeAttributeKey(value);
@@ -91,16 +98,13 @@ absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
   if (integer != nullptr && field.type() == proto::ATTRIBUTE_FLOAT) {
     return EncodeAttributeKey(static_cast<double>(*integer));
   }
-  const auto* const number = std::get_if<double>(&value);
-  if (number != nullptr && field.type() == proto::ATTRIBUTE_INTEGER &&
-      *number == std::trunc(*number) && std::abs(*number) < kMaxExactInteger) {
-    return EncodeAttributeKey(static_cast<int64_t>(*number));
-  }
   return absl::InvalidArgumentError(absl::StrFormat(
       "is %s, but %s has the type %s%s",
       std::visit([](const auto& typed) { return FormatValue(typed); }, value),
       QuoteText(field.name()), kAttributeTypeNames[field.type()],
-      field.type() == proto::ATTRIBUTE_INTEGER ? " (signed, 64 bits)" : ""));
+      field.type() == proto::ATTRIBUTE_INTEGER
+          ? " (signed, 64 bits, without a fraction)"
+          : ""));
 }
 
 absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,

@@ -31,8 +31,13 @@ absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
 absl::StatusOr<const proto::AttributeField*> FindAttributeField(
     const AttributeSchema& schema, std::string_view name);
 
+// Returns an integer if `number` is integral and below 2^53. Requires that it
+// is not the rounding of a fraction.
+AttributeValue MakeExactNumber(double number);
+
 // Returns the key of `value` in the type of `field`. An integer is valid for a
-// float field, and an integral float below 2^53 for an integer field.
+// float field. A float is invalid for an integer field, because it may be
+// rounded.
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value);
 

@@ -28,14 +28,15 @@ TEST(SchemaTest, OrdersFieldsAndRefusesInvalidDeclarations) {
 }
 
 TEST(SchemaTest, ConvertsNumbersAndOrdersByName) {
-  EXPECT_EQ(Normalize(MakeRecord({{"stock", 3.0}}) + MakeRecord({{"price", 2}}))
+  EXPECT_EQ(Normalize(MakeRecord({{"stock", MakeExactNumber(3.0)}}) +
+                      MakeRecord({{"price", 2}}))
                 .value(),
             MakeRecord({{"price", 2.0}, {"stock", 3}}));
 }
 
 TEST(SchemaTest, RefusesValuesThatTheTypeCannotHold) {
-  for (const AttributeValue& value :
-       std::vector<AttributeValue>{2.5, 0x1p53, "3", true}) {
+  for (const AttributeValue& value : std::vector<AttributeValue>{
+           MakeExactNumber(2.5), MakeExactNumber(0x1p53), 3.0, "3", true}) {
     EXPECT_THAT(Normalize(MakeRecord({{"stock", value}})),
                 IsError(kInvalid, "but 'stock' has the type integer"));
   }

@@ -27,28 +27,79 @@ constexpr Duration kJobCallTimeout = 100s;
 constexpr Duration kJobPollInterval = 500ms;
 constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
 
+// An endpoint without an answer is avoided for this multiple of the attempt's
+// duration.
+constexpr int kExclusionFactor = 10;
+
+// Yields an error if the endpoint falls silent before `response` is resolved.
+Task<absl::Status> ProbeEndpoint(
+    AsioEventLoop& loop, HttpClient* client, Duration interval,
+    Promise<absl::StatusOr<HttpResponse>> response) {
+  while (true) {
+    co_await SleepFor(loop, interval);
+    // `client` may no longer exist then.
+    if (response.await_ready()) co_return absl::OkStatus();
+    const absl::StatusOr<HttpResponse> probe =
+        co_await client->Send({"GET", "/livez"}, loop.GetTime() + interval);
+    SIVF_CO_RETURN_IF_ERROR(probe.status());
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
     AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
   std::unique_ptr<ClusterClient> client(new ClusterClient(loop));
   SIVF_ASSIGN_OR_RETURN(client->clients_, CreateHttpClients(loop, endpoints));
+  client->exclusion_end_times_.resize(client->clients_.size());
   return client;
+}
+
+size_t ClusterClient::SelectFirstIndex(const CallOptions& options) const {
+  const size_t first_index = options.endpoint_index.value_or(preferred_index_);
+  if (!options.attempt_timeout.has_value()) return first_index;
+  for (size_t offset = 0; offset < clients_.size(); ++offset) {
+    const size_t index = (first_index + offset) % clients_.size();
+    if (exclusion_end_times_[index] <= loop_.GetTime()) return index;
+  }
+  return first_index;
+}
+
+Task<absl::StatusOr<HttpResponse>> ClusterClient::SendAttempt(
+    size_t index, HttpRequest request, MonotonicTime deadline,
+    CallOptions options) {
+  HttpClient& client = *clients_[index];
+  const MonotonicTime start_time = loop_.GetTime();
+  if (options.attempt_timeout.has_value()) {
+    deadline = std::min(deadline, start_time + *options.attempt_timeout);
+  }
+  const Promise<absl::StatusOr<HttpResponse>> promise =
+      StartTask(loop_, client.Send(std::move(request), deadline));
+  if (!options.attempt_timeout.has_value() && clients_.size() > 1) {
+    Spawn(loop_, ProbeEndpoint(loop_, &client, options.probe_interval, promise),
+          [promise](const absl::Status& status) {
+            if (!status.ok()) promise.Resolve(status);
+          });
+  }
+  absl::StatusOr<HttpResponse> response = co_await promise;
+  if (!response.ok()) {
+    const MonotonicTime now = loop_.GetTime();
+    exclusion_end_times_[index] =
+        std::max(exclusion_end_times_[index],
+                 now + (kExclusionFactor * (now - start_time)));
+  }
+  co_return response;
 }
 
 Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     HttpRequest request, MonotonicTime deadline, CallOptions options) {
-  size_t index = options.endpoint_index.value_or(preferred_index_);
+  size_t index = SelectFirstIndex(options);
   Duration backoff = kInitialBackoff;
   absl::Status last_refusal;
   for (size_t attempt_count = 1;; ++attempt_count, ++index) {
     index %= clients_.size();
-    const MonotonicTime attempt_deadline =
-        options.attempt_timeout.has_value()
-            ? std::min(deadline, loop_.GetTime() + *options.attempt_timeout)
-            : deadline;
     absl::StatusOr<HttpResponse> response =
-        co_await clients_[index]->Send(request, attempt_deadline);
+        co_await SendAttempt(index, request, deadline, options);
     const bool is_answered = response.ok();
     absl::StatusOr<std::string> body = ExtractBody(std::move(response));
     if (!IsRetryable(body.status().code())) {

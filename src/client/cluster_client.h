@@ -18,10 +18,14 @@ struct CallOptions {
   // The endpoint to try first, modulo their count. The default is the one that
   // answered last.
   std::optional<size_t> endpoint_index;
-  // Moves on from an endpoint that has not answered in this time.
+  // Moves on from an endpoint that has not answered in this time. Later calls
+  // with this option start at another endpoint for a while.
   std::optional<Duration> attempt_timeout;
   // Yields a retryable error once every endpoint has failed.
   bool tries_each_endpoint_once = false;
+  // Without `attempt_timeout`, probes a waiting endpoint at this interval, and
+  // moves on if the probe has no answer within it.
+  Duration probe_interval = std::chrono::seconds(5);
 };
 
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.
@@ -59,8 +63,15 @@ class ClusterClient {
  private:
   explicit ClusterClient(AsioEventLoop& loop) : loop_(loop) {}
 
+  size_t SelectFirstIndex(const CallOptions& options) const;
+  Task<absl::StatusOr<HttpResponse>> SendAttempt(size_t index,
+                                                 HttpRequest request,
+                                                 MonotonicTime deadline,
+                                                 CallOptions options);
+
   AsioEventLoop& loop_;
   std::vector<std::unique_ptr<HttpClient>> clients_;
+  std::vector<MonotonicTime> exclusion_end_times_;  // Per endpoint.
   size_t preferred_index_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "base/test_support.h"
 #include "client/cluster_status.h"
 #include "client/json_fields.h"
+#include "rpc/tcp_socket.h"
 
 namespace sivf {
 namespace {
@@ -50,6 +51,32 @@ TEST_F(ClusterClientTest, AbandonsAnEndpointThatDoesNotAnswer) {
   EXPECT_OK(ListCollections(1min, {.attempt_timeout = 200ms}));
   EXPECT_TRUE(absl::IsDeadlineExceeded(
       ListCollections(200ms, {.endpoint_index = 0}).status()));
+}
+
+TEST_F(ClusterClientTest, LaterCallsAvoidAnEndpointThatDidNotAnswer) {
+  EXPECT_CALL(first_.GetService(), ListCollections)
+      .Times(testing::AtMost(1))
+      .WillOnce([&] { return ListAfterOneHour(first_.GetLoop()); });
+  EXPECT_CALL(second_.GetService(), ListCollections)
+      .WillRepeatedly(Yield(std::vector<std::string>()));
+  ListCollections(1s, {.endpoint_index = 0}).IgnoreError();
+  EXPECT_OK(
+      ListCollections(1min, {.endpoint_index = 0, .attempt_timeout = 1min}));
+}
+
+TEST_F(ClusterClientTest, LeavesASilentEndpointWithoutAnAttemptTimeout) {
+  ASSERT_OK_AND_ASSIGN(const TcpAcceptor silent,
+                       ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0}));
+  const std::string url =
+      absl::StrFormat("http://127.0.0.1:%d", silent.local_endpoint().port());
+  ASSERT_OK_AND_ASSIGN(
+      const auto client,
+      ClusterClient::Create(loop_, {.urls = {url, second_.GetEndpoint()}}));
+  EXPECT_CALL(second_.GetService(), ListCollections)
+      .WillRepeatedly(Yield(std::vector<std::string>()));
+  EXPECT_OK(loop_.RunTask(client->CallForText({"GET", "/v1/collections"},
+                                              loop_.GetTime() + 20s,
+                                              {.probe_interval = 200ms})));
 }
 
 TEST_F(ClusterClientTest, KeepsARefusalWhenALaterAttemptTimesOut) {

@@ -1,15 +1,43 @@
 #include "client/file_row_reader.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <limits>
+#include <map>
 #include <numeric>
 #include <span>
+#include <system_error>
 #include <utility>
 
 #include "formats/shard_names.h"
 #include "service/service.h"
 
 namespace sivf {
+namespace {
+
+template <typename FileType>
+absl::Status CheckNoRepeatedFile(const std::vector<FileType>& files) {
+  // Files of different devices may have equal inode numbers.
+  std::map<uint64_t, std::vector<Path>> paths_by_inode;
+  for (const ArrayFile& file : files) {
+    SIVF_ASSIGN_OR_RETURN(const FileVersion version,
+                          GetPosixFileSystem().GetFileVersion(file.GetPath()));
+    std::vector<Path>& paths = paths_by_inode[version.inode_number];
+    for (const Path& path : paths) {
+      std::error_code ignored;
+      if (!std::filesystem::equivalent(path, file.GetPath(), ignored)) continue;
+      return absl::InvalidArgumentError(
+          absl::StrFormat("%s is the same file as %s, so its rows would be "
+                          "imported twice; name "
+                          "only one of them",
+                          file.GetPath().native(), path.native()));
+    }
+    paths.push_back(file.GetPath());
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
 
 absl::StatusOr<FileRowReader> FileRowReader::Open(
     const std::vector<Path>& vector_paths, const std::vector<Path>& id_paths,
@@ -27,6 +55,8 @@ absl::StatusOr<FileRowReader> FileRowReader::Open(
     SIVF_RETURN_IF_ERROR(reader.AddFile(
         vector_paths[i], id_paths.empty() ? nullptr : &id_paths[i]));
   }
+  SIVF_RETURN_IF_ERROR(CheckNoRepeatedFile(reader.files_));
+  SIVF_RETURN_IF_ERROR(CheckNoRepeatedFile(reader.id_files_));
   if (reader.GetRowCount() == 0) {
     return absl::InvalidArgumentError(
         vector_paths.size() == 1 ? vector_paths[0].string() + " has no rows"

@@ -16,7 +16,8 @@ class FileRowReader final : public RowReader {
   //
   // Checks all headers. Returns InvalidArgument if the dimensions differ, the
   // ID counts differ from the row counts, the ID files' names show another
-  // order, an ID would exceed uint64, or there are no rows.
+  // order, a file is given twice, an ID would exceed uint64, or there are no
+  // rows. ReadRows fails for a file that has changed since.
   static absl::StatusOr<FileRowReader> Open(
       const std::vector<Path>& vector_paths, const std::vector<Path>& id_paths,
       RowId first_id);

@@ -61,5 +61,24 @@ TEST_F(FileRowReaderTest, AcceptsIdsUpToTheGreatest) {
               IsError(kInvalid, "exceed the greatest ID"));
 }
 
+TEST_F(FileRowReaderTest, RefusesAFileThatIsGivenTwice) {
+  const Path link = first_.parent_path() / "latest.npy";
+  std::filesystem::create_symlink(first_, link);
+  EXPECT_THAT(FileRowReader::Open({first_, second_, link}, {}, 0),
+              IsError(kInvalid, "latest.npy is the same file as"));
+}
+
+TEST_F(FileRowReaderTest, RefusesToReadAReplacedFile) {
+  const Path ids = WriteBytes("ids.npy", "(2,)", "\7\6");
+  for (const Path& path : {first_, ids}) {
+    ASSERT_OK_AND_ASSIGN(const auto reader,
+                         FileRowReader::Open({first_}, {ids}, 0));
+    ASSERT_OK(reader.ReadRows(0, 1));
+    std::filesystem::rename(WriteBytes("new.npy", "(2, 1)", "\2\1"), path);
+    EXPECT_THAT(reader.ReadRows(1, 1),
+                IsError(kInvalid, path.string() + " was modified or replaced"));
+  }
+}
+
 }  // namespace
 }  // namespace sivf

@@ -44,22 +44,16 @@ absl::StatusOr<RawRows> ReadColumnMajorRows(const File& file,
   return rows;
 }
 
-absl::StatusOr<RawRows> ReadRawRows(const Path& path, const ArrayLayout& layout,
-                                    uint64_t begin, size_t count) {
-  SIVF_CHECK(begin <= layout.row_count && count <= layout.row_count - begin);
-  SIVF_ASSIGN_OR_RETURN(
-      const auto file,
-      GetPosixFileSystem().OpenFile(path, FileSystem::OpenMode::kRead));
-  if (layout.is_column_major) {
-    return ReadColumnMajorRows(*file, layout, begin, count);
-  }
+absl::StatusOr<RawRows> ReadRowMajorRows(const File& file, const Path& path,
+                                         const ArrayLayout& layout,
+                                         uint64_t begin, size_t count) {
   RawRows rows{.first_offset = layout.has_row_prefix ? sizeof(uint32_t) : 0,
                .column_stride = layout.type.byte_count};
   rows.row_stride =
       rows.first_offset + (layout.column_count * rows.column_stride);
   rows.bytes.resize(count * rows.row_stride);
   SIVF_RETURN_IF_ERROR(
-      file->ReadAt(layout.data_offset + (begin * rows.row_stride), rows.bytes));
+      file.ReadAt(layout.data_offset + (begin * rows.row_stride), rows.bytes));
   for (size_t row = 0; layout.has_row_prefix && row < count; ++row) {
     uint32_t dimension = 0;
     std::memcpy(&dimension, &rows.bytes[row * rows.row_stride],
@@ -69,6 +63,26 @@ absl::StatusOr<RawRows> ReadRawRows(const Path& path, const ArrayLayout& layout,
           "%s: row %d has dimension %d, expected %d as in row 0", path.native(),
           begin + row, dimension, layout.column_count));
     }
+  }
+  return rows;
+}
+
+absl::StatusOr<RawRows> ReadRawRows(const Path& path, const ArrayLayout& layout,
+                                    uint64_t begin, size_t count) {
+  SIVF_CHECK(begin <= layout.row_count && count <= layout.row_count - begin);
+  SIVF_ASSIGN_OR_RETURN(
+      const auto file,
+      GetPosixFileSystem().OpenFile(path, FileSystem::OpenMode::kRead));
+  absl::StatusOr<RawRows> rows =
+      layout.is_column_major
+          ? ReadColumnMajorRows(*file, layout, begin, count)
+          : ReadRowMajorRows(*file, path, layout, begin, count);
+  // A change also explains any error of the read.
+  SIVF_ASSIGN_OR_RETURN(const FileVersion version, file->GetVersion());
+  if (version != layout.file_version) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("%s was modified or replaced after its header was read",
+                        path.native()));
   }
   return rows;
 }

@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/file_system.h"
+
 namespace sivf {
 
 struct ElementType {
@@ -31,6 +33,7 @@ struct ArrayLayout {
   bool is_column_major = false;
   // Each row starts with its column count as an int32, as in .fvecs.
   bool has_row_prefix = false;
+  FileVersion file_version;  // From before the header was read.
 };
 
 }  // namespace sivf

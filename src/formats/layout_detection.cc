@@ -149,11 +149,13 @@ absl::StatusOr<ArrayLayout> ReadLayout(
     return absl::InvalidArgumentError(path.string() + " is not a regular file");
   }
   FileStart start;
-  SIVF_ASSIGN_OR_RETURN(start.file_size, file->GetByteCount());
+  SIVF_ASSIGN_OR_RETURN(const FileVersion version, file->GetVersion());
+  start.file_size = version.byte_count;
   start.bytes.resize(std::min(start.file_size, kMaxNpyHeaderBytes));
   SIVF_RETURN_IF_ERROR(file->ReadAt(0, start.bytes));
   absl::StatusOr<ArrayLayout> layout = parse(start);
   SIVF_RETURN_IF_ERROR(AddContext(layout.status(), path.native()));
+  layout->file_version = version;
   return layout;
 }
 

@@ -1,6 +1,7 @@
 #include "formats/shard_names.h"
 
 #include "base/test_support.h"
+#include "formats/test_files.h"
 
 namespace sivf {
 namespace {
@@ -26,6 +27,58 @@ TEST(CheckShardOrderTest, RefusesIdFilesInAnotherOrder) {
   EXPECT_THAT(CheckShardOrder({"en/vectors.npy", "de/vectors.npy"},
                               {"ids_DE.npy", "ids_EN.npy"}),
               is_refused);
+}
+
+TEST(CheckShardOrderTest, ComparesTheShardNumbersBesideTimesAndHashes) {
+  using Paths = std::vector<Path>;
+  for (auto [vector_paths, id_paths] : std::vector<std::pair<Paths, Paths>>{
+           {{"emb-0-20270108T1201.npy", "emb-1-20270108T1207.npy"},
+            {"keys-0-20270108T1202.npy", "keys-1-20270108T1208.npy"}},
+           {{"emb-0-a1f3c09e.npy", "emb-1-77c0d2bb.npy"}, {"0.npy", "1.npy"}},
+           {{"emb_0_1.npy", "emb_1_0.npy"}, {"ids_0_1.npy", "ids_1_0.npy"}},
+           {{"gpu0/batch1.npy", "gpu1/batch0.npy"},
+            {"batch1_gpu0.npy", "batch0_gpu1.npy"}},
+           {{"disk1/emb_0.npy", "disk0/emb_1.npy"}, {"ids0.npy", "ids1.npy"}},
+           {{"emb_0.npy", "emb_1000.npy"}, {"ids_0.npy", "ids_1.npy"}},
+           {{"en_0.npy", "de_0.npy"}, {"ids_en_0.npy", "ids_de_0.npy"}}}) {
+    SCOPED_TRACE(vector_paths[0]);
+    EXPECT_OK(CheckShardOrder(vector_paths, id_paths));
+    std::ranges::reverse(id_paths);
+    EXPECT_THAT(
+        CheckShardOrder(vector_paths, id_paths),
+        IsError(absl::StatusCode::kInvalidArgument, "its name matches"));
+  }
+}
+
+TEST(CheckShardOrderTest, RefusesNumberedNamesWithoutCommonNumbers) {
+  EXPECT_THAT(
+      CheckShardOrder({"emb-0.npy", "emb-1.npy"}, {"ids-2.npy", "ids-3.npy"}),
+      IsError(absl::StatusCode::kInvalidArgument, "do not identify one shard"));
+}
+
+TEST(CheckShardOrderTest, RefusesAPairIfASiblingMatchesInstead) {
+  const TestFiles files;
+  const Path directory = files.WriteFile("ids-2.npy", "").parent_path();
+  for (const char* name :
+       {"vectors-2.npy", "vectors-10.npy", "shard0/emb.npy", "shard0/ids.npy",
+        "shard1/emb.npy", "shard1/ids.npy", "emb_v1.npy", "emb_v2.npy"}) {
+    std::filesystem::create_directories((directory / name).parent_path());
+    files.WriteFile(name, "");
+  }
+  const auto check_pair = [&](const char* vector_name, const char* id_name) {
+    return CheckShardOrder({directory / vector_name}, {directory / id_name});
+  };
+  const auto is_refused =
+      IsError(absl::StatusCode::kInvalidArgument, "two files of one shard");
+  EXPECT_THAT(check_pair("vectors-10.npy", "ids-2.npy"), is_refused);
+  EXPECT_THAT(check_pair("shard0/emb.npy", "shard1/ids.npy"), is_refused);
+  EXPECT_THAT(CheckShardOrder(
+                  {directory / "vectors-0.npy", directory / "vectors-10.npy"},
+                  {directory / "ids-0.npy", directory / "ids-2.npy"}),
+              is_refused);
+  EXPECT_OK(check_pair("vectors-2.npy", "ids-2.npy"));
+  EXPECT_OK(check_pair("shard1/emb.npy", "shard1/ids.npy"));
+  EXPECT_OK(check_pair("emb_v1.npy", "ids-2.npy"));
 }
 
 }  // namespace

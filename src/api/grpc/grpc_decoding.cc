@@ -51,7 +51,9 @@ absl::StatusOr<AttributeValue> DecodeValue(const v1::Value& value) {
       SIVF_RETURN_IF_ERROR(CheckKeyword(value.keyword()));
       return value.keyword();
     case v1::Value::kNumber:
-      if (std::isfinite(value.number())) return value.number();
+      if (std::isfinite(value.number())) {
+        return MakeExactNumber(value.number());
+      }
       return absl::InvalidArgumentError(
           absl::StrFormat("is %g, expected a finite number", value.number()));
     case v1::Value::kInteger:

@@ -16,13 +16,36 @@ namespace {
 
 using NextDecoder = absl::StatusOr<const JsonDecoder*>;
 
-// Returns an integer if `text` is one of 64 bits, or else the nearest float64.
+// Examines the JSON number `text` itself, since float64 may round a fraction to
+// an integer.
+bool HasFraction(std::string_view text) {
+  const size_t mantissa_size = std::min(text.find_first_of("eE"), text.size());
+  const std::string_view mantissa = text.substr(0, mantissa_size);
+  const size_t last_digit = mantissa.find_last_of("123456789");
+  if (last_digit == std::string_view::npos) return false;
+  const size_t point = std::min(mantissa.find('.'), mantissa_size);
+  // Saturates beyond the range of its type.
+  const int64_t exponent =
+      mantissa_size == text.size()
+          ? 0
+          : std::strtoll(std::string(text.substr(mantissa_size + 1)).c_str(),
+                         nullptr, 10);
+  const int64_t decimal_places = static_cast<int64_t>(last_digit) -
+                                 static_cast<int64_t>(point) +
+                                 (last_digit < point ? 1 : 0);
+  return decimal_places > exponent;
+}
+
+// Returns an integer if `text` is one of 64 bits, or below 2^53 in another
+// notation, or else the nearest float64.
 absl::StatusOr<AttributeValue> ParseNumber(std::string_view text) {
   int64_t integer = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), integer);
   if (error == std::errc() && end == text.end()) return integer;
   const double number = std::strtod(std::string(text).c_str(), nullptr);
-  if (std::isfinite(number)) return number;
+  if (std::isfinite(number)) {
+    return HasFraction(text) ? number : MakeExactNumber(number);
+  }
   return absl::InvalidArgumentError(absl::StrFormat(
       "is %s, which is outside the range of float64", QuoteText(text)));
 }

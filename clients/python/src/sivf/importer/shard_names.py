@@ -4,6 +4,7 @@ import glob
 import itertools
 import os
 import re
+from collections import Counter
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -177,29 +178,32 @@ def _check_no_better_sibling(vector_path: Path, metadata_path: Path) -> None:
     """Refuses a pair if a sibling of one of them has the shard of the other."""
     paths = [Path(os.path.abspath(path)) for path in (vector_path, metadata_path)]
     root = Path(os.path.commonpath([path.parent for path in paths]))
-    siblings = [_compute_sibling_shards(root, path) for path in paths]
-    for side, other_side in ((0, 1), (1, 0)):
-        path, other_shards = paths[side], siblings[other_side]
-        # Any number in the name of a file without siblings may be its shard.
-        name_numbers = list_numbers(_remove_writer_suffix(remove_extension(path.name)))
-        shard = siblings[side][path]
-        shards = [shard] if shard else [(number,) for number in name_numbers]
-        if other_shards[paths[other_side]] in shards:
-            return
-        for sibling, sibling_shard in other_shards.items():
-            if sibling_shard in shards:
-                given_paths = vector_path, metadata_path
+    vector_shards, metadata_shards = (_compute_sibling_shards(root, path) for path in paths)
+    vector_shard, metadata_shard = vector_shards.pop(paths[0]), metadata_shards.pop(paths[1])
+    if _is_same_shard(vector_shard, metadata_shard):
+        return
+    for path, shard, sibling_shards in (
+        (vector_path, vector_shard, metadata_shards),
+        (metadata_path, metadata_shard, vector_shards),
+    ):
+        for sibling, sibling_shard in sibling_shards.items():
+            if _is_same_shard(shard, sibling_shard):
                 raise InvalidArgumentError(
-                    f"{metadata_path} is given for {vector_path}, but the name of"
-                    f" {given_paths[side]} matches {os.path.relpath(sibling)}; give the two files"
-                    " of one shard"
+                    f"{metadata_path} is given for {vector_path}, but the name of {path} matches"
+                    f" {os.path.relpath(sibling)}; give the two files of one shard"
                 )
 
 
-def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, tuple[int, ...]]:
-    """Returns the sorted varying numbers of `path` and its siblings.
+def _is_same_shard(left: Counter[int], right: Counter[int]) -> bool:
+    """One name may have further numbers, such as a time."""
+    return bool(left and right) and (left <= right or right <= left)
 
-    A sibling is a file whose path below `root` differs from `path` only in numbers.
+
+def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, Counter[int]]:
+    """Returns the varying numbers of `path` and its siblings.
+
+    A sibling is a file whose path below `root` differs from `path` only in numbers. Any number in
+    the name of a file without siblings may be its shard.
     """
 
     def remove_numbers(name: str) -> str:
@@ -213,8 +217,10 @@ def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, tuple[int, ...
             entry for entry in entries if remove_numbers(entry.name) == remove_numbers(name)
         ]
     paths = list(dict.fromkeys([path, *siblings]))
+    if len(paths) == 1:
+        return {path: Counter(list_numbers(_remove_writer_suffix(remove_extension(path.name))))}
     keys = _compute_keys(paths, _remove_writer_suffix).keys
-    return {file: tuple(sorted(key.numbers)) for file, key in zip(paths, keys, strict=True)}
+    return {file: Counter(key.numbers) for file, key in zip(paths, keys, strict=True)}
 
 
 def _remove_writer_suffix(name: str) -> str:
