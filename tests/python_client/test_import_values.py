@@ -142,8 +142,9 @@ def test_quoted_line_break_at_a_block_boundary_is_kept(monkeypatch, block_bytes)
 
 
 def test_empty_columns_and_surplus_empty_rows_of_a_spreadsheet_are_omitted():
-    text = "\ufeffx,,\r\n,,\r\n1,,\r\n"
-    assert read_column(open_text_shards(".csv", text)) == ["1"]
+    text = "\ufeffx,,\r\n,,\r\n1,,\r\n,,\r\n"
+    with pytest.raises(sivf.InvalidArgumentError, match="has 3 rows, expected 1"):
+        open_text_shards(".csv", text)
     assert read_column(open_text_shards(".csv", text, row_count=2)) == ["None", "1"]
 
 

@@ -3,7 +3,6 @@
 import abc
 import codecs
 import collections
-import functools
 import itertools
 import json
 from collections.abc import Iterator, Sequence
@@ -11,7 +10,6 @@ from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
-import pyarrow.compute as pc
 import pyarrow.csv
 
 from sivf.errors import InvalidArgumentError
@@ -66,7 +64,7 @@ class TextFile(ColumnSource):
 
 
 class CsvFile(TextFile):
-    """Omits the rows of empty fields, unless `expected_row_count` includes them."""
+    """Omits the rows of empty fields that follow the first `expected_row_count` rows."""
 
     def __init__(self, path: Path, expected_row_count: int) -> None:
         self._expected_row_count = expected_row_count
@@ -116,8 +114,10 @@ class CsvFile(TextFile):
                     f"column {index + 1} has values, but no name; expected the header in line 1"
                 )
         check_unique_names(list(filter(None, names)))
-        if len(table) > self._expected_row_count:
-            table = table.filter(functools.reduce(pc.or_, map(pc.is_valid, table.columns)))
+        # An earlier empty row may belong to a vector, so omitting it could shift all later rows.
+        surplus_rows = table.slice(self._expected_row_count)
+        if all(column.null_count == len(column) for column in surplus_rows.columns):
+            table = table.slice(0, self._expected_row_count)
         return table.select([index for index, name in enumerate(names) if name])
 
 
