@@ -1,6 +1,13 @@
 #include "base/file_system.h"
 
+#include "absl/strings/cord.h"
+
 namespace sivf {
+namespace {
+
+constexpr const char* kProcessLimitPayloadUrl = "sivf/process_limit";
+
+}  // namespace
 
 absl::Status UnreadablePageCheck::CheckPages() const {
   const uint64_t count = file_system_.GetUnreadablePageCount() - initial_count_;
@@ -10,10 +17,10 @@ absl::Status UnreadablePageCheck::CheckPages() const {
 }
 
 absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
-                                          const Path& path) {
-  SIVF_ASSIGN_OR_RETURN(
-      const std::unique_ptr<File> file,
-      file_system.OpenFile(path, FileSystem::OpenMode::kRead));
+                                          const Path& path,
+                                          FileSystem::OpenMode mode) {
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<File> file,
+                        file_system.OpenFile(path, mode));
   SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, file->GetByteCount());
   std::string contents(byte_count, '\0');
   SIVF_RETURN_IF_ERROR(file->ReadAt(0, contents));
@@ -50,8 +57,18 @@ absl::Status MakeFileError(std::string_view operation, const Path& path,
              error == std::errc::file_too_large || error.value() == EDQUOT) {
     code = absl::StatusCode::kResourceExhausted;
   }
-  return {code, absl::StrFormat("cannot %s %s: %s", operation, path.string(),
-                                error.message())};
+  absl::Status status(code, absl::StrFormat("cannot %s %s: %s", operation,
+                                            path.string(), error.message()));
+  if (error == std::errc::too_many_files_open ||
+      error == std::errc::too_many_files_open_in_system ||
+      error == std::errc::not_enough_memory) {
+    status.SetPayload(kProcessLimitPayloadUrl, absl::Cord());
+  }
+  return status;
+}
+
+bool IsProcessLimitError(const absl::Status& error) {
+  return error.GetPayload(kProcessLimitPayloadUrl).has_value();
 }
 
 absl::Status MakeShortReadError(const Path& path, uint64_t end_offset) {

@@ -80,9 +80,15 @@ class FileSystem {
  public:
   enum class OpenMode : uint8_t {
     kRead,
+    // ReadAt bypasses the page cache, if the file system can.
+    kReadUncached,
     kReadWrite,  // The file must exist.
     kCreate,     // Creates the file or empties it, for reading and writing.
   };
+
+  static bool IsReadOnly(OpenMode mode) {
+    return mode == OpenMode::kRead || mode == OpenMode::kReadUncached;
+  }
 
   virtual ~FileSystem() = default;
 
@@ -134,8 +140,9 @@ class UnreadablePageCheck {
 // Returns the operating system's file system.
 FileSystem& GetPosixFileSystem();
 
-absl::StatusOr<std::string> ReadWholeFile(FileSystem& file_system,
-                                          const Path& path);
+absl::StatusOr<std::string> ReadWholeFile(
+    FileSystem& file_system, const Path& path,
+    FileSystem::OpenMode mode = FileSystem::OpenMode::kRead);
 
 // Durably replaces `path`. A crash leaves the old or the new contents, and
 // possibly "`path`.tmp".
@@ -149,5 +156,9 @@ Path GetParentDirectory(const Path& path);
 absl::Status MakeFileError(std::string_view operation, const Path& path,
                            std::error_code error);
 absl::Status MakeShortReadError(const Path& path, uint64_t end_offset);
+
+// Returns whether MakeFileError made `error` for a lack of file descriptors or
+// memory, which says nothing about the file.
+bool IsProcessLimitError(const absl::Status& error);
 
 }  // namespace sivf

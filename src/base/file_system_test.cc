@@ -43,6 +43,23 @@ TEST_P(FileSystemTest, WritesExtendAndTruncateAFile) {
   EXPECT_EQ((*file->Map())->GetBytes(), "");
 }
 
+TEST_P(FileSystemTest, UncachedReadsNeedNoAlignment) {
+  std::string contents((size_t{3} << 20) + 77, '\0');
+  for (size_t i = 0; i < contents.size(); ++i) {
+    contents[i] = static_cast<char>(i % 251);
+  }
+  ASSERT_OK(WriteFileAtomically(file_system_, path_, contents));
+  EXPECT_TRUE(ReadWholeFile(file_system_, path_, kReadUncached) ==
+              Contents(contents));
+  ASSERT_OK_AND_ASSIGN(const auto file,
+                       file_system_.OpenFile(path_, kReadUncached));
+  std::string buffer(5000, ' ');
+  ASSERT_OK(file->ReadAt(4095, buffer));
+  EXPECT_TRUE(buffer == contents.substr(4095, buffer.size()));
+  EXPECT_THAT(file->ReadAt(contents.size() - 1, buffer),
+              IsError(StatusCode::kDataLoss, path_.string()));
+}
+
 TEST_P(FileSystemTest, VersionRevealsTruncationReplacementAndRemoval) {
   ASSERT_OK_AND_ASSIGN(const auto file, file_system_.OpenFile(path_, kCreate));
   ASSERT_OK(file->WriteAt(0, "abc"));

@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <chrono>
 #include <utility>
+#include <vector>
 
 #include "absl/cleanup/cleanup.h"
 #include "base/file_system.h"
@@ -14,6 +16,9 @@
 
 namespace sivf {
 namespace {
+
+constexpr size_t kDirectBlockByteCount = 4096;
+constexpr size_t kMaxDirectReadByteCount = size_t{1} << 20;
 
 absl::Status MakeErrnoError(std::string_view operation, const Path& path) {
   return MakeFileError(operation, path, {errno, std::generic_category()});
@@ -72,11 +77,14 @@ class PosixMappedFile final : public MappedFile {
 
 class PosixFile final : public File {
  public:
-  PosixFile(int descriptor, Path path)
-      : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(int descriptor, Path path, bool is_direct)
+      : descriptor_(descriptor),
+        path_(std::move(path)),
+        is_direct_(is_direct) {}
   ~PosixFile() override { close(descriptor_); }
 
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const override {
+    if (is_direct_) return ReadDirectly(offset, buffer);
     while (!buffer.empty()) {
       const ssize_t byte_count =
           TEMP_FAILURE_RETRY(pread(descriptor_, buffer.data(), buffer.size(),
@@ -138,19 +146,49 @@ class PosixFile final : public File {
   }
 
  private:
+  // O_DIRECT requires that the offset, the size and the address are aligned.
+  absl::Status ReadDirectly(uint64_t offset, std::span<char> buffer) const {
+    struct alignas(kDirectBlockByteCount) Block {
+      std::array<char, kDirectBlockByteCount> bytes;
+    };
+    std::vector<Block> blocks(
+        (std::min(buffer.size(), kMaxDirectReadByteCount) / sizeof(Block)) + 2);
+    char* const bytes = reinterpret_cast<char*>(blocks.data());
+    while (!buffer.empty()) {
+      const size_t skipped_count = offset % sizeof(Block);
+      const ssize_t byte_count = TEMP_FAILURE_RETRY(
+          pread(descriptor_, bytes, blocks.size() * sizeof(Block),
+                static_cast<off_t>(offset - skipped_count)));
+      if (byte_count < 0) return MakeErrnoError("read", path_);
+      if (std::cmp_less_equal(byte_count, skipped_count)) {
+        return MakeShortReadError(path_, offset + buffer.size());
+      }
+      const size_t copied_count =
+          std::min<size_t>(buffer.size(), byte_count - skipped_count);
+      std::copy_n(bytes + skipped_count, copied_count, buffer.data());
+      buffer = buffer.subspan(copied_count);
+      offset += copied_count;
+    }
+    return absl::OkStatus();
+  }
+
   const int descriptor_;
   const Path path_;
+  const bool is_direct_;
 };
 
 class PosixFileSystem final : public FileSystem {
  public:
   absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
                                                  OpenMode mode) override {
-    int flags = O_CLOEXEC | (mode == OpenMode::kRead ? O_RDONLY : O_RDWR);
+    int flags = O_CLOEXEC | (IsReadOnly(mode) ? O_RDONLY : O_RDWR);
     if (mode == OpenMode::kCreate) flags |= O_CREAT | O_TRUNC;
     const int descriptor = open(path.c_str(), flags, DEFFILEMODE);
     if (descriptor < 0) return MakeErrnoError("open", path);
-    return std::make_unique<PosixFile>(descriptor, path);
+    // A file system without O_DIRECT, such as tmpfs, refuses the flag.
+    const bool is_direct = mode == OpenMode::kReadUncached &&
+                           fcntl(descriptor, F_SETFL, O_DIRECT) == 0;
+    return std::make_unique<PosixFile>(descriptor, path, is_direct);
   }
 
   absl::StatusOr<FileVersion> GetFileVersion(const Path& path) override {

@@ -217,7 +217,7 @@ absl::Status LogFiles::VerifyCheckpoint() const {
   const Path path = directory_ / kCheckpointName;
   SIVF_ASSIGN_OR_RETURN(
       const std::unique_ptr<File> file,
-      file_system_.OpenFile(path, FileSystem::OpenMode::kRead));
+      file_system_.OpenFile(path, FileSystem::OpenMode::kReadUncached));
   SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, file->GetByteCount());
   std::string chunk(std::min(byte_count, kVerificationChunkBytes), '\0');
   SIVF_RETURN_IF_ERROR(file->ReadAt(0, chunk));
@@ -241,8 +241,9 @@ absl::StatusOr<std::optional<uint64_t>> LogFiles::VerifyFileAfter(
       std::ranges::upper_bound(files_, number, {}, &FileInfo::number);
   if (file == files_.end()) return std::nullopt;
   const Path path = GetLogFilePath(file->number);
-  SIVF_ASSIGN_OR_RETURN(const std::string bytes,
-                        ReadWholeFile(file_system_, path));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::string bytes,
+      ReadWholeFile(file_system_, path, FileSystem::OpenMode::kReadUncached));
   proto::LogFileRecord record;
   for (size_t offset = 0; offset < file->byte_count;) {
     const std::optional<size_t> end = DecodeFrame(bytes, offset, record);

@@ -235,6 +235,24 @@ TEST_P(ReplicatedLogTest, ScrubRepairsEveryFileOfAllReplicas) {
   }
 }
 
+TEST_P(ReplicatedLogTest, ScrubRepairsFilesThatOnlyThePageCacheHasIntact) {
+  StartCluster(3, kSmallLogOptions);
+  AppendEntries(leader_, 100);
+  cluster_->RunFor(1s);
+  for (size_t node = 0; node < 3; ++node) {
+    MemoryFileSystem& file_system = cluster_->GetFileSystem(node);
+    for (const auto& [path, bytes] : file_system.SaveImage()) {
+      if (!path.ends_with("/checkpoint")) continue;
+      ASSERT_OK(
+          file_system.CorruptByteOnMedium(path, bytes.value().size() / 2));
+    }
+  }
+  cluster_->RunFor(5s);
+  for (size_t node = 0; node < 3; ++node) cluster_->CrashNode(node);
+  for (size_t node = 0; node < 3; ++node) cluster_->StartNode(node);
+  ExpectFreshRead(leader_);
+}
+
 TEST_P(ReplicatedLogTest, WaitsWhenTwoDisksAreEmpty) {
   StartCluster(3);
   cluster_->RestartNode(other_follower_);

@@ -89,11 +89,12 @@ inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
 }
 
 // Returns all rows of an intact segment file, including the deleted ones.
-inline RowBatch ParseStoredRows(const std::string& bytes) {
+inline RowBatch ParseStoredRows(const std::string& bytes,
+                                uint32_t checksum_seed) {
   MemoryFileSystem file_system;
   const auto file = *file_system.OpenFile("s", FileSystem::OpenMode::kCreate);
   SIVF_CHECK(file->WriteAt(0, bytes).ok());
-  const SectionTable table = *SectionTable::Parse(*file, bytes);
+  const SectionTable table = *SectionTable::Parse(*file, bytes, checksum_seed);
   RowBatch rows{.dimension = table.GetHeader().dimension};
   const size_t record_bytes = GetRecordByteCount(rows.dimension);
   std::vector<float> vector(rows.dimension);
@@ -119,7 +120,7 @@ inline std::optional<RowBatch> FindStoredRows(SimulatedNodes& nodes,
     for (size_t i = 0; segment != nullptr && i < nodes.GetNodeCount(); ++i) {
       auto files = ReadWorkerFiles(nodes, i);
       if (const auto bytes = TakeIntactFile(files, segment->file())) {
-        return ParseStoredRows(*bytes);
+        return ParseStoredRows(*bytes, GetChecksumSeed(segment->file()));
       }
     }
   }

@@ -97,16 +97,19 @@ struct MemoryFileSystem::Inode {
 class MemoryFileSystem::MemoryFile final : public File {
  public:
   MemoryFile(MemoryFileSystem& owner, std::shared_ptr<Inode> inode, Path path,
-             bool is_writable)
+             OpenMode mode)
       : owner_(owner),
         inode_(std::move(inode)),
         path_(std::move(path)),
-        is_writable_(is_writable) {}
+        mode_(mode) {}
 
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const override {
     const std::lock_guard lock(owner_.mutex_);
     if (buffer.empty()) return absl::OkStatus();
-    const std::string& contents = inode_->contents;
+    const bool reads_medium =
+        mode_ == OpenMode::kReadUncached && inode_->unsynced_changes.empty();
+    const std::string& contents =
+        reads_medium ? inode_->durable_contents : inode_->contents;
     if (offset > contents.size() || buffer.size() > contents.size() - offset) {
       return MakeShortReadError(path_, offset + buffer.size());
     }
@@ -167,14 +170,14 @@ class MemoryFileSystem::MemoryFile final : public File {
 
  private:
   absl::Status CheckWritable() const {
-    if (is_writable_) return absl::OkStatus();
+    if (!IsReadOnly(mode_)) return absl::OkStatus();
     return MakeError("write", path_, std::errc::bad_file_descriptor);
   }
 
   MemoryFileSystem& owner_;
   const std::shared_ptr<Inode> inode_;
   const Path path_;
-  const bool is_writable_;
+  const OpenMode mode_;
 };
 
 void MemoryFileSystem::DirectoryOperation::ApplyTo(Entries& entries) const {
@@ -196,6 +199,9 @@ MemoryFileSystem::MemoryFileSystem(uint64_t seed) : random_(seed) { Wipe(); }
 absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::OpenFile(
     const Path& path, OpenMode mode) {
   const std::lock_guard lock(mutex_);
+  if (are_descriptors_exhausted_) {
+    return MakeError("open", path, std::errc::too_many_files_open);
+  }
   absl::StatusOr<std::shared_ptr<Inode>> inode = FindFile(path);
   if (mode == OpenMode::kCreate && inode.ok()) {
     (*inode)->ApplyChange({.offset = 0, .is_truncation = true});
@@ -206,8 +212,7 @@ absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::OpenFile(
     ApplyOperation({.added_path = added_path, .inode = *inode});
   }
   SIVF_RETURN_IF_ERROR(inode.status());
-  return std::make_unique<MemoryFile>(*this, *inode, path,
-                                      mode != OpenMode::kRead);
+  return std::make_unique<MemoryFile>(*this, *inode, path, mode);
 }
 
 absl::StatusOr<FileVersion> MemoryFileSystem::GetFileVersion(const Path& path) {
@@ -344,6 +349,23 @@ absl::Status MemoryFileSystem::CorruptByte(const Path& path, uint64_t offset) {
     }
   }
   return absl::OkStatus();
+}
+
+absl::Status MemoryFileSystem::CorruptByteOnMedium(const Path& path,
+                                                   uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  SIVF_ASSIGN_OR_RETURN(const std::shared_ptr<Inode> inode, FindFile(path));
+  if (offset >= inode->durable_contents.size()) {
+    return MakeShortReadError(path, offset + 1);
+  }
+  char& byte = inode->durable_contents[offset];
+  byte = static_cast<char>(~byte);
+  return absl::OkStatus();
+}
+
+void MemoryFileSystem::SetDescriptorsExhausted(bool are_exhausted) {
+  const std::lock_guard lock(mutex_);
+  are_descriptors_exhausted_ = are_exhausted;
 }
 
 void MemoryFileSystem::SetDiskFull(bool is_full) {

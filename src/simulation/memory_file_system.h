@@ -56,6 +56,12 @@ class MemoryFileSystem final : public FileSystem {
   // Durably inverts one byte of a file, and of its mappings.
   absl::Status CorruptByte(const Path& path, uint64_t offset);
 
+  // Inverts one synced byte for uncached reads, and for all after a power loss.
+  absl::Status CorruptByteOnMedium(const Path& path, uint64_t offset);
+
+  // While file descriptors are exhausted, OpenFile fails.
+  void SetDescriptorsExhausted(bool are_exhausted);
+
   // While the disk is full, a write that extends a file stores a random prefix
   // and fails with ResourceExhausted.
   void SetDiskFull(bool is_full);
@@ -99,6 +105,7 @@ class MemoryFileSystem final : public FileSystem {
   Entries durable_entries_;
   std::vector<DirectoryOperation> unsynced_operations_;
   uint64_t last_inode_number_ = 0;
+  bool are_descriptors_exhausted_ = false;
   bool is_disk_full_ = false;
   bool is_sync_failing_ = false;
 };

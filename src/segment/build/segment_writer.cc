@@ -40,7 +40,8 @@ struct EncodedLists {
 // Appends to a file and maintains its checksum and section table.
 class SectionWriter {
  public:
-  explicit SectionWriter(File& file) : file_(file) {}
+  SectionWriter(File& file, uint32_t checksum_seed)
+      : file_(file), checksum_seed_(checksum_seed) {}
 
   absl::Status AppendBytes(std::string_view bytes) {
     SIVF_RETURN_IF_ERROR(file_.WriteAt(byte_count_, bytes));
@@ -66,18 +67,19 @@ class SectionWriter {
 
   absl::Status AppendTable(const SegmentHeader& header) {
     SIVF_CHECK(entries_.size() == header.section_count);
-    const std::string_view header_bytes = ViewAsBytes(std::span(&header, 1));
     std::string bytes(ViewAsBytes(entries_));
     bytes += ViewAsBytes(
-        std::array{ComputeCrc32c(bytes, ComputeCrc32c(header_bytes))});
+        std::array{ComputeTrailerChecksum(checksum_seed_, header, entries_)});
     return AppendBytes(bytes);
   }
 
   uint64_t GetByteCount() const { return byte_count_; }
   uint32_t GetChecksum() const { return checksum_; }
+  uint32_t GetChecksumSeed() const { return checksum_seed_; }
 
  private:
   File& file_;
+  const uint32_t checksum_seed_;
   uint64_t byte_count_ = 0;
   uint32_t checksum_ = 0;
   std::vector<SectionEntry> entries_;
@@ -162,7 +164,8 @@ EncodedLists EncodeLists(const RoutingModel& model,
 }
 
 void CopyRecords(const RowBatch& rows, const RowLayout& layout,
-                 RowPosition begin, RowPosition end, char* output) {
+                 uint32_t checksum_seed, RowPosition begin, RowPosition end,
+                 char* output) {
   const auto append = [&output](const auto& values) {
     output = std::ranges::copy(ViewAsBytes(values), output).out;
   };
@@ -176,9 +179,10 @@ void CopyRecords(const RowBatch& rows, const RowLayout& layout,
     }
     const uint32_t index = layout.input_indexes[position];
     append(std::array{rows.ids[index]});
-    append(vectors.GetRow(index));
-    append(std::array{ComputeRecordChecksum(position, rows.ids[index],
-                                            vectors.GetRow(index))});
+    const std::span<const float> vector = vectors.GetRow(index);
+    append(vector);
+    append(std::array{RecordChecksum(vector).ComputeValue(
+        checksum_seed, position, rows.ids[index], vector)});
   }
 }
 
@@ -198,7 +202,8 @@ absl::Status WriteRecords(const RowBatch& rows, const RowLayout& layout,
     records.resize(offset + count * record_byte_count);
     ForEachRange(executor, count, kRowsPerCopyingTask,
                  [&](size_t begin, size_t end) {
-                   CopyRecords(rows, layout, first + begin, first + end,
+                   CopyRecords(rows, layout, writer.GetChecksumSeed(),
+                               first + begin, first + end,
                                &records[offset + begin * record_byte_count]);
                  });
     const size_t excess =
@@ -241,10 +246,11 @@ std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
 }
 
 SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
-                         const CodeLayout& code_layout,
-                         uint16_t section_count) {
-  const SegmentFeatures features =
-      code_layout.IsWide() ? kWideProjectionFeature : kNoSegmentFeatures;
+                         const CodeLayout& code_layout, uint16_t section_count,
+                         uint32_t checksum_seed) {
+  SegmentFeatures features = kNoSegmentFeatures;
+  if (code_layout.IsWide()) features |= kWideProjectionFeature;
+  if (checksum_seed != 0) features |= kSeededChecksumFeature;
   SegmentHeader header = {
       .version = GetSegmentVersion(features),
       .section_count = section_count,
@@ -267,7 +273,10 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
                                             const RowBatch& rows,
                                             std::span<const ListId> list_ids,
                                             Executor& executor, File& file,
-                                            SegmentFeatures allowed_features) {
+                                            SegmentFeatures allowed_features,
+                                            uint32_t checksum_seed) {
+  SIVF_CHECK(checksum_seed == 0 ||
+             (allowed_features & kSeededChecksumFeature) != 0);
   SIVF_CHECK(!rows.ids.empty() && rows.ids.size() <= kMaxSegmentRowCount);
   SIVF_CHECK(rows.dimension == model.GetDimension());
   SIVF_CHECK(rows.dimension <= kMaxRotatedDimension);
@@ -296,8 +305,9 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   std::erase_if(sections,
                 [](const auto& section) { return section.second.empty(); });
   const std::array header = {MakeHeader(model, layout, selection.layout,
-                                        kRowSectionCount + sections.size())};
-  SectionWriter writer(file);
+                                        kRowSectionCount + sections.size(),
+                                        checksum_seed)};
+  SectionWriter writer(file, checksum_seed);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
   SIVF_RETURN_IF_ERROR(WriteRecords(rows, layout, executor, writer));
   SIVF_RETURN_IF_ERROR(WriteRowIds(rows.ids, kept_indexes, layout, writer));

@@ -56,7 +56,8 @@ absl::Status MakeSectionError(SectionKind kind, std::string_view problem) {
 }  // namespace
 
 absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
-                                                 std::string_view file_bytes) {
+                                                 std::string_view file_bytes,
+                                                 uint32_t checksum_seed) {
   SectionTable table;
   table.file_ = &file;
   table.file_bytes_ = file_bytes;
@@ -65,6 +66,9 @@ absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
   }
   std::memcpy(&table.header_, file_bytes.data(), sizeof(SegmentHeader));
   SIVF_RETURN_IF_ERROR(ValidateHeader(table.header_));
+  if ((table.header_.features & kSeededChecksumFeature) != 0) {
+    table.checksum_seed_ = checksum_seed;
+  }
 
   const size_t table_byte_count =
       table.header_.section_count * sizeof(SectionEntry);
@@ -73,20 +77,21 @@ absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
     return MakeTruncationError(file_bytes.size(),
                                sizeof(SegmentHeader) + trailer_byte_count);
   }
+  // The checksum covers copies, because the mapping may change.
   const std::string_view trailer =
       file_bytes.substr(file_bytes.size() - trailer_byte_count);
-  const std::string_view entry_bytes = trailer.substr(0, table_byte_count);
+  table.entries_ =
+      CopyFromBytes<SectionEntry>(trailer.substr(0, table_byte_count));
   const uint32_t expected =
       CopyFromBytes<uint32_t>(trailer.substr(table_byte_count)).front();
-  const uint32_t actual = ComputeCrc32c(
-      entry_bytes, ComputeCrc32c(file_bytes.substr(0, sizeof(SegmentHeader))));
+  const uint32_t actual = ComputeTrailerChecksum(table.checksum_seed_,
+                                                 table.header_, table.entries_);
   if (actual != expected) {
     return absl::DataLossError(absl::StrFormat(
         "segment header and section table have checksum %08x, expected %08x; "
-        "the file is corrupt or truncated",
+        "the file is corrupt, truncated or that of another segment",
         actual, expected));
   }
-  table.entries_ = CopyFromBytes<SectionEntry>(entry_bytes);
   return table;
 }
 

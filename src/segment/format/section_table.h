@@ -17,11 +17,15 @@ namespace sivf {
 class SectionTable {
  public:
   // Accepts arbitrary `file_bytes`, the mapping of `file`. Both must outlive
-  // the result.
+  // the result. `checksum_seed` applies if the file has kSeededChecksumFeature.
   static absl::StatusOr<SectionTable> Parse(const File& file,
-                                            std::string_view file_bytes);
+                                            std::string_view file_bytes,
+                                            uint32_t checksum_seed);
 
   const SegmentHeader& GetHeader() const { return header_; }
+
+  // Returns 0 if the file has no seed.
+  uint32_t GetChecksumSeed() const { return checksum_seed_; }
 
   bool HasSection(SectionKind kind) const;
 
@@ -47,6 +51,7 @@ class SectionTable {
   const File* file_ = nullptr;
   std::string_view file_bytes_;
   SegmentHeader header_;
+  uint32_t checksum_seed_ = 0;
   std::vector<SectionEntry> entries_;
 };
 

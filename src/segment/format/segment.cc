@@ -96,13 +96,16 @@ Segment::Segment(std::shared_ptr<const RoutingModel> model,
       mapping_(std::move(mapping)) {}
 
 absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
-    const File& file, std::shared_ptr<const RoutingModel> model) {
+    const File& file, std::shared_ptr<const RoutingModel> model,
+    uint32_t checksum_seed) {
   SIVF_ASSIGN_OR_RETURN(std::unique_ptr<MappedFile> mapping, file.Map());
-  SIVF_ASSIGN_OR_RETURN(const SectionTable table,
-                        SectionTable::Parse(file, mapping->GetBytes()));
+  SIVF_ASSIGN_OR_RETURN(
+      const SectionTable table,
+      SectionTable::Parse(file, mapping->GetBytes(), checksum_seed));
   SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
   std::shared_ptr<Segment> segment(
       new Segment(std::move(model), std::move(mapping)));
+  segment->checksum_seed_ = table.GetChecksumSeed();
   segment->row_count_ = table.GetHeader().row_count;
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
@@ -185,7 +188,7 @@ absl::Status Segment::VerifyAssignments() const {
   RowBatch sample = {.dimension = dimension_};
   for (size_t i = 0; i < sample_row_count; ++i) {
     positions.push_back((2 * i + 1) * GetRowCount() / (2 * sample_row_count));
-    SIVF_ASSIGN_OR_RETURN(const std::span<const float> vector,
+    SIVF_ASSIGN_OR_RETURN(const std::vector<float> vector,
                           GetVector(positions.back()));
     if (!ValidateVector(model_->GetMetric(), vector).ok()) {
       return MakeCorruptRowError(positions.back());
@@ -212,25 +215,28 @@ size_t Segment::GetResidentByteCount() const {
 }
 
 absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
-  const std::span<const RowId> ids = row_ids_.ReadBlock(position);
-  if (ids.empty()) return MakeCorruptRowError(position);
-  return ids.front();
+  const std::optional<RowId> id = row_ids_.ReadValue(position);
+  if (!id.has_value()) return MakeCorruptRowError(position);
+  return *id;
 }
 
 absl::Status Segment::VisitRowIds(
     absl::FunctionRef<void(RowPosition, RowId)> visit) const {
+  VerifiedArray<RowId>::Block buffer;
   for (RowPosition position = 0; position < row_count_;) {
-    const std::span<const RowId> ids = row_ids_.ReadBlock(position);
+    const std::span<const RowId> ids = row_ids_.ReadBlock(position, buffer);
     if (ids.empty()) return MakeCorruptRowError(position);
     for (const RowId id : ids) visit(position++, id);
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<RowId> Segment::GetSortedId(size_t index) const {
-  const std::span<const RowPosition> positions = id_index_.ReadBlock(index);
-  if (positions.empty()) return MakeCorruptIndexError();
-  return GetRowId(positions.front());
+absl::StatusOr<std::pair<RowPosition, RowId>> Segment::GetSortedRow(
+    size_t index) const {
+  const std::optional<RowPosition> position = id_index_.ReadValue(index);
+  if (!position.has_value()) return MakeCorruptIndexError();
+  SIVF_ASSIGN_OR_RETURN(const RowId id, GetRowId(*position));
+  return std::pair(*position, id);
 }
 
 absl::StatusOr<std::optional<RowPosition>> Segment::FindRow(RowId id) const {
@@ -280,24 +286,25 @@ void Segment::SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const {
 absl::StatusOr<std::optional<RowPosition>> Segment::VerifySearch(
     RowId id, size_t index) const {
   if (index < row_count_) {
-    SIVF_ASSIGN_OR_RETURN(const RowId next_id, GetSortedId(index));
-    if (next_id == id) return id_index_.GetUnverifiedValues()[index];
-    if (next_id < id) return MakeCorruptIndexError();
+    SIVF_ASSIGN_OR_RETURN(const auto next_row, GetSortedRow(index));
+    if (next_row.second == id) return next_row.first;
+    if (next_row.second < id) return MakeCorruptIndexError();
   }
   if (index > 0) {
-    SIVF_ASSIGN_OR_RETURN(const RowId previous_id, GetSortedId(index - 1));
-    if (previous_id >= id) return MakeCorruptIndexError();
+    SIVF_ASSIGN_OR_RETURN(const auto previous_row, GetSortedRow(index - 1));
+    if (previous_row.second >= id) return MakeCorruptIndexError();
   }
   return std::nullopt;
 }
 
-absl::StatusOr<std::span<const float>> Segment::GetVector(
+absl::StatusOr<std::vector<float>> Segment::GetVector(
     RowPosition position) const {
-  const std::optional<Row> row = ReadRow(position);
+  std::vector<float> buffer;
+  const std::optional<Row> row = ReadRow(position, buffer);
   if (!row.has_value() || row->id != row_ids_.GetUnverifiedValues()[position]) {
     return MakeCorruptRowError(position);
   }
-  return row->vector;
+  return std::vector(row->vector.begin(), row->vector.end());
 }
 
 absl::Status Segment::MakeCorruptRowError(RowPosition position) {

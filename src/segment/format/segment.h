@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -24,7 +25,8 @@ class SectionTable;
 
 // An immutable file of rows with distinct IDs, grouped by the lists of one
 // routing model. Compact codes are resident; IDs and float32 rows are mapped
-// from the file and verified when read. Thread-safe.
+// from the file. Each read verifies a copy, since a mapping can change.
+// Thread-safe.
 class Segment {
  public:
   struct Row {
@@ -35,12 +37,16 @@ class Segment {
   // Verifies every section but the float32 rows, that the file carries the
   // fingerprint of `model` and was encoded with its centroids, and that `model`
   // assigns a sample of rows to the lists that store them. Returns DataLoss if
-  // a check fails.
+  // a check fails. `checksum_seed` applies if the file was written with one.
   static absl::StatusOr<std::shared_ptr<const Segment>> Open(
-      const File& file, std::shared_ptr<const RoutingModel> model);
+      const File& file, std::shared_ptr<const RoutingModel> model,
+      uint32_t checksum_seed = 0);
 
   const RoutingModel& GetModel() const { return *model_; }
   size_t GetRowCount() const { return row_count_; }
+
+  // Returns whether the bytes of another file fail the checksums.
+  bool HasChecksumSeed() const { return checksum_seed_ != 0; }
 
   // Returns the memory that the segment allocates; its mapping is evictable.
   size_t GetResidentByteCount() const;
@@ -71,8 +77,8 @@ class Segment {
   absl::StatusOr<std::vector<std::pair<RowPosition, RowId>>> FindRows(
       std::span<const RowId> ids) const;
 
-  // Returns the stored bits, valid as long as the segment exists.
-  absl::StatusOr<std::span<const float>> GetVector(RowPosition position) const;
+  // Returns the stored bits.
+  absl::StatusOr<std::vector<float>> GetVector(RowPosition position) const;
 
   // Starts reading the float32 rows at the positions [begin, end) from the
   // disk.
@@ -106,11 +112,31 @@ class Segment {
     return records_ + position * GetRecordByteCount(dimension_);
   }
 
-  // Returns nothing if the row fails its checksum.
-  std::optional<Row> ReadRow(RowPosition position) const {
-    const UnverifiedRecord record(GetRecord(position), dimension_);
-    if (ComputeRecordChecksum(position, record.id, record.vector) !=
-        record.checksum) {
+  // Copies the record to `buffer`, to which the result refers.
+  UnverifiedRecord CopyRecord(RowPosition position,
+                              std::vector<float>& buffer) const {
+    const size_t byte_count = GetRecordByteCount(dimension_);
+    buffer.resize(byte_count / sizeof(float));
+    std::memcpy(buffer.data(), GetRecord(position), byte_count);
+    return {reinterpret_cast<const char*>(buffer.data()), dimension_};
+  }
+
+  // Returns whether `record`, whose groups `checksum` has, is that of
+  // `position`. Without a seed, only the ID reveals one of another file.
+  [[gnu::always_inline]] bool IsIntact(RowPosition position,
+                                       const UnverifiedRecord& record,
+                                       const RecordChecksum& checksum) const {
+    return checksum.ComputeValue(checksum_seed_, position, record.id,
+                                 record.vector) == record.checksum &&
+           (checksum_seed_ != 0 ||
+            record.id == row_ids_.GetUnverifiedValues()[position]);
+  }
+
+  // Returns nothing if the row is corrupt. The result refers to `buffer`.
+  std::optional<Row> ReadRow(RowPosition position,
+                             std::vector<float>& buffer) const {
+    const UnverifiedRecord record = CopyRecord(position, buffer);
+    if (!IsIntact(position, record, RecordChecksum(record.vector))) {
       return std::nullopt;
     }
     return Row{record.id, record.vector};
@@ -129,8 +155,9 @@ class Segment {
   absl::Status LoadAttributes(const SectionTable& table);
   absl::Status VerifyAssignments() const;
 
-  // Returns the ID at an index of the order by ID.
-  absl::StatusOr<RowId> GetSortedId(size_t index) const;
+  // Returns the row at an index of the order by ID.
+  absl::StatusOr<std::pair<RowPosition, RowId>> GetSortedRow(
+      size_t index) const;
 
   // Writes the lower bound of each ID in the order by ID, from unverified
   // bytes.
@@ -142,6 +169,7 @@ class Segment {
 
   size_t row_count_ = 0;
   size_t dimension_;
+  uint32_t checksum_seed_ = 0;
   CodeLayout layout_;
   ListDirectory directory_;
   std::optional<ResidentBuffer> resident_;

@@ -24,4 +24,10 @@ uint32_t ComputeCentroidChecksum(const RoutingModel& model,
   return checksum;
 }
 
+uint32_t ComputeTrailerChecksum(uint32_t seed, const SegmentHeader& header,
+                                std::span<const SectionEntry> entries) {
+  return ComputeCrc32c(ViewAsBytes(entries),
+                       ComputeCrc32c(ViewAsBytes(std::span(&header, 1)), seed));
+}
+
 }  // namespace sivf

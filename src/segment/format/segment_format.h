@@ -31,7 +31,11 @@ using SegmentFeatures = uint16_t;
 inline constexpr SegmentFeatures kNoSegmentFeatures = 0;
 // The codes have more than kNarrowAxisCount principal axes.
 inline constexpr SegmentFeatures kWideProjectionFeature = 1;
-inline constexpr SegmentFeatures kAllSegmentFeatures = kWideProjectionFeature;
+// The checksums of the records and of the trailer have a seed other than 0.
+// From kVerifiedStateVersion.
+inline constexpr SegmentFeatures kSeededChecksumFeature = 2;
+inline constexpr SegmentFeatures kAllSegmentFeatures =
+    kWideProjectionFeature | kSeededChecksumFeature;
 
 // Release 0.1.0 reads only version 1, which is version 2 without features.
 inline constexpr uint32_t kMaxSegmentVersion = 2;
@@ -121,11 +125,23 @@ uint32_t ComputeCentroidChecksum(const RoutingModel& model,
                                  std::span<const ListEntry> lists,
                                  size_t axis_count);
 
+uint32_t ComputeTrailerChecksum(uint32_t seed, const SegmentHeader& header,
+                                std::span<const SectionEntry> entries);
+
 // The checksum of a record. Eight interleaved CRC-32C streams hide the latency
 // of the instruction.
 class RecordChecksum {
  public:
   static constexpr size_t kGroupSize = 16;
+
+  RecordChecksum() = default;
+
+  // Adds all complete groups of `vector`.
+  explicit RecordChecksum(std::span<const float> vector) {
+    for (size_t i = 0; i + kGroupSize <= vector.size(); i += kGroupSize) {
+      AddGroup(&vector[i]);
+    }
+  }
 
   // Adds the next kGroupSize components.
   [[gnu::always_inline]] void AddGroup(const float* components) {
@@ -137,11 +153,12 @@ class RecordChecksum {
     }
   }
 
-  // Requires that all complete groups of `vector` were added. Including
-  // `position` detects misplaced writes.
+  // Requires that all complete groups of `vector` were added. Including the
+  // file's `seed` and `position` detects lost and misplaced writes.
   [[gnu::always_inline]] uint32_t ComputeValue(
-      RowPosition position, RowId id, std::span<const float> vector) const {
-    auto checksum = static_cast<uint32_t>(_mm_crc32_u64(~position, id));
+      uint32_t seed, RowPosition position, RowId id,
+      std::span<const float> vector) const {
+    auto checksum = static_cast<uint32_t>(_mm_crc32_u64(seed ^ ~position, id));
     for (const float component : vector.last(vector.size() % kGroupSize)) {
       checksum = _mm_crc32_u32(checksum, std::bit_cast<uint32_t>(component));
     }
@@ -157,16 +174,6 @@ class RecordChecksum {
 
   std::array<uint64_t, kStreamCount> streams_ = {};
 };
-
-inline uint32_t ComputeRecordChecksum(RowPosition position, RowId id,
-                                      std::span<const float> vector) {
-  RecordChecksum checksum;
-  for (size_t i = 0; i + RecordChecksum::kGroupSize <= vector.size();
-       i += RecordChecksum::kGroupSize) {
-    checksum.AddGroup(&vector[i]);
-  }
-  return checksum.ComputeValue(position, id, vector);
-}
 
 // The fields of a record.
 struct UnverifiedRecord {

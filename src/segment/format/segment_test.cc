@@ -221,8 +221,8 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
   expect_error([](Envelope& e) { e.header.version = 2; }, "version 2");
   expect_error([](Envelope& e) { e.header.version = 3; }, "version 3");
   expect_error([](Envelope& e) { e.header.features = 1; }, "version 1");
-  expect_error([](Envelope& e) { e.header.features = 7; },
-               "unknown feature flags 0x6");
+  expect_error([](Envelope& e) { e.header.features = 15; },
+               "unknown feature flags 0xc");
   expect_error([](Envelope& e) { e.header.axis_group_count = 4; },
                "128 principal axes");
   expect_error(

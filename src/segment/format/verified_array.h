@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -19,6 +21,9 @@ inline constexpr size_t kVerifiedBlockByteCount = 256;
 template <typename T>
 class VerifiedArray {
  public:
+  static constexpr size_t kBlockSize = kVerifiedBlockByteCount / sizeof(T);
+  using Block = std::array<T, kBlockSize>;
+
   VerifiedArray() = default;
 
   // Takes a CRC-32C for every kVerifiedBlockByteCount of `bytes`.
@@ -31,17 +36,26 @@ class VerifiedArray {
 
   size_t GetResidentByteCount() const { return ViewAsBytes(checksums_).size(); }
 
-  // Returns the values from `index` to the end of its block. Returns none if
-  // `index` is out of range or the block is corrupt.
-  std::span<const T> ReadBlock(size_t index) const {
-    constexpr size_t kBlockSize = kVerifiedBlockByteCount / sizeof(T);
+  // Copies the block of `index` to `buffer`, and returns its verified values
+  // from `index` on. Returns none if `index` is out of range or the block is
+  // corrupt.
+  std::span<const T> ReadBlock(size_t index, Block& buffer) const {
     if (index >= values_.size()) return {};
-    std::span<const T> block = values_.subspan(index - index % kBlockSize);
-    block = block.first(std::min(kBlockSize, block.size()));
+    const size_t begin = index - (index % kBlockSize);
+    const std::span<T> block(buffer.data(),
+                             std::min(kBlockSize, values_.size() - begin));
+    std::ranges::copy(values_.subspan(begin, block.size()), block.begin());
     if (ComputeCrc32c(ViewAsBytes(block)) != checksums_[index / kBlockSize]) {
       return {};
     }
-    return block.subspan(index % kBlockSize);
+    return block.subspan(index - begin);
+  }
+
+  // Returns nothing where ReadBlock returns no values.
+  std::optional<T> ReadValue(size_t index) const {
+    Block buffer;
+    const std::span<const T> values = ReadBlock(index, buffer);
+    return values.empty() ? std::nullopt : std::optional(values.front());
   }
 
  private:

@@ -25,7 +25,7 @@ constexpr size_t kReadAheadRoundCount = 16;
 // Returns the distance, or nothing if the record fails its checksum. Both share
 // one pass, so the loads of `upcoming_record` never pause.
 template <Metric kMetric>
-std::optional<double> MeasureRecord(const float* query,
+std::optional<double> MeasureRecord(const float* query, const Segment& segment,
                                     const UnverifiedRecord& record,
                                     RowPosition position,
                                     const char* upcoming_record) {
@@ -38,10 +38,7 @@ std::optional<double> MeasureRecord(const float* query,
                              offset * sizeof(float));
           checksum.AddGroup(&record.vector[offset]);
         });
-    if (checksum.ComputeValue(position, record.id, record.vector) !=
-        record.checksum) {
-      return std::nullopt;
-    }
+    if (!segment.IsIntact(position, record, checksum)) return std::nullopt;
     return distance;
   });
 }
@@ -67,7 +64,8 @@ void Reranker::PrefetchRows(std::span<const RowLocation> locations) const {
 
 std::optional<Segment::Row> Reranker::ReadRow(RowLocation location) {
   const std::optional<Segment::Row> row =
-      segments_.GetSegment(location.segment_index).ReadRow(location.position);
+      segments_.GetSegment(location.segment_index)
+          .ReadRow(location.position, record_buffer_);
   if (!row.has_value()) corrupt_row_ = location;
   return row;
 }
@@ -120,10 +118,12 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
     for (size_t j = 0; i == 0 && j < std::min(count, lookahead); ++j) {
       PrefetchBytes(records_[j], record_byte_count);
     }
-    const UnverifiedRecord record(records_[i], query.vector.size());
+    const Segment& segment = segments_.GetSegment(locations[i].segment_index);
+    const UnverifiedRecord record =
+        segment.CopyRecord(locations[i].position, record_buffer_);
 
     const std::optional<double> distance = MeasureRecord<kMetric>(
-        query.vector.data(), record, locations[i].position,
+        query.vector.data(), segment, record, locations[i].position,
         records_[std::min(i + lookahead, count - 1)]);
     if (!distance.has_value()) {
       corrupt_row_ = locations[i];

@@ -29,7 +29,8 @@ class Reranker {
   // Starts loading the rows into the CPU cache.
   void PrefetchRows(std::span<const RowLocation> locations) const;
 
-  // Returns nothing if the row fails its checksum; see GetCorruptRow.
+  // Returns nothing if the row fails its checksum; see GetCorruptRow. The
+  // result is valid until the next row is read.
   std::optional<Segment::Row> ReadRow(RowLocation location);
 
   bool IsLive(RowLocation location, RowId id) const {
@@ -60,6 +61,7 @@ class Reranker {
   std::optional<RowLocation> corrupt_row_;
   size_t read_ahead_round_count_ = 0;
   std::vector<const char*> records_;
+  std::vector<float> record_buffer_;
   std::vector<PassingRow> passing_rows_;
 };
 

@@ -48,13 +48,12 @@ absl::StatusOr<std::shared_ptr<const DeleteBitmap>> ParseBitmap(
   return std::make_shared<const DeleteBitmap>(std::move(bitmap));
 }
 
-// The whole file's checksum is too slow for a restart, so the ID bounds reveal
-// another segment's file under this name.
 absl::StatusOr<std::shared_ptr<const Segment>> OpenSegment(
     const File& file, const proto::SegmentInfo& info,
     std::shared_ptr<const RoutingModel> model) {
-  SIVF_ASSIGN_OR_RETURN(std::shared_ptr<const Segment> segment,
-                        Segment::Open(file, std::move(model)));
+  SIVF_ASSIGN_OR_RETURN(
+      std::shared_ptr<const Segment> segment,
+      Segment::Open(file, std::move(model), GetChecksumSeed(info.file())));
   SIVF_ASSIGN_OR_RETURN(const auto first, segment->FindRow(info.min_row_id()));
   SIVF_ASSIGN_OR_RETURN(const auto last, segment->FindRow(info.max_row_id()));
   if (!first.has_value() || !last.has_value()) {
@@ -68,6 +67,14 @@ absl::StatusOr<std::shared_ptr<const Segment>> OpenSegment(
 absl::Status MakeUnstoredError() {
   return absl::NotFoundError("the disk has refused the file");
 }
+
+// Without a seed, only the checksum of the whole file reveals another segment's
+// file under this name.
+bool IsIdentifiedByLoading(const Segment& segment) {
+  return segment.HasChecksumSeed();
+}
+
+bool IsIdentifiedByLoading(const auto& /*model_or_bitmap*/) { return true; }
 
 std::string_view GetFileContents(const Segment& segment) {
   return segment.GetFileBytes();
@@ -214,7 +221,9 @@ Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegment(
 
 void FileCache::ReportCorruption(const proto::FileReference& file,
                                  const absl::Status& error) {
-  if (IsLoaded(file)) MarkCorrupt(GetFileKey(file), error);
+  if (IsLoaded(file) && !IsProcessLimitError(error)) {
+    MarkCorrupt(GetFileKey(file), error);
+  }
 }
 
 Task<> FileCache::CheckFiles(std::vector<FileKey> keys) {
@@ -281,11 +290,14 @@ Task<FileCache::LoadResult<T>> FileCache::LoadFile(
   };
   LoadResult<T> contents = absl::DataLossError("a read failed its checksum");
   if (!is_corrupt) contents = co_await store_.RunOnDisk(open_local_copy);
-  if (!contents.ok()) {
+  if (!contents.ok() ||
+      (!IsIdentifiedByLoading(**contents) && !store_.IsVerified(key))) {
     // A copy that matches its reference would only be replaced by equal bytes.
-    if (const absl::Status local_status =
-            co_await store_.VerifyFile(file, throttle);
-        !local_status.ok()) {
+    const absl::Status local_status =
+        co_await (is_corrupt ? store_.ScrubFile(file, throttle)
+                             : store_.VerifyFile(file, throttle));
+    if (IsProcessLimitError(local_status)) co_return local_status;
+    if (!local_status.ok()) {
       SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
       SIVF_CO_RETURN_IF_ERROR(
           AddContext(co_await RestoreFile(loaded_files, file,

@@ -60,7 +60,7 @@ class FileCache {
   // Makes the next load verify the whole file. Until then a segment is not
   // served, unless `error` is NotFound: its mapping is then intact, and may be
   // the last copy. A model or bitmap is served from its verified copy in
-  // memory.
+  // memory. Ignores an `error` for which IsProcessLimitError holds.
   void ReportCorruption(const proto::FileReference& file,
                         const absl::Status& error);
 

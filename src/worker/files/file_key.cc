@@ -1,5 +1,6 @@
 #include "worker/files/file_key.h"
 
+#include <algorithm>
 #include <array>
 #include <charconv>
 
@@ -44,6 +45,10 @@ proto::FileReference FileKey::MakeReference(uint64_t byte_count,
   file.set_byte_count(byte_count);
   file.set_checksum(checksum);
   return file;
+}
+
+uint32_t FileKey::GetChecksumSeed() const {
+  return std::max<uint32_t>(static_cast<uint32_t>(nonce), 1);
 }
 
 }  // namespace sivf

@@ -22,6 +22,10 @@ struct FileKey {
   proto::FileReference MakeReference(uint64_t byte_count,
                                      uint32_t checksum) const;
 
+  // Returns the seed of the checksums within the file, if they have one. Never
+  // returns 0, which stands for none.
+  uint32_t GetChecksumSeed() const;
+
   friend auto operator<=>(const FileKey&, const FileKey&) = default;
 
   uint64_t nonce = 0;
@@ -31,6 +35,10 @@ struct FileKey {
 
 inline FileKey GetFileKey(const proto::FileReference& file) {
   return {file.nonce(), file.owner_id(), file.kind()};
+}
+
+inline uint32_t GetChecksumSeed(const proto::FileReference& file) {
+  return GetFileKey(file).GetChecksumSeed();
 }
 
 }  // namespace sivf

@@ -42,11 +42,10 @@ std::optional<FileStore::FileLock> FileStore::TryLockFile(FileKey key) {
 }
 
 absl::StatusOr<std::unique_ptr<File>> FileStore::OpenFile(
-    const proto::FileReference& file) const {
+    const proto::FileReference& file, FileSystem::OpenMode mode) const {
   const Path path = GetPath(GetFileKey(file));
-  SIVF_ASSIGN_OR_RETURN(
-      std::unique_ptr<File> opened,
-      node_.file_system.OpenFile(path, FileSystem::OpenMode::kRead));
+  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<File> opened,
+                        node_.file_system.OpenFile(path, mode));
   SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, opened->GetByteCount());
   if (byte_count != file.byte_count()) {
     return absl::DataLossError(
@@ -74,7 +73,11 @@ Task<absl::Status> FileStore::WriteFile(FileKey key,
 Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
     proto::FileReference::Kind kind, LogIndex owner_id,
     const std::string& contents) {
-  const FileKey key = GenerateKey(kind, owner_id);
+  return CreateFile(GenerateKey(kind, owner_id), contents);
+}
+
+Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
+    FileKey key, const std::string& contents) {
   const FileLock lock = co_await LockFile(key);
   uint32_t checksum = 0;
   SIVF_CO_RETURN_IF_ERROR(co_await WriteFile(key, [&](File& file) {
@@ -128,6 +131,32 @@ Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
         return opened->GetVersion();
       }));
   TrackFile(GetFileKey(file), version);
+  SIVF_CO_RETURN_IF_ERROR(co_await VerifyContents(*opened, file, throttle));
+  // FindLostFiles reports a file of another version than the tracked one.
+  const auto tracked = tracked_files_.find(GetFileKey(file));
+  if (tracked != tracked_files_.end() && tracked->second.version == version) {
+    tracked->second.is_verified = true;
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> FileStore::ScrubFile(const proto::FileReference& file,
+                                        Throttle& throttle) {
+  SIVF_CO_RETURN_IF_ERROR(co_await VerifyFile(file, throttle));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::unique_ptr<File> opened, co_await RunOnDisk([&] {
+        return OpenFile(file, FileSystem::OpenMode::kReadUncached);
+      }));
+  const absl::Status status = co_await VerifyContents(*opened, file, throttle);
+  SIVF_CO_RETURN_IF_ERROR(throttle.CheckCancellation());
+  if (status.ok() || IsProcessLimitError(status)) co_return status;
+  co_return absl::NotFoundError(absl::StrFormat(
+      "only the page cache has the file intact: %s", GetMessage(status)));
+}
+
+Task<absl::Status> FileStore::VerifyContents(const File& opened,
+                                             const proto::FileReference& file,
+                                             Throttle& throttle) {
   uint32_t checksum = 0;
   std::string chunk;
   for (uint64_t offset = 0; offset < file.byte_count();
@@ -137,18 +166,12 @@ Task<absl::Status> FileStore::VerifyFile(const proto::FileReference& file,
     SIVF_CO_RETURN_IF_ERROR(co_await throttle.AdmitBytes(byte_count));
     SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
       chunk.resize(byte_count);
-      SIVF_RETURN_IF_ERROR(opened->ReadAt(offset, chunk));
+      SIVF_RETURN_IF_ERROR(opened.ReadAt(offset, chunk));
       checksum = ComputeCrc32c(chunk, checksum);
       return absl::OkStatus();
     }));
   }
-  SIVF_CO_RETURN_IF_ERROR(CheckFileChecksum(file, checksum));
-  // FindLostFiles reports a file of another version than the tracked one.
-  const auto tracked = tracked_files_.find(GetFileKey(file));
-  if (tracked != tracked_files_.end() && tracked->second.version == version) {
-    tracked->second.is_verified = true;
-  }
-  co_return absl::OkStatus();
+  co_return CheckFileChecksum(file, checksum);
 }
 
 bool FileStore::IsVerified(FileKey key) const {

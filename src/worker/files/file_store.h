@@ -69,14 +69,17 @@ class FileStore {
 
   // Returns DataLoss if the file has another size. Blocks; thread-safe.
   absl::StatusOr<std::unique_ptr<File>> OpenFile(
-      const proto::FileReference& file) const;
+      const proto::FileReference& file,
+      FileSystem::OpenMode mode = FileSystem::OpenMode::kRead) const;
 
   // Passes an empty temporary file to `write_contents`, syncs it unless it is
   // an import part, and renames it, replacing any earlier copy. After an error
   // the earlier copy remains. Requires the lock.
   Task<absl::Status> WriteFile(FileKey key, ContentWriter write_contents);
 
-  // Writes `contents` under a new key, as WriteFile does.
+  // Write `contents` under a new key, as WriteFile does.
+  Task<absl::StatusOr<proto::FileReference>> CreateFile(
+      FileKey key, const std::string& contents);
   Task<absl::StatusOr<proto::FileReference>> CreateFile(
       proto::FileReference::Kind kind, LogIndex owner_id,
       const std::string& contents);
@@ -89,6 +92,11 @@ class FileStore {
   // Yields DataLoss unless the whole file matches its reference.
   Task<absl::Status> VerifyFile(const proto::FileReference& file,
                                 Throttle& throttle);
+
+  // Does the same, and then reads the file again without the page cache. Yields
+  // NotFound if only that fails, since mappings of the file are then intact.
+  Task<absl::Status> ScrubFile(const proto::FileReference& file,
+                               Throttle& throttle);
 
   // Returns whether this process has written the file or verified all of it,
   // and has found no change since.
@@ -131,6 +139,9 @@ class FileStore {
   absl::Status CheckVersion(FileKey key, FileVersion expected) const;
   Task<absl::StatusOr<FileVersion>> WriteAndRename(
       FileKey key, const ContentWriter& write_contents);
+  Task<absl::Status> VerifyContents(const File& opened,
+                                    const proto::FileReference& file,
+                                    Throttle& throttle);
   Task<absl::Status> RewriteDirectoryEntry(FileKey key);
 
   const NodeContext& node_;

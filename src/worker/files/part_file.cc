@@ -13,9 +13,15 @@
 namespace sivf {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
-// The rows are followed by an AttributeEntry per row, then by their records.
-constexpr uint32_t kFormatVersionWithAttributes = 2;
+// From kVerifiedStateVersion.
+constexpr uint32_t kMinSeededFormatVersion = 3;
+
+// With attributes, the rows are followed by an AttributeEntry per row, then by
+// their records.
+uint32_t GetFormatVersion(bool has_attributes, uint32_t checksum_seed) {
+  return (checksum_seed == 0 ? 1 : kMinSeededFormatVersion) +
+         (has_attributes ? 1 : 0);
+}
 
 struct AttributeEntry {
   uint64_t offset = 0;
@@ -26,7 +32,7 @@ struct AttributeEntry {
 // The reader knows every field, so comparison takes the place of a checksum.
 struct Header {
   std::array<char, 8> magic = {'S', 'I', 'V', 'F', 'P', 'A', 'R', 'T'};
-  uint32_t format_version = kFormatVersion;
+  uint32_t format_version = 0;
   uint32_t dimension = 0;
   uint64_t row_count = 0;
 };
@@ -41,12 +47,15 @@ uint64_t GetRecordBytes(size_t dimension) {
   return GetRowBytes(dimension) + sizeof(uint32_t);
 }
 
-// Depends on `position`, so that a misplaced row fails too.
-uint32_t ComputeRowChecksum(std::string_view row, uint64_t position) {
-  return ComputeCrc32c(row, static_cast<uint32_t>(position));
+// Depends on the file's `seed` and on `position`, so that a row of another file
+// and a misplaced row fail too.
+uint32_t ComputeRowChecksum(uint32_t seed, std::string_view row,
+                            uint64_t position) {
+  return ComputeCrc32c(row, seed ^ static_cast<uint32_t>(position));
 }
 
-void AppendAttributes(const proto::Rows& rows, std::string& contents) {
+void AppendAttributes(const proto::Rows& rows, uint32_t checksum_seed,
+                      std::string& contents) {
   uint64_t offset =
       contents.size() + (rows.ids_size() * sizeof(AttributeEntry));
   for (int position = 0; position < rows.ids_size(); ++position) {
@@ -54,7 +63,7 @@ void AppendAttributes(const proto::Rows& rows, std::string& contents) {
         GetAttributeRecord(rows.attribute_records(), position);
     contents += ViewObjectAsBytes(
         AttributeEntry{offset, static_cast<uint32_t>(record.size()),
-                       ComputeRowChecksum(record, position)});
+                       ComputeRowChecksum(checksum_seed, record, position)});
     offset += record.size();
   }
   for (const std::string& record : rows.attribute_records()) contents += record;
@@ -62,14 +71,14 @@ void AppendAttributes(const proto::Rows& rows, std::string& contents) {
 
 }  // namespace
 
-std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors) {
+std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors,
+                              uint32_t checksum_seed) {
   const std::span<const RowId> ids(rows.ids().data(), vectors.GetRowCount());
   const bool has_attributes = !rows.attribute_records().empty();
-  const Header header{.format_version = has_attributes
-                                            ? kFormatVersionWithAttributes
-                                            : kFormatVersion,
-                      .dimension = static_cast<uint32_t>(vectors.dimension),
-                      .row_count = ids.size()};
+  const Header header{
+      .format_version = GetFormatVersion(has_attributes, checksum_seed),
+      .dimension = static_cast<uint32_t>(vectors.dimension),
+      .row_count = ids.size()};
   std::string contents(ViewObjectAsBytes(header));
   contents.reserve(sizeof(Header) +
                    ids.size() * GetRecordBytes(vectors.dimension));
@@ -77,29 +86,33 @@ std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors) {
     const size_t offset = contents.size();
     contents += ViewObjectAsBytes(ids[position]);
     contents += ViewAsBytes(vectors.GetRow(position));
-    const uint32_t checksum =
-        ComputeRowChecksum(std::string_view(contents).substr(offset), position);
+    const uint32_t checksum = ComputeRowChecksum(
+        checksum_seed, std::string_view(contents).substr(offset), position);
     contents += ViewObjectAsBytes(checksum);
   }
-  if (has_attributes) AppendAttributes(rows, contents);
+  if (has_attributes) AppendAttributes(rows, checksum_seed, contents);
   return contents;
 }
 
 absl::StatusOr<PartFile> PartFile::Open(const File& file, uint64_t row_count,
-                                        size_t dimension) {
+                                        size_t dimension,
+                                        uint32_t checksum_seed) {
   Header expected{.dimension = static_cast<uint32_t>(dimension),
                   .row_count = row_count};
   Header actual;
   SIVF_RETURN_IF_ERROR(
       file.ReadAt(0, {reinterpret_cast<char*>(&actual), sizeof(actual)}));
+  if (actual.format_version < kMinSeededFormatVersion) checksum_seed = 0;
   const bool has_attributes =
-      actual.format_version == kFormatVersionWithAttributes;
-  if (has_attributes) expected.format_version = kFormatVersionWithAttributes;
+      actual.format_version ==
+      GetFormatVersion(/*has_attributes=*/true, checksum_seed);
+  expected.format_version = GetFormatVersion(has_attributes, checksum_seed);
   if (ViewObjectAsBytes(actual) == ViewObjectAsBytes(expected)) {
-    return PartFile(
-        file, has_attributes
-                  ? sizeof(Header) + (row_count * GetRecordBytes(dimension))
-                  : 0);
+    return PartFile(file,
+                    has_attributes ? sizeof(Header) +
+                                         (row_count * GetRecordBytes(dimension))
+                                   : 0,
+                    checksum_seed);
   }
   return absl::DataLossError(absl::StrFormat(
       "the header has version %d and %d rows of dimension %d, expected an "
@@ -128,7 +141,8 @@ absl::StatusOr<std::vector<std::string>> PartFile::ReadAttributeRecords(
     const std::string& record =
         records.emplace_back(rest.substr(0, entry.byte_count));
     rest.remove_prefix(record.size());
-    const uint32_t checksum = ComputeRowChecksum(record, position);
+    const uint32_t checksum =
+        ComputeRowChecksum(checksum_seed_, record, position);
     if (checksum != entry.checksum) {
       return absl::DataLossError(absl::StrFormat(
           "the attributes of row %d have checksum %08x, expected %08x",
@@ -154,7 +168,8 @@ absl::Status PartFile::ReadRows(IndexRange positions, RowBatch& rows) const {
     const std::span<const float> record = record_view.GetRow(index);
     const std::string_view row = ViewAsBytes(record).substr(0, row_bytes);
     const auto stored_checksum = std::bit_cast<uint32_t>(record.back());
-    const uint32_t checksum = ComputeRowChecksum(row, positions.begin + index);
+    const uint32_t checksum =
+        ComputeRowChecksum(checksum_seed_, row, positions.begin + index);
     if (checksum != stored_checksum) {
       return absl::DataLossError(
           absl::StrFormat("row %d has checksum %08x, expected %08x",

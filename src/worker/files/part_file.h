@@ -15,23 +15,29 @@
 namespace sivf {
 
 // Returns the contents of a part file. `vectors` is the view of those of
-// `rows`.
-std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors);
+// `rows`. A `checksum_seed` other than 0 ties the contents to one file.
+std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors,
+                              uint32_t checksum_seed = 0);
 
 class PartFile {
  public:
   // Returns DataLoss unless the header is that of a part with `row_count` rows
-  // of `dimension`. Retains `file`.
+  // of `dimension`. `checksum_seed` applies if it was written with one. Retains
+  // `file`.
   static absl::StatusOr<PartFile> Open(const File& file, uint64_t row_count,
-                                       size_t dimension);
+                                       size_t dimension,
+                                       uint32_t checksum_seed = 0);
 
   // Appends the rows at `positions` to `rows`, whose dimension is the part's.
   // Returns DataLoss if one fails its checksum.
   absl::Status ReadRows(IndexRange positions, RowBatch& rows) const;
 
  private:
-  PartFile(const File& file, uint64_t attribute_table_offset)
-      : file_(&file), attribute_table_offset_(attribute_table_offset) {}
+  PartFile(const File& file, uint64_t attribute_table_offset,
+           uint32_t checksum_seed)
+      : file_(&file),
+        attribute_table_offset_(attribute_table_offset),
+        checksum_seed_(checksum_seed) {}
 
   // Returns one record per position, or none if the part has no attributes.
   absl::StatusOr<std::vector<std::string>> ReadAttributeRecords(
@@ -39,6 +45,7 @@ class PartFile {
 
   const File* file_;
   uint64_t attribute_table_offset_;  // 0 if the part has no attributes.
+  uint32_t checksum_seed_;
 };
 
 }  // namespace sivf

@@ -32,9 +32,9 @@ Task<absl::Status> InstallRecordFile(CollectionContext& context,
                                      Throttle& throttle) {
   const FileStore::FileLock lock =
       co_await context.store.LockFile(GetFileKey(info.file()));
-  if ((co_await context.store.VerifyFile(info.file(), throttle)).ok()) {
-    co_return absl::OkStatus();
-  }
+  const absl::Status status =
+      co_await context.store.ScrubFile(info.file(), throttle);
+  if (status.ok() || IsProcessLimitError(status)) co_return status;
   co_return co_await context.transfer.FetchFile(
       info.file(), {info.node_ids().begin(), info.node_ids().end()}, throttle);
 }

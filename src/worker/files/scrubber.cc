@@ -40,7 +40,7 @@ Task<> RunScrubber(std::shared_ptr<CollectionContext> context,
     Throttle throttle = context->MakeThrottle(options.scrub_bytes_per_second);
     for (const proto::FileReference& file : ListIntactFiles(*context)) {
       const absl::Status status =
-          co_await context->store.VerifyFile(file, throttle);
+          co_await context->store.ScrubFile(file, throttle);
       if (context->collection->IsClosed()) co_return;
       if (!status.ok()) context->cache.ReportCorruption(file, status);
     }

@@ -22,16 +22,19 @@ Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
   FileStore& store = task.context.store;
   auto chunk = co_await store.RunOnDisk([&]() -> absl::StatusOr<RowChunk> {
     SIVF_ASSIGN_OR_RETURN(const auto file, store.OpenFile(part.file()));
-    return SelectPartRows(*file, part.row_count(), task.settings.dimension(),
+    return SelectPartRows(*file, part, task.settings.dimension(),
                           request.selection());
   });
-  // Another part of the same size would pass every checksum.
+  // Another part of the same size passes every checksum if it has no seed.
   const FileKey key = GetFileKey(part.file());
   std::vector<FileKey> keys = {key};
   co_await task.context.cache.CheckFiles(std::move(keys));
-  if (absl::Status error = task.context.cache.GetFileError(key); !error.ok()) {
-    chunk = std::move(error);
+  absl::Status error = task.context.cache.GetFileError(key);
+  if (error.ok() && !store.IsVerified(key)) {
+    Throttle throttle = task.MakeThrottle();
+    error = co_await store.VerifyFile(part.file(), throttle);
   }
+  if (!error.ok()) chunk = std::move(error);
   if (absl::IsNotFound(chunk.status()) || absl::IsDataLoss(chunk.status())) {
     co_return absl::DataLossError(absl::StrFormat(
         "node %s lost part %d of the import; repeat the import: %s",

@@ -28,7 +28,7 @@ Task<absl::Status> InstallSegment(const TaskContext& task,
   const absl::Status status =
       co_await context.store.VerifyFile(segment.file(), throttle);
   SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
-  if (!IsFileDamaged(status)) co_return status;
+  if (status.ok() || IsProcessLimitError(status)) co_return status;
   context.cache.ReportCorruption(segment.file(), status);
   co_return (
       co_await context.cache.LoadSegment(segment, manifest, copy_throttle))
@@ -94,22 +94,22 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
 
 Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
     const TaskContext& task, const proto::StageImportPartRequest& request) {
+  FileStore& store = task.context.store;
+  const FileKey key = store.GenerateKey(proto::FileReference::IMPORT_PART,
+                                        task.scope.owner_id());
+  const uint32_t checksum_seed = task.ChooseChecksumSeed(key);
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string contents,
       co_await task.RunInBackground([&]() -> absl::StatusOr<std::string> {
         SIVF_ASSIGN_OR_RETURN(const MatrixView vectors,
                               ViewValidVectors(request.rows(), task.settings));
-        return SerializePartFile(request.rows(), vectors);
+        return SerializePartFile(request.rows(), vectors, checksum_seed);
       }));
-  FileStore& store = task.context.store;
   proto::StageImportPartResponse response;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      *response.mutable_file(),
-      co_await store.CreateFile(proto::FileReference::IMPORT_PART,
-                                task.scope.owner_id(), contents));
+  SIVF_CO_ASSIGN_OR_RETURN(*response.mutable_file(),
+                           co_await store.CreateFile(key, contents));
   if (const absl::Status status = task.CheckNodeActive(); !status.ok()) {
     // Otherwise the drain would wait for the import.
-    const FileKey key = GetFileKey(response.file());
     const FileStore::FileLock lock = co_await store.LockFile(key);
     SIVF_CO_RETURN_IF_ERROR(co_await store.RemoveFile(key));
     co_return status;

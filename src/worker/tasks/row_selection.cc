@@ -5,6 +5,7 @@
 #include <random>
 #include <ranges>
 
+#include "worker/files/file_key.h"
 #include "worker/files/part_file.h"
 #include "worker/index_range.h"
 #include "worker/tasks/wire_rows.h"
@@ -104,7 +105,7 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
   SIVF_RETURN_IF_ERROR(
       VisitPositions(selection, [&](RowPosition position) -> absl::Status {
         SIVF_ASSIGN_OR_RETURN(const RowId id, segment.GetRowId(position));
-        std::span<const float> vector;
+        std::vector<float> vector;
         if (selection.columns() == Selection::ALL) {
           SIVF_ASSIGN_OR_RETURN(vector, segment.GetVector(position));
         }
@@ -121,16 +122,19 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
   return chunk;
 }
 
-absl::StatusOr<RowChunk> SelectPartRows(const File& file, uint64_t row_count,
+absl::StatusOr<RowChunk> SelectPartRows(const File& file,
+                                        const proto::ImportPartInfo& info,
                                         size_t dimension,
                                         const Selection& selection) {
   if (selection.columns() != Selection::ALL) {
     return absl::InvalidArgumentError(absl::StrFormat(
         "columns is %d, expected ALL for an import part", selection.columns()));
   }
-  SIVF_RETURN_IF_ERROR(ValidateSelection(selection, row_count, dimension));
+  SIVF_RETURN_IF_ERROR(
+      ValidateSelection(selection, info.row_count(), dimension));
   SIVF_ASSIGN_OR_RETURN(const PartFile part,
-                        PartFile::Open(file, row_count, dimension));
+                        PartFile::Open(file, info.row_count(), dimension,
+                                       GetChecksumSeed(info.file())));
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
   chunk.row_count = selection.stratum_count();
   if (SelectsEveryPosition(selection)) {

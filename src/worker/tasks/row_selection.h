@@ -10,6 +10,7 @@
 #include "base/file_system.h"
 #include "kernels/matrix.h"
 #include "metadata/change_history.h"
+#include "sivf/manifest.pb.h"
 #include "sivf/worker_peer.pb.h"
 #include "worker/index_range.h"
 #include "worker/live_segment.h"
@@ -46,7 +47,8 @@ RowChunk SelectTailRows(std::span<const TailRowView> rows, size_t dimension,
 absl::StatusOr<RowChunk> SelectSegmentRows(
     const LiveSegment& live, const ChangeSnapshot& changes,
     const proto::RowSelection& selection);
-absl::StatusOr<RowChunk> SelectPartRows(const File& file, uint64_t row_count,
+absl::StatusOr<RowChunk> SelectPartRows(const File& file,
+                                        const proto::ImportPartInfo& info,
                                         size_t dimension,
                                         const proto::RowSelection& selection);
 

@@ -109,6 +109,7 @@ class SegmentBuilder {
         CheckNodesUpgraded(context.directory, kStateLimitsVersion).ok()
             ? kAllSegmentFeatures
             : kNoSegmentFeatures;
+    const uint32_t checksum_seed = task_.ChooseChecksumSeed(key);
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
@@ -116,7 +117,7 @@ class SegmentBuilder {
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
                                   context.node.background_executor, file,
-                                  allowed_features));
+                                  allowed_features, checksum_seed));
         return absl::OkStatus();
       });
     };

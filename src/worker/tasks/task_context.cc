@@ -1,6 +1,7 @@
 #include "worker/tasks/task_context.h"
 
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 
@@ -29,6 +30,12 @@ absl::Status TaskContext::CheckNodeActive() const {
   }
   return absl::UnavailableError(absl::StrFormat(
       "node %s is draining and accepts no new file", context.node.node_id));
+}
+
+uint32_t TaskContext::ChooseChecksumSeed(FileKey key) const {
+  return CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok()
+             ? key.GetChecksumSeed()
+             : 0;
 }
 
 absl::StatusOr<const proto::SegmentInfo*> GetPublishedSegment(

@@ -20,6 +20,10 @@ struct TaskContext {
   // counts those files or they are refused.
   absl::Status CheckNodeActive() const;
 
+  // Returns the seed for the checksums within a new segment or import part, or
+  // 0 while a node could not read such a file.
+  uint32_t ChooseChecksumSeed(FileKey key) const;
+
   // Returns a throttle that cancels as CheckCancellation does.
   Throttle MakeThrottle(uint64_t bytes_per_second = 0) const {
     return {context.node.loop, bytes_per_second,

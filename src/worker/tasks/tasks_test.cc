@@ -77,6 +77,9 @@ TEST_F(TasksTest, MergesRemoteSegmentsAndTailIntoSegmentsOfEqualSize) {
 }
 
 TEST_F(TasksTest, RewritesEqualFileFromRemoteSourceWhenOneHolderIsPaused) {
+  // Files of equal rows are equal only without checksum seeds.
+  state_version_ = kStateLimitsVersion;
+  RestartAndWaitUntilReady(1);
   UpsertRows(0, 10'000);
   FlushTail(/*max_segment_rows=*/10'000);
   const proto::SegmentInfo original = GetManifest().segments(0);
@@ -192,7 +195,7 @@ TEST_F(TasksTest, FailsWithDataLossWhenPartIsCorruptOrMissing) {
               IsError(StatusCode::kDataLoss, "row 3 has checksum"));
   ASSERT_OK(disk.CorruptByte(path, 8));
   EXPECT_THAT(Call(1, kBuildModel, request),
-              IsError(StatusCode::kDataLoss, "version 254"));
+              IsError(StatusCode::kDataLoss, "version 252"));
   ASSERT_OK(disk.RemovePath(path));
   EXPECT_THAT(Call(1, kBuildModel, request),
               IsError(StatusCode::kDataLoss, "repeat the import"));

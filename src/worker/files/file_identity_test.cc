@@ -1,0 +1,128 @@
+// Files that have the contents of other files, and errors that the scrub meets.
+
+#include "metadata/state_version.h"
+#include "worker/peer_methods.h"
+#include "worker/test_support.h"
+
+namespace sivf {
+namespace {
+
+class FileIdentityTest : public WorkerTest {
+ protected:
+  std::string ReadFile(size_t node, const proto::FileReference& file) {
+    return ReadWholeFile(cluster_.GetFileSystem(node), GetPath(file)).value();
+  }
+
+  void ReplaceFileAndStart(size_t node, const proto::FileReference& file,
+                           const std::string& contents) {
+    ASSERT_EQ(contents.size(), file.byte_count());
+    cluster_.CrashNode(node, SimulatedCluster::CrashMode::kProcessKill);
+    ASSERT_OK(WriteFileAtomically(cluster_.GetFileSystem(node), GetPath(file),
+                                  contents));
+    cluster_.StartNode(node);
+  }
+
+  // Node 1 determines the format of the files that are written from now on.
+  void SetClusterVersion(uint32_t state_version) {
+    state_version_ = state_version;
+    RestartAndWaitUntilReady(1);
+  }
+
+  proto::FileReference WriteSegment() {
+    UpsertRows(0, 100);
+    FlushTail(/*max_segment_rows=*/100);
+    return GetManifest().segments(0).file();
+  }
+};
+
+TEST_F(FileIdentityTest, SeedsNoSegmentThatAnOlderNodeMayHold) {
+  constexpr size_t kFeaturesOffset = 14;
+  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
+    SetClusterVersion(version);
+    WriteSegment();
+    const proto::FileReference file = GetManifest().segments().rbegin()->file();
+    EXPECT_EQ(ReadFile(kBuilder, file)[kFeaturesOffset],
+              version == kVerifiedStateVersion ? 2 : 0);
+  }
+}
+
+TEST_F(FileIdentityTest, NeverServesAPredecessorUnderASegmentsName) {
+  // One list, so that files of the same IDs have the same size.
+  UpsertRows(0, 1);
+  FlushTail(/*max_segment_rows=*/100);
+  const auto rewrite_rows = [&] {
+    UpsertRows(0, 50);
+    MergeSegments(/*max_segment_rows=*/100);
+    return GetManifest().segments(0).file();
+  };
+  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
+    SetClusterVersion(version);
+    const std::string predecessor = ReadFile(kReplica, rewrite_rows());
+    ReplaceFileAndStart(kReplica, rewrite_rows(), predecessor);
+    cluster_.GetExecutorDelays().disk = {20ms, 20ms};
+    size_t served_count = 0;
+    for (int step = 0; step < 1000 && served_count < 20; ++step) {
+      cluster_.RunFor(5ms);
+      const auto rows = LookUpRows(kReplica, MakeRead());
+      ASSERT_TRUE(!rows.ok() || *rows == expected_rows_) << version;
+      served_count += rows.ok() ? 1 : 0;
+    }
+    EXPECT_GT(served_count, 0);
+    cluster_.GetExecutorDelays() = {};
+  }
+}
+
+TEST_F(FileIdentityTest, ReadsNoRowOfAnotherPartUnderAPartsName) {
+  proto::Command command;
+  command.mutable_submit_job()->mutable_job()->set_kind(proto::Job::IMPORT);
+  const LogIndex job_id = Propose(command);
+  const auto stage_part = [&](RowId id) {
+    proto::StageImportPartRequest request;
+    request.set_collection_id(collection_id_);
+    request.set_job_id(job_id);
+    request.mutable_rows()->add_ids(id);
+    request.mutable_rows()->mutable_vectors()->assign(
+        ViewAsBytes(GenerateRows(id, 1).values));
+    return Call(kReplica, kStageImportPart, request).value().file();
+  };
+  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
+    SetClusterVersion(version);
+    const std::string other_part = ReadFile(kReplica, stage_part(1));
+    SetClusterVersion(kVerifiedStateVersion);
+    auto read = MakeTask<proto::ReadRowsRequest>(job_id);
+    *read.mutable_part()->mutable_file() = stage_part(2);
+    read.mutable_part()->set_row_count(1);
+    read.mutable_selection()->set_end(1);
+    read.mutable_selection()->set_stratum_count(1);
+    ASSERT_OK(Call(kReplica, kReadRows, read));
+    ReplaceFileAndStart(kReplica, read.part().file(), other_part);
+    cluster_.RunFor(5s);
+    EXPECT_THAT(Call(kReplica, kReadRows, read),
+                IsError(absl::StatusCode::kDataLoss, "lost part"));
+  }
+}
+
+TEST_F(FileIdentityTest, ScrubRepairsTheMediumFromThePageCache) {
+  const proto::FileReference file = WriteSegment();
+  const std::string contents = ReadFile(kReplica, file);
+  options_.scrub_period = 5s;
+  RestartAndWaitUntilReady(kReplica);
+  cluster_.CrashNode(kBuilder);
+  ASSERT_OK(cluster_.GetFileSystem(kReplica).CorruptByteOnMedium(
+      GetPath(file), file.byte_count() / 2));
+  cluster_.RunFor(15s);
+  cluster_.CrashNode(kReplica);
+  EXPECT_TRUE(ReadFile(kReplica, file) == contents);
+}
+
+TEST_F(FileIdentityTest, SegmentStaysServedWhileFileDescriptorsAreExhausted) {
+  WriteSegment();
+  options_.scrub_period = 5s;
+  RestartAndWaitUntilReady(kReplica);
+  cluster_.GetFileSystem(kReplica).SetDescriptorsExhausted(true);
+  cluster_.RunFor(15s);
+  ExpectRowsOnNode(kReplica);
+}
+
+}  // namespace
+}  // namespace sivf
