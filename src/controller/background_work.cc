@@ -60,10 +60,12 @@ Task<absl::Status> TailFlusher::operator()(Term& term) {
   }
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockTail(term, std::move(absorbed_ids)));
+  if (was_aborted_) transaction->PreventPreemption();
   const absl::Status status = co_await FlushTail(
       *transaction,
       {.pacing = is_routine ? Pacing::kPaced : Pacing::kFullSpeed});
   has_failed_ = !status.ok();
+  was_aborted_ = absl::IsAborted(status);
   co_return status;
 }
 
@@ -127,7 +129,12 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
   const WorkerAvailability workers{
       nodes.GetLiveNodes(), nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),
       nodes.GetLostNodes(), nodes.GetDrainingNodes(), nodes.GetWorkerZones()};
-  std::vector<SegmentMove> moves = PlanRepairs(*manifest, workers);
+  std::erase_if(failure_times_, [&](const auto& entry) {
+    return FindSegment(*manifest, entry.first) == nullptr;
+  });
+  std::vector<SegmentMove> moves =
+      PlanRepairs(*manifest, workers, failure_times_);
+  const bool is_repair = !moves.empty();
   const MonotonicTime now = term.GetLoop().GetTime();
   if (moves.empty() && now >= next_rebalancing_time_ &&
       FindNextJob(*manifest) == nullptr) {
@@ -137,7 +144,13 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
   if (moves.empty()) co_return absl::OkStatus();
   LogInfo("collection %s: changing the holders of %d segments",
           term.GetCollection()->GetName(), moves.size());
-  co_return co_await MoveSegments(term, std::move(moves));
+  const MoveOptions options{
+      .is_preemptible = !(is_repair && was_repair_aborted_),
+      .record_failure = [&](SegmentId id) { failure_times_[id] = now; }};
+  const absl::Status status =
+      co_await MoveSegments(term, std::move(moves), options);
+  was_repair_aborted_ = is_repair && absl::IsAborted(status);
+  co_return status;
 }
 
 Task<absl::Status> RepairLog(Term& term) {

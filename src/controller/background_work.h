@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "controller/policy/repair_policy.h"
 #include "controller/term.h"
 
 namespace sivf {
@@ -19,6 +20,9 @@ class TailFlusher {
   std::optional<MonotonicTime> oldest_row_time_;
   LogIndex flushed_index_ = 0;
   bool has_failed_ = false;  // Whether the last flush did.
+  // A job may abort one attempt, but not its repetition, or a series of jobs
+  // would keep the tail from ever being flushed.
+  bool was_aborted_ = false;
 };
 
 // Submits the first training and retraining as jobs, which serializes them with
@@ -54,6 +58,8 @@ class SegmentMover {
 
  private:
   MonotonicTime next_rebalancing_time_;
+  bool was_repair_aborted_ = false;  // See TailFlusher::was_aborted_.
+  FailureTimes failure_times_;
 };
 
 // Replaces a log replica on a lost or draining node, or in a repeated zone.

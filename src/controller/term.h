@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "cluster/cluster_directory.h"
@@ -68,6 +69,8 @@ class Term {
     bool is_preempting = false;
     // Set while a fold runs that no job may abort.
     bool has_urgent_fold = false;
+    // The other background transactions that a job waits for.
+    std::set<LogIndex> unpreemptible_ids;
   };
   TransactionTable& GetTransactions() { return transactions_; }
 

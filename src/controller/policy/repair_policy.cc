@@ -99,6 +99,16 @@ bool IsLocked(const proto::Manifest& manifest, const PlacementGroup& group) {
   });
 }
 
+MonotonicTime FindLastFailureTime(const PlacementGroup& group,
+                                  const FailureTimes& failure_times) {
+  MonotonicTime time = MonotonicTime::min();
+  for (const proto::SegmentInfo* segment : group.segments) {
+    const auto failure = failure_times.find(segment->segment_id());
+    if (failure != failure_times.end()) time = std::max(time, failure->second);
+  }
+  return time;
+}
+
 bool NeedsRepair(const PlacementGroup& group, int replication_factor,
                  const WorkerAvailability& workers) {
   const auto& holders = group.GetAnchor().node_ids();
@@ -330,7 +340,8 @@ std::vector<SegmentMove> PlanRebalancing(const proto::Manifest& manifest,
 }
 
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
-                                     const WorkerAvailability& workers) {
+                                     const WorkerAvailability& workers,
+                                     const FailureTimes& failure_times) {
   const uint32_t replication_factor = manifest.settings().replication_factor();
   const NodeIds zone_destinations =
       workers.zones.SelectOnePerZone(workers.destination_node_ids);
@@ -350,10 +361,15 @@ std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
     return IsLocked(manifest, group);
   });
   if (groups.empty()) return {};
-  MoveBatch batch(manifest, workers);
+  // Groups with equal times keep their order.
+  std::multimap<MonotonicTime, const PlacementGroup*> ordered_groups;
   for (const PlacementGroup& group : groups) {
+    ordered_groups.emplace(FindLastFailureTime(group, failure_times), &group);
+  }
+  MoveBatch batch(manifest, workers);
+  for (const auto& [failure_time, group] : ordered_groups) {
     if (batch.IsFull()) break;
-    batch.RepairGroup(group);
+    batch.RepairGroup(*group);
   }
   return batch.TakeMoves();
 }

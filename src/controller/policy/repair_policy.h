@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <map>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -30,14 +31,19 @@ struct WorkerAvailability {
   ZoneMap zones;
 };
 
+// When the last failed move of each segment began.
+using FailureTimes = std::map<SegmentId, MonotonicTime>;
+
 // Returns the next batch of moves toward `replication_factor` copies of each
 // unlocked segment on nodes that are not lost. Skips a segment without a live
 // holder, and drops a lost holder only for a replacement or as a surplus. Keeps
 // the extra copies of hot shards. The segments of a shard move together, to the
 // holders of its largest one. After those repairs, moves the copies that share
-// a zone to zones without one.
+// a zone to zones without one. Segments in `failure_times` come last, oldest
+// failure first, so that they cannot fill every batch.
 std::vector<SegmentMove> PlanRepairs(const proto::Manifest& manifest,
-                                     const WorkerAvailability& workers);
+                                     const WorkerAvailability& workers,
+                                     const FailureTimes& failure_times = {});
 
 // Returns the next batch of moves of whole shards or segments from the workers
 // with the most rows to those with the fewest, or none if the rows are about

@@ -60,5 +60,15 @@ TEST(RepairPolicyTest, SpreadsABoundedBatchOverTheWorkers) {
   EXPECT_NE(moves[0].holders, moves[1].holders);
 }
 
+TEST(RepairPolicyTest, SegmentsWhoseMovesFailedComeLast) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (int i = 0; i < 4; ++i) AddTestSegment(manifest, 1 << 19);  // 256 MiB.
+  const NodeIds live = {"n1", "n2"};
+  const MonotonicTime time;
+  EXPECT_THAT(sivf::PlanRepairs(manifest, {live, live, {"n0"}},
+                                {{1, time + 1s}, {2, time}, {3, time + 2s}}),
+              ElementsAre(SegmentMove{4, live}, SegmentMove{2, live}));
+}
+
 }  // namespace
 }  // namespace sivf

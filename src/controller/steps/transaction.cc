@@ -17,7 +17,7 @@ constexpr Duration kCommitRetryDelay = 200ms;
 // Only background proposals that were already in flight can take a lock first.
 constexpr int kMaxPreemptionAttempts = 8;
 
-constexpr Duration kUrgentFoldPollInterval = 10ms;
+constexpr Duration kLockPollInterval = 10ms;
 
 Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
                                          proto::BeginTransaction locks) {
@@ -54,6 +54,17 @@ bool IsOwnedByJob(Term& term, const proto::Transaction& transaction) {
 bool HasConflict(const proto::Transaction& transaction, JobLocks locks) {
   if (!transaction.locks_tail()) return locks.segments;
   return locks.tail || (locks.segments && !transaction.segment_ids().empty());
+}
+
+bool MustWaitForLocks(Term& term, JobLocks locks) {
+  const Term::TransactionTable& table = term.GetTransactions();
+  return (locks.segments && table.has_urgent_fold) ||
+         std::ranges::any_of(term.GetManifest()->transactions(),
+                             [&](const proto::Transaction& transaction) {
+                               return table.unpreemptible_ids.contains(
+                                          transaction.transaction_id()) &&
+                                      HasConflict(transaction, locks);
+                             });
 }
 
 proto::BeginTransaction MakeLockRequest(Term& term, JobLocks locks) {
@@ -122,6 +133,11 @@ Transaction::Transaction(const Scope& scope, Segments segments)
 
 Transaction::~Transaction() {
   scope_.term.GetTransactions().job_ids.erase(GetId());
+  scope_.term.GetTransactions().unpreemptible_ids.erase(GetId());
+}
+
+void Transaction::PreventPreemption() const {
+  scope_.term.GetTransactions().unpreemptible_ids.insert(GetId());
 }
 
 void Transaction::AddSegments(Segments segments,
@@ -191,8 +207,8 @@ Task<TransactionResult> LockTail(Term& term,
 
 Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks) {
   for (int attempt = 1;; ++attempt) {
-    while (locks.segments && job.term.GetTransactions().has_urgent_fold) {
-      co_await SleepFor(job.term.GetLoop(), kUrgentFoldPollInterval);
+    while (MustWaitForLocks(job.term, locks) && job.CheckActive().ok()) {
+      co_await SleepFor(job.term.GetLoop(), kLockPollInterval);
     }
     SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
     job.term.GetTransactions().is_preempting = true;

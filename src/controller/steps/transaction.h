@@ -22,6 +22,9 @@ class Transaction {
   LogIndex GetId() const { return scope_.owner_id; }
   const Scope& GetScope() const { return scope_; }
 
+  // Makes a job wait for this background transaction instead of aborting it.
+  void PreventPreemption() const;
+
   // Returns the locked segments, by ascending ID.
   const Segments& GetSegments() const { return segments_; }
 
@@ -53,7 +56,8 @@ struct JobLocks {
 };
 
 // Begins a transaction of the job, and first aborts the background work that
-// holds one of `locks`. Waits for an urgent fold instead.
+// holds one of `locks`. Waits for an urgent fold instead, and after
+// PreventPreemption.
 Task<TransactionResult> LockForJob(const Scope& job, JobLocks locks);
 
 Task<absl::Status> AbortTransaction(Term& term, LogIndex transaction_id);
