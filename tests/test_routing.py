@@ -25,8 +25,8 @@ def select_lists(vector: np.ndarray, centroids: np.ndarray, probe_count: int) ->
     return np.argsort(compute_distances("l2", vector, centroids))[:probe_count].tolist()
 
 
-def compute_crc32c(data: bytes) -> int:
-    checksum = 0xFFFFFFFF
+def compute_crc32c(data: bytes, seed: int) -> int:
+    checksum = seed ^ 0xFFFFFFFF
     for byte in data:
         checksum ^= byte
         for _ in range(8):
@@ -34,11 +34,11 @@ def compute_crc32c(data: bytes) -> int:
     return checksum ^ 0xFFFFFFFF
 
 
-def stamp_fingerprint(segment: bytes, fingerprint: bytes) -> bytes:
-    """Returns the segment file with `fingerprint` in its header and valid checksums."""
-    (section_count,) = struct.unpack_from("<I", segment, 12)
+def stamp_fingerprint(segment: bytes, fingerprint: bytes, seed: int) -> bytes:
+    """Returns the segment file with `fingerprint` in its header and a trailer valid for `seed`."""
+    (section_count,) = struct.unpack_from("<H", segment, 12)
     header = segment[:32] + fingerprint
-    checksum = compute_crc32c(header + segment[-4 - 24 * section_count : -4])
+    checksum = compute_crc32c(header + segment[-4 - 24 * section_count : -4], seed)
     return header + segment[96:-4] + struct.pack("<I", checksum)
 
 
@@ -128,8 +128,9 @@ def test_file_of_another_model_is_detected_at_load_and_repaired(start_cluster, f
         (target_path,) = target_path.parent.glob("*.model")
     original, replacement = target_path.read_bytes(), source_path.read_bytes()
     if fault == "copied_fingerprint":
-        assert stamp_fingerprint(original, fingerprint) == original
-        replacement = stamp_fingerprint(replacement, fingerprint)
+        seed = int(target_path.stem[-8:], 16)
+        assert stamp_fingerprint(original, fingerprint, seed) == original
+        replacement = stamp_fingerprint(replacement, fingerprint, seed)
     assert replacement != original
     target_path.write_bytes(replacement)
 
