@@ -12,7 +12,9 @@ They shared a state file, and a job with another digest counts as outdated.
 
 ## Fix
 
-The default name has a hash of the paths.
+A hidden file names the paths that own the default state file. An import of other paths uses a name with their hash.
+
+The first fix always put the hash in the name, which broke scripts that wait for the documented name.
 
 ## Test
 
@@ -20,4 +22,4 @@ The default name has a hash of the paths.
 
 ## Cost
 
-The state file's default name changed.
+None.

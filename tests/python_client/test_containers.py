@@ -1,5 +1,6 @@
 """The containers of NumPy, pandas, Polars and Arrow as arguments of the client."""
 
+import collections
 import subprocess
 import sys
 from decimal import Decimal
@@ -88,6 +89,7 @@ ARGUMENTS = {
     ),
     "arrow_scalars": lambda: (list(ID_ARRAY), VECTORS, list(TABLE.to_struct_array())),
     "masked_records": lambda: (np.ma.array(IDS, "u8"), np.ma.array(VECTORS), make_masked_records()),
+    "masked_record_list": lambda: (IDS, VECTORS, list(make_masked_records())),
     "generators": lambda: (
         dict.fromkeys(IDS).keys(),
         generate_in_one_buffer([], VECTORS),
@@ -148,6 +150,7 @@ def test_values_that_are_not_ids_are_refused_by_every_call(connect, shared_clust
 def test_arguments_without_a_position_or_a_value_are_refused(client, name):
     products = client.create_collection(name, 2, attributes=SCHEMA)
     masked = np.ma.masked_equal(VECTORS, 4)
+    dictionary_column = pa.array([1.0, None, 5.0]).dictionary_encode()
     for arguments, message in [
         ((set(IDS), VECTORS), "ids is a set"),
         ((IDS, set(map(tuple, VECTORS))), "vectors is a set"),
@@ -155,6 +158,10 @@ def test_arguments_without_a_position_or_a_value_are_refused(client, name):
         ((IDS, masked), "component 1 of row 1 is nan"),
         ((IDS, list(masked)), "component 1 of row 1 is nan"),
         ((IDS, pa.array([[1, 2], [3, None], [5, 6]])), "component 1 of row 1 is nan"),
+        ((IDS, collections.deque(masked)), "component 1 of row 1 is nan"),
+        ((IDS, pd.DataFrame({"x": pd.Categorical([1, None, 5]), "y": 2})), "null|nan"),
+        ((IDS, pa.table({"x": dictionary_column, "y": [2.0] * 3})), "null|nan"),
+        ((IDS, [dictionary_column[:2]] * 3), "null|nan"),
         ((IDS, pl.Series([[1, 2], None, [5, 6]])), "do not form a matrix"),
         ((IDS, VECTORS, dict(enumerate(ATTRIBUTES))), "its type is dict"),
         ((IDS, VECTORS, pd.Series([1.5, 2.5, 3.5])), r"attributes\[0\] is 1.5"),

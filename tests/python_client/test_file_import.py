@@ -379,14 +379,19 @@ def test_import_is_not_resumed_without_allow_repeated_ids(interrupt_import, run_
     assert "100 rows repeat an ID" in output
 
 
+@pytest.mark.parametrize("is_job_listed", [True, False])
 def test_state_of_a_published_import_succeeds_only_while_its_rows_are_stored(
-    interrupt_import, start_import, run_import, client, collection
+    interrupt_import, start_import, run_import, client, collection, is_job_listed
 ):
     interrupt_import("/commit")
     (state_file,) = Path().glob("sivf-import-*.json")
     state = state_file.read_text()
     job_path = f"/v1/jobs/{json.loads(state)['job_id']}"
     wait_until(lambda: collection.client.call("GET", job_path)["state"] == "succeeded", "the job")
+    if not is_job_listed:
+        prefix = json.loads(state)["job_id"].rpartition("-")[0]
+        state_file.write_text(state := json.dumps({**json.loads(state), "job_id": f"{prefix}-1"}))
+    LAST_VECTORS.chmod(0o400)
     run_import(*SHARD_ARGUMENTS)
 
     state_file.write_text(state)

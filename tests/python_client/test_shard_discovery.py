@@ -296,8 +296,9 @@ def test_number_after_the_last_dot_orders_and_pairs_shards():
     assert read_rows(vector_paths, ["m/part.1", "m/part.10", "m/part.2"]) == expected
 
 
-@pytest.mark.parametrize("argument", ["export", "export/country=de"])
+@pytest.mark.parametrize("argument", ["export", "export/country=de", "germany"])
 def test_partition_key_above_a_subdirectory_is_a_column(argument):
+    Path("germany").symlink_to("export/country=de")
     write_shard("export/country=de/img_emb/0.npy", 0)
     write_shard("export/country=de/metadata/0.parquet", 0)
     assert read_rows(argument, argument) == {0: (0, {"country": "de"})}

@@ -86,6 +86,11 @@ absl::StatusOr<WriteRequest> DecodeIdentity(const auto& message) {
   const v1::WriteIdentity& identity = message.identity();
   SIVF_RETURN_IF_ERROR(
       AddSubject(CheckSessionId(identity.session_id()), "identity.session_id"));
+  // Otherwise, all writes that omit it would be retries of the first.
+  if (identity.sequence_number() == 0) {
+    return absl::InvalidArgumentError(
+        "identity.sequence_number is absent or 0, expected 1, 2, 3 and so on");
+  }
   return WriteRequest{.identity = WriteIdentity{identity.session_id(),
                                                 identity.sequence_number()}};
 }

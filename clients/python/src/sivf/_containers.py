@@ -32,7 +32,7 @@ def convert_value(value: Any) -> Any:
     if isinstance(value, np.datetime64 | np.timedelta64):
         # `item` would return an integer, a date or a datetime, depending on the unit.
         raise TypeError(f"{value!r} is a time, expected a number or a string")
-    if isinstance(value, np.void) and value.dtype.names:
+    if isinstance(value, np.void | np.ma.mvoid) and value.dtype.names:
         return {name: convert_value(value[name]) for name in value.dtype.names}
     if _has_type(value, "pyarrow", "Scalar"):
         return list_values(sys.modules["pyarrow"].repeat(value, 1))[0]
@@ -85,9 +85,15 @@ def get_elements(container: Any) -> Any:
     return values
 
 
-def has_polars_null(container: Any) -> bool:
-    """Some versions of Polars convert a null row of an Array column to its underlying values."""
-    return _has_type(container, "polars", "Series") and container.null_count() > 0
+def has_null(container: Any) -> bool:
+    """Returns whether a column or table has a null, which NumPy may convert to another value."""
+    if _has_type(container, "pandas", "Series", "DataFrame", "Index", "Categorical"):
+        return bool(np.asarray(container.isna()).any())
+    if _has_type(container, "polars", "Series"):
+        return bool(container.null_count() > 0)
+    if _has_type(container, "pyarrow", "Array", "ChunkedArray"):
+        return bool(container.null_count > 0)
+    return any(has_null(column) for _, column in _split_columns(container) or ())
 
 
 def _split_columns(table: Any) -> list[tuple[Any, Any]] | None:

@@ -10,7 +10,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Generator, Sequence
+from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
@@ -33,8 +33,9 @@ DEFAULT_RETRY_TIMEOUT_S = 30.0
 DEFAULT_SERVER_TIMEOUT_S = 10.0
 # An attempt's timeout adds this time to the server's timeout.
 NETWORK_TIMEOUT_S = 1.0
-# A slower transfer of a request's body counts as a failure of the node.
+# A node has failed if it accepts no chunk of a body for as long as all of it takes at this rate.
 MIN_BYTES_PER_SECOND = 1 << 20
+BODY_CHUNK_BYTES = 1 << 18
 CONNECT_TIMEOUT_S = 3.0
 # A node that failed is only a last resort for this multiple of the attempt's duration, so that a
 # caller spends a bounded fraction of its time on a paused or partitioned node.
@@ -62,6 +63,15 @@ class Attempt:
     @property
     def transfer_timeout_s(self) -> float:
         return len(self.body or b"") / MIN_BYTES_PER_SECOND
+
+    @property
+    def is_large(self) -> bool:
+        return len(self.body or b"") > BODY_CHUNK_BYTES
+
+    def split_body(self) -> Iterator[memoryview]:
+        body = memoryview(self.body or b"")
+        for begin in range(0, len(body), BODY_CHUNK_BYTES):
+            yield body[begin : begin + BODY_CHUNK_BYTES]
 
 
 @dataclass(frozen=True, slots=True)
@@ -123,6 +133,8 @@ class Dispatcher:
         Returns None instead if `is_obsolete` is true before an attempt.
         """
         headers = {**self._headers, "Content-Type": content_type}
+        if body is not None:
+            headers["Content-Length"] = str(len(body))
         timeout_s = server_timeout_s + NETWORK_TIMEOUT_S
         errors: dict[str, SivfError] = {}  # The latest of each endpoint.
         untrusted_endpoints = set()

@@ -3,7 +3,6 @@
 import argparse
 import contextlib
 import functools
-import hashlib
 import os
 import signal
 import sys
@@ -12,6 +11,7 @@ from pathlib import Path
 from typing import get_args
 
 from sivf._key_file import read_api_key
+from sivf._state_path import reserve_state_path
 from sivf._validation import make_collection_path
 from sivf.client import Client
 from sivf.errors import SivfError, UnauthenticatedError
@@ -53,7 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--list-count", type=int, help="number of lists, if a model is trained")
     add("--segment-rows", type=int, help="maximum rows per segment")
     add("--max-part-rows", type=int, help="maximum rows per request")
-    add("--state-file", type=Path, help="default: sivf-import-COLLECTION-HASH.json")
+    add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
     add("--ca-file", help="default: $SIVF_CA_FILE")
     add("--api-key-file", type=Path, help="default: the key in $SIVF_API_KEY")
     add("--insecure", action="store_true", help="allow sending the key to a remote http:// URL")
@@ -92,17 +92,17 @@ class ProgressDisplay:
         self._bar.close()
 
 
-def make_default_state_path(arguments: argparse.Namespace) -> Path:
-    """Differs between imports of different files, since an import cancels an outdated job."""
-    paths = [os.path.abspath(path) for path in (*arguments.files, *arguments.metadata)]
-    digest = hashlib.sha256(repr(paths).encode()).hexdigest()
-    return Path(f"sivf-import-{arguments.collection}-{digest[:12]}.json")
-
-
 def run_import(arguments: argparse.Namespace) -> None:
     # The name becomes part of a path.
     make_collection_path(arguments.collection)
+    if arguments.state_file is not None:
+        import_files(arguments, arguments.state_file)
+        return
+    with reserve_state_path(arguments.collection, [*arguments.files, *arguments.metadata]) as path:
+        import_files(arguments, path)
 
+
+def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
     @functools.cache
     def get_dataset() -> Dataset:
         return open_dataset(
@@ -121,7 +121,7 @@ def run_import(arguments: argparse.Namespace) -> None:
         segment_rows=arguments.segment_rows,
         max_part_rows=arguments.max_part_rows,
         allow_repeated_ids=arguments.allow_repeated_ids,
-        state_file=arguments.state_file or make_default_state_path(arguments),
+        state_file=state_file,
         report_progress=display.show_progress,
     )
     api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)

@@ -13,7 +13,7 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from sivf._containers import has_polars_null, list_values
+from sivf._containers import has_null, list_values
 from sivf._encoding import encode_json
 from sivf.errors import InvalidArgumentError
 from sivf.types import (
@@ -33,6 +33,8 @@ MAX_ATTRIBUTE_BYTES_PER_ROW = 4096
 # The server counts these bytes per attribute, besides its name and value.
 ATTRIBUTE_HEADER_BYTES = 4
 NUMBER_BYTES = 8
+# These have no mask and no nulls of their own.
+_PLAIN_TYPES = frozenset({np.ndarray, list, tuple, float, int, np.float32, np.float64})
 
 
 def make_collection_path(name: str) -> str:
@@ -110,12 +112,10 @@ def convert_query(vector: Vectors) -> NDArray[np.float32]:
 def _convert_to_array(vectors: Any) -> NDArray[Any]:
     """Stacks a column of arrays, and replaces a masked component by NaN."""
     try:
-        if has_polars_null(vectors):
-            raise ValueError("the column has a null")
         if isinstance(vectors, Iterator):
             # A generator may reuse its buffer.
             vectors = [np.array(_fill_masked(row)) for row in vectors]
-        elif isinstance(vectors, list | tuple) and np.ma.MaskedArray in map(type, vectors):
+        elif isinstance(vectors, Sequence) and not _PLAIN_TYPES.issuperset(map(type, vectors)):
             vectors = list(map(_fill_masked, vectors))
         array = np.asarray(_fill_masked(vectors))
         if array.dtype == object and array.ndim > 0:
@@ -126,8 +126,15 @@ def _convert_to_array(vectors: Any) -> NDArray[Any]:
 
 
 def _fill_masked(values: Any) -> Any:
+    """Raises ValueError for a null that the conversion to an array would hide."""
+    if type(values) in _PLAIN_TYPES:
+        return values
     if isinstance(values, np.ma.MaskedArray):
         return np.where(np.ma.getmaskarray(values), np.nan, values.data)
+    if has_null(values):
+        array = np.asarray(values)
+        if array.dtype.kind in "fiub" and np.isfinite(array).all():
+            raise ValueError("a row or a component is null")
     return values
 
 

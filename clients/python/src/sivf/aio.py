@@ -1,10 +1,10 @@
 """The asyncio client, which runs operations with aiohttp."""
 
 import asyncio
+import contextlib
 import functools
-import io
 import math
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
 
 import aiohttp
@@ -25,8 +25,6 @@ from sivf.types import ClientOptions, CollectionSettings
 
 # Further requests wait for a connection, which does not count towards their timeout.
 MAX_CONCURRENT_REQUESTS = 256
-# aiohttp sends a body of type bytes in one write, and warns above this size.
-MAX_SINGLE_WRITE_BYTES = 1 << 20
 
 P = ParamSpec("P")
 S = TypeVar("S")
@@ -89,18 +87,28 @@ class _ConnectionPool:
         await self._session.close()
 
     async def send(self, attempt: Attempt) -> Outcome:
-        body = attempt.body or b""
-        send_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
+        stall_timeout_s = (
+            CONNECT_TIMEOUT_S + attempt.transfer_timeout_s + attempt.response_timeout_s
+        )
         timeout = aiohttp.ClientTimeout(
             sock_connect=CONNECT_TIMEOUT_S, sock_read=attempt.response_timeout_s
         )
+        # aiohttp has no timeout for sending the body, which a paused node would block.
+        stall_timer = asyncio.timeout(stall_timeout_s)
+
+        async def generate_chunks() -> AsyncIterator[memoryview]:
+            for chunk in attempt.split_body():
+                # The timer has ended if the node answered before it had read the body.
+                with contextlib.suppress(RuntimeError):
+                    stall_timer.reschedule(asyncio.get_running_loop().time() + stall_timeout_s)
+                yield chunk
+
         try:
-            # aiohttp has no timeout for sending the body, which a paused node would block.
-            async with asyncio.timeout(send_timeout_s + attempt.response_timeout_s):
+            async with stall_timer:
                 response = await self._session.request(
                     attempt.method,
                     attempt.endpoint + attempt.path,
-                    data=io.BytesIO(body) if len(body) > MAX_SINGLE_WRITE_BYTES else attempt.body,
+                    data=generate_chunks() if attempt.is_large else attempt.body,
                     headers=attempt.headers,
                     allow_redirects=False,
                     timeout=timeout,

@@ -2,7 +2,7 @@
 
 import functools
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
 from urllib.parse import urlsplit
 
@@ -68,13 +68,13 @@ class Transport:
             self._create_pools()
         if attempt.delay_s > 0:
             time.sleep(attempt.delay_s)
-        # urllib3 also applies the connect timeout to sending the body.
+        # urllib3 also applies the connect timeout to sending each chunk of the body.
         connect_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
         try:
             response = self._pools[attempt.endpoint].urlopen(
                 attempt.method,
                 urlsplit(attempt.endpoint).path + attempt.path,
-                attempt.body,
+                cast(Iterable[bytes], attempt.split_body()) if attempt.is_large else attempt.body,
                 attempt.headers,
                 retries=False,
                 timeout=urllib3.Timeout(connect=connect_timeout_s, read=attempt.response_timeout_s),

@@ -64,6 +64,10 @@ class _State:
     uploaded_part_count: int = 0
     uploaded_row_count: int = 0
     part_rows: int = 0  # The check of the rows may have lowered it.
+    status_digest: str = (
+        ""  # Of the files' status change times, on which the uploaded parts depend.
+    )
+    may_be_committed: bool = False
 
 
 def import_dataset(
@@ -147,7 +151,13 @@ class _Importer:
 
     def run(self) -> None:
         digest = self._compute_input_digest()
-        state = self._resume_job(digest) or self._start_job(digest)
+        state = self._load_state()
+        if state is not None and state.input_digest == digest and self._is_published(state):
+            self._delete_state()
+            return
+        if state is None or not self._resume_job(state, digest):
+            state = self._start_job(digest)
+            state.status_digest = self._compute_status_digest()
         self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
             self._job.close()  # A resumed import keeps its own job.
@@ -171,54 +181,74 @@ class _Importer:
         return self._transport.run(self._transport.dispatcher.call(method, path, body, **options))
 
     def _compute_input_digest(self) -> str:
-        """Covers what determines the parts. A file is represented by its version."""
+        """Covers what determines the parts. A file is represented by its size and its mtime."""
         dataset, options = self._dataset, self._options
         inputs: list[object] = [self._name, self._part_rows, options.metric, self._layout]
         inputs += [dataset.id_column, dataset.first_id, dataset.attribute_types]
         inputs.append(options.allow_repeated_ids)
         for shard in dataset.shards:
-            inputs += [shard.vectors.column, shard.versions]
+            inputs.append(shard.vectors.column)
+            inputs += [version._replace(status_change_time_ns=0) for version in shard.versions]
         return hashlib.sha256(repr(inputs).encode()).hexdigest()
 
-    def _resume_job(self, digest: str) -> _State | None:
+    def _compute_status_digest(self) -> str:
+        versions = [shard.versions for shard in self._dataset.shards]
+        return hashlib.sha256(repr(versions).encode()).hexdigest()
+
+    def _load_state(self) -> _State | None:
         path = self._options.state_file
         if path is None or not path.exists():
             return None
         try:
-            state = _State(**orjson.loads(path.read_bytes()))
+            return _State(**orjson.loads(path.read_bytes()))
         except (orjson.JSONDecodeError, TypeError):
             raise InvalidArgumentError(
                 f"{path} is not the state of an import; delete it, or choose another --state-file"
             ) from None
-        if (job_state := self._get_job_state(state)) == "failed":
-            return None
-        if state.input_digest != digest:
-            self._call("DELETE", f"/v1/jobs/{state.job_id}")
-            self._delete_state()
-            return None
-        if job_state == "succeeded":
-            self._check_stored_rows(path)
-        return state
 
-    def _check_stored_rows(self, state_file: Path) -> None:
-        """An earlier run may have published long ago. Importing again could undo later writes."""
-        row_id = find_unequal_row(
-            self._client.get_collection(self._name),
-            self._dataset,
-            self._options.allow_repeated_ids,
-            lambda row_count: self._options.report_progress(Progress("checking", row_count)),
-        )
+    def _resume_job(self, state: _State, digest: str) -> bool:
+        """Returns whether the job of `state` continues. Cancels an outdated one."""
+        job_state = self._get_job_state(state)
+        if job_state in ("failed", None):
+            return False
+        has_current_parts = state.status_digest == self._compute_status_digest()
+        if state.input_digest == digest and (has_current_parts or job_state != "uploading"):
+            return True
+        self._call("DELETE", f"/v1/jobs/{state.job_id}")
+        self._delete_state()
+        return False
+
+    def _is_published(self, state: _State) -> bool:
+        """Raises InvalidArgumentError if the job may have published, and the stored rows differ.
+
+        That may have been long ago, so importing again could undo later writes.
+        """
+        job_state = self._get_job_state(state)
+        # A collection forgets its oldest finished jobs.
+        if job_state != "succeeded" and not (job_state is None and state.may_be_committed):
+            return False
+        try:
+            row_id = find_unequal_row(
+                self._client.get_collection(self._name),
+                self._dataset,
+                self._options.allow_repeated_ids,
+                lambda row_count: self._options.report_progress(Progress("checking", row_count)),
+            )
+        except NotFoundError:
+            return False
         if row_id is not None:
             raise InvalidArgumentError(
-                f"an interrupted run has already published this import, and row {row_id} was"
-                f" changed or deleted since; to import all rows again, delete {state_file}"
+                f"an interrupted run {'has' if job_state else 'may have'} published this import,"
+                f" and row {row_id} was changed or deleted since; to import all rows again, delete"
+                f" {self._options.state_file}"
             )
+        return True
 
-    def _get_job_state(self, state: _State) -> str:
+    def _get_job_state(self, state: _State) -> str | None:
         try:
             return str(self._call("GET", f"/v1/jobs/{state.job_id}")["state"])
         except NotFoundError:
-            return "failed"
+            return None
 
     def _start_job(self, digest: str) -> _State:
         dataset, options = self._dataset, self._options
@@ -337,6 +367,8 @@ class _Importer:
     def _commit_job(self, state: _State) -> None:
         for shard in self._dataset.shards:
             shard.check_unchanged()
+        state.may_be_committed = True
+        self._save_state(state)
         body = encode_fields({"part_count": state.uploaded_part_count, **self._layout})
         self._call("POST", f"/v1/jobs/{state.job_id}/commit", body)
 

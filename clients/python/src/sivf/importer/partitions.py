@@ -45,22 +45,41 @@ def read_partitions(arguments: Sequence[Path], files: Sequence[Path]) -> list[Pa
     """Returns each file's values of the dataset's keys, None where absent.
 
     These are the keys below the directory that contains all `arguments`, and those of the
-    partitions that directly enclose it, so naming a partition keeps its column.
+    partitions that directly enclose it, so naming a partition, or a link to one, keeps its
+    column.
     """
     if not files:
         return []
     directories = [os.path.abspath(path if path.is_dir() else path.parent) for path in arguments]
-    root = Path(os.path.commonpath(directories))
-    while "=" in root.name:
-        root = root.parent
-    partitions = [_parse_names(_get_directory(file).relative_to(root).parts) for file in files]
+    root = _leave_partitions(Path(os.path.commonpath(directories)))
+    real_root = _leave_partitions(
+        Path(os.path.commonpath(list(map(os.path.realpath, directories))))
+    )
+    partitions = []
+    for file in files:
+        real_directory = file.resolve().parent
+        is_below_root = real_directory.is_relative_to(real_root)
+        base = real_root if is_below_root else _leave_partitions(real_directory)
+        real_names = real_directory.relative_to(base).parts
+        partitions.append(
+            _parse_names([*real_names, *_get_directory(file).relative_to(root).parts])
+        )
     keys = dict.fromkeys(key for partition in partitions for key in partition)
     return [keys | partition for partition in partitions]
 
 
 def read_path_partition(file: Path) -> Partition:
-    """Returns the values of all keys in the absolute path of `file`."""
-    return _parse_names(_get_directory(file).parts)
+    """Returns the values of all keys in the path of `file`, also with its links resolved."""
+    directory = _get_directory(file)
+    return _parse_names(
+        [*file.resolve().parent.parts, *directory.resolve().parts, *directory.parts]
+    )
+
+
+def _leave_partitions(directory: Path) -> Path:
+    while "=" in directory.name:
+        directory = directory.parent
+    return directory
 
 
 def _get_directory(file: Path) -> Path:
