@@ -11,6 +11,9 @@
 node itself refuses them once it knows that it is draining. It checks after writing the file, and reads its state from etcd before it counts:
 a file is either counted or refused. The parts of a node that is down are not counted, since its removal must not wait for an idle upload.
 
+A backup reads from the holders that its snapshot names, so two removals could fail it in the same way. This was found by reading. The drain now also counts
+a live node's pinned segments that have no other live and active holder (`RemovalWaitsForABackupThatHasNoOtherHolder`).
+
 They are part of `segment_count`, not a new field, so that the released `sivf node remove` and users' scripts wait too.
 
 **Tests.** `UncommittedFilesTest.RemovalWaitsForAnImportPart`, `FileTasksTest.DrainingNodeRefusesAnImportPartAndKeepsNoFile`.

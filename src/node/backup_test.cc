@@ -70,6 +70,34 @@ class BackupJobTest : public testing::Test {
   SimulatedNodes& nodes_ = collection_.GetNodes();
 };
 
+TEST(BackupDrainTest, RemovalWaitsForABackupThatHasNoOtherHolder) {
+  MaintainedCollection collection({.node_count = 5, .segment_rows = 10});
+  SimulatedNodes& nodes = collection.GetNodes();
+  collection.UpsertRows(0, 1000);
+  ASSERT_OK(collection.Compact());
+  proto::BackupOptions options;
+  options.set_idle_timeout_ms(10min / 1ms);
+  options.set_part_rows(1000);
+  ASSERT_OK_AND_ASSIGN(
+      const BackupDescription backup,
+      collection.Call(&Service::StartBackup, collection.kName, options));
+  const auto count_segments_after_drain = [&](size_t offset) {
+    proto::NodeIntent intent;
+    intent.set_node_id(nodes.GetNodeId((collection.GetClientIndex() + offset) %
+                                       nodes.GetNodeCount()));
+    intent.set_state(proto::NodeIntent::DRAINING);
+    EXPECT_OK(collection.Call(&Service::SetNodeState, intent));
+    nodes.RunFor(30s);
+    return collection.Call(&Service::SetNodeState, intent)
+        .value()
+        .segment_count;
+  };
+  EXPECT_EQ(count_segments_after_drain(1), 0);
+  EXPECT_GT(count_segments_after_drain(2), 0);
+  ASSERT_OK(collection.Call(&Service::CancelJob, backup.job_id));
+  EXPECT_EQ(count_segments_after_drain(2), 0);
+}
+
 TEST_F(BackupJobTest, RefusesPartRowsThatYieldTooManyParts) {
   for (RowId id = 10'000; id < 110'000; id += 10'000) {
     collection_.UpsertRows(id, 10'000);

@@ -32,6 +32,25 @@ uint64_t CountFiles(const proto::Manifest& manifest, const NodeId& node_id) {
   return file_count;
 }
 
+// A backup reads from the holders that its snapshot names, whatever has moved
+// since. Counts its segments that no remaining node could serve.
+uint64_t CountPinnedSegments(const Collection& collection,
+                             const ClusterView& view, const NodeId& node_id) {
+  const auto is_remaining = [&](const NodeId& holder_id) {
+    return view.IsLive(holder_id) &&
+           view.members.at(holder_id).state == proto::NodeIntent::ACTIVE;
+  };
+  uint64_t segment_count = 0;
+  for (const auto& [job_id, pin] : collection.GetPins()) {
+    segment_count += std::ranges::count_if(
+        pin.manifest->segments(), [&](const proto::SegmentInfo& segment) {
+          return IsHolder(segment, node_id) &&
+                 std::ranges::none_of(segment.node_ids(), is_remaining);
+        });
+  }
+  return segment_count;
+}
+
 Task<absl::Status> IgnoreErrorIfDropped(const Collection& collection,
                                         Task<absl::Status> task) {
   const absl::Status status = co_await task;
@@ -120,7 +139,12 @@ Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
       co_await RefreshSnapshots(loop, collections, deadline));
   NodeAssignments assignments = CountAssignments(collections, intent);
   // The commits replace a node that is down, or else the work is repeated.
-  if (IsEmpty(assignments) && directory.GetView()->IsLive(intent.node_id())) {
+  if (assignments.segment_count == 0 &&
+      directory.GetView()->IsLive(intent.node_id())) {
+    for (const std::shared_ptr<Collection>& collection : collections) {
+      assignments.segment_count += CountPinnedSegments(
+          *collection, *directory.GetView(), intent.node_id());
+    }
     SIVF_CO_RETURN_IF_ERROR(co_await VisitCollections(
         loop, collections, [&](Collection& collection) {
           return AddUnpublishedFiles(context, collection, assignments,
