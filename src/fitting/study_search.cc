@@ -48,25 +48,25 @@ size_t StudySearch::GetRowCount(size_t rank) const {
 
 ProbeProgress StudySearch::ScanLists(std::vector<bool> is_scanned) const {
   ProbeProgress progress{.is_scanned = std::move(is_scanned)};
-  TopK result(k_);
+  TopK result(GetSampleSize(k_));
   for (size_t rank = 0; rank < progress.is_scanned.size(); ++rank) {
     if (progress.is_scanned[rank])
       progress.match_count += ScanList(rank, result);
   }
-  progress.evidence = SummarizeCandidates(std::move(result).TakeSorted(), k_);
+  progress.RecordCandidates(std::move(result).TakeSorted(), k_);
   return progress;
 }
 
 size_t StudySearch::ScanList(size_t rank, TopK& result) const {
-  const size_t begin =
-      query_.collection_.list_begins[query_.ranking_.list_ids[rank]];
+  const ListId list_id = query_.ranking_.list_ids[rank];
+  const size_t begin = query_.collection_.list_begins[list_id];
   const size_t end = begin + GetRowCount(rank);
   size_t match_count = 0;
   for (size_t row = begin; row < end; ++row) {
     if (!IsMatch(query_.collection_.rows[row])) continue;
     ++match_count;
     const double distance = query_.distances_[row];
-    result.Offer({distance, distance, rank << 32 | row});
+    result.Offer({distance, distance, rank << 32 | row, list_id});
   }
   return match_count;
 }

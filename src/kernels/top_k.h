@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstddef>
+#include <cstdint>
 #include <limits>
 #include <span>
 #include <vector>
@@ -12,6 +13,8 @@ namespace sivf {
 
 // A row that competes for a position in a result.
 struct Candidate {
+  static constexpr uint32_t kUnknownList = std::numeric_limits<uint32_t>::max();
+
   friend bool operator==(const Candidate&, const Candidate&) = default;
 
   // The selection key: max(distance, the lower bound that a quantized scan
@@ -22,6 +25,8 @@ struct Candidate {
   // The canonical distance.
   double distance = 0;
   RowId id = 0;
+  // The list of a segment's row, numbered across the models of a manifest.
+  uint32_t list_index = kUnknownList;
 };
 
 // Orders candidates for selection, by (key, ID).
@@ -64,6 +69,9 @@ class TopK {
     }
     threshold_ = heap_.front().key;
   }
+
+  // In any order. The caller must change neither keys nor IDs.
+  std::span<Candidate> GetCandidates() { return heap_; }
 
   // Returns the kept candidates ordered by (key, ID).
   std::vector<Candidate> TakeSorted() && {

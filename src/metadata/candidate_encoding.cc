@@ -4,6 +4,16 @@
 
 namespace sivf {
 
+uint32_t GetFirstListIndex(const proto::Manifest& manifest,
+                           std::string_view fingerprint) {
+  uint32_t index = 0;
+  for (const proto::ModelInfo& model : manifest.models()) {
+    if (model.fingerprint() == fingerprint) break;
+    index += model.list_count();
+  }
+  return index;
+}
+
 void AppendCandidates(std::span<const Candidate> candidates,
                       proto::Candidates& message) {
   for (const Candidate& candidate : candidates) {
@@ -13,6 +23,7 @@ void AppendCandidates(std::span<const Candidate> candidates,
     }
     message.add_ids(candidate.id);
     message.add_distances(candidate.distance);
+    message.add_list_indexes(candidate.list_index);
   }
 }
 
@@ -20,6 +31,8 @@ absl::StatusOr<std::vector<Candidate>> DecodeCandidates(
     const proto::Candidates& message) {
   std::vector<Candidate> candidates(message.ids_size());
   if (message.distances_size() != message.ids_size() ||
+      (!message.list_indexes().empty() &&
+       message.list_indexes_size() != message.ids_size()) ||
       message.keys_size() != message.key_indexes_size() ||
       std::ranges::any_of(message.key_indexes(), [&](uint32_t index) {
         return index >= candidates.size();
@@ -32,6 +45,9 @@ absl::StatusOr<std::vector<Candidate>> DecodeCandidates(
   }
   for (int i = 0; i < message.keys_size(); ++i) {
     candidates[message.key_indexes(i)].key = message.keys(i);
+  }
+  for (int i = 0; i < message.list_indexes_size(); ++i) {
+    candidates[i].list_index = message.list_indexes(i);
   }
   return candidates;
 }

@@ -9,7 +9,7 @@ namespace {
 
 TEST(CandidateEncodingTest, RestoresTheCandidatesOfSeveralCalls) {
   const std::vector<Candidate> expected = {
-      {-1, -1, 0}, {0.1, 0.1, 5}, {3, 2, std::numeric_limits<RowId>::max()}};
+      {-1, -1, 0}, {0.1, 0.1, 5, 7}, {3, 2, std::numeric_limits<RowId>::max()}};
   proto::Candidates message;
   AppendCandidates(std::span(expected).first(1), message);
   AppendCandidates(std::span(expected).subspan(1), message);
@@ -29,6 +29,8 @@ TEST(CandidateEncodingTest, RefusesInconsistentFields) {
   EXPECT_FALSE(DecodeCandidates(message).ok());
   message.set_key_indexes(0, 0);
   EXPECT_OK(DecodeCandidates(message));
+  message.mutable_list_indexes()->Resize(2, 0);
+  EXPECT_FALSE(DecodeCandidates(message).ok());
 }
 
 }  // namespace

@@ -10,9 +10,6 @@
 namespace sivf {
 namespace {
 
-// The nearest lists, whose rows describe the query's surroundings.
-constexpr size_t kLocalListCount = 8;
-
 // Below the norm of any nonzero float32 vector.
 constexpr double kMinNorm = 0x1p-160;
 
@@ -68,12 +65,18 @@ class LocalScale {
     const size_t count = std::min(kLocalListCount, ranking.list_ids.size());
     double radius_sum = 0;
     double row_count = 0;
-    for (size_t rank = 0; rank < count; ++rank) {
+    // If these lists have been emptied, the next ones provide the radius.
+    for (size_t rank = 0;
+         rank < count || (rank < ranking.list_ids.size() &&
+                          row_count < statistics.GetMeanRowCount());
+         ++rank) {
       const ListSummary summary = GetSummary(rank);
       radius_sum += double{summary.radius} * summary.row_count;
       row_count += summary.row_count;
+      if (rank < count)
+        mean_row_count_ = row_count / static_cast<double>(count);
     }
-    mean_row_count_ = row_count / static_cast<double>(count);
+    if (row_count == 0) radius_sum = spacing_;
     radius_ = std::max({radius_sum / std::max(row_count, 1.0), spacing_ / 16,
                         double{std::numeric_limits<float>::min()}});
     if (is_dot_) PlaceDotQuery(count);
@@ -235,10 +238,14 @@ HitFeatures ComputeHitFeatures(const ListRanking& ranking,
   for (size_t entry = 0; entry <= depth; ++entry) {
     const bool is_remainder = entry == depth;
     const size_t rank = scale.GetRank(entry);
-    const ListSummary summary =
+    ListSummary summary =
         is_remainder ? ListSummary{static_cast<float>(mean_row_count),
                                    static_cast<float>(scale.GetRadius())}
                      : scale.GetSummary(rank);
+    // An empty list has no radius, and 0 would make its rows seem near.
+    if (summary.row_count == 0) {
+      summary.radius = static_cast<float>(scale.GetRadius());
+    }
     const double row_distance = scale.GetMeanRowDistance(rank, summary.radius);
     const auto set_feature = [&](ListFeature feature, double ratio) {
       result.blocks[entry / kFloatLaneCount]

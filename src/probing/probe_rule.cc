@@ -1,10 +1,14 @@
 #include "probing/probe_rule.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
 #include <limits>
+#include <numeric>
 #include <utility>
+
+#include "probing/estimate_check.h"
 
 namespace sivf {
 namespace {
@@ -53,6 +57,8 @@ constexpr double kMaxFewMatchShare = 0.25;
 // More lists lower the k-th key, which can make still more unnecessary.
 constexpr size_t kMaxGrowthFactor = 16;
 
+constexpr uint32_t kMinSampleSize = 32;
+
 // Returns about 2^`exponent`, with equal bits on every machine. The exponent
 // is clamped to [-100, 100].
 float ComputePowerOfTwo(float exponent) {
@@ -87,6 +93,15 @@ double GetConfidence(size_t list_count) {
                                        static_cast<double>(list_count + 1)));
 }
 
+// Returns nullopt if there are fewer than `k` `candidates`.
+std::optional<ScanEvidence> SummarizeCandidates(
+    std::span<const Candidate> candidates, uint32_t k) {
+  if (candidates.size() < k) return std::nullopt;
+  return ScanEvidence{.first_key = candidates[0].key,
+                      .middle_key = candidates[(k - 1) / 2].key,
+                      .last_key = candidates[k - 1].key};
+}
+
 // Per entry of HitFeatures.
 struct HitEstimate {
   std::vector<float> scores;
@@ -116,6 +131,18 @@ HitEstimate EstimateHits(HitFeatures features) {
   return estimate;
 }
 
+// Returns the ranks by estimated hits per row, and by distance. The second
+// order holds even where the estimate is wrong about single lists.
+std::array<std::vector<uint32_t>, 2> OrderRanks(const HitEstimate& estimate) {
+  std::vector<uint32_t> by_distance(estimate.scores.size() - 1);
+  std::iota(by_distance.begin(), by_distance.end(), 0);
+  std::vector<uint32_t> by_score = by_distance;
+  std::ranges::sort(by_score, {}, [&](uint32_t rank) {
+    return std::pair(-estimate.scores[rank], rank);
+  });
+  return {std::move(by_score), std::move(by_distance)};
+}
+
 // The arguments of DecideProbes.
 class ProbeRule {
  public:
@@ -137,28 +164,29 @@ class ProbeRule {
   ProbeDecision Decide() const {
     if (scanned_list_count_ == list_count_) return {};
     if (!IsFirstRound() && !progress_.evidence.has_value()) return Widen();
-    std::optional<ScanEvidence> evidence = progress_.evidence;
-    if (goal_.has_filter && evidence.has_value()) {
-      evidence->selectivity =
-          EstimateSelectivity(rankings_, models_, progress_);
-    }
     std::vector<bool> is_selected(depth_);
     for (size_t model = 0; model < models_.size(); ++model) {
-      const HitEstimate estimate = EstimateHits(ComputeHitFeatures(
-          rankings_[model], models_[model], GetModelK(model), evidence));
+      const HitEstimate estimate =
+          EstimateModelHits(model, GetModelK(model), progress_.evidence);
       const double miss_share = SumUnscannedShares(estimate);
       const double allowed_share = GetAllowedEstimate(estimate);
-      if (!IsFirstRound() &&
+      const bool is_estimate_allowed =
+          !IsFirstRound() &&
           miss_share <= GetTolerance(estimate) *
-                            GetConfidence(scanned_list_count_) *
-                            allowed_share) {
+                            GetConfidence(scanned_list_count_) * allowed_share;
+      if (is_estimate_allowed && !DoHitsNeedMoreLists(model, estimate))
         continue;
-      }
       if (HasFewMatches()) return {.action = ProbeDecision::Action::kScanAll};
-      if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
+      if (is_estimate_allowed) {
+        if (depth_ < std::min(2 * scanned_list_count_, list_count_)) {
+          return RankDeeper();
+        }
+        DoubleLists(estimate, is_selected);
+      } else if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
         return RankDeeper();
+      } else {
+        SelectDensestLists(estimate, miss_share, allowed_share, is_selected);
       }
-      SelectDensestLists(estimate, miss_share, allowed_share, is_selected);
     }
     return ScanLists(is_selected);
   }
@@ -168,6 +196,65 @@ class ProbeRule {
 
   bool IsScanned(size_t rank) const {
     return rank < progress_.is_scanned.size() && progress_.is_scanned[rank];
+  }
+
+  HitEstimate EstimateModelHits(size_t model, uint32_t k,
+                                std::optional<ScanEvidence> evidence) const {
+    if (goal_.has_filter && evidence.has_value()) {
+      evidence->selectivity =
+          EstimateSelectivity(rankings_, models_, progress_);
+    }
+    return EstimateHits(
+        ComputeHitFeatures(rankings_[model], models_[model], k, evidence));
+  }
+
+  // Returns the sampled hits in `list_count` lists from `first_list_id` on.
+  uint32_t CountHits(size_t model, ListId first_list_id,
+                     size_t list_count) const {
+    const std::vector<uint32_t>& indexes = progress_.sample_list_indexes;
+    const size_t first = models_[model].first_list_index + first_list_id;
+    return std::ranges::lower_bound(indexes, first + list_count) -
+           std::ranges::lower_bound(indexes, first);
+  }
+
+  // `estimate` is the model's for its part of k.
+  bool DoHitsNeedMoreLists(size_t model, const HitEstimate& estimate) const {
+    const ListStatistics& statistics = models_[model];
+    const uint32_t hit_count = CountHits(model, 0, statistics.list_count);
+    if (hit_count == 0) return false;
+    const HitEstimate sample_estimate =
+        models_.size() == 1 && hit_count == goal_.k
+            ? estimate
+            : EstimateModelHits(model, hit_count, progress_.sample_evidence);
+    const std::span list_ids(rankings_[model].list_ids);
+    const CheckContext context{
+        .hit_count = progress_.sample_list_indexes.size(),
+        .allowed_miss_share = goal_.allowed_miss_share,
+        .may_lack_rows = goal_.has_filter || goal_.may_lack_rows,
+        .has_emptied_list = std::ranges::any_of(
+            list_ids.first(std::min(list_ids.size(), kLocalListCount)),
+            [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); })};
+    for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
+      std::vector<ScannedList> lists;
+      for (const uint32_t rank : ranks) {
+        if (!IsScanned(rank)) continue;
+        lists.push_back({statistics.EstimateRowCount(list_ids[rank]),
+                         sample_estimate.shares[rank],
+                         CountHits(model, list_ids[rank], 1)});
+      }
+      if (NeedsMoreLists(lists, context)) return true;
+    }
+    return false;
+  }
+
+  // Selects, in each order, as many further lists as have been scanned.
+  void DoubleLists(const HitEstimate& estimate,
+                   std::vector<bool>& is_selected) const {
+    for (std::vector<uint32_t>& ranks : OrderRanks(estimate)) {
+      std::erase_if(ranks, [&](uint32_t rank) { return IsScanned(rank); });
+      ranks.resize(std::min(ranks.size(), scanned_list_count_));
+      for (const uint32_t rank : ranks) is_selected[rank] = true;
+    }
   }
 
   // Divides k among the models in proportion to their rows.
@@ -295,13 +382,22 @@ void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
   for (const uint32_t rank : ranks) is_scanned[rank] = true;
 }
 
-std::optional<ScanEvidence> SummarizeCandidates(
-    std::span<const Candidate> candidates, uint32_t k) {
-  if (candidates.size() < k) return std::nullopt;
-  return ScanEvidence{.first_key = candidates[0].key,
-                      .middle_key = candidates[(k - 1) / 2].key,
-                      .last_key = candidates[k - 1].key};
+void ProbeProgress::RecordCandidates(std::span<const Candidate> candidates,
+                                     uint32_t k) {
+  evidence = SummarizeCandidates(candidates, k);
+  sample_evidence.reset();
+  sample_list_indexes.clear();
+  if (!evidence.has_value()) return;
+  const std::span sample =
+      candidates.first(std::min<size_t>(candidates.size(), GetSampleSize(k)));
+  sample_evidence = SummarizeCandidates(sample, sample.size());
+  for (const Candidate& row : sample) {
+    sample_list_indexes.push_back(row.list_index);
+  }
+  std::ranges::sort(sample_list_indexes);
 }
+
+uint32_t GetSampleSize(uint32_t k) { return std::max(k, kMinSampleSize); }
 
 double EstimateSelectivity(std::span<const ListRanking> rankings,
                            std::span<const ListStatistics> models,

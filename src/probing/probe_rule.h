@@ -43,12 +43,21 @@ struct ProbeGoal {
   // For an ordinary search, the true share is 2 to this power times the
   // estimate.
   float calibrated_margin = kUncalibratedMargin;
+  // Whether enough rows to empty a list may be gone since the list summaries.
+  bool may_lack_rows = false;
 };
+
+// Returns how many of the lowest candidates the rule reads. With fewer, the
+// lists in which they lie would say too little about its estimate.
+uint32_t GetSampleSize(uint32_t k);
 
 // What the completed rounds of a query have scanned and found.
 struct ProbeProgress {
   // Requires ascending `ranks`.
   void MarkScanned(std::span<const uint32_t> ranks);
+
+  // Takes the lowest candidates of all scanned lists, sorted by key.
+  void RecordCandidates(std::span<const Candidate> candidates, uint32_t k);
 
   // By rank, up to the last scanned list. Empty before the first round.
   std::vector<bool> is_scanned;
@@ -56,6 +65,10 @@ struct ProbeProgress {
   // Absent while those lists have fewer than k rows. The rule computes the
   // selectivity itself.
   std::optional<ScanEvidence> evidence;
+  // The same for the lowest GetSampleSize(k) rows, or as many as there are, and
+  // the Candidate::list_index of each, ascending.
+  std::optional<ScanEvidence> sample_evidence;
+  std::vector<uint32_t> sample_list_indexes;
 };
 
 struct ProbeDecision {
@@ -72,11 +85,6 @@ struct ProbeDecision {
   std::vector<uint32_t> ranks;  // Ascending, not empty and not yet scanned.
   size_t depth = 0;
 };
-
-// Returns nullopt if there are fewer than `k` `candidates`, which must be
-// sorted by key.
-std::optional<ScanEvidence> SummarizeCandidates(
-    std::span<const Candidate> candidates, uint32_t k);
 
 // Returns the share of the scanned lists' rows that match the filter. Requires
 // a scanned list.

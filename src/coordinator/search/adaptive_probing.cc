@@ -25,11 +25,10 @@ ProbeDecision AdaptiveProbing::Decide(const ModelRankings& rankings,
   ProbeDecision decision = ApplyRule(rankings, matches);
   has_decided_to_finish_ = decision.action == ProbeDecision::Action::kFinish;
   if (has_decided_to_finish_) return decision;
-  if (progress_.evidence.has_value()) {
-    for (const Candidate& row :
-         std::span(matches.candidates).first(setup_->goal.k)) {
-      decisive_ids_.push_back(row.id);
-    }
+  for (const Candidate& row :
+       std::span(matches.candidates)
+           .first(progress_.sample_list_indexes.size())) {
+    decisive_ids_.push_back(row.id);
   }
   depth_ = std::max(depth_, decision.depth);
   if (!decision.ranks.empty()) progress_.MarkScanned(decision.ranks);
@@ -45,11 +44,11 @@ bool AdaptiveProbing::ConfirmDecisions(
          ApplyRule(rankings, matches).action == ProbeDecision::Action::kFinish;
 }
 
-// Only the lowest k candidates are independent of predicted thresholds.
+// Only the candidates of the sample are independent of predicted thresholds.
 ProbeDecision AdaptiveProbing::ApplyRule(const ModelRankings& rankings,
                                          SegmentMatches& matches) {
   SortByKey(matches.candidates);
-  progress_.evidence = SummarizeCandidates(matches.candidates, setup_->goal.k);
+  progress_.RecordCandidates(matches.candidates, setup_->goal.k);
   progress_.match_count = matches.scanned_row_count;
   return DecideProbes(rankings.rankings, setup_->statistics, setup_->goal,
                       progress_);

@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "coordinator/fresh_read.h"
+#include "coordinator/search/live_rows.h"
 #include "coordinator/search/search_executor.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
@@ -27,12 +28,14 @@ bool CanSearchEarly(const Collection& collection,
 }
 
 // A forced recovery may revive rows, because it discards changes. Another
-// target or miss factor selects other lists.
+// target, miss factor or number of live rows selects other lists.
 bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
   return fresh.manifest->commit_index() == early.manifest->commit_index() &&
          GetTargetRecall(fresh.manifest->settings()) ==
              GetTargetRecall(early.manifest->settings()) &&
          GetMissFactor(*fresh.manifest) == GetMissFactor(*early.manifest) &&
+         MayHaveFewLiveRows(fresh) == MayHaveFewLiveRows(early) &&
+         MayLackSummarizedRows(fresh) == MayLackSummarizedRows(early) &&
          fresh.index / kForcedRecoveryIndexGap ==
              early.index / kForcedRecoveryIndexGap;
 }

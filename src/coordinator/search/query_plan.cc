@@ -190,7 +190,8 @@ bool QueryPlan::CheckMisprediction() {
       !matches_.missing_segment_ids.empty()) {
     return false;
   }
-  const bool is_too_low = matches_.candidates.size() < setup_->options.k;
+  const bool is_too_low =
+      matches_.candidates.size() < setup_->GetDecisiveCount();
   ++(is_too_low ? setup_->metrics.repeated_prediction_count
                 : setup_->metrics.sufficient_prediction_count);
   return is_too_low;
@@ -198,7 +199,8 @@ bool QueryPlan::CheckMisprediction() {
 
 void QueryPlan::TrainPredictor() {
   std::vector<Candidate>& candidates = matches_.candidates;
-  if (!NeedsPosition() || candidates.size() < setup_->options.k) return;
+  if (!NeedsPosition() || candidates.size() < setup_->GetDecisiveCount())
+    return;
   matches_.KeepLowest(setup_->GetCandidateCount());
   SortByKey(candidates);
   setup_->predictor->RecordResult(input_->position.value(),
@@ -213,7 +215,7 @@ bool QueryPlan::RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed) {
         return has_changed(row.id);
       }) > 0;
   if (!matches_.missing_segment_ids.empty()) return true;
-  if (were_removed && matches_.candidates.size() < setup_->options.k) {
+  if (were_removed && matches_.candidates.size() < setup_->GetDecisiveCount()) {
     return false;
   }
   return !probing_.has_value() ||

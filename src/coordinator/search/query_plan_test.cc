@@ -18,12 +18,14 @@ namespace {
 constexpr uint32_t kListCount = 64;
 constexpr uint32_t kShardCount = 8;
 constexpr uint32_t kK = 3;
+constexpr RowId kTiedIdStep = 10'000;
 
 // The workers' answer to one scan step.
 struct Reply {
   std::vector<double> keys;  // Each key is also the ID of its row.
   uint64_t scanned_row_count = 1000;
   bool lacks_segment = false;
+  uint32_t tied_row_count = 0;  // Further rows with the last key.
 };
 
 // Centroid i is at the coordinate i, so list i has rank i for the query.
@@ -107,6 +109,11 @@ SegmentMatches MakeMatches(const Reply& reply) {
   SegmentMatches matches{.scanned_row_count = reply.scanned_row_count};
   for (const double key : reply.keys) {
     matches.candidates.push_back({key, key, static_cast<RowId>(key)});
+  }
+  for (RowId i = 1; i <= reply.tied_row_count; ++i) {
+    Candidate row = matches.candidates.back();
+    row.id += kTiedIdStep;
+    matches.candidates.push_back(row);
   }
   if (reply.lacks_segment) matches.missing_segment_ids = {1};
   return matches;
@@ -316,6 +323,13 @@ std::vector<std::vector<ListId>> RunRounds(PlanFixture& fixture,
 const Reply kNearRows{{0.2, 1, 1.1, 2}};
 const Reply kFarRows{{900, 901, 902, 903}};
 
+// Adds the rows that the rule reads beyond k. They tie with the last row.
+Reply FillSample(std::vector<double> keys) {
+  Reply reply{std::move(keys)};
+  reply.tied_row_count = GetSampleSize(kK) - kK;
+  return reply;
+}
+
 TEST(QueryPlanTest, RuleSelectsTheSameListsOnceEachWhoeverRoutes) {
   for (const auto& [reply, is_widened] :
        {std::pair(kNearRows, false), {kFarRows, true}, {Reply{{1}}, true}}) {
@@ -342,8 +356,9 @@ TEST(QueryPlanTest, RuleSelectsTheSameListsOnceEachWhoeverRoutes) {
 
 TEST(QueryPlanTest,
      LaterRoundOfTheRuleKeepsThePredictionUntilEnoughRowsAreFound) {
-  for (const auto& [reply, expected] : {std::pair(Reply{{19, 20, 21}}, 22.0),
-                                        {Reply{{17, 18, 19, 20, 21}}, 21.0}}) {
+  for (const auto& [reply, expected] :
+       {std::pair(FillSample({19, 20, 21}), 22.0),
+        {FillSample({17, 18, 19, 20, 21}), 21.0}}) {
     PlanFixture fixture;
     fixture.AddPredictor();
     fixture.AddRule();
@@ -367,18 +382,20 @@ TEST(QueryPlanTest, RepeatsAnEarlySearchIfAChangedRowCouldChangeADecision) {
     RowId changed_id;
     bool expected;
   };
+  const Reply near_rows = FillSample(kNearRows.keys);
+  const Reply far_rows = FillSample(kFarRows.keys);
   const std::vector<Case> cases = {
-      {"another row", {kNearRows}, 77, true},
-      {"a spare row replaces it", {kNearRows}, 0, true},
-      {"the spare row is far away", {{{0.2, 1, 2, 900}}}, 0, false},
-      {"too few rows remain", {{{0.2, 1, 2}}}, 0, false},
+      {"another row", {near_rows}, 77, true},
+      {"a spare row replaces it", {near_rows}, 0, true},
+      {"the spare row is far away", {FillSample({0.2, 1, 2, 900})}, 0, false},
+      {"too few rows remain", {FillSample({0.2, 1, 2})}, 0, false},
       {"it caused the second round",
-       {kFarRows, {{0.2, 1, 2, 3, 4}}},
+       {far_rows, FillSample({0.2, 1, 2, 3, 4})},
        901,
        false},
       {"it was spare in the first round",
-       {kFarRows, {{0.2, 1, 2, 3, 4}}},
-       903,
+       {far_rows, FillSample({0.2, 1, 2, 3, 4})},
+       903 + (kTiedIdStep * far_rows.tied_row_count),
        true},
   };
   for (const Case& test_case : cases) {

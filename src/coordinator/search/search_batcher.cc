@@ -111,17 +111,16 @@ SearchShape SearchBatcher::GetShape(const Collection& collection,
                                     const SearchOptions& options) const {
   const Snapshot& snapshot = collection.GetLatestSnapshot();
   const auto layout = context_.fanout.GetLayout(snapshot);
-  return {
-      .collection_id = collection.GetId(),
-      .options = options,
-      .query_count = queries.GetRowCount(),
-      .dimension = snapshot.manifest->settings().dimension(),
-      .probe_count = GetInitialProbeCount(*snapshot.manifest, *layout, options),
-      .list_count = layout->GetMaxListCount(),
-      .segment_row_count = layout->GetRowCount(),
-      .tail_row_count = snapshot.tail.GetRowCount(),
-      .worker_count = layout->GetWorkerCount(),
-      .threads_per_worker = context_.executor.GetConcurrency()};
+  return {.collection_id = collection.GetId(),
+          .options = options,
+          .query_count = queries.GetRowCount(),
+          .dimension = snapshot.manifest->settings().dimension(),
+          .probe_count = GetInitialProbeCount(snapshot, *layout, options),
+          .list_count = layout->GetMaxListCount(),
+          .segment_row_count = layout->GetRowCount(),
+          .tail_row_count = snapshot.tail.GetRowCount(),
+          .worker_count = layout->GetWorkerCount(),
+          .threads_per_worker = context_.executor.GetConcurrency()};
 }
 
 Task<std::optional<SearchBatcher::SearchId>> SearchBatcher::AdmitLargeSearch(

@@ -4,7 +4,9 @@
 #include <string_view>
 #include <utility>
 
+#include "coordinator/search/live_rows.h"
 #include "coordinator/search/search_context.h"
+#include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -28,14 +30,17 @@ bool MayPredictThresholds(const SearchContext& context,
 }
 
 // With fewer than k stored rows, widening would reach all lists anyway.
-bool NeedsAllLists(const SegmentLayout& layout, const SearchOptions& options) {
+bool NeedsAllLists(const Snapshot& snapshot, const SegmentLayout& layout,
+                   const SearchOptions& options) {
   return layout.GetRowCount() < options.k ||
          (options.probe_count == 0 &&
-          layout.GetRowCount() <= kMaxExhaustiveRowCount);
+          (layout.GetRowCount() <= kMaxExhaustiveRowCount ||
+           MayHaveFewLiveRows(snapshot)));
 }
 
-ProbeRuleSetup CreateRuleSetup(const proto::Manifest& manifest,
+ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
                                const SearchSetup& setup, RoutingModels models) {
+  const proto::Manifest& manifest = *snapshot.manifest;
   const proto::Calibration& calibration = manifest.calibration();
   const SearchOptions& options = setup.options;
   ProbeRuleSetup rule{
@@ -47,6 +52,7 @@ ProbeRuleSetup CreateRuleSetup(const proto::Manifest& manifest,
     rule.goal.calibrated_margin = *options.trial_margin;
   } else {
     rule.goal.allowed_miss_share /= GetMissFactor(manifest);
+    rule.goal.may_lack_rows = MayLackSummarizedRows(snapshot);
     if (calibration.has_margin()) {
       rule.goal.calibrated_margin = calibration.margin();
     }
@@ -56,6 +62,7 @@ ProbeRuleSetup CreateRuleSetup(const proto::Manifest& manifest,
     ListStatistics& statistics = rule.statistics.emplace_back() = {
         model->GetMetric(), model->GetListCount(),
         setup.layout.GetModelRowCounts().at(fingerprint)};
+    statistics.first_list_index = GetFirstListIndex(manifest, fingerprint);
     if (fingerprint == calibration.summary_fingerprint()) {
       statistics.encoded_summaries = calibration.list_summaries();
     }
@@ -67,13 +74,13 @@ ProbeRuleSetup CreateRuleSetup(const proto::Manifest& manifest,
 
 }  // namespace
 
-uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
+uint32_t GetInitialProbeCount(const Snapshot& snapshot,
                               const SegmentLayout& layout,
                               const SearchOptions& options) {
-  const uint32_t requested = options.probe_count != 0
-                                 ? options.probe_count
-                                 : manifest.calibration().probe_count();
-  return requested == 0 || NeedsAllLists(layout, options)
+  const uint32_t requested =
+      options.probe_count != 0 ? options.probe_count
+                               : snapshot.manifest->calibration().probe_count();
+  return requested == 0 || NeedsAllLists(snapshot, layout, options)
              ? layout.GetMaxListCount()
              : std::min(requested, layout.GetMaxListCount());
 }
@@ -89,10 +96,10 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
                     .seeds_thresholds = context.seeds_thresholds};
   if (manifest.segments().empty()) co_return setup;
   setup.initial_probe_count =
-      GetInitialProbeCount(manifest, setup.layout, options);
+      GetInitialProbeCount(scope.snapshot, setup.layout, options);
   const bool is_shared = IsRoutingShared(setup.layout, options);
-  const bool uses_rule =
-      options.probe_count == 0 && !NeedsAllLists(setup.layout, options);
+  const bool uses_rule = options.probe_count == 0 &&
+                         !NeedsAllLists(scope.snapshot, setup.layout, options);
   if (!is_shared && !uses_rule) co_return setup;
   RoutingModels models;
   for (const auto& [fingerprint, row_count] :
@@ -104,12 +111,12 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
   }
   if (is_shared) setup.model = models.front();
   if (uses_rule) {
-    setup.rule = CreateRuleSetup(manifest, setup, std::move(models));
+    setup.rule = CreateRuleSetup(scope.snapshot, setup, std::move(models));
   }
   if (MayPredictThresholds(context, setup)) {
-    setup.predictor =
-        context.predictors.GetPredictor(collection_id, setup.model->GetMetric(),
-                                        options.k, setup.initial_probe_count);
+    setup.predictor = context.predictors.GetPredictor(
+        collection_id, setup.model->GetMetric(), setup.GetDecisiveCount(),
+        setup.initial_probe_count);
   }
   co_return setup;
 }

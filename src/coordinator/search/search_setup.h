@@ -9,6 +9,7 @@
 #include "coordinator/fanout/segment_layout.h"
 #include "coordinator/search/adaptive_probing.h"
 #include "coordinator/search/threshold_predictor.h"
+#include "metadata/snapshot.h"
 #include "routing/routing_model.h"
 #include "service/metrics.h"
 #include "service/service.h"
@@ -25,8 +26,14 @@ inline constexpr uint32_t kSpareCandidateCount = 2;
 
 // What the plans of all queries of one search share.
 struct SearchSetup {
+  // Returns how many of the lowest rows decide the lists and the hits.
+  uint32_t GetDecisiveCount() const {
+    return rule.has_value() ? GetSampleSize(options.k) : options.k;
+  }
+
   uint32_t GetCandidateCount() const {
-    return options.k + kSpareCandidateCount + options.max_held_out_count;
+    return GetDecisiveCount() + kSpareCandidateCount +
+           options.max_held_out_count;
   }
 
   const SegmentLayout& layout;
@@ -51,7 +58,7 @@ inline bool IsRoutingShared(const SegmentLayout& layout,
 
 // Returns the probe count of a search before any widening. If the probe rule
 // decides, returns the typical one.
-uint32_t GetInitialProbeCount(const proto::Manifest& manifest,
+uint32_t GetInitialProbeCount(const Snapshot& snapshot,
                               const SegmentLayout& layout,
                               const SearchOptions& options);
 

@@ -12,6 +12,7 @@
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
+#include "worker/read/list_recorder.h"
 #include "worker/read/probe_ranges.h"
 #include "worker/tasks/wire_rows.h"
 
@@ -31,30 +32,6 @@ constexpr uint64_t kMaxQueriesPerStep = 64;
 
 // Covers a query's two counters in the response.
 constexpr uint64_t kResultBytesPerQuery = 16;
-
-class LivenessFilter final : public RowFilter {
- public:
-  LivenessFilter(std::span<const LiveSegment> segments,
-                 const ChangeSnapshot& changes)
-      : segments_(segments), changes_(changes) {}
-
-  bool IsLive(size_t segment_index, RowPosition position,
-              RowId id) const override {
-    return segments_[segment_index].IsLive(changes_, position, id);
-  }
-
-  void PrefetchRow(size_t segment_index, RowPosition position,
-                   RowId id) const override {
-    if (const auto& bitmap = segments_[segment_index].bitmap) {
-      bitmap->PrefetchPosition(position);
-    }
-    changes_.PrefetchId(id);
-  }
-
- private:
-  std::span<const LiveSegment> segments_;
-  const ChangeSnapshot& changes_;
-};
 
 const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
   return segment.segment->GetModel().GetFingerprint();
@@ -410,7 +387,7 @@ absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
   const auto select = [range](const auto& all) {
     return std::span(all).subspan(range.begin, range.GetSize());
   };
-  const LivenessFilter filter(select(read_.segments), read_.snapshot.changes);
+  const ListRecorder filter(select(read_.segments), read_.snapshot.changes);
   const Precision precision =
       request_.is_exact() ? Precision::kExact : Precision::kQuantized;
   size_t corrupt_index = 0;
@@ -420,8 +397,17 @@ absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
                          corrupt_index)
           : ScanMatchingRows(select(segments_), select(matchers_), filter,
                              precision, scans, corrupt_index);
-  if (status.ok()) return status;
-  return read_.ReportCorruption(select(read_.segments)[corrupt_index], status);
+  if (!status.ok()) {
+    return read_.ReportCorruption(select(read_.segments)[corrupt_index],
+                                  status);
+  }
+  const uint32_t first_list_index =
+      GetFirstListIndex(*read_.snapshot.manifest,
+                        GetVerifiedFingerprint(read_.segments[range.begin]));
+  for (const ScanQuery& scan : scans) {
+    filter.SetListIndexes(first_list_index, *scan.result);
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {

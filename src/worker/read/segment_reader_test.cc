@@ -1,6 +1,7 @@
 #include <cmath>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "metadata/candidate_encoding.h"
 #include "worker/test_support.h"
@@ -43,12 +44,33 @@ class SegmentReaderTest : public WorkerTest {
     return request;
   }
 
+  // Returns the list to which each model assigns the row.
+  std::vector<uint32_t> FindListIndexes(const proto::Manifest& manifest,
+                                        RowId id) {
+    std::vector<uint32_t> indexes;
+    for (const proto::ModelInfo& info : manifest.models()) {
+      const auto model = cluster_.RunTask(
+          0, GetNode(0).worker->GetModel(collection_id_, info.fingerprint(),
+                                         GetDeadline(0)));
+      indexes.push_back(
+          GetFirstListIndex(manifest, info.fingerprint()) +
+          model.value()->AssignLists({expected_rows_.at(id), kDimension})[0]);
+    }
+    return indexes;
+  }
+
   Results Scan(const proto::ReadSegmentsRequest& request,
                uint32_t expected_routing_count) {
     const proto::ScanResults scan =
         Call(kReplica, kReadSegments, request).value().scan();
     EXPECT_EQ(scan.routing_count(), expected_routing_count);
-    const auto candidates = DecodeCandidates(scan.candidates()).value();
+    auto candidates = DecodeCandidates(scan.candidates()).value();
+    const proto::Manifest manifest = GetManifest();
+    for (Candidate& row : candidates) {
+      EXPECT_THAT(FindListIndexes(manifest, row.id),
+                  testing::Contains(
+                      std::exchange(row.list_index, Candidate::kUnknownList)));
+    }
     Results results;
     auto next = candidates.begin();
     for (const uint32_t count : scan.candidate_counts()) {

@@ -1,0 +1,61 @@
+#include "coordinator/search/live_rows.h"
+
+#include <algorithm>
+#include <cstdint>
+
+#include "probing/probe_rule.h"
+
+namespace sivf {
+namespace {
+
+// A change that no bitmap has absorbed kills at most one row of the segments.
+struct SegmentRowCounts {
+  uint64_t unmarked_count = 0;
+  uint64_t change_count = 0;  // After the lowest base index.
+};
+
+SegmentRowCounts CountSegmentRows(const Snapshot& snapshot) {
+  uint64_t unmarked_count = 0;
+  LogIndex base_index = snapshot.index;
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    unmarked_count += segment.row_count() - segment.deleted_row_count();
+    base_index = std::min(base_index, segment.base_index());
+  }
+  return {unmarked_count, snapshot.changes.CountChanges(base_index)};
+}
+
+}  // namespace
+
+// Charges the changes to each segment, and then once to all of them. Either
+// lower bound can be far too low, but rarely both.
+bool MayHaveFewLiveRows(const Snapshot& snapshot) {
+  const uint64_t tail_row_count = snapshot.tail.GetRowCount();
+  uint64_t min_live_count = tail_row_count;
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    const uint64_t row_count =
+        segment.row_count() - segment.deleted_row_count();
+    min_live_count +=
+        row_count - std::min<uint64_t>(row_count, snapshot.changes.CountChanges(
+                                                      segment.base_index()));
+    if (min_live_count > kMaxExhaustiveRowCount) return false;
+  }
+  const SegmentRowCounts counts = CountSegmentRows(snapshot);
+  return counts.unmarked_count + tail_row_count <=
+         kMaxExhaustiveRowCount + counts.change_count;
+}
+
+bool MayLackSummarizedRows(const Snapshot& snapshot) {
+  const proto::Manifest& manifest = *snapshot.manifest;
+  const proto::Calibration& calibration = manifest.calibration();
+  const SegmentRowCounts counts = CountSegmentRows(snapshot);
+  uint64_t list_count = 1;
+  for (const proto::ModelInfo& model : manifest.models()) {
+    list_count = std::max<uint64_t>(list_count, model.list_count());
+  }
+  const uint64_t added_count =
+      manifest.added_row_count() - calibration.added_row_count();
+  return calibration.row_count() + added_count + counts.change_count >=
+         counts.unmarked_count + (counts.unmarked_count / list_count);
+}
+
+}  // namespace sivf

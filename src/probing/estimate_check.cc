@@ -1,0 +1,84 @@
+#include "probing/estimate_check.h"
+
+#include <cmath>
+
+namespace sivf {
+namespace {
+
+// journal/bug-emptied-lists-mislead-probe-rule.md has the measurements behind
+// these constants.
+
+// The last half of the rows contradicts the estimate if it has more than this
+// multiple of its estimated hits, plus this many standard deviations.
+constexpr double kExcessFactor = 1.5;
+constexpr double kExcessDeviationCount = 1.5;
+// Calibration has allowed for such excesses among the rows that it saw. So if
+// none is absent, that half must also hold more than this share of the hits.
+constexpr double kMaxCalibratedHitShare = 0.4;
+
+// At the reference share of allowed misses, the last three quarters of the rows
+// rarely hold more of the hits than this. It grows with the fourth root of the
+// allowed share.
+constexpr double kMaxLateHitShare = 0.4;
+constexpr double kReferenceMissShare = 0.05;
+// With fewer rows per hit, the hits fill all of the lists anyway.
+constexpr double kMinRowsPerHit = 10;
+
+struct HitCounts {
+  double row_count = 0;
+  double observed = 0;
+  double expected = 0;
+};
+
+// Counts the hits of the lists after the first `skipped_share` of the rows.
+HitCounts CountLateHits(std::span<const ScannedList> lists,
+                        double skipped_share) {
+  ScannedList total;
+  for (const ScannedList& list : lists) {
+    total.row_count += list.row_count;
+    total.estimated_share += list.estimated_share;
+    total.hit_count += list.hit_count;
+  }
+  HitCounts counts;
+  for (double row_count = 0; const ScannedList& list : lists) {
+    if (row_count + (list.row_count / 2) > skipped_share * total.row_count) {
+      counts.row_count += list.row_count;
+      counts.observed += static_cast<double>(list.hit_count);
+      counts.expected += list.estimated_share;
+    }
+    row_count += list.row_count;
+  }
+  if (counts.expected > 0) {
+    counts.expected *=
+        static_cast<double>(total.hit_count) / total.estimated_share;
+  }
+  return counts;
+}
+
+}  // namespace
+
+bool NeedsMoreLists(std::span<const ScannedList> lists,
+                    const CheckContext& context) {
+  const auto hit_count = static_cast<double>(context.hit_count);
+  // Each doubling of the rows yields fewer hits than the one before.
+  const HitCounts half = CountLateHits(lists, 0.5);
+  if (half.observed <= context.allowed_miss_share * hit_count) return false;
+  if (context.has_emptied_list) return true;
+  if (!context.may_lack_rows &&
+      half.observed <= kMaxCalibratedHitShare * hit_count) {
+    return false;
+  }
+  if (half.observed > (kExcessFactor * half.expected) +
+                          (kExcessDeviationCount * std::sqrt(half.expected))) {
+    return true;
+  }
+  const HitCounts late = CountLateHits(lists, 0.25);
+  return context.may_lack_rows &&
+         late.row_count >= kMinRowsPerHit * late.observed &&
+         late.observed > late.expected &&
+         late.observed > kMaxLateHitShare * hit_count *
+                             std::sqrt(std::sqrt(context.allowed_miss_share /
+                                                 kReferenceMissShare));
+}
+
+}  // namespace sivf

@@ -1,0 +1,52 @@
+"""Default searches for the neighbors of rows that are deleted or filtered out."""
+
+import numpy as np
+import pytest
+
+from support.attributes import MirroredCollection
+from support.oracle import generate_vectors
+from support.recall_measurement import BruteForce, RecallMeter
+
+ROW_COUNT = 60_000
+QUERY_COUNT = 1000
+DIMENSION = 12
+CATEGORY_COUNT = 12
+
+
+@pytest.mark.parametrize("removal", ["deleted", "compacted", "filtered"])
+def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
+    random = np.random.default_rng(7)
+    centers = random.standard_normal((CATEGORY_COUNT, DIMENSION), np.float32)
+    categories = random.integers(CATEGORY_COUNT, size=ROW_COUNT)
+    rows = centers[categories] + random.standard_normal((ROW_COUNT, DIMENSION), np.float32)
+    queries = centers[0] + random.standard_normal((QUERY_COUNT, DIMENSION), np.float32)
+    collection.create(DIMENSION, attributes={"category": "integer"}, auto_compaction=False)
+    attributes = [{"category": category} for category in categories.tolist()]
+    MirroredCollection(collection).import_rows(range(ROW_COUNT), rows, attributes)
+
+    options = {}
+    if removal == "filtered":
+        options["filter"] = {"not": {"field": "category", "eq": 0}}
+    else:
+        collection.delete(np.flatnonzero(categories == 0).tolist())
+    if removal == "compacted":
+        collection.post("compact", full=True)
+
+    brute_force = BruteForce("l2", rows)
+    for k in (1, 10, 50):
+        meter = RecallMeter(collection, brute_force, queries, k, categories != 0, **options)
+        measurement = meter.measure_recall()
+        assert measurement.recall >= 0.95, f"k={k}"
+        assert measurement.scanned_share < 0.6, f"k={k}"
+
+
+def test_collection_scans_every_list_once_deletes_leave_few_rows(collection):
+    collection.create(DIMENSION, auto_compaction=False)
+    rows = generate_vectors(2500, DIMENSION, seed=1)
+    MirroredCollection(collection).import_rows(range(len(rows)), rows, [{}] * len(rows))
+    list_count = collection.describe()["model_list_count"]
+
+    collection.delete(range(2001, len(rows)))
+    assert collection.search(rows[0], k=10)["stats"]["nprobe"] < list_count
+    collection.delete([2000])
+    assert collection.search(rows[0], k=10)["stats"]["nprobe"] == list_count
