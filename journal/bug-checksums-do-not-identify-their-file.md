@@ -11,11 +11,11 @@ The checksum of a whole part was a constant for a given size, because each row e
 
 **Fix.** The low 32 bits of the file's nonce, which the manifest has, seed the checksums of a segment's records and trailer, and of a part's rows.
 The trailer matters because it holds the checksums of the other sections. A file says whether it is seeded. One that is not,
-which includes an old file under a new one's name, is compared with the manifest's whole-file checksum before it is served, and each
-record that a search reads from it must have the ID that the segment lists for its position.
+which includes an old file under a new one's name, is compared with the manifest's whole-file checksum before it is served. Its rows are
+then checked against resident checksums; see [bug-record-checksum-errors-cancel.md](bug-record-checksum-errors-cancel.md). A first version compared only
+their IDs, which missed a stale vector of the same ID and position.
 
-**Remaining.** In a file of an earlier release, a foreign record with the same position and ID that appears after the verification passes until
-the next scrub. Merges and `sivf retrain` replace those files. Two parts of equal size that were both uploaded before the
+**Remaining.** Two parts of equal size that were both uploaded before the
 upgrade ended, and are swapped while their node is down, cannot be told apart: nothing that was stored distinguishes them.
 
 **Tests.** `RecordIntegrityTest`, `FileIdentityTest.NeverServesAPredecessorUnderASegmentsName` and `ReadsNoRowOfAnotherPartUnderAPartsName`.

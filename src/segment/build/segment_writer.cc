@@ -178,11 +178,15 @@ void CopyRecords(const RowBatch& rows, const RowLayout& layout,
       __builtin_prefetch(&rows.ids[upcoming]);
     }
     const uint32_t index = layout.input_indexes[position];
-    append(std::array{rows.ids[index]});
     const std::span<const float> vector = vectors.GetRow(index);
+    const char* const record = output;
+    append(std::array{rows.ids[index]});
     append(vector);
-    append(std::array{RecordChecksum(vector).ComputeValue(
-        checksum_seed, position, rows.ids[index], vector)});
+    append(std::array{
+        checksum_seed != 0
+            ? ComputeRecordChecksum(checksum_seed, position, {record, output})
+            : RecordChecksum(vector).ComputeValue(position, rows.ids[index],
+                                                  vector)});
   }
 }
 

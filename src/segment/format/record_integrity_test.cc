@@ -60,9 +60,28 @@ TEST_F(RecordIntegrityTest, SeedRevealsAnotherFilesRecordWithTheSameId) {
   ExpectForeignRecordIsRejected(other_rows_, /*foreign_seed=*/0, /*seed=*/8);
 }
 
-TEST_F(RecordIntegrityTest, IdRevealsAnotherFilesRecordWithoutASeed) {
+TEST_F(RecordIntegrityTest, RejectsAnotherFilesRecordWithoutASeed) {
+  ExpectForeignRecordIsRejected(other_rows_, /*foreign_seed=*/0, /*seed=*/0);
   for (RowId& id : other_rows_.ids) id += 100;
   ExpectForeignRecordIsRejected(other_rows_, /*foreign_seed=*/0, /*seed=*/0);
+}
+
+TEST_F(RecordIntegrityTest, DetectsTheSameFlippedBitInAnyTwoComponents) {
+  for (const uint32_t seed : {0, 7}) {
+    const std::unique_ptr<File> file = WriteFile(rows_, seed);
+    const SegmentPointer segment = Segment::Open(*file, model_, seed).value();
+    const std::string intact(ViewAsBytes(segment->GetVector(0).value()));
+    for (size_t first = 0; first < kDimension; ++first) {
+      for (size_t second = 0; second < first; ++second) {
+        std::string bytes = intact;
+        bytes[first * sizeof(float)] ^= 1;
+        bytes[second * sizeof(float)] ^= 1;
+        ASSERT_OK(file->WriteAt(kRecordsOffset + sizeof(RowId), bytes));
+        ASSERT_THAT(segment->GetVector(0), IsError(kDataLoss, "position 0"))
+            << "seed=" << seed << " first=" << first << " second=" << second;
+      }
+    }
+  }
 }
 
 TEST_F(RecordIntegrityTest, OpenRejectsAFileWithAnotherSeed) {

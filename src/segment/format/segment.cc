@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <functional>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -17,6 +19,8 @@ namespace {
 // segment is small too.
 constexpr size_t kRowsPerSampledRow = 256;
 constexpr size_t kMaxSampleRowCount = 32;
+
+constexpr size_t kReadByteCount = size_t{1} << 19;
 
 template <typename T>
 absl::StatusOr<std::vector<T>> ReadArray(const SectionTable& table,
@@ -109,6 +113,10 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
   segment->row_count_ = table.GetHeader().row_count;
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
+  if (!segment->HasChecksumSeed()) {
+    SIVF_RETURN_IF_ERROR(segment->ComputeRowChecksums(
+        file, segment->records_ - segment->GetFileBytes().data()));
+  }
   SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
   SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
@@ -146,6 +154,27 @@ absl::Status Segment::LoadRows(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(row_ids_, MapArray<RowId>(table, SectionKind::kRowIds));
   SIVF_ASSIGN_OR_RETURN(id_index_,
                         MapArray<RowPosition>(table, SectionKind::kIdIndex));
+  return absl::OkStatus();
+}
+
+absl::Status Segment::ComputeRowChecksums(const File& file,
+                                          uint64_t records_offset) {
+  const size_t record_byte_count = GetRecordByteCount(dimension_);
+  const size_t chunk_row_count = (kReadByteCount / record_byte_count) + 1;
+  row_checksums_.resize(row_count_);
+  std::string chunk;
+  for (size_t begin = 0; begin < row_count_; begin += chunk_row_count) {
+    const size_t count = std::min(chunk_row_count, row_count_ - begin);
+    chunk.resize(count * record_byte_count);
+    SIVF_RETURN_IF_ERROR(
+        file.ReadAt(records_offset + (begin * record_byte_count), chunk));
+    for (size_t i = 0; i < count; ++i) {
+      row_checksums_[begin + i] =
+          ComputeRecordChecksum(checksum_seed_, begin + i,
+                                {&chunk[i * record_byte_count],
+                                 record_byte_count - sizeof(uint32_t)});
+    }
+  }
   return absl::OkStatus();
 }
 
@@ -211,7 +240,8 @@ absl::Status Segment::VerifyAssignments() const {
 
 size_t Segment::GetResidentByteCount() const {
   return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
-         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount();
+         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount() +
+         ViewAsBytes(row_checksums_).size();
 }
 
 absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
@@ -305,6 +335,26 @@ absl::StatusOr<std::vector<float>> Segment::GetVector(
     return MakeCorruptRowError(position);
   }
   return std::vector(row->vector.begin(), row->vector.end());
+}
+
+std::optional<Segment::Row> Segment::ReadRow(RowPosition position,
+                                             std::vector<float>& buffer) const {
+  const size_t byte_count = GetRecordByteCount(dimension_);
+  buffer.resize(byte_count / sizeof(float));
+  std::memcpy(buffer.data(), GetRecord(position), byte_count);
+  const std::string_view bytes = ViewAsBytes(buffer);
+  const UnverifiedRecord record(bytes.data(), dimension_);
+  const uint32_t checksum = ComputeRecordChecksum(
+      checksum_seed_, position, bytes.substr(0, byte_count - sizeof(uint32_t)));
+  const bool is_intact =
+      HasChecksumSeed()
+          ? checksum == record.checksum
+          : checksum == row_checksums_[position] &&
+                RecordChecksum(record.vector)
+                        .ComputeValue(position, record.id, record.vector) ==
+                    record.checksum;
+  if (!is_intact) return std::nullopt;
+  return Row{record.id, record.vector};
 }
 
 absl::Status Segment::MakeCorruptRowError(RowPosition position) {

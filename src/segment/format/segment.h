@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstring>
 #include <memory>
 #include <optional>
 #include <span>
@@ -45,7 +44,8 @@ class Segment {
   const RoutingModel& GetModel() const { return *model_; }
   size_t GetRowCount() const { return row_count_; }
 
-  // Returns whether the bytes of another file fail the checksums.
+  // Returns whether the bytes of another file fail the checksums. If not, a row
+  // is known to be intact only if the file was so when it was opened.
   bool HasChecksumSeed() const { return checksum_seed_ != 0; }
 
   // Returns the memory that the segment allocates; its mapping is evictable.
@@ -112,35 +112,9 @@ class Segment {
     return records_ + position * GetRecordByteCount(dimension_);
   }
 
-  // Copies the record to `buffer`, to which the result refers.
-  UnverifiedRecord CopyRecord(RowPosition position,
-                              std::vector<float>& buffer) const {
-    const size_t byte_count = GetRecordByteCount(dimension_);
-    buffer.resize(byte_count / sizeof(float));
-    std::memcpy(buffer.data(), GetRecord(position), byte_count);
-    return {reinterpret_cast<const char*>(buffer.data()), dimension_};
-  }
-
-  // Returns whether `record`, whose groups `checksum` has, is that of
-  // `position`. Without a seed, only the ID reveals one of another file.
-  [[gnu::always_inline]] bool IsIntact(RowPosition position,
-                                       const UnverifiedRecord& record,
-                                       const RecordChecksum& checksum) const {
-    return checksum.ComputeValue(checksum_seed_, position, record.id,
-                                 record.vector) == record.checksum &&
-           (checksum_seed_ != 0 ||
-            record.id == row_ids_.GetUnverifiedValues()[position]);
-  }
-
   // Returns nothing if the row is corrupt. The result refers to `buffer`.
   std::optional<Row> ReadRow(RowPosition position,
-                             std::vector<float>& buffer) const {
-    const UnverifiedRecord record = CopyRecord(position, buffer);
-    if (!IsIntact(position, record, RecordChecksum(record.vector))) {
-      return std::nullopt;
-    }
-    return Row{record.id, record.vector};
-  }
+                             std::vector<float>& buffer) const;
 
   // Returns the error for a row that fails its checksum.
   static absl::Status MakeCorruptRowError(RowPosition position);
@@ -150,6 +124,7 @@ class Segment {
           std::unique_ptr<MappedFile> mapping);
 
   absl::Status LoadRows(const SectionTable& table);
+  absl::Status ComputeRowChecksums(const File& file, uint64_t records_offset);
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
   absl::Status LoadAttributes(const SectionTable& table);
@@ -182,6 +157,9 @@ class Segment {
   const char* records_ = nullptr;
   VerifiedArray<RowId> row_ids_;
   VerifiedArray<RowPosition> id_index_;
+  // Only for a file without a seed, whose own checksums miss some errors: what
+  // ComputeRecordChecksum returned for each row on opening.
+  std::vector<uint32_t> row_checksums_;
   AttributeColumns attributes_;
 };
 

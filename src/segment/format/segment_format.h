@@ -10,7 +10,9 @@
 #include <cstdint>
 #include <cstring>
 #include <span>
+#include <string_view>
 
+#include "base/crc32c.h"
 #include "base/types.h"
 #include "kernels/code_basis.h"
 #include "routing/routing_model.h"
@@ -128,14 +130,21 @@ uint32_t ComputeCentroidChecksum(const RoutingModel& model,
 uint32_t ComputeTrailerChecksum(uint32_t seed, const SegmentHeader& header,
                                 std::span<const SectionEntry> entries);
 
-// The checksum of a record. Eight interleaved CRC-32C streams hide the latency
-// of the instruction.
+// Returns the checksum of a record in a file with kSeededChecksumFeature: the
+// CRC-32C of `row_bytes`, its ID and components. Including the file's `seed`
+// and `position` detects lost and misplaced writes. The rotation keeps the
+// checksum of the whole file dependent on the row.
+inline uint32_t ComputeRecordChecksum(uint32_t seed, RowPosition position,
+                                      std::string_view row_bytes) {
+  constexpr int kRotationBitCount = 15;
+  return std::rotr(ComputeCrc32c(row_bytes, seed ^ position),
+                   kRotationBitCount);
+}
+
+// The checksum of a record in any other file: eight interleaved CRC-32C
+// streams. Equal errors in two streams can cancel.
 class RecordChecksum {
  public:
-  static constexpr size_t kGroupSize = 16;
-
-  RecordChecksum() = default;
-
   // Adds all complete groups of `vector`.
   explicit RecordChecksum(std::span<const float> vector) {
     for (size_t i = 0; i + kGroupSize <= vector.size(); i += kGroupSize) {
@@ -143,22 +152,10 @@ class RecordChecksum {
     }
   }
 
-  // Adds the next kGroupSize components.
-  [[gnu::always_inline]] void AddGroup(const float* components) {
-#pragma unroll
-    for (size_t i = 0; i < kStreamCount; ++i) {
-      uint64_t word = 0;
-      std::memcpy(&word, &components[2 * i], sizeof(word));
-      streams_[i] = _mm_crc32_u64(streams_[i], word);
-    }
-  }
-
-  // Requires that all complete groups of `vector` were added. Including the
-  // file's `seed` and `position` detects lost and misplaced writes.
-  [[gnu::always_inline]] uint32_t ComputeValue(
-      uint32_t seed, RowPosition position, RowId id,
-      std::span<const float> vector) const {
-    auto checksum = static_cast<uint32_t>(_mm_crc32_u64(seed ^ ~position, id));
+  // Takes the constructor's `vector`.
+  uint32_t ComputeValue(RowPosition position, RowId id,
+                        std::span<const float> vector) const {
+    auto checksum = static_cast<uint32_t>(_mm_crc32_u64(~position, id));
     for (const float component : vector.last(vector.size() % kGroupSize)) {
       checksum = _mm_crc32_u32(checksum, std::bit_cast<uint32_t>(component));
     }
@@ -170,7 +167,18 @@ class RecordChecksum {
   }
 
  private:
+  static constexpr size_t kGroupSize = 16;
   static constexpr size_t kStreamCount = kGroupSize / 2;
+
+  // Adds the next kGroupSize components.
+  [[gnu::always_inline]] void AddGroup(const float* components) {
+#pragma unroll
+    for (size_t i = 0; i < kStreamCount; ++i) {
+      uint64_t word = 0;
+      std::memcpy(&word, &components[2 * i], sizeof(word));
+      streams_[i] = _mm_crc32_u64(streams_[i], word);
+    }
+  }
 
   std::array<uint64_t, kStreamCount> streams_ = {};
 };

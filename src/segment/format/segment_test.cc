@@ -306,9 +306,18 @@ TEST(SegmentTest, KeepsAtMost48BytesPerRowResidentAt128Dimensions) {
     RowBatch rows = GenerateBatch(Distribution::kNormal, 20000, 128, 1);
     rows.values = generate_rows(Distribution::kNormal, 20000, 128, 1);
     for (const size_t list_count : {4, 100, 2600}) {
-      const auto segments =
-          BuildSegments(MakeModel(Metric::kL2, rows, list_count), rows, 1);
-      EXPECT_LE(segments.front()->GetResidentByteCount(), 48 * rows.ids.size());
+      constexpr uint32_t kChecksumSeed = 1;
+      const ModelPointer model = MakeModel(Metric::kL2, rows, list_count);
+      MemoryFileSystem file_system;
+      ThreadPool pool("writer", 1);
+      const std::unique_ptr<File> file =
+          file_system.OpenFile("segment", FileSystem::OpenMode::kCreate)
+              .value();
+      ASSERT_OK(WriteSegment(*model, rows, {}, pool, *file, kAllSegmentFeatures,
+                             kChecksumSeed));
+      const SegmentPointer segment =
+          Segment::Open(*file, model, kChecksumSeed).value();
+      EXPECT_LE(segment->GetResidentByteCount(), 48 * rows.ids.size());
     }
   }
 }

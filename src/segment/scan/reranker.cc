@@ -22,24 +22,16 @@ constexpr auto kMinDiskTimePerRow = std::chrono::microseconds(8);
 constexpr size_t kMinRoundRowCount = 8;
 constexpr size_t kReadAheadRoundCount = 16;
 
-// Returns the distance, or nothing if the record fails its checksum. Both share
-// one pass, so the loads of `upcoming_record` never pause.
+// Loads `upcoming_record` during the same pass.
 template <Metric kMetric>
-std::optional<double> MeasureRecord(const float* query, const Segment& segment,
-                                    const UnverifiedRecord& record,
-                                    RowPosition position,
-                                    const char* upcoming_record) {
-  static_assert(RecordChecksum::kGroupSize == kDistanceLaneCount);
-  return RunVectorized([&]() -> std::optional<double> {
-    RecordChecksum checksum;
-    const double distance = RunDistanceLoop<kMetric>(
-        query, record.vector.data(), record.vector.size(), [&](size_t offset) {
+double MeasureRow(const float* query, std::span<const float> vector,
+                  const char* upcoming_record) {
+  return RunVectorized([&] {
+    return RunDistanceLoop<kMetric>(
+        query, vector.data(), vector.size(), [&](size_t offset) {
           __builtin_prefetch(upcoming_record + kCacheLineByteCount +
                              offset * sizeof(float));
-          checksum.AddGroup(&record.vector[offset]);
         });
-    if (!segment.IsIntact(position, record, checksum)) return std::nullopt;
-    return distance;
   });
 }
 
@@ -118,22 +110,16 @@ void Reranker::ReadRows(std::span<const RowLocation> locations,
     for (size_t j = 0; i == 0 && j < std::min(count, lookahead); ++j) {
       PrefetchBytes(records_[j], record_byte_count);
     }
-    const Segment& segment = segments_.GetSegment(locations[i].segment_index);
-    const UnverifiedRecord record =
-        segment.CopyRecord(locations[i].position, record_buffer_);
-
-    const std::optional<double> distance = MeasureRecord<kMetric>(
-        query.vector.data(), segment, record, locations[i].position,
-        records_[std::min(i + lookahead, count - 1)]);
-    if (!distance.has_value()) {
-      corrupt_row_ = locations[i];
-      continue;
-    }
-    const double key = std::max<double>(*distance, lower_bounds[i]);
+    const std::optional<Segment::Row> row = ReadRow(locations[i]);
+    if (!row.has_value()) continue;
+    const double distance =
+        MeasureRow<kMetric>(query.vector.data(), row->vector,
+                            records_[std::min(i + lookahead, count - 1)]);
+    const double key = std::max<double>(distance, lower_bounds[i]);
     if (key > threshold) continue;
     filter_->PrefetchRow(locations[i].segment_index, locations[i].position,
-                         record.id);
-    passing_rows_.push_back({locations[i], {key, *distance, record.id}});
+                         row->id);
+    passing_rows_.push_back({locations[i], {key, distance, row->id}});
   }
 }
 

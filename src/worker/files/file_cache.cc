@@ -304,7 +304,10 @@ Task<FileCache::LoadResult<T>> FileCache::LoadFile(
                                           std::move(holder_ids), throttle),
                      GetMessage(local_status)));
     }
-    contents = co_await store_.RunOnDisk(open_local_copy);
+    // The verification proves the bytes that the earlier opening has read.
+    if (!local_status.ok() || !contents.ok()) {
+      contents = co_await store_.RunOnDisk(open_local_copy);
+    }
   }
   SIVF_CO_RETURN_IF_ERROR(
       AddContext(contents.status(), "loading file " + key.GetFileName()));
