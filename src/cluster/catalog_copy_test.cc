@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/logging.h"
 #include "rpc/serialization.h"
 
 namespace sivf {
@@ -41,6 +42,29 @@ TEST(CatalogCopyTest, RestoresCollectionsBesideMoreTombstonesThanRanges) {
   const StoredCluster stored = ParseStoredCluster(keys);
   ASSERT_EQ(stored.name_keys.size(), 1);
   EXPECT_EQ(stored.name_keys.front().entry.name(), "items");
+}
+
+TEST(CatalogCopyTest, NoFlippedBitInTheStoreDropsALiveCollection) {
+  constexpr CollectionId kLiveId = 0x1001;
+  const std::vector<KeyValue> keys = {
+      MakeCollectionKey(kLiveId, "items", /*is_dropped=*/false),
+      MakeCollectionKey(0x1000, "old", /*is_dropped=*/true)};
+  SetMinimumSeverity(Severity::kError);
+  for (size_t index = 1; index < keys.size(); ++index) {
+    for (size_t bit = 0; bit < 8 * keys[index].value.size(); ++bit) {
+      CatalogCopy copy;
+      copy.Merge(ParseStoredCluster(keys));
+      std::vector<KeyValue> corrupt_keys = keys;
+      char& byte = corrupt_keys[index].value[bit / 8];
+      byte = static_cast<char>(byte ^ (1 << (bit % 8)));
+      copy.Merge(ParseStoredCluster(corrupt_keys));
+
+      ClusterView view;
+      copy.CompleteView(view);
+      EXPECT_TRUE(view.collections.contains(kLiveId))
+          << keys[index].key << ", bit " << bit;
+    }
+  }
 }
 
 }  // namespace

@@ -22,12 +22,32 @@ bool HasKind(const KeyValue& entry, KeyKind kind) {
       .starts_with(kKindPrefixes[static_cast<size_t>(kind)]);
 }
 
+// The nodes restore an ignored key from their copies, as they do a lost one.
 template <typename Message>
-std::optional<Message> ParseValue(const KeyValue& entry) {
-  absl::StatusOr<Message> message = ParseMessage<Message>(entry.value);
+std::optional<Message> SkipIfInvalid(const KeyValue& entry,
+                                     absl::StatusOr<Message> message) {
   if (message.ok()) return *std::move(message);
   LogWarning("ignoring key %s: %s", entry.key, message.status().message());
   return std::nullopt;
+}
+
+template <typename Message>
+std::optional<Message> ParseValue(const KeyValue& entry) {
+  return SkipIfInvalid(entry, ParseMessage<Message>(entry.value));
+}
+
+// The key repeats the name or the ID. IDs are consecutive, so one flipped bit
+// would otherwise turn a tombstone into that of a live collection.
+absl::StatusOr<proto::CatalogEntry> ParseCatalogEntry(const KeyValue& entry) {
+  SIVF_ASSIGN_OR_RETURN(proto::CatalogEntry parsed,
+                        ParseMessage<proto::CatalogEntry>(entry.value));
+  const std::string expected_key =
+      HasKind(entry, KeyKind::kName)
+          ? MakeClusterKey(KeyKind::kName, parsed.name())
+          : MakeClusterKey(KeyKind::kCollection,
+                           std::to_string(parsed.collection_id()));
+  if (entry.key == expected_key) return parsed;
+  return absl::DataLossError("the value belongs to another key");
 }
 
 }  // namespace
@@ -69,7 +89,7 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
       view.controller_node_id = ParseLeaseHolder(entry.value);
     } else if (HasKind(entry, KeyKind::kName) ||
                HasKind(entry, KeyKind::kCollection)) {
-      const auto parsed = ParseValue<proto::CatalogEntry>(entry);
+      const auto parsed = SkipIfInvalid(entry, ParseCatalogEntry(entry));
       if (parsed && parsed->collection_id() == 0) {
         stored.placeholder_keys.push_back(entry);
       } else if (parsed) {

@@ -33,6 +33,27 @@ absl::StatusOr<std::string> EncodeWrite(
   return SerializeMessage(command);
 }
 
+// Yields the result of `task`, which validates a request against `collection`.
+// This node may have missed a drop, and the request may be valid for, or
+// already applied to, a new collection of that name. So InvalidArgument becomes
+// Unavailable unless the log confirms whether `collection` still exists.
+template <typename T>
+Service::Result<T> ConfirmRefusal(Collection& collection,
+                                  MonotonicTime deadline,
+                                  Service::Result<T> task) {
+  absl::StatusOr<T> result = co_await task;
+  if (!absl::IsInvalidArgument(result.status())) co_return result;
+  const absl::Status status =
+      (co_await collection.GetFreshSnapshot(deadline)).status();
+  if (status.ok() || collection.IsClosed() ||
+      collection.GetLatestSnapshot().manifest->is_dropped()) {
+    co_return result;
+  }
+  co_return absl::UnavailableError(absl::StrFormat(
+      "this node cannot confirm that it knows the current collection '%s': %s",
+      collection.GetName(), GetMessage(status)));
+}
+
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
     const NodeContext& context, Collection& collection, proto::Command& command,
@@ -150,9 +171,11 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
   auto result = co_await CallWithCollection(
       name, deadline,
       [&](const CollectionPointer& collection) {
-        return RunWithinBudget(upsert_budget_, CountUpsertBytes(vectors),
-                               ProposeWrite(context_, *collection, command,
-                                            vectors, identity, deadline));
+        return ConfirmRefusal(
+            *collection, deadline,
+            RunWithinBudget(upsert_budget_, CountUpsertBytes(vectors),
+                            ProposeWrite(context_, *collection, command,
+                                         vectors, identity, deadline)));
       },
       CallKind::kWrite);
   const Duration elapsed = context_.loop.GetTime() - start_time;
@@ -174,8 +197,9 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
   auto result = co_await CallWithCollection(
       name, deadline,
       [&](const CollectionPointer& collection) {
-        return ProposeWrite(context_, *collection, command, no_vectors,
-                            identity, deadline);
+        return ConfirmRefusal(*collection, deadline,
+                              ProposeWrite(context_, *collection, command,
+                                           no_vectors, identity, deadline));
       },
       CallKind::kWrite);
   const Duration elapsed = context_.loop.GetTime() - start_time;
@@ -209,8 +233,10 @@ Service::Result<std::vector<SearchResult>> Coordinator::Search(
   const MonotonicTime deadline = request.arrival_time + request.options.timeout;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return CheckAndSearch(context_, batcher_, recall_sampler_, collection,
-                              request, deadline);
+        return ConfirmRefusal(
+            *collection, deadline,
+            CheckAndSearch(context_, batcher_, recall_sampler_, collection,
+                           request, deadline));
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(result.status(), request.queries.sizes.size(),

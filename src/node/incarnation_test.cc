@@ -102,6 +102,32 @@ TEST_F(IncarnationSimulationTest,
 }
 
 TEST_F(IncarnationSimulationTest,
+       NodeThatMissedARecreationDoesNotCallValidRequestsInvalid) {
+  proto::CollectionSettings settings = collection_.GetManifest().settings();
+  settings.set_dimension(settings.dimension() + 1);
+  nodes_.IsolateNode(coordinator_index_);
+  ASSERT_OK(collection_.Call(&Service::DropCollection, kName));
+  ASSERT_OK(collection_.Call(&Service::CreateCollection, kName, settings));
+  const WriteIdentity identity{
+      collection_.Call(&Service::CreateSession, kName).value(), 1};
+  const std::vector<RowId> ids = {7};
+  ASSERT_OK(collection_.Call(&Service::DeleteRows, kName, ids, identity));
+  RowBatch rows{settings.dimension()};
+  rows.AppendRow(7, std::vector(settings.dimension(), 1.0F));
+
+  const auto is_unavailable =
+      IsError(StatusCode::kUnavailable, "cannot confirm");
+  EXPECT_THAT(nodes_.Call(coordinator_index_, &Service::DeleteRows, kName, ids,
+                          identity),
+              is_unavailable);
+  EXPECT_THAT(nodes_.UpsertRows(coordinator_index_, kName, rows),
+              is_unavailable);
+  EXPECT_THAT(
+      nodes_.Search(coordinator_index_, kName, rows.GetVectors(), {.k = 1}),
+      is_unavailable);
+}
+
+TEST_F(IncarnationSimulationTest,
        PausedSearchDoesNotAnswerFromTheNewCollection) {
   collection_.UpsertRows(0, 100);
   ASSERT_OK(collection_.Compact());
