@@ -33,6 +33,8 @@ Recall and scanned share at `k` = 1, 10 and 50, for 600 queries, on collections 
 - Ordering by the estimate alone left footwear at 0.927, since the estimate skips the lists that hold its hits.
 - With the sensitive criteria for every search, ordinary queries scanned 30% more rows than a constant `nprobe` in `FittingTest`, and
   an unfiltered query sometimes scanned more lists than its filtered form. They now apply only where rows may be absent.
+- The first version chose the hits among the 32 rows by their keys. The bounds of 34 candidates have higher gains than those of 3, so a
+  bound put 5% of the nearest rows behind the second, on 8 views per item. The hits are now chosen by distance (`RanksTheSampleOfASmallKByDistance`).
 - Growing by half instead of doubling saved a sixth of the rows, but takes more rounds.
 
 **Tests.** `test_queries_of_an_absent_category_reach_target_recall` (0.88 to 0.94 before), `EstimateCheckTest`, and the list indexes in `SegmentReaderTest`.

@@ -223,6 +223,12 @@ bool QueryPlan::RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed) {
                                     has_changed);
 }
 
+void QueryPlan::RankSampleByDistance() {
+  if (setup_->GetDecisiveCount() == setup_->options.k) return;
+  matches_.KeepLowest(setup_->GetDecisiveCount());
+  for (Candidate& row : matches_.candidates) row.key = row.distance;
+}
+
 QueryPlans::QueryPlans(const SearchSetup& setup,
                        std::span<QueryInput* const> inputs)
     : queries_(inputs.size()) {

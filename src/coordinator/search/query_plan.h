@@ -101,6 +101,11 @@ class QueryPlan {
   // snapshot. Returns false if a search without them could have other matches.
   bool RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed);
 
+  // After that: if the rule has read more than k rows, keeps those and makes
+  // their distances their keys. Their bounds were estimated for the greater
+  // count, so they are too high to order the first few.
+  void RankSampleByDistance();
+
  private:
   enum class ThresholdSource : uint8_t {
     kCandidates,  // Those of the earlier rounds, if there are enough.

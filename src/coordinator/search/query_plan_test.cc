@@ -375,6 +375,21 @@ TEST(QueryPlanTest,
   }
 }
 
+TEST(QueryPlanTest, RanksTheSampleOfASmallKByDistance) {
+  PlanFixture fixture;
+  fixture.AddRule();
+  QueryPlan plan(fixture.setup, fixture.input);
+  std::vector<Candidate>& candidates = plan.GetMatches().candidates;
+  // The last row is spare, so it depends on the threshold.
+  for (RowId id = 0; id <= GetSampleSize(kK); ++id) {
+    const auto key = static_cast<double>(100 + id);
+    candidates.push_back({.key = key, .distance = 200 - key, .id = id});
+  }
+  plan.RankSampleByDistance();
+  SortByKey(candidates);
+  EXPECT_EQ(candidates.front().id, GetSampleSize(kK) - 1);
+}
+
 TEST(QueryPlanTest, RepeatsAnEarlySearchIfAChangedRowCouldChangeADecision) {
   struct Case {
     std::string name;

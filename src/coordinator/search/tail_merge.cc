@@ -94,6 +94,7 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
     results[i].snapshot_version = AdvanceMatches(merge, *plans[i])
                                       ? merge.snapshot.index
                                       : merge.searched_index;
+    plans[i]->RankSampleByDistance();
     for (const Candidate& row : matches.candidates) top_ks[i].Offer(row);
     if (tail_candidates.empty()) continue;
     for (const Candidate& row : tail_candidates[i]) top_ks[i].Offer(row);
