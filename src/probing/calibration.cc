@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <functional>
 
 namespace sivf {
 namespace {
@@ -24,43 +25,92 @@ constexpr double kUsedMissShare = 0.9;
 constexpr uint64_t kSmallRowCount = 1'000'000;
 constexpr double kSmallUsedMissShare = 0.75;
 
-// With few lists, a minority of the queries can be much harder than the mean.
-// So below this size the margin is at least that of the third trial.
+// The queries of a dense region need the most lists, and would take the miss
+// that the others leave. So the sixth with the most lists must reach the target
+// by itself, at this many standard errors.
+constexpr size_t kHardQueryDivisor = 6;
+constexpr double kHardStandardErrorCount = 1;
+
+// With few lists, those queries are harder to tell from the others. So below
+// this size they raise the margin at most to the second constant, and it is at
+// least the third, or the second if no query misses a hit.
 constexpr uint64_t kTinyRowCount = 250'000;
-// Above this target, that margin would leave a quarter of the permitted miss,
-// so the least one is that of the second trial.
+constexpr double kSafeTinyMargin = 0.5;
+constexpr double kMinTinyMargin = 0;
+// Above this target, those margins would leave little of the permitted miss.
 constexpr double kHighTargetRecall = 0.98;
 
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
 
-// The upper confidence bound of the missed share, and the mean probe count.
-struct TrialSummary {
-  double miss_bound = 0;
-  double probe_count = 0;
-};
-
-TrialSummary SummarizeTrial(const RecallTrials& trials, size_t index) {
+// Returns the upper confidence bound of the missed share of trial `index`.
+double BoundMiss(const RecallTrials& trials, size_t index,
+                 double standard_error_count) {
   const auto count = static_cast<double>(trials.size());
   double mean = 0;
   double mean_square = 0;
-  double probe_count = 0;
   for (const std::vector<RecallTrial>& query : trials) {
     const double miss = 1 - query[index].recall;
     mean += miss / count;
     mean_square += miss * miss / count;
-    probe_count += query[index].probe_count / count;
   }
   const double standard_error =
       std::sqrt(std::max(0.0, mean_square - (mean * mean)) / (count - 1));
-  return {
-      std::max(kMinMissShare, mean + (kStandardErrorCount * standard_error)),
-      probe_count};
+  return std::max(kMinMissShare,
+                  mean + (standard_error_count * standard_error));
 }
 
-FittedMargin RoundResult(double margin, double probe_count) {
-  return {static_cast<float>(margin),
-          static_cast<uint32_t>(std::max(1L, std::lround(probe_count)))};
+// Returns the queries that scan the most lists at the greatest margin, where
+// few need a further round.
+RecallTrials SelectHardQueries(RecallTrials trials) {
+  std::ranges::sort(trials, std::greater(),
+                    [](const std::vector<RecallTrial>& query) {
+                      return query[kTrialMargins.size() - 1].probe_count;
+                    });
+  trials.resize(std::max<size_t>(2, trials.size() / kHardQueryDivisor));
+  return trials;
+}
+
+// The trials of one k, from `first_index` on.
+struct TrialSeries {
+  std::span<const float> margins;
+  size_t first_index = 0;
+};
+
+// Returns the least margin whose miss bound is allowed. The logarithm of the
+// miss is nearly linear in the margin.
+double InterpolateMargin(const RecallTrials& trials, TrialSeries series,
+                         double standard_error_count, double allowed_miss) {
+  double previous_miss = 0;
+  for (size_t i = 0; i < series.margins.size(); ++i) {
+    const double miss =
+        BoundMiss(trials, series.first_index + i, standard_error_count);
+    if (miss <= allowed_miss) {
+      // Then these queries do not show at which margin hits begin to be missed.
+      if (i == 0) return series.margins[1];
+      return std::lerp(series.margins[i - 1], series.margins[i],
+                       std::log(previous_miss / allowed_miss) /
+                           std::log(previous_miss / miss));
+    }
+    previous_miss = miss;
+  }
+  // Beyond the last trial, assume that the miss halves per two units.
+  return series.margins.back() + (2 * std::log2(previous_miss / allowed_miss));
+}
+
+uint32_t InterpolateProbeCount(const RecallTrials& trials, double margin) {
+  size_t upper = 1;
+  while (upper + 1 < kTrialMargins.size() && kTrialMargins[upper] < margin)
+    ++upper;
+  const double weight =
+      std::min(1.0, (margin - kTrialMargins[upper - 1]) /
+                        (kTrialMargins[upper] - kTrialMargins[upper - 1]));
+  double sum = 0;
+  for (const std::vector<RecallTrial>& query : trials) {
+    sum += std::lerp(query[upper - 1].probe_count, query[upper].probe_count,
+                     weight);
+  }
+  return std::max(1L, std::lround(sum / static_cast<double>(trials.size())));
 }
 
 }  // namespace
@@ -77,38 +127,33 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
   return ids;
 }
 
-// The logarithm of the miss is nearly linear in the margin.
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
                        uint64_t row_count) {
-  const double allowed_miss =
-      (row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare) *
-      (1 - target_recall);
-  const size_t first_tiny = target_recall > kHighTargetRecall ? 1 : 2;
-  const size_t first = row_count < kTinyRowCount ? first_tiny : 0;
-  TrialSummary lower = SummarizeTrial(trials, first);
-  if (lower.miss_bound <= allowed_miss) {
-    // These queries do not show at which margin hits begin to be missed.
-    const size_t index = std::max<size_t>(first, 1);
-    return RoundResult(kTrialMargins[index],
-                       SummarizeTrial(trials, index).probe_count);
+  const double permitted_miss = 1 - target_recall;
+  const double used_share =
+      row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare;
+  const RecallTrials hard_trials = SelectHardQueries(trials);
+  double margin =
+      InterpolateMargin(trials, {kTrialMargins}, kStandardErrorCount,
+                        used_share * permitted_miss);
+  // Otherwise the hard queries reach the target at any margin.
+  if (BoundMiss(hard_trials, 0, kHardStandardErrorCount) > permitted_miss) {
+    const double hard_margin = InterpolateMargin(
+        hard_trials, {kTrialMargins}, kHardStandardErrorCount, permitted_miss);
+    margin = std::max(margin, row_count < kTinyRowCount
+                                  ? std::min(hard_margin, kSafeTinyMargin)
+                                  : hard_margin);
   }
-  for (size_t i = first + 1; i < kTrialMargins.size(); ++i) {
-    const TrialSummary upper = SummarizeTrial(trials, i);
-    if (upper.miss_bound <= allowed_miss) {
-      const double weight = std::log(lower.miss_bound / allowed_miss) /
-                            std::log(lower.miss_bound / upper.miss_bound);
-      return RoundResult(
-          std::lerp(kTrialMargins[i - 1], kTrialMargins[i], weight),
-          std::lerp(lower.probe_count, upper.probe_count, weight));
-    }
-    lower = upper;
+  if (row_count < kTinyRowCount) {
+    const double tiny_margin = BoundMiss(trials, 1, 0) > kMinMissShare
+                                   ? kMinTinyMargin
+                                   : kSafeTinyMargin;
+    margin = std::max<double>(margin, target_recall > kHighTargetRecall
+                                          ? kTrialMargins[1]
+                                          : tiny_margin);
   }
-  // Beyond the last trial, assume that the miss halves per two units.
-  return RoundResult(
-      std::min<double>(kMaxCalibratedMargin,
-                       kTrialMargins.back() +
-                           (2 * std::log2(lower.miss_bound / allowed_miss))),
-      lower.probe_count);
+  margin = std::min<double>(margin, kMaxCalibratedMargin);
+  return {static_cast<float>(margin), InterpolateProbeCount(trials, margin)};
 }
 
 }  // namespace sivf

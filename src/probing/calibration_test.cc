@@ -86,5 +86,16 @@ TEST(FitMarginTest, StaysWithinItsLimits) {
             kMaxCalibratedMargin);
 }
 
+TEST(FitMarginTest, HoldsTheQueriesWithTheMostListsToTheTarget) {
+  RecallTrials trials = MakeTrials(0.1);
+  for (size_t query = 0; query < trials.size(); ++query) {
+    if (query % 5 == 0) continue;
+    for (RecallTrial& trial : trials[query]) trial = {1, 5};
+  }
+  EXPECT_NEAR(FitMargin(trials, 0.95, kRowCount).margin, 1, 0.001);
+  EXPECT_EQ(FitMargin(trials, 0.95, 249'999).margin, 0.5);
+  EXPECT_EQ(FitMargin(MakeTrials(0.01), 0.95, 249'999).margin, 0);
+}
+
 }  // namespace
 }  // namespace sivf
