@@ -26,6 +26,9 @@ Recall and scanned share at `k` = 1, 10 and 50, for 600 queries, on collections 
 | Fashion-MNIST without footwear | 0.982 (19%), 0.929 (18%), 0.845 (17%) | 0.997 (34%), 0.982 (32%), 0.971 (33%) |
 | Nothing absent, 100,000 × 16 | 0.985 (6.6%), 0.973 (7.9%), 0.966 (9.5%) | 0.980 (6.6%), 0.974 (7.9%), 0.968 (9.5%) |
 
+After the least margin of small collections [fell](bug-dense-category-takes-permitted-miss.md), the first row's recall@10 was 0.957. The
+limit for the last three quarters is therefore 36% instead of the table's 40%, which gave 0.970, 0.967 and 0.984.
+
 **What failed.**
 
 - The radius of empty lists alone raised footwear from 0.845 to 0.878, and changed the compacted categories not at all.

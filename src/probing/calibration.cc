@@ -29,12 +29,14 @@ constexpr double kSmallUsedMissShare = 0.75;
 // that the others leave. So the sixth with the most lists must reach the target
 // by itself, at this many standard errors.
 constexpr size_t kHardQueryDivisor = 6;
-constexpr double kHardStandardErrorCount = 1;
+constexpr double kHardStandardErrorCount = 2;
 
 // With few lists, those queries are harder to tell from the others. So below
-// this size they raise the margin at most to the second constant, and it is at
-// least the third, or the second if no query misses a hit.
+// this size they are fitted with less confidence, and raise the margin of a top
+// 50 at most to kSafeTinyMargin. It is at least kMinTinyMargin, or the former
+// if no query misses a hit.
 constexpr uint64_t kTinyRowCount = 250'000;
+constexpr double kTinyHardStandardErrorCount = 1;
 constexpr double kSafeTinyMargin = 0.5;
 constexpr double kMinTinyMargin = 0;
 // Above this target, those margins would leave little of the permitted miss.
@@ -60,12 +62,12 @@ double BoundMiss(const RecallTrials& trials, size_t index,
                   mean + (standard_error_count * standard_error));
 }
 
-// Returns the queries that scan the most lists at the greatest margin, where
-// few need a further round.
+// Returns the queries that scan the most lists at the least margin. At greater
+// ones, those of sparse regions scan many lists too.
 RecallTrials SelectHardQueries(RecallTrials trials) {
   std::ranges::sort(trials, std::greater(),
                     [](const std::vector<RecallTrial>& query) {
-                      return query[kTrialMargins.size() - 1].probe_count;
+                      return query.front().probe_count;
                     });
   trials.resize(std::max<size_t>(2, trials.size() / kHardQueryDivisor));
   return trials;
@@ -132,14 +134,17 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
   const double permitted_miss = 1 - target_recall;
   const double used_share =
       row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare;
+  const double hard_error_count = row_count < kTinyRowCount
+                                      ? kTinyHardStandardErrorCount
+                                      : kHardStandardErrorCount;
   const RecallTrials hard_trials = SelectHardQueries(trials);
   double margin =
       InterpolateMargin(trials, {kTrialMargins}, kStandardErrorCount,
                         used_share * permitted_miss);
   // Otherwise the hard queries reach the target at any margin.
-  if (BoundMiss(hard_trials, 0, kHardStandardErrorCount) > permitted_miss) {
+  if (BoundMiss(hard_trials, 0, hard_error_count) > permitted_miss) {
     const double hard_margin = InterpolateMargin(
-        hard_trials, {kTrialMargins}, kHardStandardErrorCount, permitted_miss);
+        hard_trials, {kTrialMargins}, hard_error_count, permitted_miss);
     margin = std::max(margin, row_count < kTinyRowCount
                                   ? std::min(hard_margin, kSafeTinyMargin)
                                   : hard_margin);

@@ -19,7 +19,7 @@ constexpr double kMaxCalibratedHitShare = 0.4;
 // At the reference share of allowed misses, the last three quarters of the rows
 // rarely hold more of the hits than this. It grows with the fourth root of the
 // allowed share.
-constexpr double kMaxLateHitShare = 0.4;
+constexpr double kMaxLateHitShare = 0.36;
 constexpr double kReferenceMissShare = 0.05;
 // With fewer rows per hit, the hits fill all of the lists anyway.
 constexpr double kMinRowsPerHit = 10;
