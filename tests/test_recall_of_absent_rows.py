@@ -6,6 +6,7 @@ import pytest
 from support.attributes import MirroredCollection
 from support.oracle import generate_vectors
 from support.recall_measurement import BruteForce, RecallMeter
+from support.workload import import_vectors
 
 ROW_COUNT = 60_000
 QUERY_COUNT = 1000
@@ -38,6 +39,28 @@ def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
         measurement = meter.measure_recall()
         assert measurement.recall >= 0.95, f"k={k}"
         assert measurement.scanned_share < 0.6, f"k={k}"
+
+
+def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(collection):
+    random = np.random.default_rng(12)
+    centers = 0.9 * random.standard_normal((25, 14))
+    scales = random.uniform(0.6, 1.4, (len(centers), 1))
+
+    def generate_rows(categories):
+        offsets = scales[categories] * random.standard_t(6, (len(categories), 14))
+        return (centers[categories] + offsets).astype(np.float32)
+
+    shares = random.dirichlet(np.full(len(centers), 2))
+    categories = random.choice(len(centers), ROW_COUNT, p=shares)
+    rows, queries = generate_rows(categories), generate_rows(random.integers(3, size=QUERY_COUNT))
+    import_vectors(collection, rows)
+    collection.delete(np.flatnonzero(categories < 3).tolist())
+    collection.post("compact", full=True)
+
+    meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)
+    measurement = meter.measure_recall()
+    assert measurement.recall >= 0.95
+    assert measurement.scanned_share < 0.6
 
 
 def test_collection_scans_every_list_once_deletes_leave_few_rows(collection):

@@ -43,7 +43,7 @@ struct ProbeGoal {
   // For an ordinary search, the true share is 2 to this power times the
   // estimate.
   float calibrated_margin = kUncalibratedMargin;
-  // Whether enough rows to empty a list may be gone since the list summaries.
+  // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
 };
 

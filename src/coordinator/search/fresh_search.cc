@@ -35,7 +35,7 @@ bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
              GetTargetRecall(early.manifest->settings()) &&
          GetMissFactor(*fresh.manifest) == GetMissFactor(*early.manifest) &&
          MayHaveFewLiveRows(fresh) == MayHaveFewLiveRows(early) &&
-         MayLackSummarizedRows(fresh) == MayLackSummarizedRows(early) &&
+         MayHaveRemovedRows(fresh) == MayHaveRemovedRows(early) &&
          fresh.index / kForcedRecoveryIndexGap ==
              early.index / kForcedRecoveryIndexGap;
 }

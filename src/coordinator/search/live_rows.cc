@@ -44,17 +44,14 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot) {
          kMaxExhaustiveRowCount + counts.change_count;
 }
 
-bool MayLackSummarizedRows(const Snapshot& snapshot) {
+bool MayHaveRemovedRows(const Snapshot& snapshot) {
   const proto::Manifest& manifest = *snapshot.manifest;
-  const proto::Calibration& calibration = manifest.calibration();
   const SegmentRowCounts counts = CountSegmentRows(snapshot);
   uint64_t list_count = 1;
   for (const proto::ModelInfo& model : manifest.models()) {
     list_count = std::max<uint64_t>(list_count, model.list_count());
   }
-  const uint64_t added_count =
-      manifest.added_row_count() - calibration.added_row_count();
-  return calibration.row_count() + added_count + counts.change_count >=
+  return manifest.added_row_count() + counts.change_count >=
          counts.unmarked_count + (counts.unmarked_count / list_count);
 }
 

@@ -9,8 +9,9 @@ namespace sivf {
 // Returns whether `snapshot` may have at most kMaxExhaustiveRowCount live rows.
 bool MayHaveFewLiveRows(const Snapshot& snapshot);
 
-// Returns whether as many rows as a mean list holds may have been deleted or
-// replaced since the calibration.
-bool MayLackSummarizedRows(const Snapshot& snapshot);
+// Returns whether as many rows as a mean list holds may ever have been deleted
+// or replaced. A later calibration does not help: the centroids of their region
+// stay.
+bool MayHaveRemovedRows(const Snapshot& snapshot);
 
 }  // namespace sivf

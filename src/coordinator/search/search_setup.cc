@@ -52,7 +52,7 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
     rule.goal.calibrated_margin = *options.trial_margin;
   } else {
     rule.goal.allowed_miss_share /= GetMissFactor(manifest);
-    rule.goal.may_lack_rows = MayLackSummarizedRows(snapshot);
+    rule.goal.may_lack_rows = MayHaveRemovedRows(snapshot);
     if (calibration.has_margin()) {
       rule.goal.calibrated_margin = calibration.margin();
     }
