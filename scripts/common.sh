@@ -124,6 +124,21 @@ get_job_count() {
   echo "${SIVF_JOBS:-$((job_count > 0 ? job_count : 1))}"
 }
 
+# Builds sivf of the released commit $1, and prints its path.
+build_released_binary() {
+  local directory=$CACHE_DIRECTORY/releases/$1
+  if [[ ! -x $directory/sivf ]]; then
+    print_step "Building release $1"
+    rm -rf "$directory"
+    mkdir -p "$directory/source"
+    git -C "$REPOSITORY" archive "$1" | tar -x -C "$directory/source" &&
+      "$directory/source/scripts/build" >/dev/null &&
+      mv "$directory"/source/build/release/{etcd,sivf} "$directory" || return
+    rm -rf "$directory/source"
+  fi
+  echo "$directory/sivf"
+}
+
 # Builds in build/$1 for the CMake preset $1. The other arguments go to Ninja.
 # Waits for any other call that builds in the same directory.
 build_targets() {
