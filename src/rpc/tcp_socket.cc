@@ -1,7 +1,7 @@
 #include "rpc/tcp_socket.h"
 
 #include <algorithm>
-#include <boost/asio/connect.hpp>
+#include <list>
 #include <memory>
 #include <string>
 #include <tuple>
@@ -16,16 +16,64 @@ namespace {
 using boost::asio::ip::tcp;
 using boost::system::error_code;
 
-// Shared with the completion handler, which may run after the deadline.
-struct ConnectAttempt {
-  explicit ConnectAttempt(AsioEventLoop& loop)
-      : socket(loop.GetIoContext()), result(loop) {}
+// The recommendation of RFC 8305.
+constexpr Duration kNextAddressDelay = 250ms;
 
-  TcpSocket socket;
-  Promise<error_code> result;
+// Shared with the completion handlers, which may run after the deadline.
+struct ConnectAttempts {
+  explicit ConnectAttempts(AsioEventLoop& loop) : changes(loop) {}
+
+  std::list<TcpSocket> sockets;
+  TcpSocket* connected_socket = nullptr;
+  size_t failure_count = 0;
+  error_code last_error;
+  Notifier changes;
 };
 
+void StartConnecting(AsioEventLoop& loop, const tcp::endpoint& endpoint,
+                     const std::shared_ptr<ConnectAttempts>& attempts) {
+  TcpSocket& socket = attempts->sockets.emplace_back(loop.GetIoContext());
+  socket.async_connect(endpoint, [attempts, &socket](error_code error) {
+    if (!error) error = socket.set_option(tcp::no_delay(true), error);
+    if (error) {
+      ++attempts->failure_count;
+      attempts->last_error = error;
+    } else if (attempts->connected_socket == nullptr) {
+      attempts->connected_socket = &socket;
+    }
+    attempts->changes.NotifyAll();
+  });
+}
+
 }  // namespace
+
+Task<absl::StatusOr<TcpSocket>> ConnectToAnyEndpoint(
+    AsioEventLoop& loop, std::vector<tcp::endpoint> endpoints,
+    MonotonicTime deadline) {
+  const auto attempts = std::make_shared<ConnectAttempts>(loop);
+  std::list<TcpSocket>& sockets = attempts->sockets;
+  do {
+    if (sockets.size() < endpoints.size()) {
+      StartConnecting(loop, endpoints[sockets.size()], attempts);
+    }
+    co_await attempts->changes.WaitUntil(
+        sockets.size() < endpoints.size()
+            ? std::min(deadline, loop.GetTime() + kNextAddressDelay)
+            : deadline);
+  } while (attempts->connected_socket == nullptr &&
+           attempts->failure_count < endpoints.size() &&
+           loop.GetTime() < deadline);
+  for (TcpSocket& socket : sockets) {
+    if (&socket != attempts->connected_socket) CloseSocket(socket);
+  }
+  if (attempts->connected_socket != nullptr) {
+    co_return std::move(*attempts->connected_socket);
+  }
+  const error_code error = attempts->failure_count < endpoints.size()
+                               ? boost::asio::error::timed_out
+                               : attempts->last_error;
+  co_return absl::UnavailableError(error.message());
+}
 
 Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
                                            NetworkAddress address,
@@ -45,19 +93,10 @@ Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
   for (const auto& ip_address : *ip_addresses) {
     endpoints.emplace_back(ip_address, address.port);
   }
-  const auto attempt = std::make_shared<ConnectAttempt>(loop);
-  boost::asio::async_connect(attempt->socket, endpoints,
-                             [attempt](error_code error, const tcp::endpoint&) {
-                               if (!error)
-                                 error = attempt->socket.set_option(
-                                     tcp::no_delay(true), error);
-                               attempt->result.Resolve(error);
-                             });
-  const error_code error = co_await attempt->result.WaitUntil(
-      deadline, boost::asio::error::timed_out);
-  if (!error) co_return std::move(attempt->socket);
-  CloseSocket(attempt->socket);
-  co_return make_error(error.message());
+  absl::StatusOr<TcpSocket> socket =
+      co_await ConnectToAnyEndpoint(loop, std::move(endpoints), deadline);
+  if (!socket.ok()) co_return make_error(GetMessage(socket.status()));
+  co_return socket;
 }
 
 absl::StatusOr<TcpAcceptor> ListenTcp(boost::asio::io_context& io_context,

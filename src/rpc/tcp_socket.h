@@ -4,6 +4,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <vector>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -25,6 +26,13 @@ using TcpAcceptor =
 Task<absl::StatusOr<TcpSocket>> ConnectTcp(AsioEventLoop& loop,
                                            NetworkAddress address,
                                            MonotonicTime deadline);
+
+// Yields the first socket that connects, or Unavailable, also at `deadline`.
+// Tries `endpoints`, which must not be empty, in order; a silent one only
+// briefly delays the next.
+Task<absl::StatusOr<TcpSocket>> ConnectToAnyEndpoint(
+    AsioEventLoop& loop, std::vector<boost::asio::ip::tcp::endpoint> endpoints,
+    MonotonicTime deadline);
 
 // Returns a listening socket with SO_REUSEADDR, or Unavailable. Port 0 selects
 // a free port. Blocks while it resolves a host name.
