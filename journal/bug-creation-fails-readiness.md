@@ -1,0 +1,12 @@
+# Creating collections makes all nodes unready at once
+
+**Found by** an independent model-run test of external assumptions.
+
+**Symptom.** Beside 8 to 11 creations and drops per second, 45 of 105 probes got 503. With the Kubernetes manifest's probe settings, emulated, all
+three pods were unready for 6 of 70 s.
+
+**Cause.** Readiness fails on every node while any new log has no leader, and the manifest removes an endpoint after one failed probe.
+
+**State.** Open. A fix that gives a new collection a grace period was written, but never compiled or merged.
+
+**Test.** `tests/known_bugs/assumptions/collection_creation_fails_all_readiness_probes.py`, expected to fail.

@@ -1,0 +1,13 @@
+# The directories of a cloned cluster replace the original's data
+
+**Known from** [foreign-catalog-files.md](foreign-catalog-files.md), and reproduced by an independent model-run test.
+
+**Symptom.** One directory of a clone makes all nodes lose acknowledged rows, makes one follower serve the clone's rows, or stops the collection. A
+drop in the clone deletes the original's collection: through two foreign nodes, one that is still running, or one beside an empty etcd.
+
+**Cause.** Log entries match by epoch and index alone, and a checkpoint replaces stable entries unchecked. Only a starting node's catalog is reviewed,
+and an empty etcd accepts any. A cluster ID would not help, since clones share it.
+
+**State.** Open. No fix was attempted yet.
+
+**Test.** `tests/known_bugs/known/k04_foreign_directory_is_accepted.py`, expected to fail.

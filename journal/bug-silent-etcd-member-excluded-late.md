@@ -1,0 +1,13 @@
+# The etcd member of a silent machine is excluded late
+
+**Found by** an independent model-run test of the log.
+
+**Symptom.** The exclusion took 10.1 to 12.2 s on a loaded machine, against the documented 3 to 4 s. If another machine restarts 5.5 s after the first
+became silent, no search succeeds for 35 s.
+
+**Cause.** The membership keeper's probes run in sequence, with timeouts of 1 s and 2 s on top of the 3 s. The witness is read before them, which can
+cost another round.
+
+**State.** Open. No fix was attempted yet.
+
+**Test.** `tests/known_bugs/log/silent_etcd_member_is_excluded_late.py`, expected to fail.
