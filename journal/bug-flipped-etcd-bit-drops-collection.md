@@ -1,13 +1,20 @@
-# One flipped bit in etcd makes nodes delete a live collection
+# One flipped bit in etcd made nodes delete a live collection
 
-**Known from** [etcd-member-recovery.md](etcd-member-recovery.md), and reproduced by an independent model-run test.
+Known as a risk from [etcd-member-recovery.md](etcd-member-recovery.md), and reproduced by `k07_flipped_etcd_bit_deletes_collection.py`: a range of
+dropped IDs grew to cover a live collection, and each node that read from the damaged member deleted its files.
 
-**Symptom.** One bit of a range of dropped IDs flips in one member's database. Each node that reads from that member deletes the live collection's log
-and segments, and answers 404 while `/readyz` is 200.
+**Cause.** etcd does not checksum its values, and one value authorizes a deletion. A tombstone had the same flaw: IDs are consecutive, so its lowest bit
+can name a live collection.
 
-**Cause.** Values in etcd have no checksum, the members' hashes are not compared, and one value authorizes the deletion.
+**Fix.** The ranges have a checksum, and a catalog entry must agree with its key. An invalid value counts as lost, so the nodes write it back from their
+copies, which also repairs the member. The controller adds the checksum to a value that an older release wrote.
 
-**State.** Open. The same flaw in tombstones is fixed (`NoFlippedBitInTheStoreDropsALiveCollection`). A checksum for the ranges was written, but never
-compiled or merged.
+Confirming each drop with the collection's log is impossible, since a node that missed the drop finds no log.
 
-**Test.** `tests/known_bugs/known/k07_flipped_etcd_bit_deletes_collection.py`, expected to fail.
+**Tests.** `CatalogCopyTest.NoFlippedBitInTheStoreDropsALiveCollection` flips every bit of both values.
+`CatalogRecoveryTest.AddsAChecksumToTheDroppedIdsAndRepairsThem` covers the repair.
+
+**Cost.** One optional field, which older releases ignore and do not write, so their nodes stay unprotected.
+
+**Not handled.** The ID and settings in a name's entry, and the logs' records, have no checksum. By reading, damage to them can rename a collection or stop its
+elections, but one flipped bit deletes nothing.

@@ -60,7 +60,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(
     // forgets would make it too old to restore its collections.
     dropped_ids_.AdvanceGeneration();
     repairs.push_back({{MakeClusterKey(KeyKind::kDroppedIds, ""),
-                        SerializeMessage(dropped_ids_.ToProto()).value()}});
+                        dropped_ids_.EncodeValue()}});
   }
   for (const auto& [node_id, member] : stored.view.members) {
     members_[node_id] = member.registration;

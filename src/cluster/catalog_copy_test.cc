@@ -46,9 +46,13 @@ TEST(CatalogCopyTest, RestoresCollectionsBesideMoreTombstonesThanRanges) {
 
 TEST(CatalogCopyTest, NoFlippedBitInTheStoreDropsALiveCollection) {
   constexpr CollectionId kLiveId = 0x1001;
+  DroppedIds dropped_ids;
+  for (const CollectionId id : {0x0FFF, 0x1003, 0x5000}) dropped_ids.Add(id);
+  dropped_ids.AdvanceGeneration();
   const std::vector<KeyValue> keys = {
       MakeCollectionKey(kLiveId, "items", /*is_dropped=*/false),
-      MakeCollectionKey(0x1000, "old", /*is_dropped=*/true)};
+      MakeCollectionKey(0x1000, "old", /*is_dropped=*/true),
+      {MakeClusterKey(KeyKind::kDroppedIds, ""), dropped_ids.EncodeValue()}};
   SetMinimumSeverity(Severity::kError);
   for (size_t index = 1; index < keys.size(); ++index) {
     for (size_t bit = 0; bit < 8 * keys[index].value.size(); ++bit) {

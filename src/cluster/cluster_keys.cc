@@ -97,8 +97,10 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
             .push_back({*parsed, {entry.key, "", entry.revision}});
       }
     } else if (HasKind(entry, KeyKind::kDroppedIds)) {
-      if (const auto parsed = ParseValue<proto::DroppedIdRanges>(entry)) {
+      if (const auto parsed =
+              SkipIfInvalid(entry, DroppedIds::ParseValue(entry.value))) {
         stored.dropped_ids = DroppedIds(*parsed);
+        stored.has_unchecked_dropped_ids = !parsed->has_checksum();
       }
     }
   }

@@ -5,12 +5,20 @@
 #include <iterator>
 #include <vector>
 
+#include "base/crc32c.h"
+#include "rpc/serialization.h"
+
 namespace sivf {
 namespace {
 
 // Returns whether no ID lies after `last_id` and before `first_id`.
 bool HasNoGap(CollectionId last_id, CollectionId first_id) {
   return first_id <= last_id || first_id - last_id == 1;
+}
+
+uint32_t ComputeChecksum(proto::DroppedIdRanges message) {
+  message.clear_checksum();
+  return ComputeCrc32c(SerializeMessage(message).value());
 }
 
 }  // namespace
@@ -34,6 +42,25 @@ proto::DroppedIdRanges DroppedIds::ToProto() const {
     encoded.set_generation(range.generation);
   }
   return message;
+}
+
+absl::StatusOr<proto::DroppedIdRanges> DroppedIds::ParseValue(
+    const std::string& value) {
+  SIVF_ASSIGN_OR_RETURN(proto::DroppedIdRanges message,
+                        ParseMessage<proto::DroppedIdRanges>(value));
+  // Damage that hides the checksum leaves fields that no release writes.
+  const bool is_intact =
+      message.has_checksum()
+          ? message.checksum() == ComputeChecksum(message)
+          : SerializeMessage(DroppedIds(message).ToProto()).value() == value;
+  if (!is_intact) return absl::DataLossError("the value is corrupt");
+  return message;
+}
+
+std::string DroppedIds::EncodeValue() const {
+  proto::DroppedIdRanges message = ToProto();
+  message.set_checksum(ComputeChecksum(message));
+  return SerializeMessage(message).value();
 }
 
 bool DroppedIds::ContainsAll(const DroppedIds& other) const {

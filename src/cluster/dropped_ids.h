@@ -3,7 +3,9 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <string>
 
+#include "base/status.h"
 #include "base/types.h"
 #include "sivf/cluster.pb.h"
 
@@ -19,6 +21,12 @@ class DroppedIds {
   DroppedIds() = default;
   explicit DroppedIds(const proto::DroppedIdRanges& message);
   proto::DroppedIdRanges ToProto() const;
+
+  // Convert from and to the value in the store. One value authorizes the
+  // deletion of collections, so it has a checksum.
+  static absl::StatusOr<proto::DroppedIdRanges> ParseValue(
+      const std::string& value);
+  std::string EncodeValue() const;
 
   bool Contains(CollectionId id) const { return ContainsRange(id, id); }
   bool ContainsAll(const DroppedIds& other) const;

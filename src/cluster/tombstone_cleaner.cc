@@ -9,7 +9,6 @@
 #include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "cluster/cluster_keys.h"
-#include "rpc/serialization.h"
 
 namespace sivf {
 namespace {
@@ -80,9 +79,9 @@ Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
   DroppedIds folded = stored.dropped_ids;
   for (const CollectionId id : ids) folded.Add(id);
   folded.AdvanceGeneration();
-  return mirror.AttemptWrite({MakeClusterKey(KeyKind::kDroppedIds, ""),
-                              SerializeMessage(folded.ToProto()).value()},
-                             MonotonicTime::max());
+  return mirror.AttemptWrite(
+      {MakeClusterKey(KeyKind::kDroppedIds, ""), folded.EncodeValue()},
+      MonotonicTime::max());
 }
 
 bool HasLiveLegacyMember(const ClusterView& view) {
@@ -118,7 +117,8 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
           stored.placeholder_keys, std::back_inserter(folded_keys),
           [&](const KeyValue& key) { return key.revision <= swept_revision; });
     }
-    if (folded_keys.empty() && !ListTombstoneIds(stored).empty()) {
+    if (folded_keys.empty() && (stored.has_unchecked_dropped_ids ||
+                                !ListTombstoneIds(stored).empty())) {
       co_await FoldTombstones(mirror, stored);
     } else if (folded_keys.empty() && !is_sweep_due) {
       clean_revision = revision;

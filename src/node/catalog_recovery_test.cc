@@ -296,6 +296,36 @@ TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
   EXPECT_THAT(ListLogDirectories(2), IsEmpty());
 }
 
+TEST_P(CatalogRecoveryTest, AddsAChecksumToTheDroppedIdsAndRepairsThem) {
+  ASSERT_OK(Create(0, "temporary"));
+  Drop("temporary");
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(5s);
+  // Restarts all nodes after `change`, and expects an intact value again.
+  const auto change_value = [&](const auto& change) {
+    const std::string key = MakeClusterKey(KeyKind::kDroppedIds, "");
+    SimulatedStore::Image image = nodes_.GetStore().GetImage();
+    std::string& value = image.entries.at(key).key_value.value;
+    proto::DroppedIdRanges ranges = DroppedIds::ParseValue(value).value();
+    change(ranges);
+    value = SerializeMessage(ranges).value();
+    CrashAllAndRestoreStore(image);
+    StartStoppedNodes();
+    nodes_.RunFor(10s);
+    ASSERT_OK_AND_ASSIGN(
+        ranges,
+        DroppedIds::ParseValue(
+            nodes_.GetStore().GetImage().entries.at(key).key_value.value));
+    EXPECT_TRUE(ranges.has_checksum());
+  };
+  change_value([](auto& ranges) { ranges.clear_checksum(); });
+  change_value([](auto& ranges) {
+    ranges.mutable_ranges(0)->set_last_id(ranges.ranges(0).last_id() + 256);
+  });
+  ASSERT_THAT(ListNames(0).value(), ElementsAre("items"));
+  EXPECT_EQ(CountRows(0, "items").value(), 2);
+}
+
 TEST_P(CatalogRecoveryTest, RestoresANameKeyThatWasDeletedByHand) {
   CreateWithRows(0, "items", 2);
   SimulatedStore::Image image = nodes_.GetStore().GetImage();
