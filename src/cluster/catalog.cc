@@ -310,6 +310,14 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() const {
 
 void Catalog::UpdateView() {
   StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
+  if (!std::exchange(has_read_store_, true) &&
+      !stored.view.members.contains(context_.node_id)) {
+    awaits_initial_completeness_ = true;
+    Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
+          [this](const absl::Status& /*status*/) {
+            awaits_initial_completeness_ = false;
+          });
+  }
   if (!claim_node_id_(stored.view)) return;
   if (review_.has_value() && !ReviewFile(stored)) return;
   repairs_ = copy_.Merge(stored);

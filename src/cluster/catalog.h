@@ -44,6 +44,13 @@ class Catalog {
   // them only once per process and per detected loss.
   Task<absl::Status> ConfirmCompleteness(MonotonicTime deadline);
 
+  // A process that finds no registration of its node in the store is either new
+  // or reads an emptied store, and its own file may be old. Returns Unavailable
+  // until such a process has confirmed the completeness once.
+  absl::Status CheckInitialCompleteness() const {
+    return awaits_initial_completeness_ ? completeness_ : absl::OkStatus();
+  }
+
   // Adds `entry` under a new collection_id, unless a collection has its name.
   // Yields the entry that then has the name. The view includes it.
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
@@ -130,6 +137,8 @@ class Catalog {
   bool is_file_lost_ = false;
 
   uint64_t loss_count_ = 0;  // The merges that found the store to lack data.
+  bool has_read_store_ = false;
+  bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;
   absl::Status completeness_;
   Notifier changed_;  // For any of the above.

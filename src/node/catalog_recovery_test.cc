@@ -296,6 +296,19 @@ TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
   EXPECT_THAT(ListLogDirectories(2), IsEmpty());
 }
 
+TEST_P(CatalogRecoveryTest, EmptyNodeAwaitsTheCatalogOfAnEmptiedStore) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  CrashAllAndRestoreStore({});
+  nodes_.GetFileSystem(0).Wipe();
+  nodes_.StartNode(0);
+  nodes_.RunFor(10s);
+  EXPECT_THAT(nodes_.GetService(0).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "may lack collections"));
+  StartStoppedNodes();
+  EXPECT_EQ(CountRows(0, "items").value(), 2);
+}
+
 TEST_P(CatalogRecoveryTest, AddsAChecksumToTheDroppedIdsAndRepairsThem) {
   ASSERT_OK(Create(0, "temporary"));
   Drop("temporary");

@@ -297,6 +297,7 @@ absl::Status Coordinator::CheckReadiness() {
   if (view == nullptr || !view->members.contains(context_.node_id)) {
     return MakeNoViewError();
   }
+  SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckInitialCompleteness());
   for (const auto& [id, collection] : registry_.GetCollections()) {
     SIVF_RETURN_IF_ERROR(
         AddContext(CheckCollectionReadiness(*collection),
