@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <iterator>
 #include <map>
 #include <regex>
 #include <set>
@@ -28,19 +29,26 @@ Path MakeAbsolute(const Path& path) {
   return std::filesystem::absolute(path, ignored).lexically_normal();
 }
 
-// Removes what identifies no shard: the count in train-00001-of-00002, UUIDs
-// and hashes.
+constexpr std::string_view kUuidPattern =
+    "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+constexpr std::string_view kHashPattern =
+    "(?=[0-9a-f]*[0-9][a-f])[0-9a-f]{6,}(?![a-z0-9])";
+
+// Removes the digits that are no shard number: the count in
+// train-00001-of-00002, UUIDs and hashes.
 std::string NormalizeName(const std::string& name) {
-  static const std::regex pattern(
-      "[-_]of[-_][0-9]+|[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|"
-      "[-_.](?=[0-9a-f]*[0-9][a-f])[0-9a-f]{6,}(?![a-z0-9])");
+  static const std::regex pattern(absl::StrFormat(
+      "[-_]of[-_][0-9]+|[-_.]?%s|[-_.]%s", kUuidPattern, kHashPattern));
   return std::regex_replace(absl::AsciiStrToLower(name), pattern, "");
 }
 
-// Returns the first two groups of each match in the path without its extension.
+std::string RemoveExtension(Path path) {
+  return path.replace_extension().native();
+}
+
+// Returns the first two groups of each match in `text`.
 std::vector<std::pair<std::string, std::string>> FindTokens(
-    Path path, const std::regex& pattern) {
-  const std::string text = NormalizeName(path.replace_extension().native());
+    const std::string& text, const std::regex& pattern) {
   std::vector<std::pair<std::string, std::string>> tokens;
   for (std::sregex_iterator match(text.begin(), text.end(), pattern), end;
        match != end; ++match) {
@@ -59,7 +67,8 @@ std::vector<Column> ListNumberColumns(const std::vector<Path>& paths) {
   static const std::regex pattern("([a-z]*)[-_.=/ ]?0*([0-9]+)");
   std::vector<Column> columns;
   for (size_t row = 0; row < paths.size(); ++row) {
-    auto numbers = FindTokens(paths[row], pattern);
+    auto numbers =
+        FindTokens(NormalizeName(RemoveExtension(paths[row])), pattern);
     std::ranges::reverse(numbers);
     for (size_t i = 0; i < numbers.size(); ++i) {
       if (i == columns.size()) {
@@ -70,14 +79,25 @@ std::vector<Column> ListNumberColumns(const std::vector<Path>& paths) {
     }
   }
   std::erase_if(columns, IsConstant);
+  // A word before several numbers, as in part_0_1, labels none of them.
+  for (size_t i = columns.size(); i > 1; --i) {
+    if (columns[i - 2].label.empty()) columns[i - 1].label.clear();
+  }
   return columns;
 }
 
+// A UUID or a hash counts as one word.
 std::map<std::string, Column> ListWordColumns(const std::vector<Path>& paths) {
-  static const std::regex pattern("([a-z]+)");
+  static const std::regex word_pattern("([a-z]+)");
+  static const std::regex hash_pattern(
+      absl::StrFormat("(%s|%s)", kUuidPattern, kHashPattern));
   std::map<std::string, Column> columns;
   for (size_t row = 0; row < paths.size(); ++row) {
-    for (const auto& token : FindTokens(paths[row], pattern)) {
+    const std::string name = absl::AsciiStrToLower(RemoveExtension(paths[row]));
+    auto tokens = FindTokens(NormalizeName(name), word_pattern);
+    std::ranges::move(FindTokens(name, hash_pattern),
+                      std::back_inserter(tokens));
+    for (const auto& token : tokens) {
       Column& column = columns[token.first];
       column.values.resize(paths.size());
       column.values[row] = token.first;
@@ -180,7 +200,7 @@ std::vector<Path> ListSiblings(const Path& root, const Path& path) {
   return siblings;
 }
 
-using Numbers = std::multiset<std::string>;
+using Numbers = std::vector<std::string>;
 
 // Returns the varying numbers of each path. Any number in the name of a single
 // file may be its shard.
@@ -191,35 +211,43 @@ std::vector<Numbers> ListShardNumbers(const std::vector<Path>& siblings) {
   std::vector<Numbers> shards(siblings.size());
   for (const Column& column : columns) {
     for (size_t row = 0; row < shards.size(); ++row) {
-      shards[row].insert(column.values[row]);
+      shards[row].push_back(column.values[row]);
     }
   }
   return shards;
 }
 
-// One name may have further numbers, such as a time.
-bool IsSameShard(const Numbers& left, const Numbers& right) {
-  return !left.empty() && !right.empty() &&
-         (std::ranges::includes(left, right) ||
-          std::ranges::includes(right, left));
+// Unless `is_exact`, the order of the numbers may differ, and one name may have
+// further numbers, such as a time.
+bool IsSameShard(Numbers left, Numbers right, bool is_exact) {
+  if (left.empty() || right.empty()) return false;
+  if (is_exact) return left == right;
+  std::ranges::sort(left);
+  std::ranges::sort(right);
+  return std::ranges::includes(left, right) ||
+         std::ranges::includes(right, left);
 }
 
-absl::Status CheckNoBetterSibling(const Path& vector_path,
-                                  const Path& id_path) {
+// If `is_exact`, only the files of the same directory are siblings.
+absl::Status CheckNoBetterSibling(const Path& vector_path, const Path& id_path,
+                                  bool is_exact) {
   const std::array paths = {MakeAbsolute(vector_path), MakeAbsolute(id_path)};
   Path root = paths[0].parent_path();
   while (root.has_relative_path() &&
          *paths[1].lexically_relative(root).begin() == "..") {
     root = root.parent_path();
   }
-  const std::array siblings = {ListSiblings(root, paths[0]),
-                               ListSiblings(root, paths[1])};
+  const std::array siblings = {
+      ListSiblings(is_exact ? paths[0].parent_path() : root, paths[0]),
+      ListSiblings(is_exact ? paths[1].parent_path() : root, paths[1])};
   const std::array shards = {ListShardNumbers(siblings[0]),
                              ListShardNumbers(siblings[1])};
-  if (IsSameShard(shards[0][0], shards[1][0])) return absl::OkStatus();
+  if (IsSameShard(shards[0][0], shards[1][0], is_exact))
+    return absl::OkStatus();
   for (const size_t side : {0, 1}) {
     for (size_t i = 1; i < siblings[side].size(); ++i) {
-      if (!IsSameShard(shards[side][i], shards[1 - side][0])) continue;
+      if (!IsSameShard(shards[side][i], shards[1 - side][0], is_exact))
+        continue;
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is given for %s, but the name of %s matches %s; give the two "
           "files of one shard",
@@ -263,9 +291,12 @@ absl::Status CheckShardOrder(const std::vector<Path>& vector_paths,
         "vector files, with the same shard numbers",
         id_paths[i].native(), vector_paths[i].native(), cause));
   }
-  SIVF_RETURN_IF_ERROR(CheckNoBetterSibling(vector_paths[0], id_paths[0]));
-  // A list that skips a shard has the same ranks, but another last shard.
-  return CheckNoBetterSibling(vector_paths.back(), id_paths.back());
+  SIVF_RETURN_IF_ERROR(
+      CheckNoBetterSibling(vector_paths[0], id_paths[0], /*is_exact=*/false));
+  // A list that skips a shard has the same ranks, but another last shard. A
+  // single pair has no other paths that would show the order of its numbers.
+  return CheckNoBetterSibling(vector_paths.back(), id_paths.back(),
+                              /*is_exact=*/vector_paths.size() == 1);
 }
 
 }  // namespace sivf

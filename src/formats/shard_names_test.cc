@@ -35,6 +35,20 @@ TEST(CheckShardOrderTest, ComparesTheShardNumbersBesideTimesAndHashes) {
            {{"emb-0-20270108T1201.npy", "emb-1-20270108T1207.npy"},
             {"keys-0-20270108T1202.npy", "keys-1-20270108T1208.npy"}},
            {{"emb-0-a1f3c09e.npy", "emb-1-77c0d2bb.npy"}, {"0.npy", "1.npy"}},
+           {{"emb-a1f3c09e.npy", "emb-77c0d2bb.npy"},
+            {"ids-a1f3c09e.npy", "ids-77c0d2bb.npy"}},
+           {{"a1f3c09e.npy", "77c0d2bb.npy"},
+            {"ids-a1f3c09e.npy", "ids-77c0d2bb.npy"}},
+           {{"emb-3f2a9c1e-77b0-4d15-9a02-5c81e6d4f309.npy",
+             "emb-cd613e30-d8f1-4adf-91b7-584a2265b1f5.npy"},
+            {"ids-3f2a9c1e-77b0-4d15-9a02-5c81e6d4f309.npy",
+             "ids-cd613e30-d8f1-4adf-91b7-584a2265b1f5.npy"}},
+           {{"emb-0-3f2a9c1e-77b0-4d15-9a02-5c81e6d4f309.npy",
+             "emb-1-cd613e30-d8f1-4adf-91b7-584a2265b1f5.npy"},
+            {"ids-0-1e2feb89-414c-443c-9027-c4d1c386bbc4.npy",
+             "ids-1-78e51061-7311-48a3-82ce-6f447ed4d57b.npy"}},
+           {{"gpu0/part_1.npy", "gpu1/part_0.npy"},
+            {"part_0_1.npy", "part_1_0.npy"}},
            {{"emb_0_1.npy", "emb_1_0.npy"}, {"ids_0_1.npy", "ids_1_0.npy"}},
            {{"gpu0/batch1.npy", "gpu1/batch0.npy"},
             {"batch1_gpu0.npy", "batch0_gpu1.npy"}},
@@ -61,7 +75,10 @@ TEST(CheckShardOrderTest, RefusesAPairIfASiblingMatchesInstead) {
   const Path directory = files.WriteFile("ids-2.npy", "").parent_path();
   for (const char* name :
        {"vectors-2.npy", "vectors-10.npy", "shard0/emb.npy", "shard0/ids.npy",
-        "shard1/emb.npy", "shard1/ids.npy", "emb_v1.npy", "emb_v2.npy"}) {
+        "shard1/emb.npy", "shard1/ids.npy", "emb_v1.npy", "emb_v2.npy",
+        "emb_0_1.npy", "keys_0_1.npy", "emb_1_0.npy", "keys_1_0.npy",
+        "run1/emb_0.npy", "run1/emb_1.npy", "run2/emb_0.npy", "keys_0.npy",
+        "keys_1.npy"}) {
     std::filesystem::create_directories((directory / name).parent_path());
     files.WriteFile(name, "");
   }
@@ -76,6 +93,10 @@ TEST(CheckShardOrderTest, RefusesAPairIfASiblingMatchesInstead) {
                   {directory / "vectors-0.npy", directory / "vectors-10.npy"},
                   {directory / "ids-0.npy", directory / "ids-2.npy"}),
               is_refused);
+  EXPECT_THAT(check_pair("emb_0_1.npy", "keys_1_0.npy"), is_refused);
+  EXPECT_THAT(check_pair("run1/emb_0.npy", "keys_1.npy"), is_refused);
+  EXPECT_OK(check_pair("emb_0_1.npy", "keys_0_1.npy"));
+  EXPECT_OK(check_pair("run1/emb_0.npy", "keys_0.npy"));
   EXPECT_OK(check_pair("vectors-2.npy", "ids-2.npy"));
   EXPECT_OK(check_pair("shard1/emb.npy", "shard1/ids.npy"));
   EXPECT_OK(check_pair("emb_v1.npy", "ids-2.npy"));

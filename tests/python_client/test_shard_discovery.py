@@ -338,3 +338,33 @@ def test_copy_beside_the_shards_is_refused_unless_it_is_named(file_name):
     with pytest.raises(sivf.InvalidArgumentError, match=f"{file_name} may be a backup"):
         open_dataset("v")
     assert read_rows(path) == {1: (1,)}
+
+
+def test_word_before_a_run_of_numbers_does_not_label_its_first_number():
+    paths = write_grid("gpu{0}/part_{1}", "part_{0}_{1}")
+    with pytest.raises(sivf.InvalidArgumentError, match="several pairings match"):
+        open_dataset("v", "m")
+    assert read_rows(*paths) == {index: (index,) for index in range(4)}
+
+
+def test_one_common_word_does_not_override_an_explicit_order():
+    with pytest.raises(sivf.InvalidArgumentError, match="several pairings match"):
+        open_dataset(*write_grid("gpu{0}/part_{1}", "part_{0}/chunk_{1}"))
+
+
+@pytest.mark.parametrize(
+    ("patterns", "vector_index", "metadata_index"),
+    [(("emb_{0}_{1}", "meta_{0}_{1}"), 1, 2), (("run{0}/emb_{1}", "meta_{1}"), 2, 3)],
+)
+def test_single_pair_is_refused_if_a_sibling_matches_exactly(
+    patterns, vector_index, metadata_index
+):
+    vector_paths, metadata_paths = write_grid(*patterns)
+    with pytest.raises(sivf.InvalidArgumentError, match="two files of one shard"):
+        open_dataset(vector_paths[vector_index], metadata_paths[metadata_index])
+    assert read_rows(vector_paths[2], metadata_paths[2]) == {2: (2,)}
+
+
+def test_npy_file_that_is_named_after_a_parquet_file_is_no_copy():
+    write_pairs(["0.parquet", "1.parquet"], ["0", "1"])
+    assert read_rows("v", "m") == {0: (0,), 1: (1,)}

@@ -18,10 +18,11 @@ WRITER_FILE_NAMES = ("_SUCCESS", "_metadata", "_common_metadata", "_temporary", 
 # Delta, Hudi, Iceberg and Spark's streams keep files whose rows were deleted or never committed.
 TABLE_LOG_PATTERNS = ("_delta_log", ".hoodie", "metadata/*.metadata.json*", "_spark_metadata")
 # The paths of backups and unfinished files: a directory that starts with an underscore and is no
-# partition, or a name that continues after .parquet with neither a number nor a codec.
-COPY_PATTERN = re.compile(
-    r"(^|/)_[^/=]*/|\.(bak|old|orig|part|temp|tmp)$|~$"
-    r"|\.parquet(?!([-._](\d+|br|brotli|gz|gzip|lz4|snappy|zst|zstd))*$)[^/]+$",
+# partition, or a name with a backup's suffix.
+COPY_PATTERN = re.compile(r"(^|/)_[^/=]*/|\.(bak|old|orig|part|temp|tmp)$|~$", re.IGNORECASE)
+# A Parquet file's name that continues after .parquet with neither a number nor a codec.
+PARQUET_COPY_PATTERN = re.compile(
+    r"\.parquet(?!([-._](\d+|br|brotli|gz|gzip|lz4|snappy|zst|zstd))*$)[^/]+$",
     re.IGNORECASE,
 )
 MAX_LOGGED_PATH_COUNT = 5
@@ -137,7 +138,9 @@ def _select_data_files(directory: Path, entries: list[Path], suffixes: Sequence[
         )
     files = [path for path in entries if formats[path] in files_by_format]
     for file in files:
-        if COPY_PATTERN.search(file.relative_to(directory).as_posix()):
+        if COPY_PATTERN.search(file.relative_to(directory).as_posix()) or (
+            formats[file] == ".parquet" and PARQUET_COPY_PATTERN.search(file.name)
+        ):
             raise InvalidArgumentError(
                 f"{file} may be a backup or an unfinished copy of other rows; remove it, or name"
                 " the files to import"

@@ -2,6 +2,7 @@
 
 import glob
 import itertools
+import operator
 import os
 import re
 from collections import Counter
@@ -58,7 +59,9 @@ def pair_files(
         )
     paired_paths = _match_names(vector_paths, metadata_paths, is_order_explicit)
     # The keys omit the numbers that all paths of a list share.
-    _check_no_better_sibling(vector_paths[0], paired_paths[0])
+    _check_no_better_sibling(vector_paths[0], paired_paths[0], is_exact=False)
+    if len(vector_paths) == 1:
+        _check_no_better_sibling(vector_paths[0], paired_paths[0], is_exact=True)
     for vector_path, metadata_path in zip(vector_paths, paired_paths, strict=True):
         actual, expected = _parse_shard_index(metadata_path), _parse_shard_index(vector_path)
         if None not in (actual, expected) and actual != expected:
@@ -94,6 +97,14 @@ def _match_names(
                 pairings.append([paths_by_key[key] for key in vector_keys])
         if is_order_explicit and list(metadata_paths) in pairings:
             return list(metadata_paths)
+        # Only labels that are all equal override an explicit order that matches by position.
+        if (
+            is_order_explicit
+            and pairings
+            and vector_keys == metadata_keys
+            and sorted(vector_labels) != sorted(metadata_labels)
+        ):
+            pairings.append(list(metadata_paths))
         if any(pairing != pairings[0] for pairing in pairings):
             raise InvalidArgumentError(
                 f"the numbers in {vector_paths[-1]} follow the words {vector_labels}, and those in"
@@ -136,6 +147,7 @@ def _list_number_orders(
         or vector_labels[1:] == metadata_labels[1:]
     ):
         return [()]
+    vector_labels, metadata_labels = map(_remove_run_labels, (vector_labels, metadata_labels))
 
     def count_equal_labels(order: tuple[int, ...]) -> int:
         labels = zip(vector_labels, order, strict=True)
@@ -144,6 +156,13 @@ def _list_number_orders(
     orders = list(itertools.permutations(range(count)))
     max_equal_count = max(map(count_equal_labels, orders))
     return [order for order in orders if count_equal_labels(order) == max_equal_count]
+
+
+def _remove_run_labels(labels: list[str]) -> list[str]:
+    """A word before several numbers, as in part_0_1, labels none of them."""
+    return [label if following else "" for label, following in itertools.pairwise(labels)] + labels[
+        -1:
+    ]
 
 
 def _reorder_numbers(key: _ShardKey, order: tuple[int, ...]) -> _ShardKey:
@@ -174,32 +193,40 @@ def _parse_shard_index(path: Path) -> int | None:
     return None if match is None else int("".join(match.groups("")))
 
 
-def _check_no_better_sibling(vector_path: Path, metadata_path: Path) -> None:
-    """Refuses a pair if a sibling of one of them has the shard of the other."""
+def _check_no_better_sibling(vector_path: Path, metadata_path: Path, is_exact: bool) -> None:
+    """Refuses a pair if a sibling of one of them has the shard of the other.
+
+    If `is_exact`, siblings are in the same directory, and shards have equal numbers in equal order.
+    """
+    is_same_shard = operator.eq if is_exact else _is_same_shard
     paths = [Path(os.path.abspath(path)) for path in (vector_path, metadata_path)]
     root = Path(os.path.commonpath([path.parent for path in paths]))
-    vector_shards, metadata_shards = (_compute_sibling_shards(root, path) for path in paths)
+    vector_shards, metadata_shards = (
+        _compute_sibling_shards(path.parent if is_exact else root, path) for path in paths
+    )
     vector_shard, metadata_shard = vector_shards.pop(paths[0]), metadata_shards.pop(paths[1])
-    if _is_same_shard(vector_shard, metadata_shard):
+    if is_same_shard(vector_shard, metadata_shard):
         return
     for path, shard, sibling_shards in (
         (vector_path, vector_shard, metadata_shards),
         (metadata_path, metadata_shard, vector_shards),
     ):
         for sibling, sibling_shard in sibling_shards.items():
-            if _is_same_shard(shard, sibling_shard):
+            if shard and is_same_shard(shard, sibling_shard):
                 raise InvalidArgumentError(
                     f"{metadata_path} is given for {vector_path}, but the name of {path} matches"
                     f" {os.path.relpath(sibling)}; give the two files of one shard"
                 )
 
 
-def _is_same_shard(left: Counter[int], right: Counter[int]) -> bool:
+def _is_same_shard(left: tuple[int, ...], right: tuple[int, ...]) -> bool:
     """One name may have further numbers, such as a time."""
-    return bool(left and right) and (left <= right or right <= left)
+    return bool(left and right) and (
+        Counter(left) <= Counter(right) or Counter(right) <= Counter(left)
+    )
 
 
-def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, Counter[int]]:
+def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, tuple[int, ...]]:
     """Returns the varying numbers of `path` and its siblings.
 
     A sibling is a file whose path below `root` differs from `path` only in numbers. Any number in
@@ -218,9 +245,9 @@ def _compute_sibling_shards(root: Path, path: Path) -> dict[Path, Counter[int]]:
         ]
     paths = list(dict.fromkeys([path, *siblings]))
     if len(paths) == 1:
-        return {path: Counter(list_numbers(_remove_writer_suffix(remove_extension(path.name))))}
+        return {path: tuple(list_numbers(_remove_writer_suffix(remove_extension(path.name))))}
     keys = _compute_keys(paths, _remove_writer_suffix).keys
-    return {file: Counter(key.numbers) for file, key in zip(paths, keys, strict=True)}
+    return {file: key.numbers for file, key in zip(paths, keys, strict=True)}
 
 
 def _remove_writer_suffix(name: str) -> str:
