@@ -38,3 +38,15 @@ loss. For a target above 0.98 it is now −0.75 instead of 0.5, so the fit decid
 
 **Cost.** More rows reach the refinement. An earlier trial of the row bound alone took about 1.5 times the CPU per query on 1M
 `catalog` rows, on a loaded machine. No format changes.
+
+**Excess recall at high targets.** `test_target_recall_sets_the_recall_and_the_scanned_rows` then failed now and then. In 36 calibrations
+on 12 imports, a target of 0.99 gave 0.9947 to 0.9970 (limit 0.996), and 0.95 gave 0.975 to 0.979 (limit 0.98). On 0695b4c, 0.99 gave 0.9952 to 0.9963.
+The hard queries were not the cause. There were two:
+
+- After a raise of the target, the trials ranked lists by the `default_nprobe` of the old target, and so missed more than later searches.
+  A first pass now measures the probe count, which doubles the cost of that calibration.
+- At 0.99, three standard errors took about a quarter of the permitted miss, and the reserve another. Below 250,000 rows and a margin
+  of 0.5, a permitted miss up to 0.01 now has no reserve (`FitMarginTest.ReservesNoMissOfTinyCollectionsAtHighTargetsAndLowMargins`).
+
+In 28 imports, 0.99 then gave 0.9917 to 0.9939, and 0.95 gave 0.965 to 0.972. A first attempt applied both changes under `dot` too, where
+the `offset` data fell to 0.985 for a target of 0.99 in four of five imports. Without them it had 0.991 to 0.996.

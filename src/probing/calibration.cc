@@ -41,6 +41,11 @@ constexpr double kSafeTinyMargin = 0.5;
 constexpr double kMinTinyMargin = 0;
 // Above this target, those margins would leave little of the permitted miss.
 constexpr double kHighTargetRecall = 0.98;
+// Below kTinyRowCount, none of a permitted miss up to this one is reserved:
+// with so few misses, the standard errors alone take about a quarter of it.
+// That holds only below kMinDotMargin, since searches under kDot need the
+// reserve.
+constexpr double kMaxUnreservedTinyMiss = 0.01;
 
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
@@ -141,6 +146,13 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
   double margin =
       InterpolateMargin(trials, {kTrialMargins}, kStandardErrorCount,
                         used_share * permitted_miss);
+  if (row_count < kTinyRowCount && margin < kMinDotMargin) {
+    const double unreserved_miss =
+        std::min(permitted_miss, kMaxUnreservedTinyMiss);
+    margin = InterpolateMargin(
+        trials, {kTrialMargins}, kStandardErrorCount,
+        std::max(used_share * permitted_miss, unreserved_miss));
+  }
   // Otherwise the hard queries reach the target at any margin.
   if (BoundMiss(hard_trials, 0, hard_error_count) > permitted_miss) {
     const double hard_margin = InterpolateMargin(

@@ -76,6 +76,12 @@ TEST(FitMarginTest, RequiresALargerMarginForSmallCollections) {
               0.001);
 }
 
+TEST(FitMarginTest, ReservesNoMissOfTinyCollectionsAtHighTargetsAndLowMargins) {
+  EXPECT_NEAR(FitMargin(MakeTrials(0.01), 0.99, 249'999).margin, 0, 0.001);
+  EXPECT_NEAR(FitMargin(MakeTrials(0.0075), 0.99, 250'000).margin, 0, 0.001);
+  EXPECT_NEAR(FitMargin(MakeTrials(0.015), 0.99, 249'999).margin, 1, 0.001);
+}
+
 TEST(FitMarginTest, StaysWithinItsLimits) {
   EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, kRowCount).margin, -0.75);
   EXPECT_NEAR(FitMargin(MakeTrials(0.045 / 3), 0.95, kRowCount).margin,

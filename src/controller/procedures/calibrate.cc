@@ -69,6 +69,17 @@ CalibrationResult MeasureMargin(const Scope& scope,
   co_return MakeCalibration(manifest, fitted);
 }
 
+// Updates only the probe counts, so the margin still needs its calibration.
+CalibrationResult MeasureProbeCount(const Scope& scope,
+                                    const proto::Manifest& manifest) {
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::Calibration measured,
+                           co_await MeasureMargin(scope, manifest));
+  proto::Calibration calibration = manifest.calibration();
+  calibration.set_probe_count(measured.probe_count());
+  calibration.set_first_probe_count(measured.first_probe_count());
+  co_return calibration;
+}
+
 // The transaction locks nothing. A job aborts it before changing the models, so
 // a delayed commit cannot overwrite the job's provisional calibration.
 Task<absl::Status> CommitCalibration(
@@ -95,6 +106,16 @@ Task<absl::Status> UpdateCalibration(const Scope& scope, double added_share) {
   // snapshot.
   if (CountUnmarkedRows(*manifest) > kMaxExhaustiveRowCount) {
     SIVF_CO_RETURN_IF_ERROR(co_await CommitCalibration(scope, SummarizeLists));
+    // The probe count sets the ranking depth of the trials. With that of a
+    // lower target, they miss more hits than later searches do. Under kDot,
+    // unseen queries need the resulting greater margin.
+    if (GetMetric(manifest->settings()) != Metric::kDot &&
+        manifest->calibration().has_margin() &&
+        manifest->calibration().target_recall() <
+            GetTargetRecall(manifest->settings())) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await CommitCalibration(scope, MeasureProbeCount));
+    }
   }
   co_return co_await CommitCalibration(scope, MeasureMargin);
 }
