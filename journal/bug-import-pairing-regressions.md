@@ -17,7 +17,18 @@ They failed before the fix.
 Cost: the directories of the first case are now refused as ambiguous, although 0695b4c imported them; name their files one by one.
 A single pair such as `gpu0_batch1` and `batch1_gpu0` is refused beside `batch0_gpu1`, now also by `sivf import`.
 
-Remaining risk: one word that precedes a single number in both names is still trusted. If `part` means different things in
-`gpu{G}/part_{P}` and `part_{G}/chunk_{P}`, `sivf-import` transposes a square grid that is given as directories, and by reading,
-`sivf import` accepts only the transposed order. The names have the same form as `gpu{G}/batch{B}` and `batch={B}/part-{G}`,
-for which that pairing is right.
+## A word with two meanings
+
+`sivf-import` transposed a square grid of `gpu{G}/part_{P}` and `part_{G}/chunk_{P}` that was given as directories, with exit 0,
+and the error of `sivf import` recommended the transposed order. Both trusted one word that precedes a single number in both names.
+The names have the same form as `gpu{G}/batch{B}` and `batch={B}/part-{G}`, for which that pairing is right, so they are ambiguous.
+
+Fix: unless every number has a shared word, both importers report the ambiguity if the words and the positions disagree.
+An explicit order that follows the words is imported. One that follows the positions stays refused: a shell's glob gives that
+order for both layouts, so accepting it would transpose the second. Such files can be renamed, or imported one pair at a time.
+
+Tests: `test_word_with_two_meanings_does_not_transpose_directories` and `ReportsAmbiguityIfOneWordContradictsThePositions`.
+`test_one_common_word_that_contradicts_the_positions_needs_an_explicit_order` replaces the `batch={1}/part-{0}` case of
+`test_numbers_that_follow_the_same_word_correspond`.
+
+Cost: directories of `gpu{G}/batch{B}` and `batch={B}/part-{G}` on a square grid are refused; name their files one by one.

@@ -175,6 +175,20 @@ void AddNumberColumns(std::vector<Column> vector_columns,
                keys);
 }
 
+// Returns whether the numbers of each pair are equal by position, although some
+// number has no label that both lists share.
+bool MatchesOnlyByPosition(const std::vector<Column>& vector_columns,
+                           const std::vector<Column>& id_columns) {
+  const bool are_labels_shared =
+      std::ranges::none_of(vector_columns, &std::string::empty,
+                           &Column::label) &&
+      std::ranges::is_permutation(vector_columns, id_columns, {},
+                                  &Column::label, &Column::label);
+  return !are_labels_shared &&
+         std::ranges::equal(vector_columns, id_columns, {}, &Column::values,
+                            &Column::values);
+}
+
 // Returns `path`, followed by the files whose paths below `root` differ from it
 // only in numbers. A version such as v2 is no such number.
 std::vector<Path> ListSiblings(const Path& root, const Path& path) {
@@ -267,6 +281,15 @@ absl::Status CheckShardOrder(const std::vector<Path>& vector_paths,
   const std::vector<Column> vector_numbers = ListNumberColumns(vector_paths);
   const std::vector<Column> id_numbers = ListNumberColumns(id_paths);
   AddNumberColumns(vector_numbers, id_numbers, keys);
+  // A shell's glob expansion matches by position, whichever pairing is right.
+  if (keys.of_vectors != keys.of_ids &&
+      MatchesOnlyByPosition(vector_numbers, id_numbers)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the positions of the numbers in names such as %s and %s contradict "
+        "the words before them, so several pairings match; use the same word "
+        "before each number, or import one pair at a time",
+        vector_paths.back().native(), id_paths.back().native()));
+  }
   const std::map<std::string, Column> id_words = ListWordColumns(id_paths);
   for (const auto& [word, column] : ListWordColumns(vector_paths)) {
     if (id_words.contains(word)) keys.AddColumns(column, id_words.at(word));

@@ -64,6 +64,16 @@ TEST(CheckShardOrderTest, ComparesTheShardNumbersBesideTimesAndHashes) {
   }
 }
 
+TEST(CheckShardOrderTest, ReportsAmbiguityIfOneWordContradictsThePositions) {
+  EXPECT_THAT(
+      CheckShardOrder({"gpu0/part_1.npy", "gpu1/part_0.npy"},
+                      {"part_0/chunk_1.npy", "part_1/chunk_0.npy"}),
+      IsError(absl::StatusCode::kInvalidArgument, "several pairings match"));
+  EXPECT_OK(CheckShardOrder({"gpu0/part_1.npy"}, {"part_0/chunk_1.npy"}));
+  EXPECT_OK(CheckShardOrder({"gpu0/batch1.npy", "gpu1/batch0.npy"},
+                            {"batch=1/part-0.npy", "batch=0/part-1.npy"}));
+}
+
 TEST(CheckShardOrderTest, RefusesNumberedNamesWithoutCommonNumbers) {
   EXPECT_THAT(
       CheckShardOrder({"emb-0.npy", "emb-1.npy"}, {"ids-2.npy", "ids-3.npy"}),

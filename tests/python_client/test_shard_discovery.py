@@ -261,7 +261,6 @@ def write_grid(vector_pattern: str, metadata_pattern: str) -> tuple[list[str], l
     "patterns",
     [
         ("gpu{0}/batch{1}", "batch{1}_gpu{0}"),
-        ("gpu{0}/batch{1}", "batch={1}/part-{0}"),
         ("emb_{0}_{1}", "meta_{0}_{1}"),
     ],
 )
@@ -269,6 +268,21 @@ def test_numbers_that_follow_the_same_word_correspond(patterns):
     write_grid(*patterns)
     rows = read_rows("v", "m", attribute_columns=[])
     assert rows == {index: (index,) for index in range(4)}
+
+
+def test_one_common_word_that_contradicts_the_positions_needs_an_explicit_order():
+    paths = write_grid("gpu{0}/batch{1}", "batch={1}/part-{0}")
+    with pytest.raises(sivf.InvalidArgumentError, match="several pairings match"):
+        open_dataset("v", "m", attribute_columns=[])
+    assert read_rows(*paths, attribute_columns=[]) == {index: (index,) for index in range(4)}
+
+
+def test_word_with_two_meanings_does_not_transpose_directories():
+    paths = write_grid("gpu{0}/part_{1}", "part_{0}/chunk_{1}")
+    with pytest.raises(sivf.InvalidArgumentError, match=r"several pairings match.*one pair"):
+        open_dataset("v", "m")
+    for index, pair in enumerate(zip(*paths, strict=True)):
+        assert read_rows(*pair) == {index: (index,)}
 
 
 def test_numbers_without_common_words_need_an_explicit_order():

@@ -97,19 +97,18 @@ def _match_names(
                 pairings.append([paths_by_key[key] for key in vector_keys])
         if is_order_explicit and list(metadata_paths) in pairings:
             return list(metadata_paths)
-        # Only labels that are all equal override an explicit order that matches by position.
-        if (
-            is_order_explicit
-            and pairings
-            and vector_keys == metadata_keys
-            and sorted(vector_labels) != sorted(metadata_labels)
-        ):
-            pairings.append(list(metadata_paths))
+        # Labels override the positions only if every number has a shared label. This also holds
+        # for an explicit order, since a shell's glob expansion matches by position.
+        if pairings and ("" in vector_labels or sorted(vector_labels) != sorted(metadata_labels)):
+            paths_by_key = dict(zip(metadata_keys, metadata_paths, strict=True))
+            if sorted(vector_keys) == sorted(paths_by_key):
+                pairings.append([paths_by_key[key] for key in vector_keys])
         if any(pairing != pairings[0] for pairing in pairings):
             raise InvalidArgumentError(
                 f"the numbers in {vector_paths[-1]} follow the words {vector_labels}, and those in"
                 f" {metadata_paths[-1]} follow {metadata_labels}, so several pairings match; use"
-                " the same words, or name the files one by one, in the same order"
+                " the same word before each number, import one pair at a time, or name the files"
+                " one by one, in an order that no common word contradicts"
             )
         if pairings:
             return pairings[0]
