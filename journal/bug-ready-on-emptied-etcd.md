@@ -11,7 +11,10 @@ confirmed the catalog, but readiness did not.
 **Fix.** A process that finds no registration of its node in etcd is not ready until it has had that confirmation once. Requiring it at every start
 would also cover an etcd that is merely older, but would make each ordinary restart depend on a call to every node.
 
-**Still open.** Running nodes stay ready until their next read shows that etcd was emptied.
+**Failed attempt.** The first version always required the confirmation. Five fault tests then never started, because their nodes cannot reach each other until a proxy
+runs. The wait now also ends after a failed attempt during which a majority was live in etcd, since such nodes write their copies back unasked.
+
+**Not covered, by reading.** That exception does not wait for those writes. Running nodes also stay ready until their next read shows that etcd was emptied.
 
 **Test.** `CatalogRecoveryTest.EmptyNodeAwaitsTheCatalogOfAnEmptiedStore`. The fix also shifts the schedule of seed 6, so that seed no longer shows anything.
 

@@ -446,6 +446,8 @@ Task<> Catalog::AttemptConfirmation() {
   }
   const size_t majority_count =
       std::max(kMinCopyCount, (node_ids.size() / 2) + 1);
+  const size_t live_count = std::ranges::count_if(
+      node_ids, [&](const NodeId& id) { return view_.IsLive(id); });
   const NodeIdSet confirmed_ids =
       co_await SynchronizeNodes(node_ids, majority_count, MonotonicTime::max());
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
@@ -462,6 +464,9 @@ Task<> Catalog::AttemptConfirmation() {
   } else {
     completeness_ = MakeUnconfirmedError(absl::StrJoin(node_ids, ", "));
     co_await SleepFor(loop_, kStoreRetryDelay);
+    // Nodes that have registered again restore the store by themselves, so cut
+    // links between them must not keep all of them unready.
+    if (live_count >= majority_count) awaits_initial_completeness_ = false;
   }
   is_confirming_ = false;
   changed_.NotifyAll();
