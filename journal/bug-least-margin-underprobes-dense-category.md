@@ -6,7 +6,7 @@
 0.946 to 0.961. The mean over all categories meets the target.
 
 **Cause, by reading.** Below 250,000 rows, `FitMargin` had a least margin of 0.5. It was lowered to keep the tests' upper limits on recall once the codes lost fewer neighbors.
-That spends the reserve that protected such categories.
+A later change, for the same upper limit, removed more of the reserve at a target of 0.99; the figures above precede it. This spends the reserve that protected such categories.
 
 **State.** Open; no fix was attempted yet. Restoring 0.5 conflicts with those upper limits, which need an independent decision.
 
