@@ -1,6 +1,7 @@
 #include "rpc/host_resolver.h"
 
 #include <netdb.h>
+#include <resolv.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -34,6 +35,14 @@ absl::StatusOr<IpAddresses> LookUpAddresses(const std::string& host) {
   }
   freeaddrinfo(entries);
   return addresses;
+}
+
+// Frees the DNS state of the calling thread. glibc would free it only after the
+// thread's last destructor, where a process that exits would count it as
+// leaked.
+void FreeResolverState() {
+  // The descriptors of a state without name servers are uninitialized.
+  if (_res.nscount > 0) res_nclose(&_res);
 }
 
 struct HostLookup {
@@ -76,6 +85,7 @@ class LookupService final : public asio::execution_context::service {
   void StartThread(const std::string& host) {
     std::thread([this, host, mailbox = mailbox_] {
       absl::StatusOr<IpAddresses> result = LookUpAddresses(host);
+      FreeResolverState();
       const std::lock_guard lock(mailbox->mutex);
       if (mailbox->io_context == nullptr) return;
       asio::post(*mailbox->io_context,
