@@ -1,6 +1,7 @@
 """Every request of a call has the filter that the caller meant."""
 
 import datetime
+import enum
 import uuid
 
 import numpy as np
@@ -47,3 +48,17 @@ def test_date_and_uuid_are_strings_in_an_upsert_of_several_requests(client, name
     attributes = [{"seller": values[index % 2]} for index in range(10_001)]
     products.upsert(range(10_001), np.ones((10_001, 1)), attributes)
     assert products.get([0, 1]).attributes == [{"seller": str(value)} for value in values]
+
+
+@pytest.mark.parametrize("enum_type", [enum.IntFlag, enum.Flag, enum.IntEnum])
+def test_enum_member_is_its_value_in_attributes_and_filters(client, name, enum_type):
+    values = [0, 1, 4, 5]
+    mode_type = enum_type("Mode", {f"MODE_{value}": value for value in values})
+    members = list(map(mode_type, values))
+    products = client.create_collection(name, 1, attributes={"mode": "integer"})
+    products.upsert(values, np.ones((4, 1)), [{"mode": member} for member in members])
+    assert products.get(values).attributes == [{"mode": value} for value in values]
+    for member in members:
+        for condition in ({"eq": member}, {"in": [member]}, {"gte": member, "lte": member}):
+            result = products.search([1], filter={"field": "mode", **condition}, timeout_ms=60_000)
+            assert result.ids.tolist() == [member.value], condition

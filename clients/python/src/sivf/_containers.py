@@ -4,6 +4,7 @@ The module imports none of the optional libraries: a value can have one of their
 caller has imported it. Each function raises TypeError for a value that it cannot convert.
 """
 
+import enum
 import math
 import sys
 from collections.abc import Iterable, Mapping
@@ -23,6 +24,9 @@ def convert_value(value: Any) -> Any:
     """
     if type(value) in _EXACT_TYPES:
         return value
+    # A Flag is iterable, and each of its members yields itself.
+    if isinstance(value, enum.Enum):
+        return convert_value(value.value)
     if isinstance(value, float | np.floating | Decimal):
         return _convert_real_number(value)
     if isinstance(value, Mapping):
