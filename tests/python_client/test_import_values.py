@@ -148,6 +148,29 @@ def test_empty_columns_and_surplus_empty_rows_of_a_spreadsheet_are_omitted():
     assert read_column(open_text_shards(".csv", text, row_count=2)) == ["None", "1"]
 
 
+@pytest.mark.parametrize(("path", "delimiter"), [("m.csv", ","), ("m.tsv", "\t")])
+@pytest.mark.parametrize(
+    ("prefix", "names"),
+    [("# ", ["id", "x"]), ("# ", ["x", "id"]), ("# ", ["id"]), ("#", ["id", "x"])],
+)
+def test_header_of_numpy_savetxt_names_the_columns(path, delimiter, prefix, names):
+    np.save("v.npy", np.ones((1, 1)))
+    row = [{"id": 70, "x": 5}[name] for name in names]
+    np.savetxt(path, [row], "%d", delimiter, header=delimiter.join(names), comments=prefix)
+    ((_, _, rows),) = open_dataset("v.npy", path).read_batches(1)
+    assert (rows.ids.tolist(), rows.attributes) == ([70], [{"x": 5}] if "x" in names else [])
+
+
+@pytest.mark.parametrize("column", ["#", "#tags", "# of items"])
+def test_number_sign_that_is_no_header_prefix_is_kept(column):
+    assert list(open_text_shards(".csv", f"{column},id\n1,2\n").attribute_types) == [column]
+
+
+def test_header_of_numpy_savetxt_with_spaces_as_delimiters_is_refused():
+    with pytest.raises(sivf.InvalidArgumentError, match="expected the delimiter ','"):
+        open_text_shards(".csv", "# id x\n70 5\n")
+
+
 def test_integers_are_not_rounded_because_of_another_shard():
     def write_shard(index: int, values) -> None:
         frame = pd.DataFrame({"x": values, "embedding": [[1.0]] * len(values)})

@@ -5,6 +5,7 @@ import codecs
 import collections
 import itertools
 import json
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -89,8 +90,11 @@ class CsvFile(TextFile):
         content = self.path.read_bytes().removeprefix(codecs.BOM_UTF8)
         if not content or content.isspace():
             return pa.table({})
+        content = _remove_header_prefix(content, delimiter)
         header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
-        if delimiter not in header and set(header) & set(",;\t|"):
+        # The default delimiter of numpy.savetxt is a space.
+        other_delimiters = ",;\t| " if header.startswith("#") else ",;\t|"
+        if delimiter not in header and set(header) & set(other_delimiters):
             raise InvalidArgumentError(
                 f"the header {header!r:.200} has one column, expected the delimiter {delimiter!r}"
             )
@@ -119,6 +123,16 @@ class CsvFile(TextFile):
         if all(column.null_count == len(column) for column in surplus_rows.columns):
             table = table.slice(0, self._expected_row_count)
         return table.select([index for index, name in enumerate(names) if name])
+
+
+def _remove_header_prefix(content: bytes, delimiter: str) -> bytes:
+    """Removes the `# ` that numpy.savetxt writes before the header.
+
+    Keeps it in a first column name such as `#`, `#tags` or `# of items`, but not in `#id`.
+    """
+    pattern = rf"(?i)[\r\n]*#(?: +([^\s{delimiter}]+)|(id)) *(?:[{delimiter}\r\n]|\Z)"
+    match = re.match(pattern.encode(), content)
+    return content[max(match.start(1), match.start(2)) :] if match else content
 
 
 def _parse_csv(content: bytes, delimiter: str) -> pa.Table:
