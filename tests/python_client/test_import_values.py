@@ -85,6 +85,38 @@ def test_text_that_the_declared_type_would_change_is_refused(text, attribute_typ
         read_column(dataset, {"x": attribute_type})
 
 
+@pytest.mark.parametrize(
+    "text",
+    ["0.12345678901234567890123", "12345678901234567.5", "9.007199254740993e+15", "1e-400"],
+)
+@pytest.mark.parametrize(("suffix", "template"), [(".csv", "x\n%s\n"), (".jsonl", '{"x": %s}')])
+def test_decimal_text_that_a_float_would_round_is_refused(suffix, template, text):
+    dataset = open_text_shards(suffix, template % text)
+    for schema in ({}, {"x": "float"}):
+        with pytest.raises(sivf.InvalidArgumentError, match=r"'x' of row 0 .* would round"):
+            read_column(dataset, schema)
+    assert read_column(dataset, {"x": "keyword"}) == [repr(text)]
+
+
+@pytest.mark.parametrize("number_format", ["%r", "%.6f", "%.15g", "%.17g", "%.18e", "%.30f"])
+def test_floats_printed_at_any_precision_are_read(number_format):
+    random_values = np.random.default_rng(1).normal(size=2000) * np.logspace(-20, 12, 2000)
+    texts = [number_format % value for value in [0.0, -0.0, 0.1, 5e-324, *random_values.tolist()]]
+    dataset = open_text_shards(".csv", "\n".join(["x", *texts]), row_count=len(texts))
+    assert read_column(dataset) == [repr(float(text)) for text in texts]
+
+
+def test_parquet_decimal_that_a_float_would_round_is_refused():
+    def open_decimals(*values: Decimal | None) -> Dataset:
+        column = pa.array(values, pa.decimal128(38, 18))
+        pq.write_table(pa.table({"x": column, "embedding": [[1.0]] * len(values)}), "v.parquet")
+        return open_dataset("v.parquet")
+
+    assert read_column(open_decimals(Decimal("19.9"), None, Decimal(2))) == ["19.9", "None", "2.0"]
+    with pytest.raises(sivf.InvalidArgumentError, match="would round"):
+        read_column(open_decimals(Decimal("1.000000000000000001")))
+
+
 def test_texts_that_become_one_number_need_a_declared_type():
     dataset = open_text_shards(".csv", 'x\n"1.1"\n"1.10"\n', row_count=2)
     with pytest.raises(sivf.InvalidArgumentError, match=r"has 1\.1 and 1\.10"):
