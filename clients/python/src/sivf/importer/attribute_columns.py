@@ -6,12 +6,20 @@ from collections.abc import Sequence
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from sivf._containers import list_values
 from sivf.errors import InvalidArgumentError
 from sivf.importer.file_errors import report_file_errors
 from sivf.importer.parquet import ColumnSource
-from sivf.importer.text_values import ATTRIBUTE_TYPES, convert_decimal, parse_text
+from sivf.importer.text_tables import CsvFile
+from sivf.importer.text_values import (
+    ATTRIBUTE_TYPES,
+    check_not_code,
+    convert_decimal,
+    find_merged_values,
+    parse_text,
+)
 from sivf.types import AttributeType, AttributeValue
 
 
@@ -34,6 +42,23 @@ def infer_attribute_type(sources: Sequence[ColumnSource], name: str) -> Attribut
     return "float" if is_float else "keyword"
 
 
+def check_distinct_floats(sources: Sequence[ColumnSource | None], name: str) -> None:
+    """Raises InvalidArgumentError if the CSV files among `sources` have both 1.1 and 1.10."""
+    files = [source for source in sources if isinstance(source, CsvFile)]
+    arrays = [file.padded_fractions[name] for file in files]
+    if not any(map(len, arrays)):
+        return
+    padded = pc.unique(pa.chunked_array(arrays))
+    for file in files:
+        with report_file_errors(file.path):
+            if values := find_merged_values(file.read_distinct_values(name), padded):
+                raise InvalidArgumentError(
+                    f"column {name!r} has {values[0]} and {values[1]} in this or other files, which"
+                    " are equal as numbers; create the collection first, with the type keyword or"
+                    " float"
+                )
+
+
 def read_attribute_column(
     source: ColumnSource, table: pa.Table, name: str, attribute_type: AttributeType, first_row: int
 ) -> list[AttributeValue | None]:
@@ -42,8 +67,11 @@ def read_attribute_column(
         values = list_values(table[name])
         is_decimal = pa.types.is_decimal(source.get_column_type(name))
         decimals = table[name].to_pylist() if is_decimal else []
+        may_have_codes = source.may_have_codes(name)
         for index, value in enumerate(values):
             try:
+                if may_have_codes and value is not None:
+                    check_not_code(value, attribute_type)
                 if source.is_text and value is not None:
                     values[index] = parse_text(value, attribute_type)
                 elif is_decimal and isinstance(value, float):

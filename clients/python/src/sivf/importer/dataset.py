@@ -14,7 +14,11 @@ from numpy.typing import NDArray
 
 from sivf._validation import MAX_ID, convert_vectors
 from sivf.errors import InvalidArgumentError
-from sivf.importer.attribute_columns import infer_attribute_type, read_attribute_column
+from sivf.importer.attribute_columns import (
+    check_distinct_floats,
+    infer_attribute_type,
+    read_attribute_column,
+)
 from sivf.importer.discovery import list_files
 from sivf.importer.file_errors import report_file_errors
 from sivf.importer.file_versions import FileVersion, read_file_version
@@ -133,14 +137,9 @@ class Dataset:
         for name in schema if self.has_default_attributes else ():
             if any(name in shard.path_partition.column_types for shard in self.shards):
                 types[name] = schema[name]
-        for name, shard in itertools.product(types, self.shards):
-            source = shard.find_source(name)
-            is_inferred_float = name not in schema and types[name] == "float"
-            if source and is_inferred_float and (values := source.get_merged_values(name)):
-                raise InvalidArgumentError(
-                    f"{source.path}: column {name!r} has {values[0]} and {values[1]}, which are"
-                    " equal as numbers; create the collection first, with the type keyword or float"
-                )
+        for name, attribute_type in types.items():
+            if name not in schema and attribute_type == "float":
+                check_distinct_floats([shard.find_source(name) for shard in self.shards], name)
         return dataclasses.replace(self, attribute_types=types)
 
     def read_batches(

@@ -69,16 +69,16 @@ class CsvFile(TextFile):
 
     def __init__(self, path: Path, expected_row_count: int) -> None:
         self._expected_row_count = expected_row_count
-        self._merged_values: dict[str, tuple[str, str] | None] = {}
+        self.padded_fractions: dict[str, Any] = {}
         super().__init__(path)
 
-    def get_merged_values(self, name: str) -> tuple[str, str] | None:
-        return self._merged_values[name]
+    def read_distinct_values(self, name: str) -> Any:
+        return text_values.list_distinct_values(self._read_table()[name])
 
     def _inspect_column(self, name: str, column: Any) -> None:
         values = text_values.list_distinct_values(column)
         self._fitting_types[name] = text_values.list_fitting_types(values)
-        self._merged_values[name] = text_values.find_merged_values(values)
+        self.padded_fractions[name] = text_values.select_padded_fractions(values)
         if (text := text_values.find_formatted_number(values)) is not None:
             self._column_errors[name] = (
                 f"has the number {text!r}, whose comma is ambiguous; save it without thousands"
@@ -176,6 +176,9 @@ class JsonLinesFile(TextFile):
     def __init__(self, path: Path) -> None:
         self._value_kinds: dict[str, set[str]] = collections.defaultdict(set)
         super().__init__(path)
+
+    def may_have_codes(self, name: str) -> bool:
+        return "strings" in self._value_kinds[name]
 
     def _inspect_column(self, name: str, column: Any) -> None:
         match sorted(self._value_kinds[name]):

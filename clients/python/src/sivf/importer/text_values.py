@@ -65,12 +65,37 @@ def find_formatted_number(values: Any) -> str | None:
     return str(others[0].as_py()) if has_only_numbers else None
 
 
-def find_merged_values(values: Any) -> tuple[str, str] | None:
-    """Returns two values that differ only in the zeros after a fraction, as 1.1 and 1.10 do."""
-    padded = _select_matches(values, r"^[0-9]+\.[0-9]*[1-9]0+$")
-    stripped = pc.utf8_rtrim(padded, "0")
-    index = pc.index(pc.is_in(stripped, values), pa.scalar(True)).as_py()
-    return None if index < 0 else (stripped[index].as_py(), padded[index].as_py())
+def select_padded_fractions(values: Any) -> Any:
+    """Returns the values that have zeros after a fraction, as 1.10 does."""
+    return _select_matches(values, r"^[0-9]+\.[0-9]*[1-9]0+$")
+
+
+def find_merged_values(values: Any, padded: Any) -> tuple[str, str] | None:
+    """Returns one of `values` and one of `padded` that differ only in zeros, as 1.1 and 1.10 do."""
+    texts = pc.unique(
+        pa.concat_arrays([_select_matches(values, r"^[0-9]+\.[0-9]*[1-9]0*$"), padded])
+    )
+    counts = pc.value_counts(pc.utf8_rtrim(texts, "0"))
+    repeated = counts.field("values").filter(pc.greater(counts.field("counts"), pa.scalar(1)))
+    if len(repeated) == 0:
+        return None
+    merged = sorted(texts.filter(pc.equal(pc.utf8_rtrim(texts, "0"), repeated[0])).to_pylist())
+    return merged[0], merged[1]
+
+
+def check_not_code(text: str, attribute_type: AttributeType) -> None:
+    """Raises InvalidArgumentError if `text` is a code, and `attribute_type` is numeric.
+
+    The type may have been inferred by an earlier import, from files without such a code.
+    """
+    if attribute_type not in ("integer", "float") or not re.match(CODE_PATTERN, text.strip()):
+        return
+    # Some writers print a large float as 1e20.
+    if attribute_type == "integer" or not re.fullmatch("[1-9]e[0-9]+", text.strip()):
+        raise InvalidArgumentError(
+            f"is the code {text!r:.80}, which the type {attribute_type} would change; declare the"
+            " attribute as keyword, or save it as a plain number"
+        )
 
 
 def parse_text(text: str, attribute_type: AttributeType) -> AttributeValue | None:
