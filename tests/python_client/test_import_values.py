@@ -235,6 +235,18 @@ def test_integers_are_not_rounded_because_of_another_shard():
         read_column(open_dataset("."))
 
 
+@pytest.mark.parametrize("row_indexes", [[0, 2], [0, 1, 2, 0, 1, 2]])
+@pytest.mark.parametrize("metadata_paths", [[], ["m.csv"]])
+def test_pandas_range_index_of_filtered_or_concatenated_rows_is_refused(
+    row_indexes, metadata_paths
+):
+    frame = pd.DataFrame({"embedding": [[1.0], [2.0], [3.0]]}, pd.RangeIndex(10, 13, name="id"))
+    pq.write_table(pa.Table.from_pandas(frame).take(row_indexes), "v.parquet")
+    Path("m.csv").write_text("id\n" + "".join(f"{10 + index}\n" for index in row_indexes))
+    with pytest.raises(sivf.InvalidArgumentError, match="pandas index 'id' has 3 values"):
+        open_dataset("v.parquet", metadata_paths)
+
+
 def test_columns_of_both_files_of_a_pair_are_attributes():
     ids = pa.array([Decimal(2**64 - 1)], pa.decimal128(20, 0))
     pq.write_table(pa.table({"id": ids, "embedding": [[1.0]], "category": ["a"]}), "v.parquet")

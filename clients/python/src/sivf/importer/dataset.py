@@ -291,6 +291,11 @@ def open_dataset(
         source = shard.get_source(id_column or "")
         with report_file_errors(source.path):
             source.check_id_column(id_column or "")
+        # The other file of a pair may have a stale pandas index.
+        for source in shard.sources:
+            if id_column in source.column_types:
+                with report_file_errors(source.path):
+                    source.get_column_type(id_column or "")
     has_default_attributes = attribute_columns is None
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
