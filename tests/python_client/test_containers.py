@@ -228,6 +228,22 @@ def test_large_float32_integer_keeps_its_digits(client, name):
     assert products.get([0]).attributes == [{"stock": 2**30, "price": 3e10}]
 
 
+@pytest.mark.parametrize("text", ["9007199254740990.3", "1.000000000000000001"])
+@pytest.mark.parametrize("row_count", [1, 10_001])
+def test_decimal_with_a_fraction_is_a_float_but_no_integer(client, name, text, row_count):
+    products = client.create_collection(name, 2, attributes=SCHEMA)
+    attributes = [{}] * (row_count - 1) + [{"stock": Decimal(text)}]
+    with pytest.raises(sivf.InvalidArgumentError, match="stock"):
+        products.upsert(range(row_count), np.ones((row_count, 2)), attributes)
+    assert len(products.get([0]).ids) == 0
+    products.upsert([0], VECTORS[:1], [{"price": Decimal(text)}])
+    result = products.search(
+        [0, 0], filter={"field": "price", "eq": Decimal(text)}, timeout_ms=60_000
+    )
+    assert result.ids.tolist() == [0]
+    assert products.get([0]).attributes == [{"price": float(text)}]
+
+
 def test_client_imports_no_optional_library():
     program = "import sys, sivf, sivf.aio; print({'pandas', 'polars', 'pyarrow'} & {*sys.modules})"
     directory = Path(sivf.__file__).parents[1]

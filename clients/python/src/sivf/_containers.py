@@ -17,12 +17,21 @@ _EXACT_TYPES = frozenset({str, int, bool, type(None)})
 _TEXT_TYPES = (str, bytes, bytearray, memoryview)
 
 
+class RoundedFraction(float):
+    """The whole float nearest to a Decimal that has a fraction.
+
+    A request carries `decimal`, so that an integer attribute refuses it.
+    """
+
+    decimal: Decimal
+
+
 def convert_value(value: Any) -> Any:
     """Returns `value` in the types of JSON, with None for NaN, NA, NaT, null and masked values.
 
     Returns a scalar of an unknown type unchanged.
     """
-    if type(value) in _EXACT_TYPES:
+    if type(value) in _EXACT_TYPES or isinstance(value, RoundedFraction):
         return value
     # A Flag is iterable, and each of its members yields itself.
     if isinstance(value, enum.Enum):
@@ -127,6 +136,10 @@ def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | fl
         return float(number)
     if isinstance(number, Decimal) and abs(number) < 2**64 and number == int(number):
         return int(number)
+    if isinstance(number, Decimal) and float(number).is_integer() and number != int(number):
+        fraction = RoundedFraction(number)
+        fraction.decimal = number
+        return fraction
     if not isinstance(number, np.float16 | np.float32):
         return float(number)
     text = np.format_float_scientific(number, unique=True)

@@ -9,7 +9,7 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from sivf._containers import convert_value
+from sivf._containers import RoundedFraction, convert_value
 from sivf.errors import InvalidArgumentError
 from sivf.types import Attributes, Rows, SearchResult
 
@@ -27,6 +27,8 @@ def encode_json(value: object) -> bytes:
 
 
 def _convert_to_builtin(value: object) -> object:
+    if isinstance(value, RoundedFraction):
+        return orjson.Fragment(str(value.decimal))
     if (converted := convert_value(value)) is value:
         raise TypeError
     return converted

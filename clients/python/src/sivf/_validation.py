@@ -13,7 +13,7 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from sivf._containers import has_null, list_values
+from sivf._containers import RoundedFraction, has_null, list_values
 from sivf._encoding import encode_json
 from sivf.errors import InvalidArgumentError
 from sivf.types import (
@@ -183,8 +183,9 @@ def check_attributes(
                 )
             value_bytes = _measure_value(value, schema[name])
             if value_bytes is None:
+                actual = value.decimal if isinstance(value, RoundedFraction) else value
                 raise InvalidArgumentError(
-                    f"attribute {name!r} of row {row} is {value!r:.80}, expected a value of type"
+                    f"attribute {name!r} of row {row} is {actual!r:.80}, expected a value of type"
                     f" {schema[name]}"
                 )
             if value_bytes > MAX_KEYWORD_BYTES:
@@ -213,6 +214,8 @@ def _measure_value(value: object, attribute_type: AttributeType) -> int | None:
             return NUMBER_BYTES
         case "float", float(number) if math.isfinite(number):
             return NUMBER_BYTES
+        case "integer", RoundedFraction():
+            return None
         case "integer", int(number) if -(2**63) <= number < 2**63:
             return NUMBER_BYTES
         case "integer", float(number) if number.is_integer() and abs(number) < 2**53:
