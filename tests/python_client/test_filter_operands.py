@@ -50,6 +50,16 @@ def test_float64_operand_is_compared_exactly(client, name):
             assert sorted(result.ids) == np.flatnonzero(compare(prices, price)).tolist(), clause
 
 
+@pytest.mark.parametrize("make_scalar", [pa.scalar, np.array])
+def test_wrapped_float32_operand_matches_both_forms(client, name, make_scalar):
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    price = np.float32(4.1)
+    products.upsert([0, 1], np.ones((2, 1)), [{"price": price}, {"price": float(price)}])
+    for condition in ({"eq": make_scalar(price)}, {"in": [make_scalar(price)]}):
+        result = products.search([1], filter={"field": "price", **condition}, timeout_ms=60_000)
+        assert sorted(result.ids) == [0, 1], condition
+
+
 def test_date_and_uuid_are_strings_in_an_upsert_of_several_requests(client, name):
     products = client.create_collection(name, 1, attributes=SCHEMA)
     values = [datetime.date(2027, 1, 8), uuid.UUID(int=1)]

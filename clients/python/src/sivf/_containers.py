@@ -98,6 +98,13 @@ def get_elements(container: Any) -> Any:
     return values
 
 
+def unwrap_float(value: Any) -> Any:
+    """Returns the float in an Arrow scalar or an array of no dimensions, with its precision."""
+    if _has_type(value, "pyarrow", "Scalar"):
+        return get_elements(sys.modules["pyarrow"].repeat(value, 1))[0]
+    return value[()] if isinstance(value, np.ndarray) else value
+
+
 def has_null(container: Any) -> bool:
     """Returns whether a column or table has a null, which NumPy may convert to another value."""
     if _has_type(container, "pandas", "Series", "DataFrame", "Index", "Categorical"):

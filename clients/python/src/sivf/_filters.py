@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from sivf._containers import convert_value, get_elements
+from sivf._containers import convert_value, get_elements, unwrap_float
 from sivf.errors import InvalidArgumentError
 
 # Each selects the bound that treats all forms of a value as equal to it.
@@ -56,6 +56,8 @@ def _list_forms(value: object, path: str) -> list[Any]:
         raise InvalidArgumentError(f"{path} is None, NaN or null, which no attribute equals")
     if isinstance(converted, float) and math.isinf(converted):
         raise InvalidArgumentError(f"{path} is {converted}, expected a finite number")
+    if isinstance(converted, float):
+        value = unwrap_float(value)
     if isinstance(value, np.float16 | np.float32):
         return list(dict.fromkeys([converted, float(value)]))
     return [converted]
