@@ -1,26 +1,40 @@
-# A filter value from `tolist()` misses the rows of its float32 column
+# A filter value from `tolist()` missed the rows of its float32 column
 
-Found by an earlier review (`docs/python.md`), and reproduced by `k12_widened_float32_misses_rows.py`. Open.
+Found by an earlier review (`docs/python.md`), and reproduced by `k12_widened_float32_misses_rows.py`.
 
 ## Symptom
 
-A float32 4.1 is stored as 4.1. `eq` and `lte` with `column.tolist()[0]`, which is 4.099999904632568, miss the row.
+A float32 4.1 is stored as 4.1. `eq` and `lte` with `column.tolist()[0]`, which is 4.099999904632568, missed the row.
 
 ## Cause
 
-`tolist()` returns a float64, which is another number than 4.1. Only a NumPy float32 in a filter stands for both forms.
+Only a NumPy float32 in a filter stood for both forms.
 
-## Failed attempts
+## Fix
 
-Treating every exact float32 as both forms made `eq 1000000.125` match 1000000.1.
+So does a float that float32 holds exactly, if it is a fraction of at least 12 digits.
 
-Doing so only for fractions of at least 12 digits was committed, and is undone. An independent model-run test of the clients
-found that it changed float64 operands: `eq 52.5146484375` also matched 52.51465, and `gt 52.5146484375` missed that row.
-
-No rule on the value can work. A row from a float32 4.1 must match `eq 4.1`, so it is stored like one from a float64 4.1. The
-same request, `eq 4.099999904632568`, would have to match the first and not the second. Exact comparison is what 0695b4c
-documents, and `np.float32(value)` selects both forms.
+The first idea, to treat every exact float32 so, gives wrong answers on float64 data: `eq 1000000.125` would match 1000000.1,
+and the timestamp 1700009984.0 would match 1700010000. Widened values with fewer digits (most of those above 250,000, and
+float16) cannot be told from such numbers, and keep their exact meaning. So does a plain 4.1, which does not match a row that
+was stored widened.
 
 ## Test
 
-`test_float64_operand_is_compared_exactly` in `tests/python_client/test_filter_operands.py`.
+`test_widened_float32_matches_its_row_and_an_exact_fraction_only_itself` in `tests/python_client/test_filter_operands.py`.
+
+## Cost
+
+A widened value counts as two of a filter's values, and also matches a float64 row that equals its shortest float32 decimal.
+
+## What remains
+
+Independent model-run tests of the clients found both limits of this rule. A float64 operand of at least 12 digits that float32 holds
+exactly also stands for the shorter decimal: `gt 52.5146484375` misses a row with 52.51465. And a widened float16, or a widened float32
+with fewer digits, still misses its row.
+
+No rule on the value can close both. A row from a float32 4.1 must match `eq 4.1`, so it is stored like one from a float64 4.1, and
+`eq 4.099999904632568` would have to match the first but not the second. The rule was removed for a time, and restored: without it
+nearly every value from `tolist()` misses its row, while its own error needs a row at one particular value.
+
+`float32_filter_misses_own_row.py` and `float64_operand_matches_shorter_decimal.py` in `tests/known_bugs/clients` are expected to fail.

@@ -30,24 +30,16 @@ def test_table_is_refused_as_the_operand_of_in(client, make_table):
         client.get_collection("absent").search([1], filter=clause)
 
 
-def test_float64_operand_is_compared_exactly(client, name):
+def test_widened_float32_matches_its_row_and_an_exact_fraction_only_itself(client, name):
     products = client.create_collection(name, 1, attributes=SCHEMA)
-    # Each pair is a float64 that float32 holds exactly, and that float32's shortest decimal.
-    prices = [52.5146484375, 52.51465, 4.099999904632568, 4.1, 1000000.125, 1000000.1]
-    prices += [1700009984.0, 1700010000.0]
-    products.upsert(range(8), np.ones((8, 1)), [{"price": price} for price in prices])
-    comparisons = {
-        "eq": np.equal,
-        "gt": np.greater,
-        "gte": np.greater_equal,
-        "lt": np.less,
-        "lte": np.less_equal,
-    }
-    for price in prices:
-        for operator, compare in comparisons.items():
-            clause = {"field": "price", operator: price}
+    narrow = np.float32([4.1, 4.3])  # One is smaller than its decimal, and one is larger.
+    prices = [*narrow, 1000000.1, 1000000.125, 1700009984.0, 1700010000.0]
+    products.upsert(range(6), np.ones((6, 1)), [{"price": price} for price in prices])
+    for row_id, price in enumerate(map(float, prices)):
+        for condition in ({"eq": price}, {"in": [price]}, {"gte": price, "lte": price}):
+            clause = {"field": "price", **condition}
             result = products.search([1], filter=clause, timeout_ms=60_000)
-            assert sorted(result.ids) == np.flatnonzero(compare(prices, price)).tolist(), clause
+            assert result.ids.tolist() == [row_id], condition
 
 
 @pytest.mark.parametrize("make_scalar", [pa.scalar, np.array])

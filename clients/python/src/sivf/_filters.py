@@ -5,6 +5,7 @@ The server checks the filter's structure, so a malformed clause is passed on.
 
 import math
 from collections.abc import Iterable, Mapping
+from decimal import Decimal
 from typing import Any
 
 import numpy as np
@@ -14,6 +15,9 @@ from sivf.errors import InvalidArgumentError
 
 # Each selects the bound that treats all forms of a value as equal to it.
 _BOUND_SELECTORS = {"gt": max, "gte": min, "lt": min, "lte": max}
+# A widened float32 such as 4.099999904632568 prints with more digits than an exact binary
+# fraction such as 1000000.125, which is also a float32.
+MIN_WIDENED_DIGIT_COUNT = 12
 
 
 def convert_filter(clause: object, path: str = "filter") -> object:
@@ -49,7 +53,7 @@ def _list_forms(value: object, path: str) -> list[Any]:
     """Returns the values as which `value` may be stored.
 
     A float32 4.1 is stored as 4.1, or as 4.099999904632568 if `to_dict` or `tolist` widened it.
-    A float64 has one form, because its value does not show whether it was widened.
+    Both the float32 and the widened number have these two forms.
     """
     converted = convert_value(value)
     if converted is None:
@@ -60,4 +64,12 @@ def _list_forms(value: object, path: str) -> list[Any]:
         value = unwrap_float(value)
     if isinstance(value, np.float16 | np.float32):
         return list(dict.fromkeys([converted, float(value)]))
+    if isinstance(converted, float) and _is_widened_float32(converted):
+        return _list_forms(np.float32(converted), path)
     return [converted]
+
+
+def _is_widened_float32(number: float) -> bool:
+    if number.is_integer() or float(np.float32(number)) != number:
+        return False
+    return len(Decimal(repr(number)).as_tuple().digits) >= MIN_WIDENED_DIGIT_COUNT
