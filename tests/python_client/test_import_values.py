@@ -60,8 +60,7 @@ def test_csv_column_gets_the_narrowest_type_that_keeps_all_values(texts, expecte
     [
         ("10115", "keyword", "10115"),
         ("NA", "float", None),
-        ("1.2E4", "float", 12000.0),
-        ("1e20", "float", 1e20),
+        ("12E3", "float", 12000.0),
         ("9007199254740993.0", "integer", 9007199254740993),
         ("1", "bool", True),
     ],
@@ -116,14 +115,6 @@ def test_parquet_decimal_that_a_float_would_round_is_refused():
     assert read_column(open_decimals(Decimal("19.9"), None, Decimal(2))) == ["19.9", "None", "2.0"]
     with pytest.raises(sivf.InvalidArgumentError, match="would round"):
         read_column(open_decimals(Decimal("1.000000000000000001")))
-
-
-@pytest.mark.parametrize("code", ["007", "12E3", "+4915112"])
-@pytest.mark.parametrize("first_text", ["10115", "1.5"])
-def test_code_is_refused_if_an_earlier_import_inferred_a_numeric_type(first_text, code):
-    schema = open_text_shards(".csv", f"x\n{first_text}\n").attribute_types
-    with pytest.raises(sivf.InvalidArgumentError, match="'x' of row 0 is the code"):
-        read_column(open_text_shards(".csv", f"x\n{code}\n"), schema)
 
 
 @pytest.mark.parametrize("texts", [("1.1", "1.10"), ("1.100", "1.10")])

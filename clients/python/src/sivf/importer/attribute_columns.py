@@ -15,7 +15,6 @@ from sivf.importer.parquet import ColumnSource
 from sivf.importer.text_tables import CsvFile
 from sivf.importer.text_values import (
     ATTRIBUTE_TYPES,
-    check_not_code,
     convert_decimal,
     find_merged_values,
     parse_text,
@@ -67,11 +66,8 @@ def read_attribute_column(
         values = list_values(table[name])
         is_decimal = pa.types.is_decimal(source.get_column_type(name))
         decimals = table[name].to_pylist() if is_decimal else []
-        may_have_codes = source.may_have_codes(name)
         for index, value in enumerate(values):
             try:
-                if may_have_codes and value is not None:
-                    check_not_code(value, attribute_type)
                 if source.is_text and value is not None:
                     values[index] = parse_text(value, attribute_type)
                 elif is_decimal and isinstance(value, float):

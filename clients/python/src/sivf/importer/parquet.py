@@ -48,10 +48,6 @@ class ColumnSource(abc.ABC):
     def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
         """Returns the types that the column may become, narrowest first."""
 
-    def may_have_codes(self, name: str) -> bool:
-        """Returns whether the column is text that the format does not mark as numbers."""
-        return self.is_text
-
     def check_id_column(self, name: str) -> None:
         column_type = self.get_column_type(name)
         if not (_is_integer(column_type) or _is_string(column_type)):

@@ -177,9 +177,6 @@ class JsonLinesFile(TextFile):
         self._value_kinds: dict[str, set[str]] = collections.defaultdict(set)
         super().__init__(path)
 
-    def may_have_codes(self, name: str) -> bool:
-        return "strings" in self._value_kinds[name]
-
     def _inspect_column(self, name: str, column: Any) -> None:
         match sorted(self._value_kinds[name]):
             case ["strings"]:

@@ -83,21 +83,6 @@ def find_merged_values(values: Any, padded: Any) -> tuple[str, str] | None:
     return merged[0], merged[1]
 
 
-def check_not_code(text: str, attribute_type: AttributeType) -> None:
-    """Raises InvalidArgumentError if `text` is a code, and `attribute_type` is numeric.
-
-    The type may have been inferred by an earlier import, from files without such a code.
-    """
-    if attribute_type not in ("integer", "float") or not re.match(CODE_PATTERN, text.strip()):
-        return
-    # Some writers print a large float as 1e20.
-    if attribute_type == "integer" or not re.fullmatch("[1-9]e[0-9]+", text.strip()):
-        raise InvalidArgumentError(
-            f"is the code {text!r:.80}, which the type {attribute_type} would change; declare the"
-            " attribute as keyword, or save it as a plain number"
-        )
-
-
 def parse_text(text: str, attribute_type: AttributeType) -> AttributeValue | None:
     """Returns None for a missing value. A whole number stays an integer, also for a `float`."""
     if attribute_type == "keyword":
