@@ -7,6 +7,8 @@ lists.
 
 **Cause.** `HasOutgrownModel` examines only the current model, and ignores that another has supplied centroids.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Growth starts no retraining while any model of the manifest has supplied centroids. The drift rule already required a single model.
 
-**Test.** `tests/known_bugs/storage/growth_retraining_replaces_supplied_centroids.py`, expected to fail.
+**Cost.** Such a collection keeps its outgrown model until a user retrains it, or the last segment with supplied centroids is gone.
+
+**Test.** `TrainingPolicyTest.KeepsSuppliedCentroidsBesideAnOutgrownModel`.

@@ -49,10 +49,16 @@ bool IsFirstTrainingDue(const proto::CollectionSettings& settings,
               kIdleTrainingByteCount);
 }
 
+// A retraining replaces every model, not only the current one.
+bool HasSuppliedCentroids(const proto::Manifest& manifest) {
+  return std::ranges::count(manifest.models(), uint64_t{0},
+                            &proto::ModelInfo::trained_row_count) > 0;
+}
+
 bool HasOutgrownModel(const proto::Manifest& manifest,
                       const proto::ModelInfo& model) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
-  return model.trained_row_count() > 0 &&
+  return !HasSuppliedCentroids(manifest) &&
          row_count >= GetTrainingThreshold(manifest.settings()) &&
          row_count >= kRetrainingGrowthFactor * model.trained_row_count() &&
          ChooseListCount(manifest.settings(), 0, row_count) >=

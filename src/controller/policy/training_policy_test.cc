@@ -70,6 +70,16 @@ TEST(TrainingPolicyTest, KeepsSuppliedCentroids) {
   EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(4, 0, 1'000'000), 0));
 }
 
+TEST(TrainingPolicyTest, KeepsSuppliedCentroidsBesideAnOutgrownModel) {
+  proto::Manifest manifest = MakeGrownManifest(45, 2000, 2000);
+  proto::ModelInfo& imported_model = *manifest.add_models();
+  imported_model.set_fingerprint("b");
+  AddTestSegment(manifest, 40'000).set_fingerprint("b");
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  imported_model.set_trained_row_count(40'000);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+}
+
 TEST(TrainingPolicyTest, RetrainsWithAFixedListCountOnlyToReachIt) {
   proto::Manifest manifest = MakeGrownManifest(64, 64, 1'000'000);
   manifest.mutable_settings()->set_list_count(64);
