@@ -6,6 +6,8 @@
 
 **Cause.** The shard policy drops the shard map when a join leaves one shard, and only the next call divides the lists again.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** `DivideIntoShards` divides the lists anew in the same call, so its result is a fixed point.
 
-**Test.** `tests/known_bugs/storage/second_full_compaction_rewrites_everything.py`, expected to fail.
+**Cost.** None. The first compaction does the rewrite that the second did.
+
+**Test.** `ShardPolicyTest.DividesAnewIfJoiningLeavesOneShard` and `RepeatingADivisionKeepsItsBoundariesAfterRowsMove`.

@@ -120,7 +120,8 @@ ListBoundaries DivideIntoShards(const ListSizes& sizes, ListBoundaries current,
                                 uint64_t pending_row_count) {
   if (shard_count == 0) return {};
   ListBoundaries boundaries = std::move(current);
-  if (boundaries.empty()) {
+  const bool is_first_division = boundaries.empty();
+  if (is_first_division) {
     boundaries = sizes.DivideEvenly(0, sizes.GetListCount(), shard_count);
   }
   const uint64_t mean_row_count = std::max<uint64_t>(
@@ -132,8 +133,11 @@ ListBoundaries DivideIntoShards(const ListSizes& sizes, ListBoundaries current,
   JoinSmallRanges(sizes,
                   min_row_count - std::min(min_row_count, pending_row_count),
                   max_row_count, boundaries);
-  if (boundaries.size() == 2) return {};
-  return boundaries;
+  if (boundaries.size() > 2) return boundaries;
+  if (is_first_division) return {};
+  // Without boundaries, the next call would divide the lists anew and rewrite
+  // every segment again.
+  return DivideIntoShards(sizes, {}, shard_count, pending_row_count);
 }
 
 ListBoundaries DivideIntoSegments(const ListSizes& sizes, ListId begin,

@@ -49,6 +49,34 @@ TEST(ShardPolicyTest, KeepsShardsThatThePendingRowsMayRefill) {
   EXPECT_NE(DivideIntoShards(sizes, even, 6, /*pending_row_count=*/0), even);
 }
 
+TEST(ShardPolicyTest, DividesAnewIfJoiningLeavesOneShard) {
+  const ListSizes sizes(std::vector<uint64_t>(60, 10));
+  EXPECT_THAT(DivideIntoShards(sizes, {0, 5, 60}, 2), ElementsAre(0, 30, 60));
+  EXPECT_THAT(DivideIntoShards(sizes, {0, 5, 60}, 1), IsEmpty());
+}
+
+TEST(ShardPolicyTest, RepeatingADivisionKeepsItsBoundariesAfterRowsMove) {
+  for (int seed = 0; seed < 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    const auto generate_sizes = [&] {
+      std::vector<uint64_t> row_counts(40);
+      for (uint64_t& count : row_counts) {
+        const uint64_t limit = uint64_t{1} << random() % 14;
+        count = random() % limit;
+      }
+      return ListSizes(row_counts);
+    };
+    const ListBoundaries previous =
+        DivideIntoShards(generate_sizes(), {}, 2 + (seed % 5));
+    const ListSizes sizes = generate_sizes();
+    const size_t shard_count = 1 + (random() % 6);
+    const ListBoundaries shards =
+        DivideIntoShards(sizes, previous, shard_count);
+    ASSERT_EQ(DivideIntoShards(sizes, shards, shard_count), shards);
+  }
+}
+
 TEST(ShardPolicyTest, HasNoShardsIfOneListHoldsAllRows) {
   std::vector<uint64_t> row_counts(100);
   row_counts[40] = 1'000'000;
