@@ -6,7 +6,9 @@
 
 **Cause.** `PUT` also accepts a collection's initial settings, and the command does not compare the response with its request.
 
-**State.** Open. A fix that makes `sivf restore` and `sivf collection create` compare the current settings was written and compiled, but not tested or
-merged in time.
+**Fix.** `sivf restore` compares the current settings in the response with those of the backup. `PUT` and `sivf collection create` still accept the
+initial settings, because repeating an equal request must succeed.
 
-**Test.** `tests/known_bugs/operations/restore_accepts_target_with_other_settings.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_restore_refuses_a_target_with_patched_settings` in `tests/test_backup.py`.

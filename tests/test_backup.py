@@ -414,6 +414,32 @@ def test_nothing_existing_is_overwritten(collection, target, tmp_path):
     assert target.describe()["row_count"] == 0
 
 
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("target_recall", 0.5),
+        ("auto_compaction", True),
+        ("layout", "row_range"),
+        ("replication_factor", 3),
+    ],
+)
+def test_restore_refuses_a_target_with_patched_settings(collection, target, tmp_path, name, value):
+    original_value = collection.create(DIMENSION, **SOURCE_SETTINGS)[name]
+    collection.upsert(range(10), generate_vectors(10, DIMENSION, seed=1))
+    run_client_command("backup", collection, tmp_path)
+    target.create(DIMENSION, **SOURCE_SETTINGS)
+    target.client.call("PATCH", target.path, {name: value})
+
+    result = run_client_command("restore", target, tmp_path, check=False)
+
+    assert result.returncode == 1
+    assert f"exists with other settings: {name};" in result.stderr
+    assert target.describe()["row_count"] == 0
+    target.client.call("PATCH", target.path, {name: original_value})
+    run_client_command("restore", target, tmp_path)
+    assert target.describe()["row_count"] == 10
+
+
 def truncate_file(path: Path) -> None:
     path.write_bytes(path.read_bytes()[:-30])
 

@@ -3,13 +3,16 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <utility>
+#include <vector>
 
+#include "absl/strings/str_join.h"
 #include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "client/backup_reader.h"
 #include "client/cluster_client.h"
 #include "client/importer.h"
 #include "client/json_fields.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -51,6 +54,26 @@ std::string EncodeSettings(const OpenedBackup& backup,
   return json::serialize(settings);
 }
 
+// A PUT also accepts the settings that a collection was created with, so this
+// compares its current ones with `encoded_settings`.
+absl::Status CheckCurrentSettings(const json::value& collection,
+                                  const std::string& encoded_settings) {
+  SIVF_ASSIGN_OR_RETURN(json::value expected,
+                        ParseResponseBody(encoded_settings));
+  // Release 0.1.0 lacks this setting, in its backups and in its responses.
+  if (!GetField(collection, "target_recall").is_null()) {
+    expected.get_object().emplace("target_recall", kDefaultTargetRecall);
+  }
+  std::vector<std::string> names;
+  for (const auto& [name, value] : expected.get_object()) {
+    if (GetField(collection, name) != value) names.emplace_back(name);
+  }
+  if (names.empty()) return absl::OkStatus();
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "collection '%s' exists with other settings: %s; GET shows their values",
+      GetStringField(collection, "name"), absl::StrJoin(names, ", ")));
+}
+
 // Verifies the files, then creates the collection or checks its settings.
 // `job_id` is empty unless the collection existed.
 absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
@@ -76,12 +99,11 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
   if (job_id.empty()) {
     SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path).status());
   }
-  SIVF_RETURN_IF_ERROR(
-      CallCluster(endpoints,
-                  {"PUT", collection_path,
-                   EncodeSettings(backup, settings.replication_factor)},
-                  kCollectionCallTimeout)
-          .status());
+  const std::string body = EncodeSettings(backup, settings.replication_factor);
+  SIVF_ASSIGN_OR_RETURN(const json::value collection,
+                        CallCluster(endpoints, {"PUT", collection_path, body},
+                                    kCollectionCallTimeout));
+  SIVF_RETURN_IF_ERROR(CheckCurrentSettings(collection, body));
   return BackupReaders{std::move(centroids), std::move(rows)};
 }
 
