@@ -368,6 +368,35 @@ def test_collection_without_rows_or_model_is_restored(collection, target, tmp_pa
         assert target.describe()["model_list_count"] == collection.describe()["model_list_count"]
 
 
+@pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])
+def test_restore_keeps_exact_searches_of_an_untrained_collection(
+    collection, target, tmp_path, metric
+):
+    collection.create(32, metric=metric, auto_compaction=False)
+    collection.upsert(range(6000), np.random.default_rng(1).standard_normal((6000, 32), "f4"))
+    run_client_command("backup", collection, tmp_path)
+    run_client_command("restore", target, tmp_path)
+
+    queries = np.random.default_rng(2).standard_normal((50, 32), "f4")
+    expected_hits, restored_hits = (
+        [result["hits"] for result in subject.search_batch(queries, k=50, precision="exact")]
+        for subject in (collection, target)
+    )
+    assert restored_hits == expected_hits
+
+
+def test_restored_untrained_collection_is_trained_at_20000_rows(collection, target, tmp_path):
+    collection.create(DIMENSION)
+    collection.upsert(range(5000), generate_vectors(5000, DIMENSION, seed=1))
+    run_client_command("backup", collection, tmp_path)
+    run_client_command("restore", target, tmp_path)
+    assert target.describe()["model_list_count"] == 1
+
+    import_vectors(target, generate_vectors(15_000, DIMENSION, seed=2), "--first-id", 5000)
+
+    wait_until(lambda: target.describe()["model_list_count"] > 1, "training")
+
+
 def test_mixed_fingerprints_are_restored_with_the_current_model(collection, target, tmp_path):
     populate_mirror(collection)
     current_fingerprints = get_fingerprints(collection)

@@ -43,7 +43,8 @@ struct ImportSettings {
   // Routes the new segments in place of the collection's model. Not owned.
   const RowReader* centroids = nullptr;
   // Unless 0, `centroids` were trained on this many rows, and automatic
-  // retraining may replace them.
+  // retraining may replace them. Without `centroids`, it applies to a model
+  // that the import trains.
   uint64_t trained_row_count = 0;
 
   // Refuses a collection that has rows.

@@ -132,14 +132,19 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       PrepareImport(endpoints, settings, backup, collection_path, job_id);
   const bool has_model = readers.ok() && readers->centroids.GetRowCount() > 0;
   if (has_model || (readers.ok() && readers->rows.GetRowCount() > 0)) {
-    SIVF_RETURN_IF_ERROR(
-        ImportRows(endpoints, readers->rows,
-                   {.collection_name = name,
-                    .centroids = has_model ? &readers->centroids : nullptr,
-                    .trained_row_count =
-                        GetCountField(backup.manifest, "trained_row_count"),
-                    .job_id = job_id,
-                    .report_progress = settings.report_progress}));
+    // Every search scans all rows of a collection without a model, as it does
+    // with one list. A model of one row is outgrown at the size at which the
+    // first training is due.
+    SIVF_RETURN_IF_ERROR(ImportRows(
+        endpoints, readers->rows,
+        {.collection_name = name,
+         .list_count = has_model ? 0U : 1U,
+         .centroids = has_model ? &readers->centroids : nullptr,
+         .trained_row_count =
+             has_model ? GetCountField(backup.manifest, "trained_row_count")
+                       : 1,
+         .job_id = job_id,
+         .report_progress = settings.report_progress}));
   } else if (exists) {
     // If this fails, the unused job expires.
     CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id},

@@ -76,8 +76,9 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
   SIVF_CO_ASSIGN_OR_RETURN(
       auto model, co_await BuildModel(scope, inputs.front(), list_count,
                                       indexed_rows.front()));
-  if (has_centroids && model.has_value()) {
-    model->set_trained_row_count(job.import_options().trained_row_count());
+  const uint64_t trained_row_count = job.import_options().trained_row_count();
+  if (model.has_value() && (has_centroids || trained_row_count != 0)) {
+    model->set_trained_row_count(trained_row_count);
   }
   co_return model;
 }
