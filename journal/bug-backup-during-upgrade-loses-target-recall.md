@@ -6,6 +6,8 @@
 
 **Cause.** `PUT` accepts the setting while a node has release 0.1.0. It lacks the upgrade check that `PATCH` has.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Creating a collection with a `target_recall` other than the default gets 503 until no node has release 0.1.0, over HTTP and gRPC.
 
-**Test.** `tests/known_bugs/operations/backup_during_rolling_upgrade_loses_target_recall.py`, expected to fail.
+**Cost.** Such a creation waits for the end of an upgrade from 0.1.0.
+
+**Test.** `CreationTest.RefusesATargetRecallUntilAllNodesAreUpgraded`.

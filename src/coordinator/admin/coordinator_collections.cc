@@ -13,6 +13,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "metadata/manifest.h"
 #include "metadata/state_version.h"
 
 namespace sivf {
@@ -151,6 +152,11 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
       (co_await registry_.ResolveName(name, deadline)).status();
   const bool is_new = absl::IsNotFound(lookup);
   if (!is_new) SIVF_CO_RETURN_IF_ERROR(lookup);
+  // Release 0.1.0 ignores the setting, and omits it from a backup.
+  if (is_new && GetTargetRecall(settings) != kDefaultTargetRecall) {
+    SIVF_CO_RETURN_IF_ERROR(
+        CheckNodesUpgraded(directory_, kStateLimitsVersion));
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry requested,
       PlanCollection(name, std::move(settings), *directory_.GetView()));
