@@ -7,7 +7,13 @@ acknowledged setting, or recreates the collection after its drop.
 
 **Cause.** `PATCH` and `PUT` carry no identity, so a node applies them whenever it reads them from its socket.
 
-**State.** Open. A fix with request and creation tokens was written and compiled, but not tested or merged in time.
+**Fix.** `PATCH`, `/compact` and `/train` take the session and sequence number of a write, and the log's session table applies one copy. A job stores
+both, so every copy returns its ID. A `PUT` has no log yet. Its session is the etcd revision of a placeholder under the name. Any creation replaces the
+placeholder, so no later copy finds that revision.
 
-**Tests.** `tests/known_bugs/clients/retried_update_settings_reverts_later_change.py`,
-`tests/known_bugs/clients/retried_create_collection_outlives_drop.py`, expected to fail.
+**Rejected.** A token that a drop of any collection invalidates needs no placeholder, but fails retries because of unrelated collections.
+
+**Cost.** One more request per creation, and a session for a collection object that has none. Until all nodes have state version 2, the session only
+binds the request to its collection, since an older node would apply every copy. The clients omit the fields if an older node refuses them.
+
+**Tests.** `tests/python_client/test_administrative_retries.py`.

@@ -7,8 +7,13 @@ the new collection. A repeated gRPC `DeleteCollection` drops it. A large Python 
 
 **Cause.** These requests name the collection, but carry neither its ID nor a session.
 
-**State.** Open. A fix with request tokens, a session for the gRPC drop and a comparison of collection IDs in large Python reads was written, but not
-tested or merged in time.
+**Fix.** The mutations carry a session, as in [bug-delayed-attempt-reverts-later-change.md](bug-delayed-attempt-reverts-later-change.md), and so do
+gRPC's `CreateCollection` and `DeleteCollection`. A Python read of several requests compares `GET /id` before and after them. IDs are never reused, so
+equal IDs prove one collection.
 
-**Tests.** `tests/known_bugs/known/k10_retry_acts_on_recreated_collection.py`,
-`tests/known_bugs/known/k10_repeated_grpc_delete_drops_recreated_collection.py`, expected to fail.
+**Rejected.** A session for reads needs the write permission. `GET` of the description needs the segments, which a partial search may lack.
+
+**Cost.** Two small requests per `get` or `search_batch` that needs several requests.
+
+**Tests.** `tests/python_client/test_administrative_retries.py`, and `test_repeated_creation_and_deletion_in_sessions_apply_once` in
+`tests/test_grpc.py`.

@@ -32,7 +32,7 @@ from a request sent after the recreation. The cost is one clock reading per read
 A write that a lagging node sends to a log that is already deleted gets 503, although it was not applied: the node cannot
 know. `DELETE` takes a `session_id` as its precondition, which needs no new identifier in the API.
 
-## Not covered
+## Other requests
 
-`PUT`, `PATCH`, `/compact` and `/train` take no session. A client's retry is a new request, and may reach a later
-collection. So may the later requests of a large `get` or `search_batch` of the Python client.
+For `PUT`, `PATCH`, `/compact`, `/train` and large reads of the Python client, see
+[bug-retry-acts-on-recreated-collection.md](bug-retry-acts-on-recreated-collection.md).

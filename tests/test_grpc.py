@@ -146,6 +146,26 @@ def test_collection_lifecycle_agrees_with_http(stub, collection):
             method(reference)
 
 
+def test_repeated_creation_and_deletion_in_sessions_apply_once(stub, collection):
+    reference = messages.CollectionRequest(collection=collection.name, for_creation=True)
+    creation = messages.CreateCollectionRequest(
+        collection=collection.name,
+        settings={"dimension": 2},
+        session_id=stub.CreateSession(reference).session_id,
+    )
+    stub.CreateCollection(creation)
+    deletion = messages.CollectionRequest(
+        collection=collection.name, session_id=collection.post("sessions")["session_id"]
+    )
+    stub.DeleteCollection(deletion)
+    with expect_error("INVALID_ARGUMENT", "was dropped"):
+        stub.CreateCollection(creation)
+    collection.create(dimension=3)
+    with expect_error("NOT_FOUND", "another collection"):
+        stub.DeleteCollection(deletion)
+    assert collection.describe()["dimension"] == 3
+
+
 def test_rows_and_search_results_equal_those_of_http(stub, collection):
     collection.create(
         DIMENSION, attributes=ATTRIBUTE_TYPES, segment_rows=1000, auto_compaction=False

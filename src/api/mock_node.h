@@ -20,6 +20,15 @@ class MockService : public Service {
 
   MOCK_METHOD(Result<CollectionDescription>, CreateCollection,
               (std::string, proto::CollectionSettings), (override));
+  MOCK_METHOD(Result<std::string>, OpenCreationSession, (std::string),
+              (override));
+  MOCK_METHOD(Result<CollectionDescription>, CreateSessionCollection,
+              (std::string, proto::CollectionSettings, std::string),
+              (override));
+  MOCK_METHOD(Result<std::string>, GetCollectionId, (std::string), (override));
+  MOCK_METHOD(Result<std::string>, StartSessionJob,
+              (std::string, proto::Job, WriteIdentity), (override));
+  MOCK_METHOD(Result<std::string>, OpenNodeSession, (NodeId), (override));
   MOCK_METHOD(Result<CollectionDescription>, DescribeCollection, (std::string),
               (override));
   MOCK_METHOD(Result<CollectionDescription>, UpdateCollection,

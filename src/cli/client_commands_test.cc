@@ -2,6 +2,7 @@
 
 #include "api/mock_node.h"
 #include "cli/import_command.h"
+#include "cli/node_command.h"
 #include "cli/retrain_command.h"
 #include "cli/search_command.h"
 #include "cli/status_command.h"
@@ -26,6 +27,7 @@ class ClientCommandsTest : public testing::Test {
     CLI::App app;
     AddImportCommand(app);
     AddRetrainCommand(app);
+    AddNodeCommand(app);
     AddSearchCommand(app);
     AddStatusCommand(app);
     testing::internal::CaptureStdout();
@@ -105,7 +107,11 @@ TEST_F(ClientCommandsTest, ImportIntoNonemptyCollectionRequiresExplicitIds) {
 }
 
 TEST_F(ClientCommandsTest, RetrainPrintsJobProgressToStandardError) {
-  EXPECT_CALL(service_, StartTraining("c", 37)).WillOnce(Yield("j"));
+  EXPECT_CALL(service_, CreateSession("c")).WillOnce(Yield("s"));
+  EXPECT_CALL(service_, StartSessionJob(
+                            "c", testing::Property(&proto::Job::list_count, 37),
+                            Field(&WriteIdentity::session_id, "s")))
+      .WillOnce(Yield("j"));
   // One running state, because only the first progress line is not
   // rate-limited.
   EXPECT_CALL(service_, DescribeJob("j", testing::_))
@@ -118,6 +124,15 @@ TEST_F(ClientCommandsTest, RetrainPrintsJobProgressToStandardError) {
               StartsWith("Retrained c: 5 rows"));
   EXPECT_THAT(standard_error_,
               MatchesRegex("\\[[0-9]+ s\\] calibrating nprobe\n"));
+}
+
+TEST_F(ClientCommandsTest, DrainSendsOneSessionWithEveryPoll) {
+  EXPECT_CALL(service_, OpenNodeSession("n1")).WillOnce(Yield("s"));
+  EXPECT_CALL(service_, SetNodeState(testing::Property(
+                            &proto::NodeIntent::session_id, "s")))
+      .Times(3)
+      .WillRepeatedly(Yield(NodeAssignments()));
+  EXPECT_THAT(RunCommand("node drain n1"), HasSubstr("holds no data"));
 }
 
 TEST_F(ClientCommandsTest, StatusSucceedsWhileACollectionIsUnavailable) {

@@ -8,6 +8,8 @@
 #include "base/quoted_text.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
+#include "client/session_calls.h"
+#include "rpc/asio_event_loop.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -60,8 +62,17 @@ absl::Status CreateCollection(const CollectionArguments& arguments) {
   }
   json::object settings = arguments.settings;
   settings["attributes"] = std::move(types);
-  SIVF_ASSIGN_OR_RETURN(const json::value response,
-                        CallCollection(arguments, "PUT", "", settings));
+  SIVF_ASSIGN_OR_RETURN(const std::string path,
+                        MakeCollectionPath(arguments.name));
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const auto client,
+      ClusterClient::Create(loop, arguments.client.endpoints));
+  SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      loop.RunTask(CreateCollectionOnce(*client, path, settings,
+                                        loop.GetTime() + kCallTimeout)));
   PrintOutcome(arguments, response,
                absl::StrFormat("Collection %s is ready.", arguments.name));
   return absl::OkStatus();

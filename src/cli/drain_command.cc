@@ -9,6 +9,7 @@
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
+#include "client/session_calls.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -36,14 +37,20 @@ Task<absl::StatusOr<json::value>> ChangeNodeState(
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto client,
       ClusterClient::Create(loop, arguments.client.endpoints));
-  const std::string body = json::serialize(
-      json::object{{"node_id", arguments.node_id}, {"state", arguments.state}});
+  // The session keeps a poll or a retry from reverting a later change.
+  json::object body = {{"node_id", arguments.node_id}};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const json::object session_fields,
+      co_await OpenSessionFields(*client, "/v1/cluster/node_sessions", body,
+                                 loop.GetTime() + kCallTimeout));
+  body["state"] = arguments.state;
+  const HttpRequest request{"POST", "/v1/cluster/node_state"};
   ProgressLine progress;
   for (int empty_count = 0;;) {
     SIVF_CO_ASSIGN_OR_RETURN(
         json::value node,
-        co_await client->Call({"POST", "/v1/cluster/node_state", body},
-                              loop.GetTime() + kCallTimeout));
+        co_await CallInSession(*client, request, body, session_fields,
+                               loop.GetTime() + kCallTimeout));
     const uint64_t segment_count = GetCountField(node, "segment_count");
     const uint64_t log_count = GetCountField(node, "log_count");
     empty_count = segment_count + log_count == 0 ? empty_count + 1 : 0;

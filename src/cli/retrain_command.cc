@@ -7,6 +7,7 @@
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
+#include "client/session_calls.h"
 #include "rpc/asio_event_loop.h"
 #include "service/service.h"
 
@@ -35,9 +36,15 @@ Task<absl::StatusOr<json::value>> RetrainCollection(
   json::object body = {{"wait", false}};
   if (arguments.list_count) body["list_count"] = *arguments.list_count;
   SIVF_CO_ASSIGN_OR_RETURN(
+      json::object session_fields,
+      co_await OpenSessionFields(*client, path + "/sessions", json::object(),
+                                 loop.GetTime() + kCallTimeout));
+  session_fields["sequence_number"] = 1;
+  const HttpRequest request{"POST", path + "/train"};
+  SIVF_CO_ASSIGN_OR_RETURN(
       const json::value job,
-      co_await client->Call({"POST", path + "/train", json::serialize(body)},
-                            loop.GetTime() + kCallTimeout));
+      co_await CallInSession(*client, request, body, session_fields,
+                             loop.GetTime() + kCallTimeout));
   const std::string job_id = GetStringField(job, "job_id");
   ProgressLine progress;
   SIVF_CO_RETURN_IF_ERROR(

@@ -4,6 +4,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_join.h"
 #include "base/logging.h"
 #include "cluster/record_file.h"
@@ -28,11 +29,22 @@ constexpr Duration kInitialPollInterval = 20ms;
 constexpr Duration kPollInterval = 200ms;
 constexpr size_t kMinCopyCount = 2;
 
+// The revision of an empty store, which no key has.
+constexpr int64_t kInitialStoreRevision = 1;
+
 absl::Status MakeUnconfirmedError(const std::string& node_ids) {
   return absl::UnavailableError(absl::StrFormat(
       "etcd's catalog may lack collections that %s would restore; start those "
       "nodes, or run `sivf node remove` for those that are gone",
       node_ids.empty() ? "other nodes" : node_ids));
+}
+
+StoreMirror::Write MakePlaceholderWrite(const std::string& name) {
+  proto::CatalogEntry placeholder;
+  placeholder.set_name(name);
+  placeholder.set_is_dropped(true);
+  return {MakeClusterKey(KeyKind::kName, name),
+          SerializeMessage(placeholder).value()};
 }
 
 }  // namespace
@@ -94,8 +106,11 @@ Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
 }
 
 Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
-    proto::CatalogEntry entry, MonotonicTime deadline) {
+    proto::CatalogEntry entry, MonotonicTime deadline,
+    std::optional<int64_t> placeholder_revision) {
   entry.set_is_dropped(false);
+  // The key's revision before a write that may have applied.
+  std::optional<int64_t> replaced_revision;
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
     if (const auto* existing = view_.FindCollection(entry.name())) {
@@ -104,15 +119,25 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       co_return entry;
     }
     const std::string key = MakeClusterKey(KeyKind::kName, entry.name());
-    if (mirror_.FindKey(key) == nullptr) {
+    const int64_t revision = GetKeyRevision(key);
+    if (replaced_revision.value_or(revision) != revision) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "collection '%s' may have been created and dropped during this "
+          "request",
+          entry.name()));
+    }
+    if (placeholder_revision.value_or(revision) != revision) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "collection '%s' was dropped after session_id was opened, or the "
+          "session has expired; open a new session",
+          entry.name()));
+    }
+    if (revision == 0) {
       // A key is absent again after a drop, but never repeats a revision. So
       // only this harmless write, not the entry's, can apply after a long
       // delay.
-      proto::CatalogEntry placeholder;
-      placeholder.set_name(entry.name());
-      placeholder.set_is_dropped(true);
-      co_await mirror_.AttemptWrite(
-          {key, SerializeMessage(placeholder).value()}, deadline);
+      co_await mirror_.AttemptWrite(MakePlaceholderWrite(entry.name()),
+                                    deadline);
       continue;
     }
     // No counter in the store or in a file would survive their rollback. The
@@ -121,26 +146,63 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
     }
     entry.set_collection_id(next_collection_id_++);
-    co_await mirror_.AttemptWrite({key, SerializeMessage(entry).value()},
-                                  deadline);
+    const StoreMirror::Write write{key, SerializeMessage(entry).value()};
+    const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
+    if (!is_refused) replaced_revision = revision;
   }
+}
+
+Task<absl::StatusOr<int64_t>> Catalog::PrepareCreation(std::string name,
+                                                       MonotonicTime deadline) {
+  const StoreMirror::Write write = MakePlaceholderWrite(name);
+  while (true) {
+    SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
+    if (view_.FindCollection(name) != nullptr) co_return kInitialStoreRevision;
+    const KeyValue* stored = mirror_.FindKey(write.key);
+    if (stored != nullptr && stored->value == write.value) {
+      co_return stored->revision;
+    }
+    co_await mirror_.AttemptWrite(write, deadline);
+  }
+}
+
+int64_t Catalog::GetKeyRevision(const std::string& key) const {
+  const KeyValue* stored = mirror_.FindKey(key);
+  return stored != nullptr ? stored->revision : 0;
 }
 
 Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
                                       MonotonicTime deadline,
                                       IntentCheck check) {
   const std::string key = MakeClusterKey(KeyKind::kIntent, intent.node_id());
+  const uint64_t session_version = intent.version();
+  // The key's revision before a write that may have applied.
+  std::optional<int64_t> replaced_revision;
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
     const proto::NodeIntent known = copy_.GetIntent(intent.node_id());
     if (known.state() == intent.state()) break;
+    const int64_t revision = GetKeyRevision(key);
+    if (replaced_revision.value_or(revision) != revision) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "another request changed the state of node %s during this one",
+          intent.node_id()));
+    }
+    if (!intent.session_id().empty() && known.version() != session_version &&
+        known.session_id() != intent.session_id()) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "a later request has set the state of node %s to '%s'",
+          intent.node_id(),
+          absl::AsciiStrToLower(proto::NodeIntent::State_Name(known.state()))));
+    }
     if (check) SIVF_CO_RETURN_IF_ERROR(check(view_));
     intent.set_version(known.version() + 1);
     const StoreMirror::Write write{
         .key = key,
         .value = SerializeMessage(intent).value(),
         .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
-    co_await mirror_.AttemptWrite(write, deadline);
+    const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
+    if (!is_refused) replaced_revision = revision;
   }
   co_await WaitForTwoCopies(deadline);
   co_return absl::OkStatus();

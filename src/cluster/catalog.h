@@ -53,16 +53,40 @@ class Catalog {
 
   // Adds `entry` under a new collection_id, unless a collection has its name.
   // Yields the entry that then has the name. The view includes it.
+  // Yields Unavailable if the collection that this call may have added is
+  // already dropped.
+  //
+  // Calls with one `placeholder_revision`, a result of PrepareCreation, add at
+  // most one collection together. After any collection has had the name since,
+  // they yield InvalidArgument instead of adding another.
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
-      proto::CatalogEntry entry, MonotonicTime deadline);
+      proto::CatalogEntry entry, MonotonicTime deadline,
+      std::optional<int64_t> placeholder_revision = std::nullopt);
+
+  // Yields the revision of a placeholder under `name`, which lasts until a
+  // creation replaces it or the tombstone cleaner deletes it. If a collection
+  // has the name, yields a positive revision that no placeholder has.
+  Task<absl::StatusOr<int64_t>> PrepareCreation(std::string name,
+                                                MonotonicTime deadline);
 
   using IntentCheck = std::function<absl::Status(const ClusterView&)>;
 
   // Stores the state of a member. The view includes it. Idempotent. Yields the
   // error of `check` instead of changing the state; no member's state changes
   // between the view that `check` accepts and the write.
+  // Yields Unavailable if the state that this call may have stored is already
+  // replaced.
+  //
+  // With a session_id, the version of `intent` is the one that its session has
+  // read. Yields InvalidArgument instead of replacing a later state that
+  // another session has stored.
   Task<absl::Status> SetIntent(proto::NodeIntent intent, MonotonicTime deadline,
                                IntentCheck check = nullptr);
+
+  // Returns the version of the member's state in the view.
+  uint64_t GetIntentVersion(const NodeId& node_id) const {
+    return copy_.GetIntent(node_id).version();
+  }
 
   // Writes a tombstone, which frees the collection's name. Idempotent.
   Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
@@ -73,6 +97,9 @@ class Catalog {
 
  private:
   using NodeIdSet = std::set<NodeId>;
+
+  // Returns the revision of `key` in the mirror, or 0 if it is absent.
+  int64_t GetKeyRevision(const std::string& key) const;
 
   Task<> LoadAndSaveFile();
 

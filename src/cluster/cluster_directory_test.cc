@@ -1,6 +1,9 @@
 #include "cluster/cluster_directory.h"
 
+#include <functional>
+#include <memory>
 #include <set>
+#include <type_traits>
 
 #include "base/logging.h"
 #include "base/test_support.h"
@@ -288,6 +291,76 @@ TEST(ClusterDirectoryTest, RestoresTheCatalogAfterTheStoreRegresses) {
     expect_catalog(1);
     cluster.ExpectConvergence();
   }
+}
+
+// Starts `task` on node 0, and pauses that node as soon as the store has a
+// value of `key` that satisfies `is_expected`. Calls `interleave` during the
+// pause. Returns the status of `task`.
+template <typename T>
+absl::Status RunWithPauseAfterWrite(
+    DirectoryCluster& cluster, Task<T> task, const std::string& key,
+    const std::function<bool(const std::string&)>& is_expected,
+    const std::function<void()>& interleave) {
+  const auto status = std::make_shared<absl::Status>(
+      absl::UnknownError("the task has not finished"));
+  Spawn(cluster.GetContext(0).loop, std::move(task), [status](const T& result) {
+    if constexpr (std::is_same_v<T, absl::Status>) {
+      *status = result;
+    } else {
+      *status = result.status();
+    }
+  });
+  const auto& entries = cluster.GetStore().GetImage().entries;
+  for (int step = 0; step < 10'000; ++step) {
+    if (entries.contains(key) && is_expected(entries.at(key).key_value.value))
+      break;
+    cluster.RunFor(100us);
+  }
+  cluster.PauseNode(0);
+  interleave();
+  cluster.ResumeNode(0);
+  cluster.RunFor(20s);
+  return *status;
+}
+
+TEST(ClusterDirectoryTest, PausedCreationDoesNotOutliveADrop) {
+  DirectoryCluster cluster;
+  proto::CatalogEntry entry;
+  entry.set_name("a");
+  const absl::Status status = RunWithPauseAfterWrite(
+      cluster,
+      cluster.GetDirectory(0).GetCatalog().CreateCollection(
+          entry, cluster.GetDeadline(0) + 10s),
+      MakeClusterKey(KeyKind::kName, "a"),
+      [&](const std::string& value) {
+        return entry.ParseFromString(value) && !entry.is_dropped();
+      },
+      [&] { EXPECT_OK(cluster.Drop(1, entry.collection_id())); });
+  EXPECT_THAT(status, IsError(StatusCode::kUnavailable, "dropped"));
+  EXPECT_THAT(cluster.GetView(1).collections, testing::IsEmpty());
+}
+
+TEST(ClusterDirectoryTest, PausedDrainDoesNotRevertAnActivation) {
+  DirectoryCluster cluster;
+  const auto set_state = [&](size_t node_index,
+                             proto::NodeIntent::State state) {
+    proto::NodeIntent intent;
+    intent.set_node_id("n2");
+    intent.set_state(state);
+    return cluster.GetDirectory(node_index)
+        .GetCatalog()
+        .SetIntent(intent, cluster.GetDeadline(node_index) + 10s);
+  };
+  const absl::Status status = RunWithPauseAfterWrite(
+      cluster, set_state(0, proto::NodeIntent::DRAINING),
+      MakeClusterKey(KeyKind::kIntent, "n2"),
+      [](const std::string& /*value*/) { return true; },
+      [&] {
+        EXPECT_OK(cluster.RunTask(1, set_state(1, proto::NodeIntent::ACTIVE)));
+      });
+  EXPECT_THAT(status, IsError(StatusCode::kUnavailable, "another request"));
+  EXPECT_EQ(cluster.GetView(1).members.at("n2").state,
+            proto::NodeIntent::ACTIVE);
 }
 
 TEST(ClusterDirectoryTest, RestoresTheLatestIntentFromTheNodesFiles) {

@@ -58,6 +58,11 @@ class Coordinator final : public Service {
 
   Result<CollectionDescription> CreateCollection(
       std::string name, proto::CollectionSettings settings) override;
+  Result<std::string> OpenCreationSession(std::string name) override;
+  Result<CollectionDescription> CreateSessionCollection(
+      std::string name, proto::CollectionSettings settings,
+      std::string session_id) override;
+  Result<std::string> GetCollectionId(std::string name) override;
   Result<CollectionDescription> DescribeCollection(std::string name) override;
   Result<CollectionDescription> UpdateCollection(
       std::string name, SettingsUpdate update) override;
@@ -83,10 +88,13 @@ class Coordinator final : public Service {
   Result<std::string> StartTraining(std::string name,
                                     uint32_t list_count) override;
   Result<std::string> StartImport(std::string name) override;
+  Result<std::string> StartSessionJob(std::string name, proto::Job job,
+                                      WriteIdentity identity) override;
   Task<absl::Status> AddImportPart(ImportPart part) override;
   Task<absl::Status> CommitImport(std::string job_id,
                                   ImportOptions options) override;
   Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) override;
+  Result<std::string> OpenNodeSession(NodeId node_id) override;
   Task<absl::Status> RenewJob(std::string job_id) override;
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
@@ -160,8 +168,22 @@ class Coordinator final : public Service {
                        MonotonicTime deadline);
 
   // Appends `command` and yields the public ID of its entry.
-  Result<std::string> CreateEntryHandle(std::string name,
-                                        proto::Command command);
+  Result<std::string> CreateEntryHandle(
+      std::string name, proto::Command command,
+      std::optional<WriteIdentity> identity = std::nullopt);
+
+  // Appends the UpdateSettings or SubmitJob of `command` to the collection of
+  // `identity`. Yields the entry's index, or for SubmitJob the ID of the job
+  // that the first copy has submitted.
+  Task<absl::StatusOr<LogIndex>> ProposeInSession(Collection& collection,
+                                                  proto::Command command,
+                                                  WriteIdentity identity,
+                                                  MonotonicTime deadline);
+
+  // Has the contract of Catalog::CreateCollection for `placeholder_revision`.
+  Result<CollectionDescription> AddCollection(
+      std::string name, proto::CollectionSettings settings,
+      std::optional<int64_t> placeholder_revision);
 
   Result<JobReference> ResolveJob(const std::string& job_id,
                                   MonotonicTime deadline);

@@ -101,11 +101,21 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
     sessions_.OpenSession(index, GetStateLimits(*manifest_));
     return absl::OkStatus();
   }
+  if (command.session_id() != 0) {
+    SIVF_ASSIGN_OR_RETURN(
+        const bool is_applied,
+        sessions_.IsApplied(command.session_id(), command.sequence_number()));
+    if (is_applied) return absl::OkStatus();
+  }
   auto edited = std::make_shared<proto::Manifest>(*manifest_);
   SIVF_RETURN_IF_ERROR(EditManifest(command, *edited));
   // Commit checks the size itself, before it changes the tail.
   if (!command.has_commit_transactions()) {
     SIVF_RETURN_IF_ERROR(CheckManifestSize(command, *manifest_, *edited));
+  }
+  if (command.session_id() != 0) {
+    sessions_.MarkApplied(command.session_id(), command.sequence_number(),
+                          index, GetStateLimits(*manifest_));
   }
   SetManifest(std::move(edited));
   return absl::OkStatus();

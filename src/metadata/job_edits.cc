@@ -104,6 +104,8 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
   job.set_kind(command.job().kind());
   job.set_is_full(command.job().is_full());
   job.set_list_count(command.job().list_count());
+  job.set_session_id(command.job().session_id());
+  job.set_sequence_number(command.job().sequence_number());
   job.set_state(job.kind() == proto::Job::IMPORT ? proto::Job::UPLOADING
                                                  : proto::Job::RUNNING);
   if (job.kind() == proto::Job::IMPORT && command.job().has_import_record()) {

@@ -216,6 +216,33 @@ TEST(RemainingNodesTest, CountsOnlyLiveNodesUnlessTheDrainedOneIsDown) {
                       MakeIntent(down_index, proto::NodeIntent::DRAINING)));
 }
 
+TEST(NodeSessionTest, RepeatedRequestDoesNotRevertALaterState) {
+  SimulatedNodes nodes(/*seed=*/1, /*node_count=*/4);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  const auto open_session = [&](State state) {
+    proto::NodeIntent intent = MakeIntent(3, state);
+    intent.set_session_id(
+        nodes.Call(0, &Service::OpenNodeSession, intent.node_id()).value());
+    return intent;
+  };
+  const proto::NodeIntent removal = open_session(proto::NodeIntent::REMOVED);
+  for (const size_t node_index : {0, 1}) {
+    ASSERT_OK_AND_ASSIGN(
+        const NodeAssignments assignments,
+        nodes.Call(node_index, &Service::SetNodeState, removal));
+    EXPECT_EQ(assignments.intent.state(), proto::NodeIntent::REMOVED);
+  }
+  const proto::NodeIntent activation = open_session(proto::NodeIntent::ACTIVE);
+  ASSERT_OK(nodes.Call(0, &Service::SetNodeState, activation));
+  EXPECT_THAT(nodes.Call(1, &Service::SetNodeState, removal),
+              IsError(StatusCode::kInvalidArgument, "to 'active'"));
+  ASSERT_OK(nodes.Call(0, &Service::SetNodeState,
+                       MakeIntent(3, proto::NodeIntent::DRAINING)));
+  EXPECT_THAT(nodes.Call(1, &Service::SetNodeState, activation),
+              IsError(StatusCode::kInvalidArgument, "to 'draining'"));
+}
+
 TEST(RemainingNodesTest, KeepsThreeLogHostsWithoutACollection) {
   SimulatedNodes nodes(/*seed=*/1, /*node_count=*/3);
   ASSERT_TRUE(nodes.WaitUntilReady());

@@ -152,6 +152,7 @@ struct SettingsUpdate {
   std::optional<uint32_t> replication_factor;
   std::optional<proto::Layout> layout;
   std::optional<double> target_recall;
+  std::optional<WriteIdentity> identity;
 };
 
 struct ImportOptions {
@@ -278,6 +279,14 @@ class Service {
   // A replication_factor or segment_rows of 0 selects the default.
   virtual Result<CollectionDescription> CreateCollection(
       std::string name, proto::CollectionSettings settings) = 0;
+  // Calls of CreateSessionCollection with one result of OpenCreationSession
+  // create at most one collection, and none after a later drop of `name`.
+  virtual Result<std::string> OpenCreationSession(std::string name) = 0;
+  virtual Result<CollectionDescription> CreateSessionCollection(
+      std::string name, proto::CollectionSettings settings,
+      std::string session_id) = 0;
+  // Yields a value that no other collection, also of the same name, ever has.
+  virtual Result<std::string> GetCollectionId(std::string name) = 0;
   virtual Result<CollectionDescription> DescribeCollection(
       std::string name) = 0;
   virtual Result<CollectionDescription> UpdateCollection(
@@ -312,6 +321,10 @@ class Service {
                                             uint32_t list_count) = 0;
   virtual Result<std::string> StartImport(std::string name) = 0;
 
+  // Submits a compaction or training once per `identity`, and yields its ID.
+  virtual Result<std::string> StartSessionJob(std::string name, proto::Job job,
+                                              WriteIdentity identity) = 0;
+
   // Stages a part on a worker, preferably this node. Repeating an index
   // replaces the part. An import that receives no part for an hour fails.
   virtual Task<absl::Status> AddImportPart(ImportPart part) = 0;
@@ -336,6 +349,10 @@ class Service {
   // has a segment or log replica, so callers repeat the call. Refuses to leave
   // a collection too few nodes.
   virtual Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) = 0;
+
+  // Yields a session_id for SetNodeState. Calls with it never replace a state
+  // that a call without it has set since.
+  virtual Result<std::string> OpenNodeSession(NodeId node_id) = 0;
 
   // Restarts the timeout after which a job that waits for its client expires.
   virtual Task<absl::Status> RenewJob(std::string job_id) = 0;

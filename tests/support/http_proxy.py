@@ -48,7 +48,7 @@ class HttpProxy:
                     self.end_headers()
                     self.wfile.write(response.content)
 
-            do_GET = do_PUT = do_POST = do_DELETE = forward_request  # noqa: N815
+            do_GET = do_PUT = do_POST = do_PATCH = do_DELETE = forward_request  # noqa: N815
 
         self._server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
         if tls_context is not None:

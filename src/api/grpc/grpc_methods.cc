@@ -151,6 +151,11 @@ BoundGrpcCall BindCreateCollection(const v1::CreateCollectionRequest& message,
                                    const GrpcContext& /*context*/) {
   SIVF_ASSIGN_OR_RETURN(const proto::CollectionSettings settings,
                         DecodeMessage(message.settings()));
+  if (!message.session_id().empty()) {
+    return MakeCollectionCall(message, UnaryEncoder<v1::Collection>(),
+                              &Service::CreateSessionCollection, settings,
+                              message.session_id());
+  }
   return MakeCollectionCall(message, UnaryEncoder<v1::Collection>(),
                             &Service::CreateCollection, settings);
 }
@@ -170,9 +175,11 @@ BoundGrpcCall BindListCollections(const v1::Empty& /*message*/,
 BoundGrpcCall BindDeleteCollection(const v1::CollectionRequest& message,
                                    const GrpcContext& /*context*/) {
   SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.collection()));
-  return [name = message.collection()](EventLoop& loop, Service& service,
-                                       GrpcReplyCallback callback) {
-    Spawn(loop, service.DropCollection(name),
+  return [name = message.collection(), session_id = message.session_id()](
+             EventLoop& loop, Service& service, GrpcReplyCallback callback) {
+    Spawn(loop,
+          session_id.empty() ? service.DropCollection(name)
+                             : service.DropSessionCollection(name, session_id),
           [callback = std::move(callback)](const absl::Status& status) mutable {
             callback(status.ok() ? MakeFixedReply(FrameGrpcMessage(v1::Empty()))
                                  : MakeFixedReply(status));
@@ -183,7 +190,9 @@ BoundGrpcCall BindDeleteCollection(const v1::CollectionRequest& message,
 BoundGrpcCall BindCreateSession(const v1::CollectionRequest& message,
                                 const GrpcContext& /*context*/) {
   return MakeCollectionCall(message, UnaryEncoder<v1::Session>(),
-                            &Service::CreateSession);
+                            message.for_creation()
+                                ? &Service::OpenCreationSession
+                                : &Service::CreateSession);
 }
 
 BoundGrpcCall BindUpsert(const v1::UpsertRequest& message,

@@ -184,17 +184,17 @@ JsonField MakeSessionIdField(std::optional<std::string>& session_id) {
   return {"session_id", {.expected_type = "a string", .decode_string = decode}};
 }
 
-// Decodes a body that consists of `payload` and an optional write identity.
-absl::Status DecodeWrite(std::string_view body, JsonField payload,
-                         std::optional<WriteIdentity>& identity) {
+// Decodes a body that consists of `fields` and an optional write identity.
+absl::Status DecodeWithIdentity(std::string_view body,
+                                std::vector<JsonField> fields,
+                                std::optional<WriteIdentity>& identity) {
   std::optional<std::string> session_id;
   std::optional<uint64_t> sequence_number;
-  SIVF_RETURN_IF_ERROR(DecodeObject(
-      body, {std::move(payload),
-             MakeSessionIdField(session_id),
-             {"sequence_number", MakeUint64Decoder([&](uint64_t value) {
-                sequence_number = value;
-              })}}));
+  fields.push_back(MakeSessionIdField(session_id));
+  fields.push_back({"sequence_number", MakeUint64Decoder([&](uint64_t value) {
+                      sequence_number = value;
+                    })});
+  SIVF_RETURN_IF_ERROR(DecodeObject(body, std::move(fields)));
   if (session_id.has_value() && sequence_number.has_value()) {
     identity = {*std::move(session_id), *sequence_number};
   } else if (session_id.has_value() || sequence_number.has_value()) {
@@ -205,10 +205,39 @@ absl::Status DecodeWrite(std::string_view body, JsonField payload,
   return absl::OkStatus();
 }
 
+absl::Status DecodeWrite(std::string_view body, JsonField payload,
+                         std::optional<WriteIdentity>& identity) {
+  return DecodeWithIdentity(body, {std::move(payload)}, identity);
+}
+
+JsonField MakeNodeIdField(NodeId& node_id) {
+  const auto decode = [&node_id](std::string_view text) {
+    node_id = text;
+    return absl::OkStatus();
+  };
+  return {"node_id",
+          {.expected_type = "a string", .decode_string = decode},
+          kRequired};
+}
+
 }  // namespace
 
+absl::StatusOr<bool> DecodeSessionRequest(std::string_view body) {
+  bool is_for_creation = false;
+  SIVF_RETURN_IF_ERROR(
+      DecodeObject(body, {{"for_creation", MakeBoolDecoder(is_for_creation)}}));
+  return is_for_creation;
+}
+
+absl::StatusOr<NodeId> DecodeNodeSessionRequest(std::string_view body) {
+  NodeId node_id;
+  SIVF_RETURN_IF_ERROR(DecodeObject(body, {MakeNodeIdField(node_id)}));
+  return node_id;
+}
+
 absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
-    std::string_view body) {
+    std::string_view body, std::optional<std::string>* session_id) {
+  std::optional<std::string> decoded_session_id;
   uint32_t dimension = 0;
   Metric metric = Metric::kL2;
   std::optional<uint32_t> replication_factor;
@@ -228,7 +257,9 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
              MakeSegmentRowsField(segment_rows),
              {"layout", MakeLayoutDecoder(layout)},
              MakeTargetRecallField(target_recall),
-             {"auto_compaction", MakeBoolDecoder(auto_compaction)}}));
+             {"auto_compaction", MakeBoolDecoder(auto_compaction)},
+             MakeSessionIdField(decoded_session_id)}));
+  if (session_id != nullptr) *session_id = std::move(decoded_session_id);
   proto::CollectionSettings settings;
   settings.set_dimension(dimension);
   settings.set_metric(static_cast<proto::Metric>(metric));
@@ -244,21 +275,20 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
 
 absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
   SettingsUpdate update;
-  SIVF_RETURN_IF_ERROR(DecodeObject(
-      body, {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
-             {"layout", MakeLayoutDecoder(update.layout)},
-             MakeTargetRecallField(update.target_recall),
-             MakeReplicationFactorField(update.replication_factor)}));
+  SIVF_RETURN_IF_ERROR(DecodeWithIdentity(
+      body,
+      {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
+       {"layout", MakeLayoutDecoder(update.layout)},
+       MakeTargetRecallField(update.target_recall),
+       MakeReplicationFactorField(update.replication_factor)},
+      update.identity));
   return update;
 }
 
 absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(
     std::string_view body) {
   proto::NodeIntent intent;
-  const auto decode_node_id = [&](std::string_view text) {
-    intent.set_node_id(std::string(text));
-    return absl::OkStatus();
-  };
+  std::optional<std::string> session_id;
   const auto decode_state = [&](std::string_view text) {
     proto::NodeIntent::State state{};
     if (!proto::NodeIntent::State_Parse(
@@ -271,12 +301,12 @@ absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(
     return absl::OkStatus();
   };
   SIVF_RETURN_IF_ERROR(DecodeObject(
-      body, {{"node_id",
-              {.expected_type = "a string", .decode_string = decode_node_id},
-              kRequired},
+      body, {MakeNodeIdField(*intent.mutable_node_id()),
              {"state",
               {.expected_type = "a string", .decode_string = decode_state},
-              kRequired}}));
+              kRequired},
+             MakeSessionIdField(session_id)}));
+  intent.set_session_id(session_id.value_or(""));
   return intent;
 }
 
@@ -351,16 +381,20 @@ absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
 absl::StatusOr<JobRequest> DecodeCompactRequest(std::string_view body) {
   JobRequest request;
   SIVF_RETURN_IF_ERROR(
-      DecodeObject(body, {{"full", MakeBoolDecoder(request.is_full)},
-                          {"wait", MakeBoolDecoder(request.waits)}}));
+      DecodeWithIdentity(body,
+                         {{"full", MakeBoolDecoder(request.is_full)},
+                          {"wait", MakeBoolDecoder(request.waits)}},
+                         request.identity));
   return request;
 }
 
 absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
   JobRequest request;
   SIVF_RETURN_IF_ERROR(
-      DecodeObject(body, {MakeListCountField(request.list_count),
-                          {"wait", MakeBoolDecoder(request.waits)}}));
+      DecodeWithIdentity(body,
+                         {MakeListCountField(request.list_count),
+                          {"wait", MakeBoolDecoder(request.waits)}},
+                         request.identity));
   return request;
 }
 

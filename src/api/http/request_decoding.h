@@ -22,10 +22,19 @@ struct JobRequest {
   bool is_full = false;     // Compaction only.
   uint32_t list_count = 0;  // Training only.
   bool waits = true;
+  std::optional<WriteIdentity> identity;
 };
 
+// Sets `session_id`, unless it is null, to that of the body.
 absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
-    std::string_view body);
+    std::string_view body, std::optional<std::string>* session_id = nullptr);
+
+// Returns the value of `for_creation`.
+absl::StatusOr<bool> DecodeSessionRequest(std::string_view body);
+
+// Returns the `node_id`.
+absl::StatusOr<NodeId> DecodeNodeSessionRequest(std::string_view body);
+
 absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body);
 
 absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(std::string_view body);

@@ -77,6 +77,18 @@ std::string EncodeJobId(std::string_view job_id) {
   return EncodeStringField("job_id", job_id);
 }
 
+std::string EncodeSessionId(std::string_view session_id) {
+  return EncodeStringField("session_id", session_id);
+}
+
+proto::Job MakeJob(proto::Job::Kind kind, const JobRequest& request) {
+  proto::Job job;
+  job.set_kind(kind);
+  job.set_is_full(request.is_full);
+  job.set_list_count(request.list_count);
+  return job;
+}
+
 // Yields the job that `start` submits once it has succeeded.
 Service::Result<JobDescription> RunJob(Service& service,
                                        Service::Result<std::string> start) {
@@ -218,11 +230,15 @@ BoundCall BindListCollections(CallArguments /*arguments*/) {
 }
 
 BoundCall BindCreateCollection(CallArguments arguments) {
+  std::optional<std::string> session_id;
   SIVF_ASSIGN_OR_RETURN(const proto::CollectionSettings settings,
-                        DecodeCreateRequest(arguments.body));
+                        DecodeCreateRequest(arguments.body, &session_id));
   return MakeCall(
-      [name = arguments.name, settings](Service& service) {
-        return service.CreateCollection(name, settings);
+      [name = arguments.name, settings, session_id](Service& service) {
+        return session_id.has_value()
+                   ? service.CreateSessionCollection(name, settings,
+                                                     *session_id)
+                   : service.CreateCollection(name, settings);
       },
       EncodeCollection);
 }
@@ -257,12 +273,32 @@ BoundCall BindDropCollection(CallArguments arguments) {
 }
 
 BoundCall BindCreateSession(CallArguments arguments) {
-  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
+  SIVF_ASSIGN_OR_RETURN(const bool is_for_creation,
+                        DecodeSessionRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, is_for_creation](Service& service) {
+        return is_for_creation ? service.OpenCreationSession(name)
+                               : service.CreateSession(name);
+      },
+      EncodeSessionId);
+}
+
+BoundCall BindOpenNodeSession(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(const NodeId node_id,
+                        DecodeNodeSessionRequest(arguments.body));
+  return MakeCall(
+      [node_id](Service& service) { return service.OpenNodeSession(node_id); },
+      EncodeSessionId);
+}
+
+BoundCall BindGetCollectionId(CallArguments arguments) {
   return MakeCall(
       [name = arguments.name](Service& service) {
-        return service.CreateSession(name);
+        return service.GetCollectionId(name);
       },
-      [](std::string_view id) { return EncodeStringField("session_id", id); });
+      [](std::string_view id) {
+        return EncodeStringField("collection_id", id);
+      });
 }
 
 BoundCall BindUpsert(CallArguments arguments) {
@@ -333,7 +369,11 @@ BoundCall BindCompact(CallArguments arguments) {
                         DecodeCompactRequest(arguments.body));
   return MakeJobCall(
       [name = arguments.name, request](Service& service) {
-        return service.StartCompaction(name, request.is_full);
+        return request.identity.has_value()
+                   ? service.StartSessionJob(
+                         name, MakeJob(proto::Job::COMPACT, request),
+                         *request.identity)
+                   : service.StartCompaction(name, request.is_full);
       },
       request.waits);
 }
@@ -343,7 +383,11 @@ BoundCall BindTrain(CallArguments arguments) {
                         DecodeTrainRequest(arguments.body));
   return MakeJobCall(
       [name = arguments.name, request](Service& service) {
-        return service.StartTraining(name, request.list_count);
+        return request.identity.has_value()
+                   ? service.StartSessionJob(
+                         name, MakeJob(proto::Job::TRAIN, request),
+                         *request.identity)
+                   : service.StartTraining(name, request.list_count);
       },
       request.waits);
 }

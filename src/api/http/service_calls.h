@@ -24,6 +24,7 @@ using BoundCall = absl::StatusOr<ServiceCall>;
 ServiceCall MakeFixedCall(ApiResponse response);
 
 BoundCall BindSetNodeState(CallArguments arguments);
+BoundCall BindOpenNodeSession(CallArguments arguments);
 BoundCall BindLiveness(CallArguments arguments);
 BoundCall BindReadiness(CallArguments arguments);
 BoundCall BindOpenApiDocument(CallArguments arguments);
@@ -34,6 +35,7 @@ BoundCall BindRecoverCluster(CallArguments arguments);
 
 BoundCall BindListCollections(CallArguments arguments);
 BoundCall BindCreateCollection(CallArguments arguments);
+BoundCall BindGetCollectionId(CallArguments arguments);
 BoundCall BindDescribeCollection(CallArguments arguments);
 BoundCall BindUpdateCollection(CallArguments arguments);
 BoundCall BindDropCollection(CallArguments arguments);

@@ -145,6 +145,12 @@ Coordinator::Coordinator(const NodeContext& context,
 
 Service::Result<CollectionDescription> Coordinator::CreateCollection(
     std::string name, proto::CollectionSettings settings) {
+  return AddCollection(std::move(name), std::move(settings), std::nullopt);
+}
+
+Service::Result<CollectionDescription> Coordinator::AddCollection(
+    std::string name, proto::CollectionSettings settings,
+    std::optional<int64_t> placeholder_revision) {
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
@@ -160,9 +166,9 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry requested,
       PlanCollection(name, std::move(settings), *directory_.GetView()));
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::CatalogEntry entry,
-      co_await directory_.GetCatalog().CreateCollection(requested, deadline));
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry entry,
+                           co_await directory_.GetCatalog().CreateCollection(
+                               requested, deadline, placeholder_revision));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeChangedCollection(name));
   if (is_new) {
@@ -234,7 +240,8 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
                                                    *directory_.GetView()));
     settings.set_replication_factor(*update.replication_factor);
   }
-  SIVF_CO_RETURN_IF_ERROR((co_await CreateEntryHandle(name, command)).status());
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await CreateEntryHandle(name, command, update.identity)).status());
   co_return co_await DescribeChangedCollection(name);
 }
 
@@ -337,17 +344,21 @@ Task<bool> Coordinator::IsDeleted(Collection& collection,
 }
 
 Service::Result<std::string> Coordinator::CreateEntryHandle(
-    std::string name, proto::Command command) {
+    std::string name, proto::Command command,
+    std::optional<WriteIdentity> identity) {
   const MonotonicTime deadline = GetRequestDeadline();
   EntryHandle handle;
-  SIVF_CO_ASSIGN_OR_RETURN(handle.index,
-                           co_await CallWithCollection(
-                               name, deadline,
-                               [&](const CollectionPointer& collection) {
-                                 handle.collection_id = collection->GetId();
-                                 return collection->Propose(command, deadline);
-                               },
-                               CallKind::kWrite));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      handle.index, co_await CallWithCollection(
+                        name, deadline,
+                        [&](const CollectionPointer& collection) {
+                          handle.collection_id = collection->GetId();
+                          return identity.has_value()
+                                     ? ProposeInSession(*collection, command,
+                                                        *identity, deadline)
+                                     : collection->Propose(command, deadline);
+                        },
+                        CallKind::kWrite));
   co_return handle.Format();
 }
 

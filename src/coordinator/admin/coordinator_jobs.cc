@@ -75,6 +75,14 @@ Service::Result<std::string> Coordinator::StartTraining(std::string name,
   return CreateEntryHandle(std::move(name), std::move(command));
 }
 
+Service::Result<std::string> Coordinator::StartSessionJob(
+    std::string name, proto::Job job, WriteIdentity identity) {
+  proto::Command command;
+  *command.mutable_submit_job()->mutable_job() = std::move(job);
+  return CreateEntryHandle(std::move(name), std::move(command),
+                           std::move(identity));
+}
+
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
   SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_, kStateLimitsVersion));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);

@@ -7,6 +7,7 @@
 #include "cluster/catalog.h"
 #include "coordinator/admin/node_assignments.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/request_checks.h"
 
 namespace sivf {
 namespace {
@@ -60,6 +61,11 @@ absl::Status CheckStillDraining(const ClusterView& view,
       absl::StrFormat("node %s was activated during this request", node_id));
 }
 
+absl::Status MakeUnknownNodeError(const NodeId& node_id) {
+  return absl::NotFoundError(
+      absl::StrFormat("the cluster has no node '%s'", node_id));
+}
+
 CollectionList CopyCollections(const CollectionRegistry& registry) {
   CollectionList collections;
   for (const auto& [id, collection] : registry.GetCollections()) {
@@ -70,15 +76,37 @@ CollectionList CopyCollections(const CollectionRegistry& registry) {
 
 }  // namespace
 
+// The handle of a node session has a random collection_id, and its index is the
+// version that follows the node's present state.
+Service::Result<std::string> Coordinator::OpenNodeSession(NodeId node_id) {
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await registry_.RefreshCatalog(GetRequestDeadline()));
+  if (!directory_.GetView()->members.contains(node_id)) {
+    co_return MakeUnknownNodeError(node_id);
+  }
+  const EntryHandle session{
+      context_.loop.GenerateRandomBits(),
+      directory_.GetCatalog().GetIntentVersion(node_id) + 1};
+  co_return session.Format();
+}
+
 Service::Result<NodeAssignments> Coordinator::SetNodeState(
     proto::NodeIntent intent) {
+  if (!intent.session_id().empty()) {
+    const auto session = EntryHandle::Parse(intent.session_id());
+    if (!session.has_value()) {
+      co_return absl::InvalidArgumentError(
+          "session_id is malformed, expected a result of POST "
+          "/v1/cluster/node_sessions");
+    }
+    intent.set_version(session->index - 1);
+  }
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   const auto member = view->members.find(intent.node_id());
   if (member == view->members.end()) {
-    co_return absl::NotFoundError(
-        absl::StrFormat("the cluster has no node '%s'", intent.node_id()));
+    co_return MakeUnknownNodeError(intent.node_id());
   }
   Catalog& catalog = directory_.GetCatalog();
   if (intent.state() == proto::NodeIntent::ACTIVE) {
@@ -90,7 +118,8 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
     SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
   }
   // The state precedes the count, which is final only for a draining node.
-  if (member->second.state == proto::NodeIntent::ACTIVE) {
+  const bool starts_drain = member->second.state == proto::NodeIntent::ACTIVE;
+  if (starts_drain) {
     SIVF_CO_RETURN_IF_ERROR(co_await RefreshSnapshots(
         context_.loop, CopyCollections(registry_), deadline));
     proto::NodeIntent drain = intent;
@@ -108,10 +137,22 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
   if (assignments.segment_count + assignments.log_count > 0) {
     assignments.intent.set_state(proto::NodeIntent::DRAINING);
   }
-  SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(
+  const absl::Status status = co_await catalog.SetIntent(
       assignments.intent, deadline, [&](const ClusterView& current_view) {
-        return CheckStillDraining(current_view, member->first);
-      }));
+        SIVF_RETURN_IF_ERROR(CheckStillDraining(current_view, member->first));
+        // This request has already stored DRAINING once.
+        return starts_drain &&
+                       assignments.intent.state() == proto::NodeIntent::DRAINING
+                   ? absl::UnavailableError(absl::StrFormat(
+                         "node %s was removed during this request",
+                         member->first))
+                   : absl::OkStatus();
+      });
+  // A 4xx status promises that nothing was applied.
+  if (starts_drain && absl::IsInvalidArgument(status)) {
+    co_return absl::UnavailableError(status.message());
+  }
+  SIVF_CO_RETURN_IF_ERROR(status);
   co_return assignments;
 }
 

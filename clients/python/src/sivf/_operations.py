@@ -32,6 +32,8 @@ DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
 MAX_SESSIONS_PER_WRITE = 4
+# Part of the 404 message for a route that the node's release lacks.
+UNKNOWN_PATH_MESSAGE = "the API has no path"
 
 
 class ClusterOperations:
@@ -41,8 +43,20 @@ class ClusterOperations:
     def create_collection(
         self, name: str, dimension: int, settings: CollectionSettings
     ) -> Operation[None]:
-        body = encoding.encode_fields({"dimension": dimension, **settings})
-        yield from self.dispatcher.call("PUT", validation.make_collection_path(name), body)
+        path = validation.make_collection_path(name)
+        fields = {"dimension": dimension, **settings}
+        encoding.encode_fields(fields)  # Invalid input sends no request.
+        for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
+            # The session keeps a delayed or repeated attempt from outliving a drop.
+            session_fields = yield from self._open_creation_session(path)
+            try:
+                yield from _call_in_session(self.dispatcher, "PUT", path, fields, session_fields)
+            except SivfError as error:
+                is_invalid = str(error).endswith(INVALID_SESSION_SUFFIX)
+                if not is_invalid or error.outcome_unknown or remaining_count == 0:
+                    raise
+            else:
+                return
 
     def drop_collection(self, name: str) -> Operation[None]:
         """Deletes a collection and its rows. Raises NotFoundError if it does not exist."""
@@ -64,6 +78,44 @@ class ClusterOperations:
     def describe_cluster(self) -> Operation[dict[str, Any]]:
         """Returns one node's view of the nodes and collections."""
         return dict((yield from self.dispatcher.call("GET", "/v1/cluster")))
+
+    def _open_creation_session(self, path: str) -> Operation[dict[str, object]]:
+        """Returns the `session_id` field, or no field if the node has an older release."""
+        body = encoding.encode_fields({"for_creation": True})
+        try:
+            response = yield from self.dispatcher.call("POST", f"{path}/sessions", body)
+        except SivfError as error:
+            if _is_unknown_field_error(error, "for_creation"):
+                return {}
+            error.outcome_unknown = False  # The creation has not been sent.
+            raise
+        return {"session_id": response["session_id"]}
+
+
+def _is_unknown_field_error(error: SivfError, field_name: str) -> bool:
+    return isinstance(error, InvalidArgumentError) and f"unknown field '{field_name}'" in str(error)
+
+
+def _call_in_session(
+    dispatcher: Dispatcher,
+    method: str,
+    path: str,
+    fields: Mapping[str, object],
+    session_fields: Mapping[str, object],
+) -> Operation[Any]:
+    """Omits `session_fields` if a node of an older release refuses them."""
+    try:
+        body = encoding.encode_fields({**fields, **session_fields})
+        return (yield from dispatcher.call(method, path, body))
+    except SivfError as error:
+        if not _is_unknown_field_error(error, "session_id"):
+            raise
+        outcome_unknown = error.outcome_unknown
+    try:
+        return (yield from dispatcher.call(method, path, encoding.encode_fields(fields)))
+    except SivfError as error:
+        error.outcome_unknown |= outcome_unknown
+        raise
 
 
 def wait_for_job(
@@ -103,6 +155,7 @@ class CollectionOperations:
 
     def __init__(self, dispatcher: Dispatcher, name: str) -> None:
         self._dispatcher = dispatcher
+        self._name = name
         self._path = validation.make_collection_path(name)
         self._session: _Session | None = None
 
@@ -112,8 +165,8 @@ class CollectionOperations:
 
     def update_settings(self, **settings: Unpack[MutableSettings]) -> Operation[CollectionInfo]:
         """Changes the given settings, and returns the result of `describe`."""
-        body = encoding.encode_fields(settings)
-        return cast(CollectionInfo, (yield from self._dispatcher.call("PATCH", self._path, body)))
+        _, response = yield from self._write_first_batch("PATCH", self._path, settings)
+        return cast(CollectionInfo, response)
 
     def upsert(
         self, ids: Ids, vectors: Vectors, attributes: AttributeRows | None = None
@@ -149,10 +202,13 @@ class CollectionOperations:
 
     def get(self, ids: Ids) -> Operation[Rows]:
         """Returns the rows that exist, in the order of `ids`."""
+        id_batches = _split_ids(ids, MAX_IDS_PER_GET)
+        collection_id = (yield from self._get_collection_id()) if len(id_batches) > 1 else None
         batches = []
-        for batch in _split_ids(ids, MAX_IDS_PER_GET):
+        for batch in id_batches:
             response = yield from self._post("get", {"ids": batch, "vector_encoding": "base64"})
             batches.append(encoding.decode_rows(response["rows"]))
+        yield from self._check_collection_id(collection_id)
         return encoding.concatenate_rows(batches)
 
     def search(
@@ -173,11 +229,13 @@ class CollectionOperations:
         fields = _convert_search_options(options, DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
         batch_size = max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1)))
         results: list[SearchResult] = []
+        collection_id = (yield from self._get_collection_id()) if len(matrix) > batch_size else None
         for begin in range(0, len(matrix), batch_size):
             queries = list(map(encoding.encode_vector, matrix[begin : begin + batch_size]))
             fields |= {"vectors": queries, "k": k}
             response = yield from self._post("search_batch", fields, fields["timeout_ms"] / 1000)
             results += map(encoding.decode_search_result, response["results"])
+        yield from self._check_collection_id(collection_id)
         return results
 
     def compact(self, *, full: bool = False) -> Operation[None]:
@@ -197,8 +255,26 @@ class CollectionOperations:
         body = encoding.encode_fields(fields)
         return self._dispatcher.call("POST", f"{self._path}/{action}", body, server_timeout_s)
 
+    def _get_collection_id(self) -> Operation[str | None]:
+        """Returns None if the node has an older release."""
+        try:
+            response = yield from self._dispatcher.call("GET", f"{self._path}/id")
+        except NotFoundError as error:
+            if UNKNOWN_PATH_MESSAGE in str(error):
+                return None
+            raise
+        return str(response["collection_id"])
+
+    def _check_collection_id(self, expected_id: str | None) -> Operation[None]:
+        """IDs are never reused, so all reads between two equal IDs are of one collection."""
+        if expected_id is None:
+            return
+        if (yield from self._get_collection_id()) not in (expected_id, None):
+            raise NotFoundError(f"collection '{self._name}' was dropped during the call")
+
     def _run_job(self, action: str, fields: Mapping[str, object]) -> Operation[None]:
-        response = yield from self._post(action, {**fields, "wait": False})
+        path = f"{self._path}/{action}"
+        _, response = yield from self._write_first_batch("POST", path, {**fields, "wait": False})
         yield from wait_for_job(self._dispatcher, response["job_id"])
 
     def _write_batches(
@@ -206,14 +282,15 @@ class CollectionOperations:
     ) -> Operation[int]:
         """Writes all batches in one session, and so to one incarnation of the collection."""
         written_row_count = 0
+        path = f"{self._path}/{action}"
         session = None
         try:
             for batch in batches:
                 fields = {field_name: batch}
                 if session is None:
-                    session, response = yield from self._write_first_batch(action, fields)
+                    session, response = yield from self._write_first_batch("POST", path, fields)
                 else:
-                    response = yield from self._write_in_session(session, action, fields)
+                    response = yield from self._write_in_session(session, "POST", path, fields)
                 written_row_count += len(batch)
         except SivfError as error:
             error.written_row_count = written_row_count
@@ -223,13 +300,13 @@ class CollectionOperations:
         return int(response["snapshot_version"])
 
     def _write_first_batch(
-        self, action: str, fields: Mapping[str, object]
+        self, method: str, path: str, fields: Mapping[str, object]
     ) -> Operation[tuple[_Session, Any]]:
         """Replaces a session that has expired, or whose collection was dropped."""
         for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
             session = yield from self._open_session_if_absent()
             try:
-                return session, (yield from self._write_in_session(session, action, fields))
+                return session, (yield from self._write_in_session(session, method, path, fields))
             except SivfError as error:
                 if not str(error).endswith(INVALID_SESSION_SUFFIX):
                     raise
@@ -262,11 +339,11 @@ class CollectionOperations:
         return session
 
     def _write_in_session(
-        self, session: _Session, action: str, fields: Mapping[str, object]
+        self, session: _Session, method: str, path: str, fields: Mapping[str, object]
     ) -> Operation[Any]:
         number = next(session.sequence_numbers)
         identity = {"session_id": session.session_id, "sequence_number": number}
-        return self._post(action, {**fields, **identity})
+        return _call_in_session(self._dispatcher, method, path, fields, identity)
 
 
 def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> dict[str, Any]:

@@ -1,0 +1,64 @@
+#include "client/session_calls.h"
+
+#include <boost/json/serialize.hpp>
+#include <utility>
+
+#include "absl/strings/match.h"
+#include "client/json_fields.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// Returns whether `status` is an older release's refusal of a session.
+bool IsSessionUnsupported(const absl::Status& status) {
+  return absl::StrContains(status.message(), "the API has no path") ||
+         absl::StrContains(status.message(), "unknown field 'for_creation'") ||
+         absl::StrContains(status.message(), "unknown field 'session_id'");
+}
+
+}  // namespace
+
+Task<absl::StatusOr<json::object>> OpenSessionFields(ClusterClient& client,
+                                                     std::string path,
+                                                     json::object body,
+                                                     MonotonicTime deadline) {
+  const HttpRequest request{"POST", std::move(path), json::serialize(body)};
+  const absl::StatusOr<json::value> session =
+      co_await client.Call(request, deadline);
+  json::object fields;
+  if (IsSessionUnsupported(session.status())) co_return fields;
+  SIVF_CO_RETURN_IF_ERROR(session.status());
+  fields["session_id"] = GetStringField(*session, "session_id");
+  co_return fields;
+}
+
+Task<absl::StatusOr<json::value>> CallInSession(ClusterClient& client,
+                                                HttpRequest request,
+                                                json::object body,
+                                                json::object session_fields,
+                                                MonotonicTime deadline) {
+  session_fields.insert(body.begin(), body.end());
+  request.body = json::serialize(session_fields);
+  absl::StatusOr<json::value> response =
+      co_await client.Call(request, deadline);
+  if (!IsSessionUnsupported(response.status())) co_return response;
+  request.body = json::serialize(body);
+  co_return co_await client.Call(request, deadline);
+}
+
+Task<absl::StatusOr<json::value>> CreateCollectionOnce(
+    ClusterClient& client, std::string collection_path, json::object settings,
+    MonotonicTime deadline) {
+  const json::object session_body = {{"for_creation", true}};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const json::object session_fields,
+      co_await OpenSessionFields(client, collection_path + "/sessions",
+                                 session_body, deadline));
+  const HttpRequest request{"PUT", std::move(collection_path)};
+  co_return co_await CallInSession(client, request, std::move(settings),
+                                   session_fields, deadline);
+}
+
+}  // namespace sivf

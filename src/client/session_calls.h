@@ -1,0 +1,31 @@
+// Administrative calls whose attempts apply once, because they carry a session.
+
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <boost/json/value.hpp>
+#include <string>
+
+#include "client/cluster_client.h"
+
+namespace sivf {
+
+// Posts `body` to `path`, and yields an object with the `session_id`. It is
+// empty if the node has an older release, which lacks this kind of session.
+Task<absl::StatusOr<boost::json::object>> OpenSessionFields(
+    ClusterClient& client, std::string path, boost::json::object body,
+    MonotonicTime deadline);
+
+// Sends `request` with `body` and `session_fields`, or without the latter if a
+// node of an older release refuses them.
+Task<absl::StatusOr<boost::json::value>> CallInSession(
+    ClusterClient& client, HttpRequest request, boost::json::object body,
+    boost::json::object session_fields, MonotonicTime deadline);
+
+// Creates the collection at `collection_path` unless it exists, and yields its
+// description. No attempt creates it again after a later drop.
+Task<absl::StatusOr<boost::json::value>> CreateCollectionOnce(
+    ClusterClient& client, std::string collection_path,
+    boost::json::object settings, MonotonicTime deadline);
+
+}  // namespace sivf
