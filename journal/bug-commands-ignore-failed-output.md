@@ -6,6 +6,8 @@
 
 **Cause.** `main` returns without flushing standard output and checking it for errors.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** `main` flushes standard output and fails if any write to it failed, for every command and for `--help`.
 
-**Test.** `tests/known_bugs/clients/search_command_ignores_failed_output.py`, expected to fail.
+**Cost.** None. The changes that a command made remain, which the message states.
+
+**Test.** `test_command_fails_when_standard_output_is_full` in `tests/test_command_failures.py`.

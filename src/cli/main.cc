@@ -2,6 +2,8 @@
 #include <unistd.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
+#include <cstdlib>
 #include <string>
 
 #include "base/quoted_text.h"
@@ -61,6 +63,15 @@ std::string DescribeUsageError(const CLI::App& root, const CLI::Error& error) {
       words.empty() ? "missing" : sivf::QuoteText(words.front()), names);
 }
 
+// Returns `exit_status`, or a failure if any write to standard output failed.
+int FlushOutput(int exit_status) {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_status;
+  absl::FPrintF(stderr,
+                "error: cannot write to standard output; changes that the "
+                "command made remain in effect\n");
+  return exit_status == EXIT_SUCCESS ? EXIT_FAILURE : exit_status;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -97,7 +108,7 @@ int main(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error);
+    return FlushOutput(app.exit(error));
   }
-  return 0;
+  return FlushOutput(EXIT_SUCCESS);
 }
