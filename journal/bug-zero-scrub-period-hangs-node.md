@@ -6,6 +6,8 @@
 
 **Cause.** The scrubber's loop never suspends if the period is 0 and the node has no file.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** The scrubber waits at least 0.1 s between passes. The duration options also refuse NaN, which passed their range check.
 
-**Test.** `tests/known_bugs/storage/zero_scrub_period_hangs_node.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_nodes_serve_with_a_scrub_period_of_zero` and `test_serve_refuses_an_unusable_value` in `tests/test_command_failures.py`.

@@ -1,9 +1,13 @@
 #include "worker/files/scrubber.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace sivf {
 namespace {
+
+// A pass over no files does not suspend, so the wait between passes must.
+constexpr Duration kMinScrubPeriod = 100ms;
 
 std::vector<proto::FileReference> ListIntactFiles(
     const CollectionContext& context) {
@@ -44,7 +48,8 @@ Task<> RunScrubber(std::shared_ptr<CollectionContext> context,
       if (context->collection->IsClosed()) co_return;
       if (!status.ok()) context->cache.ReportCorruption(file, status);
     }
-    next_scrub_time = loop.GetTime() + options.scrub_period;
+    next_scrub_time =
+        loop.GetTime() + std::max(options.scrub_period, kMinScrubPeriod);
   }
 }
 
