@@ -7,6 +7,9 @@ s.
 
 **Cause.** The option is not validated. Protobuf serializes an invalid `string` but does not parse it, so readers ignore the node's registration.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** `sivf serve` refuses a node ID, zone, host or address that is not UTF-8. `sivf up` does the same for the values that it stores in
+`cluster.json`.
 
-**Test.** `tests/known_bugs/assumptions/non_utf8_zone_hides_ready_node.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `test_serve_refuses_an_unusable_value` and `test_up_refuses_values_that_are_not_utf8` in `tests/test_command_failures.py`.

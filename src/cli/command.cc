@@ -1,9 +1,12 @@
 #include "cli/command.h"
 
+#include <boost/json/parse.hpp>
+#include <boost/json/serialize.hpp>
 #include <cstdio>
 #include <cstdlib>
 #include <utility>
 
+#include "absl/strings/escaping.h"
 #include "api/access_control.h"
 #include "api/http/json_decoder.h"
 #include "cluster/key_file.h"
@@ -109,6 +112,16 @@ void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
       ->type_name("DIRECTORY");
   command.add_flag("--insecure", options.is_insecure,
                    "Permit listening beyond loopback without credentials");
+}
+
+absl::Status ValidateUtf8(std::string_view name, const std::string& value) {
+  // The serializer copies non-ASCII bytes, and the parser validates them.
+  boost::system::error_code error;
+  boost::json::parse(boost::json::serialize(boost::json::string_view(value)),
+                     error);
+  if (!error) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "%s is \"%s\", expected UTF-8", name, absl::CHexEscape(value)));
 }
 
 CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,

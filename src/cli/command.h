@@ -35,6 +35,10 @@ void AddCollectionOption(CLI::App& command, std::string& name);
 // Adds --credentials-dir and --insecure to a subcommand that listens.
 void AddSecurityOptions(CLI::App& command, SecurityOptions& options);
 
+// Returns InvalidArgument unless `value`, of the option `name`, is UTF-8, which
+// protobuf requires of a string that it parses.
+absl::Status ValidateUtf8(std::string_view name, const std::string& value);
+
 // Adds an option whose value is a decimal integer in [`min`, `max`]. CLI11's
 // own conversion would read "010" as 8, and accept -1 and overflow as unsigned.
 CLI::Option* AddIntegerOption(CLI::App& command, const std::string& name,

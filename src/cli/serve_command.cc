@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <map>
 #include <memory>
 #include <set>
@@ -33,7 +34,11 @@ void AddDurationOption(CLI::App& command, const std::string& name,
   command
       .add_option_function<double>(
           name,
-          [&target](double count) {
+          [&target, name](double count) {
+            // CLI::Range accepts NaN.
+            if (std::isnan(count)) {
+              throw CLI::ValidationError(name + " is NaN, expected a number");
+            }
             target = std::chrono::duration_cast<Duration>(Count(count));
           },
           description)
@@ -136,7 +141,15 @@ void AddTuningOptions(CLI::App& command, ServeOptions& options) {
 
 absl::Status RunServeCommand(ServeOptions& options) {
   SetInstructionSet(options.instruction_set);
+  const ServerOptions& server = options.server;
   proto::NodeRegistration& registration = options.server.node.registration;
+  // These values become fields of the registration, which other nodes parse.
+  SIVF_RETURN_IF_ERROR(ValidateUtf8("--node-id", options.node_id));
+  SIVF_RETURN_IF_ERROR(ValidateUtf8("--zone", registration.zone()));
+  SIVF_RETURN_IF_ERROR(
+      ValidateUtf8("--advertised-host", server.advertised_host));
+  SIVF_RETURN_IF_ERROR(ValidateUtf8("--http-address", server.http_address));
+  SIVF_RETURN_IF_ERROR(ValidateUtf8("--rpc-address", server.rpc_address));
   registration.set_node_id(options.node_id);
   registration.set_is_worker(options.roles.contains("worker"));
   registration.set_is_log_replica(options.roles.contains("log"));

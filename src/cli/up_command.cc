@@ -25,6 +25,13 @@ void AddDirectoryOption(CLI::App& command, Path& directory) {
 }
 
 absl::Status RunUp(LocalClusterOptions options) {
+  // These values become fields of cluster.json.
+  std::error_code error;  // StartLocalCluster reports an unusable path.
+  SIVF_RETURN_IF_ERROR(ValidateUtf8(
+      "--data-dir", std::filesystem::absolute(options.directory, error)));
+  for (const std::string& argument : options.serve_arguments) {
+    SIVF_RETURN_IF_ERROR(ValidateUtf8("an argument of `sivf serve`", argument));
+  }
   options.sivf_executable = std::filesystem::read_symlink("/proc/self/exe");
   options.etcd_executable = options.sivf_executable.parent_path() / "etcd";
   SIVF_ASSIGN_OR_RETURN(const proto::LocalCluster cluster,
