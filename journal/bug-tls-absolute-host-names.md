@@ -7,6 +7,8 @@ process exits.
 
 **Cause.** The TLS client sends the dot in the server name indication. RFC 6066 forbids that, and Go refuses it.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** The server name omits the dot. The certificate may name the host with or without it, so existing certificates remain valid.
 
-**Test.** `tests/known_bugs/assumptions/tls_fails_with_absolute_host_names.py`, expected to fail.
+**Cost.** None.
+
+**Test.** `src/rpc/tls_session_test.cc`.

@@ -32,7 +32,14 @@ void SetExpectedHost(SSL* ssl, const std::string& host) {
   SSL_set_hostflags(ssl, X509_CHECK_FLAG_NEVER_CHECK_SUBJECT |
                              X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
   SIVF_CHECK(SSL_set1_host(ssl, host.c_str()) == 1);
-  SSL_set_tlsext_host_name(ssl, host.c_str());
+  // RFC 6066, section 3, forbids the final dot of an absolute name in the
+  // server name indication. A certificate may name the host with or without it.
+  std::string server_name = host;
+  if (server_name.size() > 1 && server_name.ends_with('.')) {
+    server_name.pop_back();
+    SIVF_CHECK(SSL_add1_host(ssl, server_name.c_str()) == 1);
+  }
+  SSL_set_tlsext_host_name(ssl, server_name.c_str());
 }
 
 }  // namespace
