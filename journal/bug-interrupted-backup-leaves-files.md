@@ -6,6 +6,9 @@
 
 **Cause.** The release can run for 10 s without the signal handler, before the writer's destructor removes the files.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** One signal handler exists from before the first file is created until the files are complete or removed. A failed backup removes its files
+before it releases the snapshot.
 
-**Test.** `tests/known_bugs/operations/interrupted_backup_leaves_files.py`, expected to fail.
+**Cost.** If the endpoints stop responding after the last part, Ctrl-C takes effect only after the release has timed out.
+
+**Test.** `test_backup_that_is_interrupted_again_during_the_release_leaves_no_files` in `tests/test_backup.py`.

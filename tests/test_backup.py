@@ -538,3 +538,25 @@ def test_writes_during_a_restore_into_an_empty_collection_win(collection, target
     assert process.returncode == 0, process.error
     del expected_rows[7]
     assert_stored_rows_equal(target, expected_rows | get_row_bits(mirror.rows))
+
+
+def test_backup_that_is_interrupted_again_during_the_release_leaves_no_files(collection, tmp_path):
+    populate_mirror(collection)
+    is_releasing = threading.Event()
+    with HttpProxy(collection.client) as proxy:
+        arguments = ["--endpoint", proxy.endpoint, "--collection", collection.name, *SMALL_FILES]
+
+        def interrupt_command(method: str, path: str) -> bool:
+            if method == "DELETE":
+                is_releasing.set()
+            if method == "DELETE" or (path.endswith("/parts/20") and not is_releasing.is_set()):
+                process.send_signal(signal.SIGINT)
+                return True
+            return False
+
+        proxy.drops_response = interrupt_command
+        process = subprocess.Popen([BINARY, "backup", *map(str, arguments), tmp_path])
+        assert process.wait(COMMAND_TIMEOUT_S) != 0
+
+    assert is_releasing.is_set()
+    assert not list(tmp_path.iterdir())

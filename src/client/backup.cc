@@ -1,7 +1,7 @@
 #include "client/backup.h"
 
 #include <algorithm>
-#include <boost/asio/signal_set.hpp>
+#include <atomic>
 #include <boost/json/serialize.hpp>
 #include <csignal>
 #include <set>
@@ -42,6 +42,44 @@ constexpr int kMaxSnapshotCount = 10;
 
 constexpr Duration kReleaseTimeout = 5s;
 
+constexpr Duration kInterruptPollInterval = 10ms;
+
+// Records SIGINT and SIGTERM during its lifetime, instead of letting them end
+// the process. At most one instance may exist.
+class InterruptHandler {
+ public:
+  InterruptHandler() {
+    GetInterruptFlag() = false;
+    struct sigaction action{};
+    action.sa_handler = [](int) { GetInterruptFlag() = true; };
+    action.sa_flags = SA_RESTART;
+    sigaction(SIGINT, &action, &previous_sigint_action_);
+    sigaction(SIGTERM, &action, &previous_sigterm_action_);
+  }
+  InterruptHandler(const InterruptHandler&) = delete;
+  InterruptHandler& operator=(const InterruptHandler&) = delete;
+  ~InterruptHandler() {
+    sigaction(SIGINT, &previous_sigint_action_, nullptr);
+    sigaction(SIGTERM, &previous_sigterm_action_, nullptr);
+  }
+
+  // Returns Cancelled if the latest instance has recorded a signal.
+  static absl::Status CheckNotInterrupted() {
+    return GetInterruptFlag()
+               ? absl::CancelledError("the backup was interrupted")
+               : absl::OkStatus();
+  }
+
+ private:
+  static std::atomic<bool>& GetInterruptFlag() {
+    static constinit std::atomic<bool> is_interrupted = false;
+    return is_interrupted;
+  }
+
+  struct sigaction previous_sigint_action_{};
+  struct sigaction previous_sigterm_action_{};
+};
+
 bool ContainsValue(const json::value& array, const json::value& value) {
   return array.is_array() && std::ranges::count(array.get_array(), value) > 0;
 }
@@ -60,10 +98,8 @@ class BackupDownloader {
   // Returns Aborted if the cluster has lost the snapshot.
   absl::Status Run() {
     SIVF_ASSIGN_OR_RETURN(client_, ClusterClient::Create(loop_, endpoints_));
-    boost::asio::signal_set signals(loop_.GetIoContext(), SIGINT, SIGTERM);
-    signals.async_wait([this](boost::system::error_code, int) {
-      Finish(absl::CancelledError("the backup was interrupted"));
-    });
+    Spawn(loop_, WaitForInterrupt(),
+          [this](const absl::Status& status) { Finish(status); });
     Spawn(loop_, StartStreams(), [this](const absl::Status& status) {
       if (!status.ok()) Finish(status);
     });
@@ -91,6 +127,13 @@ class BackupDownloader {
   void Finish(const absl::Status& status) {
     if (!result_.has_value()) result_ = status;
     loop_.Stop();
+  }
+
+  Task<absl::Status> WaitForInterrupt() {
+    while (true) {
+      co_await SleepFor(loop_, kInterruptPollInterval);
+      SIVF_CO_RETURN_IF_ERROR(InterruptHandler::CheckNotInterrupted());
+    }
   }
 
   // Leaves time for other endpoints.
@@ -239,8 +282,10 @@ void ReleaseSnapshot(const ClusterEndpoints& endpoints,
 
 absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
                                              const BackupSettings& settings) {
+  // Outlives `writer`, whose destructor removes an incomplete backup's files.
+  std::optional<InterruptHandler> interrupt_handler(std::in_place);
   SIVF_ASSIGN_OR_RETURN(
-      const std::unique_ptr<BackupWriter> writer,
+      std::unique_ptr<BackupWriter> writer,
       BackupWriter::Create(GetPosixFileSystem(), settings.directory));
   const absl::Time start_time = absl::Now();
   auto downloader =
@@ -248,7 +293,13 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
   const absl::Status status = downloader->Run();
   const json::value job = downloader->GetJob();
   downloader.reset();
+  if (!status.ok()) {
+    // Without files, a signal may end the process during the release.
+    writer.reset();
+    interrupt_handler.reset();
+  }
   if (!job.is_null()) ReleaseSnapshot(endpoints, GetStringField(job, "job_id"));
+  SIVF_RETURN_IF_ERROR(InterruptHandler::CheckNotInterrupted());
   SIVF_RETURN_IF_ERROR(status);
 
   json::object manifest = {
