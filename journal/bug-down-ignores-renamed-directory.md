@@ -7,6 +7,9 @@
 **Cause.** The nodes write their files again under the old path. The process table then takes the renamed directory for a copy of a live original, and
 clears its start times.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** A recorded process also belongs to the directory if it has an open file below it, which holds after a rename but not for a copy. `sivf up`
+refuses the renamed directory until `sivf down` has run, because the processes still use the old path.
 
-**Test.** `tests/known_bugs/operations/down_ignores_processes_of_renamed_directory.py`, expected to fail.
+**Cost.** None. Files that the processes write after the rename remain under the old path.
+
+**Test.** `test_down_stops_the_processes_of_a_renamed_directory` in `tests/test_command_failures.py`.

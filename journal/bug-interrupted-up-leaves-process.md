@@ -6,6 +6,9 @@
 
 **Cause.** The launcher starts a process before it saves it in the process table.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** The child waits on a socket, and executes its program only after `cluster.json` records it. If the launcher ends first, even by SIGKILL, the
+socket closes and the child exits.
 
-**Test.** `tests/known_bugs/operations/interrupted_up_leaves_unrecorded_process.py`, expected to fail.
+**Cost.** A process starts one sync later.
+
+**Test.** `test_down_leaves_no_process_of_a_killed_up` in `tests/test_command_failures.py`.

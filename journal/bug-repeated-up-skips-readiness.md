@@ -7,6 +7,9 @@ interruptions.
 
 **Cause.** It waits only for the nodes that it started itself.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** Each start of a node creates a marker file, which is removed once an `up` has seen that process ready. `up` waits for all nodes with a
+marker. It does not wait for a running node that was ready before: a paused process is documented to count as running.
 
-**Test.** `tests/known_bugs/operations/repeated_up_succeeds_before_nodes_are_ready.py`, expected to fail.
+**Cost.** Two more syncs per started node.
+
+**Test.** `LocalClusterTest.StartsOnlyExitedNodesAndStopsPausedOnes`, which used to expect success from nodes that were never ready.

@@ -89,8 +89,9 @@ absl::StatusOr<LocalCredentials> PrepareCredentials(
   return LocalCredentials{security, {tls.client, keys.front()}};
 }
 
-// Returns the indexes of the selected nodes that are not running.
-absl::StatusOr<std::vector<size_t>> SelectStoppedNodes(
+// Returns the indexes of the selected nodes that are not running, or whose
+// readiness an earlier `sivf up` has not finished waiting for.
+absl::StatusOr<std::vector<size_t>> SelectPendingNodes(
     const LocalClusterOptions& options, ProcessTable& table) {
   std::vector<size_t> indexes;
   bool has_match = !options.only_node_id.has_value();
@@ -101,13 +102,33 @@ absl::StatusOr<std::vector<size_t>> SelectStoppedNodes(
       continue;
     }
     has_match = true;
-    if (!IsRunning(node)) indexes.push_back(index);
+    if (!IsRunning(node) || HasStartupMarker(options.directory, node)) {
+      indexes.push_back(index);
+    }
   }
   if (has_match) return indexes;
   return absl::InvalidArgumentError(absl::StrFormat(
       "--only is \"%s\", which is not among the %d nodes started in %s",
       *options.only_node_id, table.GetCluster().nodes_size(),
       options.directory.string()));
+}
+
+// Running processes keep using the paths with which they were started.
+absl::Status CheckDirectoryWasNotRenamed(const Path& directory,
+                                         const proto::LocalCluster& cluster) {
+  for (const auto* records : {&cluster.nodes(), &cluster.etcd()}) {
+    for (const proto::LocalProcess& process : *records) {
+      const Path original = Path(process.data_dir()).parent_path();
+      std::error_code error;
+      if (IsRunning(process) &&
+          !std::filesystem::equivalent(original, directory, error)) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "process %d runs in %s, expected %s; run `sivf down` first",
+            process.pid(), original.string(), directory.string()));
+      }
+    }
+  }
+  return absl::OkStatus();
 }
 
 absl::Status CheckAllPortsAreFree(ProcessTable& table) {
@@ -167,6 +188,7 @@ absl::Status StartProcesses(const LocalClusterOptions& options,
   // The nodes of an existing cluster wait for etcd by themselves.
   if (!table.GetCluster().is_etcd_bootstrapped()) SIVF_RETURN_IF_ERROR(status);
   for (const size_t index : node_indexes) {
+    if (IsRunning(table.GetProcess(kNode, index))) continue;
     SIVF_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(
         table.GetDataDirectory(kNode, index)));
     SIVF_RETURN_IF_ERROR(table.StartProcess(
@@ -219,9 +241,11 @@ absl::StatusOr<proto::LocalCluster> StartLocalCluster(
       GetPosixFileSystem().CreateDirectories(options.directory));
   SIVF_ASSIGN_OR_RETURN(std::unique_ptr<ProcessTable> table,
                         ProcessTable::Open(options.directory, deadline));
+  SIVF_RETURN_IF_ERROR(
+      CheckDirectoryWasNotRenamed(options.directory, table->GetCluster()));
   SIVF_RETURN_IF_ERROR(ApplySettings(options, table->GetCluster()));
   SIVF_ASSIGN_OR_RETURN(const std::vector<size_t> node_indexes,
-                        SelectStoppedNodes(options, *table));
+                        SelectPendingNodes(options, *table));
   // A first start that fails on a port must leave the choice of another.
   if (table->GetCluster().etcd().empty()) {
     SIVF_RETURN_IF_ERROR(CheckAllPortsAreFree(*table));
@@ -247,6 +271,8 @@ absl::StatusOr<proto::LocalCluster> StartLocalCluster(
     SIVF_RETURN_IF_ERROR(WaitForResponse(cluster.nodes(static_cast<int>(index)),
                                          credentials.launcher, "/v1/cluster",
                                          member_fields, deadline));
+    RemoveStartupMarker(options.directory,
+                        cluster.nodes(static_cast<int>(index)));
   }
   return cluster;
 }

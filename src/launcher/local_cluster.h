@@ -34,8 +34,9 @@ struct LocalClusterOptions {
 };
 
 // Starts the processes that are not running, records them in cluster.json, and
-// waits until the started nodes are ready. After an error they keep running, so
-// that a later call continues. Returns the contents of cluster.json.
+// waits until the started nodes are ready. After an error they keep running,
+// and a later call continues to wait for them. Returns the contents of
+// cluster.json.
 absl::StatusOr<proto::LocalCluster> StartLocalCluster(
     const LocalClusterOptions& options);
 

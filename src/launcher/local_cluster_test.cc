@@ -92,7 +92,9 @@ TEST_F(LocalClusterTest, StartsOnlyExitedNodesAndStopsPausedOnes) {
   EXPECT_EQ(CountRunning(second.nodes()), 3);
   EXPECT_EQ(second.nodes(1).pid(), first.nodes(1).pid());
   EXPECT_EQ(second.etcd(0).pid(), first.etcd(0).pid());
-  EXPECT_OK(Start({}));
+  // A repeated start still waits for the nodes, and restarts none.
+  StartSleepingNodes();
+  EXPECT_EQ(Load().nodes(0).pid(), second.nodes(0).pid());
 
   ASSERT_OK(StopLocalCluster(GetDirectory()));
   EXPECT_EQ(CountRunning(second.nodes()) + CountRunning(second.etcd()), 0);

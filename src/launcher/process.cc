@@ -1,12 +1,14 @@
 #include "launcher/process.h"
 
 #include <fcntl.h>
-#include <spawn.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -87,45 +89,76 @@ std::vector<char*> GetArgumentPointers(std::vector<std::string>& arguments) {
   return pointers;
 }
 
+bool OpenAsDescriptor(const char* path, int flags, int target) {
+  const int descriptor = open(path, flags, DEFFILEMODE);
+  return descriptor == target ||
+         (descriptor >= 0 && dup2(descriptor, target) == target &&
+          close(descriptor) == 0);
+}
+
+// The child's part of StartDetachedProcess. Executes the program after one byte
+// has arrived on `socket`, or sends errno to it. Async-signal-safe.
+[[noreturn]] void ExecuteWhenRecorded(int socket, char* const* arguments,
+                                      char* const* environment,
+                                      const char* log_file) {
+  constexpr int kSocket = STDERR_FILENO + 1;
+  setsid();
+  for (int number = 1; number < NSIG; ++number) std::signal(number, SIG_DFL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  dup2(socket, kSocket);
+  fcntl(kSocket, F_SETFD, FD_CLOEXEC);
+  closefrom(kSocket + 1);
+  char byte = 0;
+  if (TEMP_FAILURE_RETRY(read(kSocket, &byte, 1)) != 1) _exit(EXIT_FAILURE);
+  if (OpenAsDescriptor("/dev/null", O_RDONLY, STDIN_FILENO) &&
+      OpenAsDescriptor(log_file, O_WRONLY | O_CREAT | O_APPEND,
+                       STDOUT_FILENO) &&
+      dup2(STDOUT_FILENO, STDERR_FILENO) >= 0) {
+    execve(arguments[0], arguments, environment);
+  }
+  const int error = errno;
+  send(kSocket, &error, sizeof(error), MSG_NOSIGNAL);
+  _exit(EXIT_FAILURE);
+}
+
 }  // namespace
 
 absl::StatusOr<ProcessIdentity> StartDetachedProcess(
-    std::vector<std::string> arguments, const Path& log_file) {
-  posix_spawn_file_actions_t actions;
-  posix_spawnattr_t attributes;
-  posix_spawn_file_actions_init(&actions);
-  posix_spawnattr_init(&attributes);
-  const absl::Cleanup destroyer = [&] {
-    posix_spawn_file_actions_destroy(&actions);
-    posix_spawnattr_destroy(&attributes);
-  };
-  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null",
-                                   O_RDONLY, 0);
-  posix_spawn_file_actions_addopen(&actions, STDOUT_FILENO, log_file.c_str(),
-                                   O_WRONLY | O_CREAT | O_APPEND, DEFFILEMODE);
-  posix_spawn_file_actions_adddup2(&actions, STDOUT_FILENO, STDERR_FILENO);
-  posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
-  sigset_t signals;
-  sigemptyset(&signals);
-  posix_spawnattr_setsigmask(&attributes, &signals);
-  sigfillset(&signals);
-  posix_spawnattr_setsigdefault(&attributes, &signals);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID |
-                                            POSIX_SPAWN_SETSIGMASK |
-                                            POSIX_SPAWN_SETSIGDEF);
-
+    std::vector<std::string> arguments, const Path& log_file,
+    absl::FunctionRef<absl::Status(const ProcessIdentity&)> record_process) {
   const std::vector<char*> pointers = GetArgumentPointers(arguments);
-  pid_t pid = 0;
-  if (const int error =
-          posix_spawn(&pid, pointers[0], &actions, &attributes, pointers.data(),
-                      GetChildEnvironment().data());
-      error != 0) {
+  const std::vector<char*> environment = GetChildEnvironment();
+  const auto make_error = [&](int error) {
     return MakeFileError("start", arguments[0],
                          {error, std::generic_category()});
+  };
+  std::array<int, 2> sockets{};
+  if (access(pointers[0], X_OK) != 0 ||
+      socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, sockets.data()) != 0) {
+    return make_error(errno);
   }
+  const absl::Cleanup closer = [&] { close(sockets[0]); };
+  const pid_t pid = fork();
+  if (pid == 0) {
+    close(sockets[0]);
+    ExecuteWhenRecorded(sockets[1], pointers.data(), environment.data(),
+                        log_file.c_str());
+  }
+  int error = errno;
+  close(sockets[1]);
+  if (pid < 0) return make_error(error);
   // The entry is missing only if the process has already exited.
   const auto started = ReadProcessAttributes(pid);
-  return ProcessIdentity{pid, started ? started->start_time : ""};
+  ProcessIdentity identity{pid, started ? started->start_time : ""};
+  SIVF_RETURN_IF_ERROR(record_process(identity));
+  // A successful execve closes the child's socket without a response.
+  if (send(sockets[0], "", 1, MSG_NOSIGNAL) != 1) return make_error(errno);
+  if (TEMP_FAILURE_RETRY(read(sockets[0], &error, sizeof(error))) > 0) {
+    return make_error(error);
+  }
+  return identity;
 }
 
 ProcessState GetProcessState(const ProcessIdentity& process) {
@@ -133,6 +166,21 @@ ProcessState GetProcessState(const ProcessIdentity& process) {
   return attributes && attributes->start_time == process.start_time
              ? attributes->state
              : ProcessState::kExited;
+}
+
+bool HasOpenFileBelow(pid_t pid, const Path& directory) {
+  std::error_code error;
+  const std::string prefix = std::filesystem::canonical(directory, error) / "";
+  if (error) return false;
+  const Path descriptor_directory = absl::StrFormat("/proc/%d/fd", pid);
+  const auto names = GetPosixFileSystem().ListDirectory(descriptor_directory);
+  return names.ok() &&
+         std::ranges::any_of(*names, [&](const std::string& name) {
+           return std::filesystem::read_symlink(descriptor_directory / name,
+                                                error)
+               .string()
+               .starts_with(prefix);
+         });
 }
 
 absl::Status KillProcess(const ProcessIdentity& process) {

@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "base/file_system.h"
 #include "base/status.h"
 
@@ -28,10 +29,17 @@ enum class ProcessState : uint8_t {
 // Starts the program `arguments[0]` in a new session. It appends its output to
 // `log_file`, and inherits no file descriptor, signal disposition, proxy
 // variable or ETCD_ variable.
+//
+// The program is executed only after `record_process` has succeeded. If that
+// fails, or the caller is killed before it returns, the new process exits.
 absl::StatusOr<ProcessIdentity> StartDetachedProcess(
-    std::vector<std::string> arguments, const Path& log_file);
+    std::vector<std::string> arguments, const Path& log_file,
+    absl::FunctionRef<absl::Status(const ProcessIdentity&)> record_process);
 
 ProcessState GetProcessState(const ProcessIdentity& process);
+
+// Whether process `pid` has an open file whose path is now below `directory`.
+bool HasOpenFileBelow(pid_t pid, const Path& directory);
 
 // Sends SIGKILL, which also ends a paused process, unless it has exited.
 absl::Status KillProcess(const ProcessIdentity& process);

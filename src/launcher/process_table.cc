@@ -33,7 +33,29 @@ std::array<PortOffset, 2> GetPortOffsets(ProcessTable::Kind kind) {
   return {PortOffset::kEtcdClient, PortOffset::kEtcdPeer};
 }
 
+// A file, because earlier releases refuse unknown fields in cluster.json. The
+// PID permits its removal without the table's lock.
+Path GetStartupMarkerPath(const Path& directory,
+                          const proto::LocalProcess& node) {
+  return directory /
+         absl::StrFormat("starting-%s-%d", node.node_id(), node.pid());
+}
+
 }  // namespace
+
+bool HasStartupMarker(const Path& directory, const proto::LocalProcess& node) {
+  return GetPosixFileSystem()
+      .GetFileVersion(GetStartupMarkerPath(directory, node))
+      .ok();
+}
+
+void RemoveStartupMarker(const Path& directory,
+                         const proto::LocalProcess& node) {
+  // A remaining marker only causes another check of the node's readiness.
+  GetPosixFileSystem()
+      .RemovePath(GetStartupMarkerPath(directory, node))
+      .IgnoreError();
+}
 
 bool PollUntil(absl::FunctionRef<bool()> condition, MonotonicTime deadline) {
   while (!condition()) {
@@ -93,10 +115,12 @@ absl::Status ProcessTable::Load() {
   }
   for (Records* records : {cluster_.mutable_nodes(), cluster_.mutable_etcd()}) {
     for (proto::LocalProcess& process : *records) {
-      // The processes in a copied cluster.json belong to the original.
+      // The processes in a copied cluster.json belong to the original. After a
+      // rename the old path may exist again, but the open files have moved.
       const Path owner = Path(process.data_dir()).parent_path();
       std::error_code error;
-      if (!std::filesystem::equivalent(owner, directory_, error) && !error) {
+      if (!std::filesystem::equivalent(owner, directory_, error) && !error &&
+          !HasOpenFileBelow(process.pid(), directory_)) {
         process.clear_start_time();
       }
     }
@@ -166,23 +190,27 @@ absl::Status ProcessTable::StartProcess(Kind kind, size_t index,
   const Path log_file = directory_ / "logs" / (name + ".log");
   SIVF_RETURN_IF_ERROR(
       GetPosixFileSystem().CreateDirectories(log_file.parent_path()));
-  SIVF_ASSIGN_OR_RETURN(const ProcessIdentity identity,
-                        StartDetachedProcess(std::move(arguments), log_file));
-
-  Records& records =
-      is_node ? *cluster_.mutable_nodes() : *cluster_.mutable_etcd();
-  while (std::cmp_less_equal(records.size(), index)) records.Add();
-  proto::LocalProcess& record = records[static_cast<int>(index)];
-  if (is_node) record.set_node_id(name);
-  record.set_endpoint(GetUrl(index, GetPortOffsets(kind)[0]));
-  record.set_pid(identity.pid);
-  record.set_data_dir(GetDataDirectory(kind, index));
-  record.set_log_file(log_file);
-  record.set_start_time(identity.start_time);
-  const absl::Status status = Save();
   // Nothing could stop an unrecorded process later.
-  if (!status.ok()) KillProcess(identity).IgnoreError();
-  return status;
+  const auto record_process = [&](const ProcessIdentity& identity) {
+    Records& records =
+        is_node ? *cluster_.mutable_nodes() : *cluster_.mutable_etcd();
+    while (std::cmp_less_equal(records.size(), index)) records.Add();
+    proto::LocalProcess& record = records[static_cast<int>(index)];
+    if (record.has_node_id()) RemoveStartupMarker(directory_, record);
+    if (is_node) record.set_node_id(name);
+    record.set_endpoint(GetUrl(index, GetPortOffsets(kind)[0]));
+    record.set_pid(identity.pid);
+    record.set_data_dir(GetDataDirectory(kind, index));
+    record.set_log_file(log_file);
+    record.set_start_time(identity.start_time);
+    if (is_node) {
+      SIVF_RETURN_IF_ERROR(WriteFileAtomically(
+          GetPosixFileSystem(), GetStartupMarkerPath(directory_, record), ""));
+    }
+    return Save();
+  };
+  return StartDetachedProcess(std::move(arguments), log_file, record_process)
+      .status();
 }
 
 absl::Status ProcessTable::WaitForExit(Kind kind, size_t index,

@@ -39,6 +39,12 @@ bool IsRunning(const proto::LocalProcess& process);
 // quotes its last line.
 absl::Status MakeExitError(const proto::LocalProcess& process);
 
+// ProcessTable::StartProcess creates a marker in the cluster's `directory` for
+// each process of a node. It remains until a `sivf up` has seen `node` ready.
+bool HasStartupMarker(const Path& directory, const proto::LocalProcess& node);
+void RemoveStartupMarker(const Path& directory,
+                         const proto::LocalProcess& node);
+
 // The processes of a local cluster, as recorded in its cluster.json. Excludes
 // other ProcessTables of the same directory for its lifetime. Calls block.
 class ProcessTable {

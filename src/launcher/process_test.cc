@@ -11,13 +11,18 @@
 namespace sivf {
 namespace {
 
+absl::Status SkipRecording(const ProcessIdentity& /*process*/) {
+  return absl::OkStatus();
+}
+
 TEST(ProcessTest, TellsPausedFromZombieAndRecycledProcesses) {
   const TemporaryDirectory directory;
   std::array<int, 2> pipe_ends{};
   ASSERT_EQ(pipe(pipe_ends.data()), 0);
   ASSERT_OK_AND_ASSIGN(
       const ProcessIdentity process,
-      StartDetachedProcess({"/bin/sleep", "600"}, directory.GetPath() / "log"));
+      StartDetachedProcess({"/bin/sleep", "600"}, directory.GetPath() / "log",
+                           SkipRecording));
   // The read would block if the process had inherited the writing end.
   close(pipe_ends[1]);
   char byte = 0;
@@ -41,8 +46,16 @@ TEST(ProcessTest, TellsPausedFromZombieAndRecycledProcesses) {
 TEST(ProcessTest, ReportsAMissingProgram) {
   const TemporaryDirectory directory;
   EXPECT_THAT(StartDetachedProcess({directory.GetPath() / "absent"},
-                                   directory.GetPath() / "log"),
+                                   directory.GetPath() / "log", SkipRecording),
               IsError(absl::StatusCode::kNotFound, "absent"));
+}
+
+TEST(ProcessTest, ReportsAFailureOfTheChildBeforeExecution) {
+  const TemporaryDirectory directory;
+  EXPECT_THAT(
+      StartDetachedProcess({"/bin/true"}, directory.GetPath() / "absent/log",
+                           SkipRecording),
+      IsError(absl::StatusCode::kNotFound, "/bin/true"));
 }
 
 }  // namespace
