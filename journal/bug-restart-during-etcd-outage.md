@@ -7,7 +7,10 @@
 **Cause.** `/readyz` says both whether a load balancer should use the node and whether the next machine may stop. A 503 for a condition that all nodes
 share would remove all of them from the load balancer.
 
-**State.** Open. A fix that adds a `restart_blocker` field, on which `sivf ready` fails, was written, but never compiled or merged. The test checks
-only the status code, so it would still fail.
+**Fix.** `/readyz?for=restart` also requires a linearizable read from etcd. `sivf ready` requests it, and the documented restart waits for that
+command. Plain `/readyz` is unchanged, so a rolling update by Kubernetes, which has only that probe, does not notice the outage. For the same reason
+`k28_ready_while_etcd_is_down.py`, which polls plain `/readyz`, still fails.
 
-**Test.** `tests/known_bugs/known/k28_ready_while_etcd_is_down.py`, expected to fail.
+**Cost.** One read from etcd per check. `sivf ready` waits 5 s for a node instead of 2 s.
+
+**Test.** `test_ready_command_fails_during_an_outage_of_etcd_but_readyz_does_not` in `tests/test_command_failures.py`.

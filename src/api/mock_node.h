@@ -73,6 +73,7 @@ class MockService : public Service {
   MOCK_METHOD(Result<RecallResult>, MeasureRecall, (std::string, RecallRequest),
               (override));
   MOCK_METHOD(absl::Status, CheckReadiness, (), (override));
+  MOCK_METHOD(Task<absl::Status>, CheckRestartSafety, (), (override));
   MOCK_METHOD(CoordinatorMetrics, GetMetrics, (), (override));
 };
 

@@ -10,15 +10,16 @@
 namespace sivf {
 namespace {
 
-constexpr Duration kRequestTimeout = 2s;
+// Exceeds the time for which a node waits for etcd.
+constexpr Duration kRequestTimeout = 5s;
 
 absl::Status RunReady(const ClientOptions& options) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const auto clients,
                         CreateHttpClients(loop, options.endpoints));
   for (const auto& client : clients) {
-    auto response = loop.RunTask(
-        client->Send({"GET", "/readyz"}, loop.GetTime() + kRequestTimeout));
+    auto response = loop.RunTask(client->Send(
+        {"GET", "/readyz?for=restart"}, loop.GetTime() + kRequestTimeout));
     SIVF_RETURN_IF_ERROR(ExtractBody(std::move(response)).status());
   }
   absl::PrintF("%s\n", options.prints_json ? R"({"ready":true})" : "ready");
@@ -30,7 +31,8 @@ absl::Status RunReady(const ClientOptions& options) {
 void AddReadyCommand(CLI::App& app) {
   const auto options = std::make_shared<ClientOptions>();
   CLI::App& command = *app.add_subcommand(
-      "ready", "Fail unless the node at each endpoint is ready");
+      "ready",
+      "Fail unless the node at each endpoint is ready and etcd has a quorum");
   AddClientOptions(command, *options);
   SetCommandAction(command, [options] { return RunReady(*options); });
 }

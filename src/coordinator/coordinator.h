@@ -72,6 +72,7 @@ class Coordinator final : public Service {
   Result<std::vector<std::string>> ListCollections() override;
   absl::StatusOr<ClusterDescription> DescribeCluster() override;
   absl::Status CheckReadiness() override;
+  Task<absl::Status> CheckRestartSafety() override;
   CoordinatorMetrics GetMetrics() override;
 
   Result<std::string> CreateSession(std::string name) override;
@@ -217,6 +218,7 @@ class Coordinator final : public Service {
   SearchBatcher batcher_;
   RecallSampler recall_sampler_;
   bool is_measuring_recall_ = false;
+  int pending_quorum_read_count_ = 0;
   std::set<std::string> renewed_backup_ids_;
   std::optional<uint64_t> available_disk_bytes_;
 };

@@ -377,6 +377,10 @@ class Service {
   // Returns OK once this node has caught up, or else what it waits for.
   virtual absl::Status CheckReadiness() = 0;
 
+  // Like CheckReadiness, but also requires a quorum of etcd, without which a
+  // stopped node cannot start again.
+  virtual Task<absl::Status> CheckRestartSafety() = 0;
+
   virtual CoordinatorMetrics GetMetrics() = 0;
 };
 

@@ -174,6 +174,7 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
       keys.CheckAccess(request.bearer_token, route.permission));
   SIVF_RETURN_IF_ERROR(CheckContentEncoding(request));
   CallArguments arguments{.body = request.body,
+                          .query = query,
                           .arrival_time = request.arrival_time,
                           .certificates = request.certificates};
   if (parameters.name.has_value()) {

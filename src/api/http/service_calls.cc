@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/strings/match.h"
 #include "absl/time/clock.h"
 #include "api/http/attribute_decoding.h"
 #include "api/http/metrics_encoding.h"
@@ -178,7 +179,12 @@ BoundCall BindLiveness(CallArguments /*arguments*/) {
       [](Service& /*service*/) { return MakeReadyTask(absl::OkStatus()); });
 }
 
-BoundCall BindReadiness(CallArguments /*arguments*/) {
+BoundCall BindReadiness(CallArguments arguments) {
+  if (absl::StrContains("&" + std::string(arguments.query) + "&",
+                        "&for=restart&")) {
+    return MakeStatusCall(
+        [](Service& service) { return service.CheckRestartSafety(); });
+  }
   return MakeStatusCall(
       [](Service& service) { return MakeReadyTask(service.CheckReadiness()); });
 }

@@ -14,6 +14,7 @@ struct CallArguments {
   uint32_t part_index = 0;
   Duration max_wait{};
   std::string_view body;
+  std::string_view query;  // The target's text after the question mark.
   MonotonicTime arrival_time;
   std::span<const CertificateExpiry> certificates;
 };

@@ -25,6 +25,10 @@ constexpr Duration kDeletionCheckTimeout = 200ms;
 // Bounds the delay that a failed log replica adds to a collection's creation.
 constexpr Duration kNewReplicaTimeout = 2s;
 
+constexpr Duration kQuorumReadTimeout = 3s;
+// Bounds the connections to etcd, since CheckRestartSafety needs no API key.
+constexpr int kMaxPendingQuorumReadCount = 16;
+
 absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
 }
@@ -317,6 +321,24 @@ absl::Status Coordinator::CheckReadiness() {
                    absl::StrFormat("collection '%s'", collection->GetName())));
   }
   return check_local_etcd_();
+}
+
+Task<absl::Status> Coordinator::CheckRestartSafety() {
+  SIVF_CO_RETURN_IF_ERROR(CheckReadiness());
+  if (pending_quorum_read_count_ == kMaxPendingQuorumReadCount) {
+    co_return absl::UnavailableError(absl::StrFormat(
+        "%d earlier checks are waiting for etcd", pending_quorum_read_count_));
+  }
+  ++pending_quorum_read_count_;
+  // The read is linearizable, so its success proves a quorum for any key.
+  const auto entry = co_await context_.store.ReadKey(
+      "quorum_probe", context_.loop.GetTime() + kQuorumReadTimeout);
+  --pending_quorum_read_count_;
+  if (entry.ok()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
+                      "not start again: %s",
+                      GetMessage(entry.status())));
 }
 
 absl::Status Coordinator::CheckCollectionReadiness(
