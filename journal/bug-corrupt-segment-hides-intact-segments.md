@@ -8,6 +8,12 @@ live node, and `unavailable_segment_ids` is empty.
 **Cause.** A worker fails the whole request for one unloaded segment, and the coordinator retries only whole groups of segments with equal holders.
 The cluster's status counts live holders, not intact copies.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The worker's error already names the segment, in every release. The coordinator now splits that segment's group into single segments, drops
+those that the read does not need, and asks the holder for the unreadable ones in a request of their own. Later rounds of a partial search exclude
+only the missing segments. `unavailable_segment_ids` still lists only segments without a live holder; the node with the corrupt copy fails `/readyz`
+and logs the file.
 
-**Test.** `tests/known_bugs/search/one_corrupt_segment_hides_intact_segments.py`, expected to fail.
+**Cost.** No protocol change. A layout has one more group per segment. Each unreadable segment delays a read by 10 ms if no other holder answers, so a
+read gets past about 100 of them per second of its timeout.
+
+**Test.** `tests/test_unreadable_segments.py` and `SegmentFanoutTest.MissesOnlyNeededSegmentsWithoutAReadableCopy`.

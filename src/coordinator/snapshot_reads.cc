@@ -31,7 +31,7 @@ Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
   SIVF_CO_ASSIGN_OR_RETURN(
       SegmentReadOutcome outcome,
       co_await fanout.ReadSegments(scope, std::move(targets), scope.deadline,
-                                   set_operation));
+                                   is_needed, set_operation));
   if (!outcome.missing_targets.empty()) {
     co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_targets),
                                        outcome.last_error);

@@ -7,6 +7,7 @@
 
 #include "base/async.h"
 #include "metadata/collection.h"
+#include "metadata/unloaded_segment.h"
 #include "metadata/worker_methods.h"
 #include "service/service.h"
 
@@ -92,9 +93,11 @@ ReadScope FanoutDriver::CreateScope(const Snapshot& snapshot,
 
 Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
-    SetOperation set_operation, StragglerHandler stragglers) {
+    SegmentPredicate is_needed, SetOperation set_operation,
+    StragglerHandler stragglers) {
   const MonotonicTime start_time = loop_.GetTime();
-  SegmentFanout fanout(std::move(targets), tracker_, start_time, deadline);
+  SegmentFanout fanout(std::move(targets), tracker_, start_time, deadline,
+                       std::move(is_needed));
   const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
@@ -146,7 +149,11 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       absl::StatusOr<proto::ReadSegmentsResponse> response =
           bytes.ok() ? ParseMessage<proto::ReadSegmentsResponse>(*bytes)
                      : bytes.status();
-      fanout.HandleOutcome(index, response.ok(), now);
+      if (const auto segment_id = ParseUnloadedSegmentId(response.status())) {
+        fanout.HandleUnreadableSegment(index, *segment_id, now);
+      } else {
+        fanout.HandleOutcome(index, response.ok(), now);
+      }
       if (response.ok()) {
         outcome.requests[index].response = *std::move(response);
         overdue_time = std::min(overdue_time, get_overdue_time(now));

@@ -92,10 +92,13 @@ class FanoutDriver {
 
   // Yields once all `targets` have answered, or at `deadline`. Yields
   // OutOfRange if the read should be repeated on a newer snapshot, and NotFound
-  // if the collection was deleted.
+  // if the collection was deleted. A segment that does not satisfy `is_needed`
+  // may be left out of the outcome; at least one of each target must satisfy
+  // it.
   Task<absl::StatusOr<SegmentReadOutcome>> ReadSegments(
       const ReadScope& scope, ReadTargets targets, MonotonicTime deadline,
-      SetOperation set_operation, StragglerHandler stragglers = {});
+      SegmentPredicate is_needed, SetOperation set_operation,
+      StragglerHandler stragglers = {});
 
  private:
   struct Inbox;

@@ -65,13 +65,41 @@ ReadTargets SelectTargets(const ScanRound& round,
   return targets;
 }
 
-// Removes and returns the targets that the round must not ask.
-ReadTargets TakeExcludedTargets(const ScanRound& round, ReadTargets& targets) {
+// Returns whether `plan` reads `segment` in a round of `step`.
+bool ReadsSegment(SearchStep step, const QueryPlan& plan,
+                  const proto::SegmentInfo& segment) {
+  return !HasRoutedLists(step) ||
+         std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
+           return segment.list_begin() <= list.list_id &&
+                  list.list_id < segment.list_end();
+         });
+}
+
+// Removes and returns the targets that the round must not ask. Splits a group
+// of which only parts are excluded.
+ReadTargets TakeExcludedTargets(const ScanRound& round,
+                                std::span<QueryPlan* const> plans,
+                                ReadTargets& targets) {
+  if (round.excluded.groups.empty()) return {};
+  const auto is_excluded = [&](const SegmentGroup& group) {
+    return std::ranges::count(round.excluded.groups, &group) > 0;
+  };
+  const auto is_needed = [&](const proto::SegmentInfo* segment) {
+    return std::ranges::any_of(plans, [&](const QueryPlan* plan) {
+      return ReadsSegment(round.step, *plan, *segment);
+    });
+  };
+  for (const ReadTarget& target : std::exchange(targets, {})) {
+    if (std::ranges::any_of(target.group->parts, is_excluded)) {
+      std::ranges::copy(SplitTarget(target, is_needed),
+                        std::back_inserter(targets));
+    } else {
+      targets.push_back(target);
+    }
+  }
   ReadTargets excluded;
   std::erase_if(targets, [&](const ReadTarget& target) {
-    if (std::ranges::count(round.excluded.groups, target.group) == 0) {
-      return false;
-    }
+    if (!is_excluded(*target.group)) return false;
     excluded.push_back(target);
     return true;
   });
@@ -145,6 +173,14 @@ class RoundQueries {
     for (QueryPlan* plan : plans) {
       queries_.push_back({plan, plan->ComputeMaxKey()});
     }
+  }
+
+  // Returns whether a plan whose step has not ended reads `segment`.
+  bool NeedsSegment(const proto::SegmentInfo& segment) const {
+    return std::ranges::any_of(queries_, [&](const Query& query) {
+      return query.plan != nullptr &&
+             ReadsSegment(round_.step, *query.plan, segment);
+    });
   }
 
   // Call it in the order of SegmentReadOutcome::requests.
@@ -331,11 +367,7 @@ void RoundQueries::RecordMissingSegments(const ReadTargets& targets,
                                          const QueryPlan& plan,
                                          SegmentMatches& matches) const {
   for (const proto::SegmentInfo* segment : GetSegments(targets)) {
-    if (!has_lists_ ||
-        std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
-          return segment->list_begin() <= list.list_id &&
-                 list.list_id < segment->list_end();
-        })) {
+    if (ReadsSegment(round_.step, plan, *segment)) {
       matches.missing_segment_ids.push_back(segment->segment_id());
       matches.last_error.Update(error);
     }
@@ -362,7 +394,8 @@ Task<absl::Status> RunScanRound(
         handle_forks) {
   const StageTimer timer(round.context.loop, round.durations);
   ReadTargets targets = SelectTargets(round, plans);
-  RoundQueries queries(round, plans, TakeExcludedTargets(round, targets));
+  RoundQueries queries(round, plans,
+                       TakeExcludedTargets(round, plans, targets));
   absl::Status status;
   const auto finish_answered = [&](const SegmentReadOutcome& outcome) {
     status.Update(queries.FinishQueries(outcome, /*is_final=*/false, finished));
@@ -378,7 +411,7 @@ Task<absl::Status> RunScanRound(
       finish_answered(outcome);
       std::vector<QueryPlan*> forks;
       status.Update(queries.ForkQueries(outcome, forks));
-      forked_missing_count = outcome.missing_targets.size();
+      forked_missing_count = GetSegments(outcome.missing_targets).size();
       handle_forks(std::move(forks),
                    ExcludeMissingGroups(round.excluded, outcome));
     };
@@ -387,12 +420,15 @@ Task<absl::Status> RunScanRound(
       const SegmentReadOutcome outcome,
       co_await round.context.fanout.ReadSegments(
           round.scope, std::move(targets), round.deadline,
+          [&](const proto::SegmentInfo* segment) {
+            return queries.NeedsSegment(*segment);
+          },
           [&](const ReadTargets& held, proto::ReadSegmentsRequest& request) {
             queries.FillRequest(held, *request.mutable_scan());
           },
           std::move(stragglers)));
   SIVF_CO_RETURN_IF_ERROR(status);
-  if (forked_missing_count == outcome.missing_targets.size()) {
+  if (forked_missing_count == GetSegments(outcome.missing_targets).size()) {
     queries.SupersedeQueries(finished);
   }
   co_return queries.FinishQueries(outcome, /*is_final=*/true, finished);

@@ -18,10 +18,22 @@ std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets) {
   return segments;
 }
 
+ReadTargets SplitTarget(const ReadTarget& target,
+                        const SegmentPredicate& is_needed) {
+  ReadTargets parts;
+  for (const SegmentGroup& part : target.group->parts) {
+    if (is_needed(part.segments.front())) parts.push_back({&part});
+  }
+  for (ReadTarget& part : parts) part.work = target.work / std::ssize(parts);
+  return parts;
+}
+
 SegmentFanout::SegmentFanout(ReadTargets targets, WorkerTracker& tracker,
-                             MonotonicTime now, MonotonicTime deadline)
+                             MonotonicTime now, MonotonicTime deadline,
+                             SegmentPredicate is_needed)
     : unconditional_hedge_age_((deadline - now) / 4),
       tracker_(tracker),
+      is_needed_(std::move(is_needed)),
       target_count_(targets.size()),
       unanswered_count_(targets.size()) {
   // Assigning the largest first lets the small ones even out the load.
@@ -52,6 +64,21 @@ void SegmentFanout::HandleOutcome(size_t attempt_index, bool is_success,
   attempt.state = State::kAccepted;
 }
 
+void SegmentFanout::HandleUnreadableSegment(size_t attempt_index,
+                                            SegmentId segment_id,
+                                            MonotonicTime now) {
+  Attempt& attempt = attempts_[attempt_index];
+  if (attempt.state != State::kOutstanding) return;
+  attempt.state = State::kFailed;
+  attempt.retry_time = now;
+  // The retries of a known segment must not keep the worker from being asked
+  // for the others.
+  const bool is_new = unreadable_times_[segment_id]
+                          .insert_or_assign(attempt.node_id, now)
+                          .second;
+  if (is_new) failure_times_[attempt.node_id] = now;
+}
+
 MonotonicTime SegmentFanout::HandleTimeout(MonotonicTime now) {
   MonotonicTime next_time = MonotonicTime::max();
   // AddAttempts invalidates references, and the new attempts are visited too.
@@ -61,8 +88,10 @@ MonotonicTime SegmentFanout::HandleTimeout(MonotonicTime now) {
       const bool is_retried = attempts_[index].state == State::kFailed ||
                               TryChargeHedge(attempts_[index], now);
       if (is_retried) {
-        ReadTargets unassigned = AddAttempts(
-            std::exchange(attempts_[index].unretried_targets, {}), index, now);
+        ReadTargets unassigned =
+            AddAttempts(SplitUnreadableGroups(std::exchange(
+                            attempts_[index].unretried_targets, {})),
+                        index, now);
         attempts_[index].unretried_targets = std::move(unassigned);
       }
       attempts_[index].retry_time =
@@ -91,6 +120,37 @@ ReadTargets SegmentFanout::GetMissingTargets() const {
   return missing;
 }
 
+ReadTargets SegmentFanout::SplitUnreadableGroups(ReadTargets targets) {
+  if (unreadable_times_.empty()) return targets;
+  const auto is_unreadable = [&](const proto::SegmentInfo* segment) {
+    return unreadable_times_.contains(segment->segment_id());
+  };
+  ReadTargets result;
+  for (const ReadTarget& target : targets) {
+    if (target.group->parts.empty() ||
+        std::ranges::none_of(target.group->segments, is_unreadable)) {
+      result.push_back(target);
+    } else {
+      std::ranges::copy(SplitTarget(target, is_needed_),
+                        std::back_inserter(result));
+    }
+  }
+  target_count_ = target_count_ + result.size() - targets.size();
+  unanswered_count_ = unanswered_count_ + result.size() - targets.size();
+  return result;
+}
+
+std::optional<MonotonicTime> SegmentFanout::FindUnreadableTime(
+    const ReadTarget& target, const NodeId& node_id) const {
+  if (unreadable_times_.empty()) return std::nullopt;
+  const auto times =
+      unreadable_times_.find(target.group->segments.front()->segment_id());
+  if (times == unreadable_times_.end()) return std::nullopt;
+  const auto time = times->second.find(node_id);
+  if (time == times->second.end()) return std::nullopt;
+  return time->second;
+}
+
 ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
                                        std::optional<size_t> parent_index,
                                        MonotonicTime now) {
@@ -105,13 +165,24 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
     ReadTargets targets;
     Duration work{};
   };
-  std::map<std::string_view, Assignment> assignments;
+  // By node ID, and by whether that node has failed to read the targets.
+  std::map<std::pair<std::string_view, bool>, Assignment> assignments;
+  // Bounds the rate of retries for any number of unreadable segments.
+  const Duration unreadable_retry_interval =
+      kRetryInterval * std::ssize(unreadable_times_);
   ReadTargets unassigned;
   for (const ReadTarget& target : targets) {
     Assignment* best = nullptr;
     WorkerTracker::Cost best_cost;
     for (const NodeId& node_id : target.group->node_ids) {
-      const auto [entry, is_new] = assignments.try_emplace(node_id);
+      const std::optional<MonotonicTime> unreadable_time =
+          FindUnreadableTime(target, node_id);
+      if (unreadable_time.has_value() &&
+          now < *unreadable_time + unreadable_retry_interval) {
+        continue;
+      }
+      const auto [entry, is_new] =
+          assignments.try_emplace({node_id, unreadable_time.has_value()});
       Assignment& assignment = entry->second;
       if (is_new) {
         assignment.is_eligible = IsEligible(node_id, parent_index, now);
@@ -134,11 +205,11 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
     }
   }
 
-  for (const auto& [node_id, assignment] : assignments) {
+  for (const auto& [key, assignment] : assignments) {
     if (assignment.targets.empty()) continue;
     const Duration work = assignment.work + kMessageWork;
     attempts_.push_back(
-        {.node_id = NodeId(node_id),
+        {.node_id = NodeId(key.first),
          .targets = assignment.targets,
          .work = work,
          .parent_index = parent_index,

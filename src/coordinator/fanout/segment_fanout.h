@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "base/types.h"
@@ -23,6 +25,14 @@ using ReadTargets = std::vector<ReadTarget>;
 // Returns the segments of `targets`, by ascending ID.
 std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets);
 
+// Returns whether a read needs a segment of one of its targets.
+using SegmentPredicate = std::function<bool(const proto::SegmentInfo*)>;
+
+// Returns one target per segment of `target` that satisfies `is_needed`.
+// Requires a group with parts.
+ReadTargets SplitTarget(const ReadTarget& target,
+                        const SegmentPredicate& is_needed);
+
 // Decides which holder is asked for each target of one read, when to hedge and
 // when to fail over. Performs no I/O and reads no clock. Not thread-safe.
 //
@@ -30,6 +40,9 @@ std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets);
 // not overlap. A retry therefore covers a subset of the attempt that it
 // repeats. The attempts form a forest, in which a response supersedes its
 // descendants.
+//
+// A worker fails a whole request for one segment that it cannot read. Retries
+// split that segment's group, and request the other segments separately.
 class SegmentFanout {
  public:
   enum class State : uint8_t {
@@ -66,15 +79,25 @@ class SegmentFanout {
   // those are asked. A read accepts this much imbalance for that.
   static constexpr Duration kLaterHolderPenalty = 1ms;
 
-  // The groups and `tracker` must outlive this object.
-  SegmentFanout(ReadTargets targets, WorkerTracker& tracker, MonotonicTime now,
-                MonotonicTime deadline);
+  // The groups and `tracker` must outlive this object. A split omits the
+  // segments that do not satisfy `is_needed`; at least one of each target must.
+  SegmentFanout(
+      ReadTargets targets, WorkerTracker& tracker, MonotonicTime now,
+      MonotonicTime deadline,
+      SegmentPredicate is_needed = [](const proto::SegmentInfo*) {
+        return true;
+      });
 
   // Attempts are only appended. The caller sends each new one at once.
   const std::vector<Attempt>& GetAttempts() const { return attempts_; }
 
   // Ignores a repeated outcome. Call HandleTimeout afterwards.
   void HandleOutcome(size_t attempt_index, bool is_success, MonotonicTime now);
+
+  // Handles the failure of an attempt whose worker cannot read `segment_id`, in
+  // place of HandleOutcome.
+  void HandleUnreadableSegment(size_t attempt_index, SegmentId segment_id,
+                               MonotonicTime now);
 
   // Appends the hedges and retries that are due, and returns when to call
   // again.
@@ -90,8 +113,15 @@ class SegmentFanout {
   ReadTargets GetMissingTargets() const;
 
  private:
-  // Appends one attempt per chosen holder. Returns the targets for which no
-  // holder is eligible.
+  // Returns `targets` with each group that has an unreadable segment split.
+  ReadTargets SplitUnreadableGroups(ReadTargets targets);
+
+  // Returns when `node_id` last failed to read the only segment of `target`.
+  std::optional<MonotonicTime> FindUnreadableTime(const ReadTarget& target,
+                                                  const NodeId& node_id) const;
+
+  // Appends one attempt per chosen holder, and another for the segments that it
+  // has failed to read. Returns the targets for which no holder is eligible.
   ReadTargets AddAttempts(const ReadTargets& targets,
                           std::optional<size_t> parent_index,
                           MonotonicTime now);
@@ -113,7 +143,10 @@ class SegmentFanout {
   WorkerTracker& tracker_;
   std::vector<Attempt> attempts_;
   std::map<NodeId, MonotonicTime> failure_times_;
-  const size_t target_count_;
+  const SegmentPredicate is_needed_;
+  // When each holder last failed to read a segment.
+  std::map<SegmentId, std::map<NodeId, MonotonicTime>> unreadable_times_;
+  size_t target_count_;
   size_t unanswered_count_;
 };
 

@@ -3,11 +3,14 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <deque>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "coordinator/fanout/fanout_driver.h"
+#include "metadata/unloaded_segment.h"
 #include "simulation/random.h"
 
 namespace sivf {
@@ -193,6 +196,74 @@ TEST_F(SegmentFanoutTest, AcceptsEachReachableSegmentExactlyOnce) {
     }
     ASSERT_THAT(accepted_ids, testing::UnorderedElementsAre(2, 3, 4, 6, 7, 8));
     ASSERT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(1, 5));
+  }
+}
+
+TEST(UnloadedSegmentTest, ParsesOnlyItsOwnError) {
+  const absl::Status error = MakeUnloadedSegmentError(42, "a.segment");
+  EXPECT_EQ(ParseUnloadedSegmentId(error), 42);
+  EXPECT_EQ(ParseUnloadedSegmentId(AddContext(error, "node a")), 42);
+  EXPECT_FALSE(ParseUnloadedSegmentId(absl::OkStatus()));
+  EXPECT_FALSE(ParseUnloadedSegmentId(absl::UnavailableError("segment 42")));
+}
+
+// Node a never replies. Node b cannot read the segments 2, 5, 6 and 9, and node
+// c the segments 6 and 7. The read does not need the segments 4 and 9.
+TEST_F(SegmentFanoutTest, MissesOnlyNeededSegmentsWithoutAReadableCopy) {
+  const auto manifest = std::make_shared<proto::Manifest>();
+  manifest->add_models()->set_list_count(1);
+  for (const std::string_view letters : {"ab", "bc", "ba", "ac"}) {
+    for (int i = 0; i < 4; ++i) {
+      proto::SegmentInfo& segment = *manifest->add_segments();
+      segment.set_segment_id(manifest->segments_size());
+      segment.set_list_end(1);
+      for (const char letter : letters) segment.add_node_ids(NodeId(1, letter));
+    }
+  }
+  const SegmentLayout layout(manifest);
+  ReadTargets targets;
+  for (const SegmentGroup& group : layout.GetGroups()) {
+    targets.push_back({&group});
+  }
+  const std::map<NodeId, std::vector<SegmentId>> unreadable_ids = {
+      {"b", {2, 5, 6, 9}}, {"c", {6, 7}}};
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    Random random(seed);
+    SegmentFanout fanout(targets, tracker_, kStart, kDeadline,
+                         [](const proto::SegmentInfo* segment) {
+                           return segment->segment_id() != 4 &&
+                                  segment->segment_id() != 9;
+                         });
+    const auto& attempts = fanout.GetAttempts();
+    for (MonotonicTime now = kStart; now < kDeadline; now += 2ms) {
+      for (size_t i = 0; i < attempts.size(); ++i) {
+        if (attempts[i].node_id == "a" ||
+            attempts[i].state != State::kOutstanding || random.GenerateBool()) {
+          continue;
+        }
+        const std::vector<SegmentId> ids = GetSegmentIds(attempts[i].targets);
+        const auto id = std::ranges::find_first_of(
+            ids, unreadable_ids.at(attempts[i].node_id));
+        if (id == ids.end()) {
+          fanout.HandleOutcome(i, /*is_success=*/true, now);
+        } else {
+          fanout.HandleUnreadableSegment(i, *id, now);
+        }
+      }
+      fanout.HandleTimeout(now);
+    }
+
+    ReadTargets accepted;
+    for (const auto& attempt : attempts) {
+      if (attempt.state != State::kAccepted) continue;
+      std::ranges::copy(attempt.targets, std::back_inserter(accepted));
+    }
+    ASSERT_THAT(GetSegmentIds(accepted),
+                ElementsAre(1, 3, 5, 7, 8, 10, 11, 12, 13, 14, 15, 16));
+    ASSERT_THAT(GetSegmentIds(fanout.GetMissingTargets()), ElementsAre(2, 6));
+    ASSERT_FALSE(fanout.IsComplete());
+    ASSERT_LT(attempts.size(), 200);
   }
 }
 

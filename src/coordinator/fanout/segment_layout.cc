@@ -35,6 +35,7 @@ SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
   }
   GroupSegments();
   if (HasOneFingerprint()) IndexIntervals();
+  CreateGroupParts();
 }
 
 void SegmentLayout::GroupSegments() {
@@ -86,6 +87,26 @@ void SegmentLayout::IndexIntervals() {
   }
   std::ranges::transform(shares_, std::back_inserter(majority_groups_),
                          FindMajorityGroup);
+}
+
+void SegmentLayout::CreateGroupParts() {
+  // Keeps the spans valid.
+  group_parts_.reserve(manifest_->segments_size());
+  for (SegmentGroup& group : groups_) {
+    if (group.segments.size() == 1) continue;
+    for (const proto::SegmentInfo* segment : group.segments) {
+      SegmentGroup& part = group_parts_.emplace_back();
+      part.node_ids = group.node_ids;
+      part.segments = {segment};
+      part.row_count = segment->row_count();
+      if (!HasOneFingerprint()) continue;
+      const uint32_t begin = FindInterval(segment->list_begin());
+      part.interval_indexes.resize(FindInterval(segment->list_end()) - begin);
+      std::iota(part.interval_indexes.begin(), part.interval_indexes.end(),
+                begin);
+    }
+    group.parts = std::span(group_parts_).last(group.segments.size());
+  }
 }
 
 std::shared_ptr<const SegmentLayout> SegmentLayoutCache::GetLayout(

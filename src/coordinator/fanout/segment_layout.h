@@ -21,6 +21,9 @@ struct SegmentGroup {
   std::vector<const proto::SegmentInfo*> segments;  // By ascending ID.
   uint64_t row_count = 0;
   std::vector<uint32_t> interval_indexes;  // Where it may have rows.
+  // One group per segment, for a read that a holder can answer only in part.
+  // Empty if this group has one segment.
+  std::span<const SegmentGroup> parts;
 };
 
 // An index from lists to the groups of one commit. The list ranges of all
@@ -35,6 +38,11 @@ class SegmentLayout {
   };
 
   explicit SegmentLayout(std::shared_ptr<const proto::Manifest> manifest);
+
+  // The groups refer to `group_parts_`.
+  SegmentLayout(const SegmentLayout&) = delete;
+  SegmentLayout& operator=(const SegmentLayout&) = delete;
+  SegmentLayout(SegmentLayout&&) = default;
 
   bool RetainsManifest(const proto::Manifest* manifest) const {
     return manifest_.get() == manifest;
@@ -67,9 +75,11 @@ class SegmentLayout {
  private:
   void GroupSegments();
   void IndexIntervals();
+  void CreateGroupParts();
 
   const std::shared_ptr<const proto::Manifest> manifest_;
   std::vector<SegmentGroup> groups_;
+  std::vector<SegmentGroup> group_parts_;
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
   std::map<std::string, uint64_t> model_row_counts_;

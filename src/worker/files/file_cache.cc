@@ -8,6 +8,7 @@
 #include "base/logging.h"
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
+#include "metadata/unloaded_segment.h"
 
 namespace sivf {
 namespace {
@@ -123,10 +124,10 @@ absl::StatusOr<LiveSegment> FileCache::GetLoadedSegment(
     live.bitmap = FindOrNull(bitmaps_, GetFileKey(info.delete_bitmap()));
   }
   if (!live.segment || (info.has_delete_bitmap() && !live.bitmap)) {
-    return absl::UnavailableError(absl::StrFormat(
-        "segment %d: file %s is not loaded", info.segment_id(),
+    return MakeUnloadedSegmentError(
+        info.segment_id(),
         GetFileKey(live.segment ? info.delete_bitmap() : info.file())
-            .GetFileName()));
+            .GetFileName());
   }
   const size_t row_count = live.segment->GetRowCount();
   if (row_count != info.row_count() ||
