@@ -20,6 +20,9 @@ constexpr Duration kMaxBackoff = 1s;
 // An attempt with less time left could only time out.
 constexpr Duration kMinAttemptDuration = 50ms;
 
+// Bounds the retries of an upload that always fails after making progress.
+constexpr size_t kMaxDeadlineExtensionCount = 8;
+
 // A wrong endpoint fails quickly; waiting for a job outlasts a failover.
 constexpr Duration kReachabilityTimeout = 10s;
 constexpr Duration kNextEndpointDelay = 250ms;
@@ -98,8 +101,16 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
   absl::Status last_refusal;
   for (size_t attempt_count = 1;; ++attempt_count, ++index) {
     index %= clients_.size();
+    // Shared, because an abandoned attempt may outlive this task.
+    const auto upload_time = std::make_shared<Duration>();
+    if (options.excludes_upload_time) {
+      request.on_deadline_extension = [upload_time](Duration extension) {
+        *upload_time += extension;
+      };
+    }
     absl::StatusOr<HttpResponse> response =
         co_await SendAttempt(index, request, deadline, options);
+    if (attempt_count <= kMaxDeadlineExtensionCount) deadline += *upload_time;
     const bool is_answered = response.ok();
     absl::StatusOr<std::string> body = ExtractBody(std::move(response));
     if (!IsRetryable(body.status().code())) {

@@ -26,6 +26,9 @@ struct CallOptions {
   // Without `attempt_timeout`, probes a waiting endpoint at this interval, and
   // moves on if the probe has no answer within it.
   Duration probe_interval = std::chrono::seconds(5);
+  // The time until the last progress of the request's body counts neither
+  // towards `attempt_timeout` nor, for the first attempts, the deadline.
+  bool excludes_upload_time = false;
 };
 
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.

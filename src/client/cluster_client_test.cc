@@ -1,5 +1,9 @@
 #include "client/cluster_client.h"
 
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
 #include "api/mock_node.h"
 #include "base/async.h"
 #include "base/test_support.h"
@@ -62,6 +66,54 @@ TEST_F(ClusterClientTest, LaterCallsAvoidAnEndpointThatDidNotAnswer) {
   ListCollections(1s, {.endpoint_index = 0}).IgnoreError();
   EXPECT_OK(
       ListCollections(1min, {.endpoint_index = 0, .attempt_timeout = 1min}));
+}
+
+TEST_F(ClusterClientTest, RetriesAnUploadWhoseProgressOutlastsTheDeadline) {
+  constexpr size_t kChunkBytes = size_t{64} << 10;
+  constexpr size_t kChunkCount = 40;
+  AsioEventLoop server_loop;
+  ASSERT_OK_AND_ASSIGN(TcpAcceptor acceptor,
+                       ListenTcp(server_loop.GetIoContext(), {"127.0.0.1", 0}));
+  acceptor.set_option(TcpAcceptor::receive_buffer_size(kChunkBytes));
+  const std::string url =
+      absl::StrFormat("http://127.0.0.1:%d", acceptor.local_endpoint().port());
+  ASSERT_OK_AND_ASSIGN(const auto client,
+                       ClusterClient::Create(loop_, {.urls = {url}}));
+  TcpSocket socket(server_loop.GetIoContext());
+  // Reads the first attempt for 4 s and closes it, then answers the second.
+  const std::jthread server([&] {
+    std::string chunk(kChunkBytes, '\0');
+    boost::system::error_code error;
+    for (const Duration delay : {100ms, 0ms}) {
+      CloseSocket(socket);
+      socket = acceptor.accept(error);
+      for (size_t i = 0; i < kChunkCount; ++i) {
+        boost::asio::read(socket, boost::asio::buffer(chunk), error);
+        std::this_thread::sleep_for(delay);
+      }
+    }
+    const std::string_view response =
+        "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+    boost::asio::write(socket, boost::asio::buffer(response), error);
+  });
+  EXPECT_OK(loop_.RunTask(client->CallForText(
+      {"PUT", "/", std::string(kChunkCount * kChunkBytes, 'a')},
+      loop_.GetTime() + 3s,
+      {.attempt_timeout = 3s, .excludes_upload_time = true})));
+  shutdown(acceptor.native_handle(), SHUT_RDWR);  // Ends a pending accept.
+}
+
+TEST_F(ClusterClientTest, AbandonsAnUploadWithoutProgress) {
+  ASSERT_OK_AND_ASSIGN(const TcpAcceptor silent,
+                       ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0}));
+  const std::string url =
+      absl::StrFormat("http://127.0.0.1:%d", silent.local_endpoint().port());
+  ASSERT_OK_AND_ASSIGN(const auto client,
+                       ClusterClient::Create(loop_, {.urls = {url}}));
+  const auto response = loop_.RunTask(client->CallForText(
+      {"PUT", "/", std::string(size_t{16} << 20, 'a')}, loop_.GetTime() + 500ms,
+      {.attempt_timeout = 300ms, .excludes_upload_time = true}));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(response.status()));
 }
 
 TEST_F(ClusterClientTest, LeavesASilentEndpointWithoutAnAttemptTimeout) {

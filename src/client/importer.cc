@@ -246,7 +246,9 @@ class Importer {
     const absl::StatusOr<std::string> response = co_await client_->CallForText(
         {"PUT", path, std::move(body), "application/octet-stream"},
         loop_.GetTime() + kCallTimeout,
-        {part.endpoint_index, kUploadAttemptTimeout});
+        {.endpoint_index = part.endpoint_index,
+         .attempt_timeout = kUploadAttemptTimeout,
+         .excludes_upload_time = true});
     co_return AddContext(response.status(), "PUT " + path);
   }
 

@@ -1,5 +1,7 @@
 #include "rpc/byte_stream.h"
 
+#include <sys/ioctl.h>
+
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
@@ -81,6 +83,12 @@ bool ByteStream::HasUnreadInput() {
          recv(socket_.native_handle(), &byte, 1, MSG_PEEK | MSG_DONTWAIT) >=
              0 ||
          errno != EAGAIN;
+}
+
+size_t ByteStream::GetUnacknowledgedByteCount() {
+  int byte_count = 0;
+  if (ioctl(socket_.native_handle(), TIOCOUTQ, &byte_count) != 0) return 0;
+  return static_cast<size_t>(byte_count);
 }
 
 void ByteStream::ReadEncrypted(std::span<char> target, IoCallback callback) {

@@ -49,6 +49,10 @@ class ByteStream {
   // Returns whether bytes, the end of the stream or an error await a read.
   bool HasUnreadInput();
 
+  // Returns the number of written bytes that the peer has not acknowledged, or
+  // 0 if the stream is closed.
+  size_t GetUnacknowledgedByteCount();
+
   // NOLINTBEGIN(readability-identifier-naming): Asio requires these names.
   using executor_type = TcpSocket::executor_type;
   executor_type get_executor() { return socket_.get_executor(); }

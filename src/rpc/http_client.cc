@@ -1,5 +1,6 @@
 #include "rpc/http_client.h"
 
+#include <algorithm>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <deque>
@@ -26,6 +27,7 @@ constexpr Duration kMaxIdleDuration = 10s;
 // With a handshake for each waiting request, a short stall would saturate both
 // sides with handshakes, and never end. See journal/security.md.
 constexpr size_t kMaxConcurrentHandshakeCount = 2;
+constexpr Duration kUploadPollInterval = 100ms;
 constexpr unsigned kHttpVersion = 11;
 
 // The values that all requests of a client share.
@@ -46,9 +48,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   Task<absl::StatusOr<HttpResponse>> Send(const CommonHeaders& headers,
                                           HttpRequest request,
                                           MonotonicTime deadline) {
+    Upload upload{std::move(request.on_deadline_extension), deadline,
+                  loop_.GetTime()};
     StartRequest(headers, std::move(request));
-    const absl::Status status = co_await result_.WaitUntil(
-        deadline, absl::DeadlineExceededError("no response by the deadline"));
+    StartDeadlineTimer(std::move(upload));
+    const absl::Status status = co_await result_;
+    loop_.CancelTimer(timer_id_);
     if (!status.ok() || !parser_->is_done() || !parser_->keep_alive()) {
       stream_.Close();
     }
@@ -68,6 +73,42 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   }
 
  private:
+  struct Upload {
+    std::function<void(Duration)> on_deadline_extension;
+    MonotonicTime deadline;
+    MonotonicTime progress_time;
+    size_t unacknowledged_byte_count = 0;
+  };
+
+  void StartDeadlineTimer(Upload upload) {
+    const MonotonicTime time =
+        upload.on_deadline_extension
+            ? std::min(upload.deadline, loop_.GetTime() + kUploadPollInterval)
+            : upload.deadline;
+    timer_id_ = loop_.StartTimer(
+        time, [weak = weak_from_this(), upload = std::move(upload)] {
+          if (const auto self = weak.lock()) self->CheckDeadline(upload);
+        });
+  }
+
+  // Completed writes do not show progress: the socket's buffer can hold minutes
+  // of a slow link's data.
+  void CheckDeadline(Upload upload) {
+    const MonotonicTime now = loop_.GetTime();
+    if (upload.on_deadline_extension) {
+      const size_t byte_count = stream_.GetUnacknowledgedByteCount();
+      if (byte_count != upload.unacknowledged_byte_count) {
+        upload.unacknowledged_byte_count = byte_count;
+        const Duration extension = now - upload.progress_time;
+        upload.progress_time = now;
+        upload.deadline += extension;
+        upload.on_deadline_extension(extension);
+      }
+      if (now < upload.deadline) return StartDeadlineTimer(std::move(upload));
+    }
+    result_.Resolve(absl::DeadlineExceededError("no response by the deadline"));
+  }
+
   void StartRequest(const CommonHeaders& headers, HttpRequest request) {
     request_.version(kHttpVersion);
     request_.method_string(request.method);
@@ -122,6 +163,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   std::optional<http::response_parser<http::string_body>> parser_;
   std::function<bool(std::string_view)> is_body_sufficient_;
   Promise<absl::Status> result_;
+  EventLoop::TimerId timer_id_{};
   MonotonicTime idle_time_;
 };
 

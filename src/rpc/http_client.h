@@ -22,6 +22,10 @@ struct HttpRequest {
   // For a response that streams: if set, called with the body received so far.
   // Returning true completes the request and closes its connection.
   std::function<bool(std::string_view)> is_body_sufficient;
+  // If set, the deadline bounds a stall of the upload instead of its duration:
+  // progress of `body` postpones the deadline by the time since the previous
+  // progress, and calls this function with that time.
+  std::function<void(Duration)> on_deadline_extension;
 };
 
 struct HttpResponse {
