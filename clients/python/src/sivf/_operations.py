@@ -227,7 +227,8 @@ class CollectionOperations:
         """Returns one result per row of `vectors`. The results of one request share a snapshot."""
         matrix = validation.convert_vectors(vectors)
         fields = _convert_search_options(options, DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
-        batch_size = max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1)))
+        validation.check_number("k", k)
+        batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1))))
         results: list[SearchResult] = []
         collection_id = (yield from self._get_collection_id()) if len(matrix) > batch_size else None
         for begin in range(0, len(matrix), batch_size):
@@ -349,6 +350,7 @@ class CollectionOperations:
 def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> dict[str, Any]:
     """Returns the fields of all requests of a call. An iterator in the filter is read only here."""
     fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
+    validation.check_number("timeout_ms", fields.get("timeout_ms", default_timeout_ms))
     if "filter" in fields:
         fields["filter"] = convert_filter(fields["filter"])
     return {"timeout_ms": default_timeout_ms, **fields}

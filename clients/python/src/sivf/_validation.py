@@ -44,6 +44,14 @@ def make_collection_path(name: str) -> str:
     return f"/v1/collections/{name}"
 
 
+def check_number(name: str, value: Any) -> None:
+    """For an argument that the client computes with. The server checks its range."""
+    try:
+        math.isfinite(value)
+    except (TypeError, OverflowError):
+        raise InvalidArgumentError(f"{name} is {value!r:.80}, expected an integer") from None
+
+
 def convert_ids(ids: Ids) -> list[int]:
     """Avoids np.asarray, which converts a list with IDs on both sides of 2**63 to float64."""
     integers = _list_argument("ids", ids, "integers")
