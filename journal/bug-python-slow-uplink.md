@@ -14,7 +14,7 @@ The timeout bounded the whole body at 1 MiB/s, and four parts shared the link.
 
 Both clients send a large body in chunks, and the timeout applies to each. The 98 MB file now took 45 s (one run).
 
-Not changed: `sivf import` allows each part 45 s, with up to 256 MiB in flight.
+Slower links: [Python](bug-python-upserts-slow-uplink.md), [`sivf import`](bug-native-import-slow-uplink.md).
 
 ## Test
 

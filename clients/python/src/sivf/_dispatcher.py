@@ -6,6 +6,7 @@ The blocking client and the asyncio client run the same operations.
 
 import ipaddress
 import itertools
+import math
 import os
 import random
 import ssl
@@ -33,10 +34,13 @@ DEFAULT_RETRY_TIMEOUT_S = 30.0
 DEFAULT_SERVER_TIMEOUT_S = 10.0
 # An attempt's timeout adds this time to the server's timeout.
 NETWORK_TIMEOUT_S = 1.0
-# A node has failed if it accepts no chunk of a body for as long as all of it takes at this rate.
+# A node has failed if it accepts no byte of a body for as long as all of it takes at this rate.
 MIN_BYTES_PER_SECOND = 1 << 20
 BODY_CHUNK_BYTES = 1 << 18
 CONNECT_TIMEOUT_S = 3.0
+# A NAT may silently drop idle connections. This is below an attempt's default timeout, so the retry
+# after one such connection uses none of the others.
+MAX_IDLE_DURATION_S = 10.0
 # A node that failed is only a last resort for this multiple of the attempt's duration, so that a
 # caller spends a bounded fraction of its time on a paused or partitioned node.
 EXCLUSION_FACTOR = 10
@@ -58,7 +62,7 @@ class Attempt:
     path: str
     headers: dict[str, str] = field(repr=False)  # They contain the API key.
     body: bytes | None
-    response_timeout_s: float  # From the end of the request, and between reads.
+    response_timeout_s: float  # From the request's last progress, and between reads.
 
     @property
     def transfer_timeout_s(self) -> float:
@@ -118,6 +122,8 @@ class Dispatcher:
         self._retry_timeout_s = retry_timeout_s
         self._request_counter = itertools.count(random.SystemRandom().randrange(len(urls)))
         self._exclusion_end_times = dict.fromkeys(self.endpoints, 0.0)
+        # The end of the latest successful attempt that outlasted its timeout by making progress.
+        self._slow_success_time = -math.inf
 
     def call(
         self,
@@ -147,6 +153,7 @@ class Dispatcher:
             start_time = time.monotonic() + delay_s
             outcome = yield Attempt(delay_s, method, endpoint, path, headers, body, timeout_s)
             if isinstance(outcome, Postponed):
+                deadline = deadline and self._extend_deadline(deadline, errors)
                 if deadline is not None and start_time < deadline <= time.monotonic():
                     result = max(errors.values(), key=_rank_error)
                     break
@@ -154,6 +161,8 @@ class Dispatcher:
                 continue
             result = _decode_outcome(endpoint, outcome)
             if not isinstance(result, SivfError):
+                if time.monotonic() - start_time > timeout_s:
+                    self._slow_success_time = time.monotonic()
                 return result
             if _is_certificate_error(outcome):
                 untrusted_endpoints.add(endpoint)
@@ -167,7 +176,7 @@ class Dispatcher:
             exclusion_s = max(EXCLUSION_FACTOR * (now - start_time), MIN_EXCLUSION_S)
             self._exclusion_end_times[endpoint] = now + min(exclusion_s, MAX_EXCLUSION_S)
             errors[endpoint] = result
-            deadline = deadline or now + self._retry_timeout_s
+            deadline = self._extend_deadline(deadline or now + self._retry_timeout_s, errors)
             if now >= deadline:
                 result = max(errors.values(), key=_rank_error)
                 break
@@ -180,6 +189,12 @@ class Dispatcher:
             endpoint = self._select_endpoint(errors)
         result.outcome_unknown = outcome_unknown
         raise result
+
+    def _extend_deadline(self, deadline: float, errors: dict[str, SivfError]) -> float:
+        """On a link that this client saturates, TCP starves some connections until others end."""
+        if all(isinstance(error, ConnectionFailedError) for error in errors.values()):
+            return max(deadline, self._slow_success_time + self._retry_timeout_s)
+        return deadline
 
     def _select_endpoint(self, errors: dict[str, SivfError]) -> str:
         """Prefers the endpoints that have not failed this request, then those not excluded."""

@@ -5,12 +5,14 @@ import contextlib
 import functools
 import math
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from contextvars import ContextVar
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
 
 import aiohttp
 
 from sivf._dispatcher import (
     CONNECT_TIMEOUT_S,
+    MAX_IDLE_DURATION_S,
     Attempt,
     ConnectError,
     Dispatcher,
@@ -21,6 +23,7 @@ from sivf._dispatcher import (
 )
 from sivf._operations import ClusterOperations, CollectionOperations
 from sivf._process import ProcessIdentity, get_process_identity
+from sivf._progress import POLL_INTERVAL_S, ProgressMonitor
 from sivf.types import ClientOptions, CollectionSettings
 
 # Further requests wait for a connection, which does not count towards their timeout.
@@ -71,13 +74,89 @@ class AsyncTransport:
         return self._pools[key]
 
 
+class _Transfer:
+    """Times out an attempt that makes no progress.
+
+    aiohttp has no timeout for sending, and starts its read timeout once the body is buffered.
+    """
+
+    def __init__(self, attempt: Attempt, send_timeout_s: float) -> None:
+        self._attempt = attempt
+        self._timeout_s = send_timeout_s
+        self._monitor = ProgressMonitor()
+        self._socket: Any = None
+
+    @contextlib.asynccontextmanager
+    async def enforce_timeout(self) -> AsyncIterator[None]:
+        loop = asyncio.get_running_loop()
+        handle: asyncio.TimerHandle
+
+        def check_progress(was_stalled: bool = False) -> None:
+            nonlocal handle
+            descriptor = -1 if self._socket is None else self._socket.fileno()
+            is_stalled = self._monitor.has_stalled(descriptor, self._timeout_s)
+            # After the event loop was blocked, the first check precedes the reading of input.
+            if is_stalled and was_stalled:
+                timer.reschedule(loop.time())
+            else:
+                handle = loop.call_later(POLL_INTERVAL_S, check_progress, is_stalled)
+
+        async with asyncio.timeout(None) as timer:
+            handle = loop.call_later(POLL_INTERVAL_S, check_progress)
+            _current_transfer.set(self)
+            try:
+                yield
+            finally:
+                handle.cancel()
+                _current_transfer.set(None)
+
+    def attach_transport(self, transport: asyncio.Transport) -> None:
+        self._socket = transport.get_extra_info("socket")
+        if not self._attempt.is_large:
+            self._restart_response_timeout()
+
+    async def generate_chunks(self) -> AsyncIterator[memoryview]:
+        for chunk in self._attempt.split_body():
+            self._monitor.record_progress()
+            yield chunk
+        self._restart_response_timeout()
+
+    async def read_body(self, response: aiohttp.ClientResponse) -> bytes:
+        chunks = []
+        self._restart_response_timeout()
+        async for chunk in response.content.iter_any():
+            chunks.append(chunk)
+            self._monitor.record_progress()
+        return b"".join(chunks)
+
+    def _restart_response_timeout(self) -> None:
+        self._timeout_s = self._attempt.response_timeout_s
+        self._monitor.record_progress()
+
+
+_current_transfer: ContextVar[_Transfer | None] = ContextVar("sivf_transfer", default=None)
+
+
+class _Connector(aiohttp.TCPConnector):
+    """Passes each request's connection to its _Transfer."""
+
+    async def connect(self, *args: Any, **kwargs: Any) -> aiohttp.connector.Connection:
+        connection = await super().connect(*args, **kwargs)
+        transfer = _current_transfer.get()
+        if transfer is not None and connection.transport is not None:
+            transfer.attach_transport(connection.transport)
+        return connection
+
+
 class _ConnectionPool:
     """Each endpoint has its own slots, so that a silent node delays no request to another."""
 
     def __init__(self, dispatcher: Dispatcher) -> None:
         slot_count = math.ceil(MAX_CONCURRENT_REQUESTS / len(dispatcher.endpoints))
         self.slots = {endpoint: asyncio.Semaphore(slot_count) for endpoint in dispatcher.endpoints}
-        connector = aiohttp.TCPConnector(limit=0, ssl=dispatcher.ssl_context or True)
+        connector = _Connector(
+            limit=0, ssl=dispatcher.ssl_context or True, keepalive_timeout=MAX_IDLE_DURATION_S
+        )
         self._session = aiohttp.ClientSession(connector=connector)
         # Otherwise aiohttp repeats a PUT or DELETE after a lost response, and reports only the
         # outcome of the repetition. It has no public option for this.
@@ -90,31 +169,20 @@ class _ConnectionPool:
         stall_timeout_s = (
             CONNECT_TIMEOUT_S + attempt.transfer_timeout_s + attempt.response_timeout_s
         )
-        timeout = aiohttp.ClientTimeout(
-            sock_connect=CONNECT_TIMEOUT_S, sock_read=attempt.response_timeout_s
-        )
-        # aiohttp has no timeout for sending the body, which a paused node would block.
-        stall_timer = asyncio.timeout(stall_timeout_s)
-
-        async def generate_chunks() -> AsyncIterator[memoryview]:
-            for chunk in attempt.split_body():
-                # The timer has ended if the node answered before it had read the body.
-                with contextlib.suppress(RuntimeError):
-                    stall_timer.reschedule(asyncio.get_running_loop().time() + stall_timeout_s)
-                yield chunk
-
+        timeout = aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_S)
+        transfer = _Transfer(attempt, stall_timeout_s)
         try:
-            async with stall_timer:
+            async with transfer.enforce_timeout():
                 response = await self._session.request(
                     attempt.method,
                     attempt.endpoint + attempt.path,
-                    data=generate_chunks() if attempt.is_large else attempt.body,
+                    data=transfer.generate_chunks() if attempt.is_large else attempt.body,
                     headers=attempt.headers,
                     allow_redirects=False,
                     timeout=timeout,
                 )
-            async with response:
-                content = await response.read()
+                async with response:
+                    content = await transfer.read_body(response)
         except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
             return ConnectError(error)
         except (aiohttp.ClientError, TimeoutError) as error:

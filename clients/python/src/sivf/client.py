@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import urllib3
 
+from sivf._connection import PlainConnection, TlsConnection
 from sivf._dispatcher import (
     CONNECT_TIMEOUT_S,
     Attempt,
@@ -52,7 +53,7 @@ class Transport:
 
     def _create_pools(self) -> None:
         tls_options = {"ssl_context": self.dispatcher.ssl_context}
-        self._pools = {
+        pools = {
             endpoint: urllib3.connection_from_url(
                 endpoint,
                 maxsize=MAX_IDLE_CONNECTIONS_PER_NODE,
@@ -60,6 +61,9 @@ class Transport:
             )
             for endpoint in self.dispatcher.endpoints
         }
+        for pool in pools.values():
+            pool.ConnectionCls = TlsConnection if pool.scheme == "https" else PlainConnection
+        self._pools = pools
         self._process_identity = get_process_identity()
 
     def _send(self, attempt: Attempt) -> Outcome:
@@ -68,7 +72,7 @@ class Transport:
             self._create_pools()
         if attempt.delay_s > 0:
             time.sleep(attempt.delay_s)
-        # urllib3 also applies the connect timeout to sending each chunk of the body.
+        # urllib3 also applies the connect timeout to a stall in sending the body.
         connect_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
         try:
             response = self._pools[attempt.endpoint].urlopen(
