@@ -40,7 +40,7 @@ Task<absl::StatusOr<json::value>> ChangeNodeState(
   // The session keeps a poll or a retry from reverting a later change.
   json::object body = {{"node_id", arguments.node_id}};
   SIVF_CO_ASSIGN_OR_RETURN(
-      const json::object session_fields,
+      json::object session_fields,
       co_await OpenSessionFields(*client, "/v1/cluster/node_sessions", body,
                                  loop.GetTime() + kCallTimeout));
   body["state"] = arguments.state;

@@ -37,13 +37,15 @@ Task<absl::StatusOr<json::object>> OpenSessionFields(ClusterClient& client,
 Task<absl::StatusOr<json::value>> CallInSession(ClusterClient& client,
                                                 HttpRequest request,
                                                 json::object body,
-                                                json::object session_fields,
+                                                json::object& session_fields,
                                                 MonotonicTime deadline) {
-  session_fields.insert(body.begin(), body.end());
-  request.body = json::serialize(session_fields);
+  json::object session_body = body;
+  session_body.insert(session_fields.begin(), session_fields.end());
+  request.body = json::serialize(session_body);
   absl::StatusOr<json::value> response =
       co_await client.Call(request, deadline);
   if (!IsSessionUnsupported(response.status())) co_return response;
+  session_fields.clear();
   request.body = json::serialize(body);
   co_return co_await client.Call(request, deadline);
 }
@@ -53,7 +55,7 @@ Task<absl::StatusOr<json::value>> CreateCollectionOnce(
     MonotonicTime deadline) {
   const json::object session_body = {{"for_creation", true}};
   SIVF_CO_ASSIGN_OR_RETURN(
-      const json::object session_fields,
+      json::object session_fields,
       co_await OpenSessionFields(client, collection_path + "/sessions",
                                  session_body, deadline));
   const HttpRequest request{"PUT", std::move(collection_path)};

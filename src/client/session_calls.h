@@ -16,11 +16,12 @@ Task<absl::StatusOr<boost::json::object>> OpenSessionFields(
     ClusterClient& client, std::string path, boost::json::object body,
     MonotonicTime deadline);
 
-// Sends `request` with `body` and `session_fields`, or without the latter if a
-// node of an older release refuses them.
+// Sends `request` with `body` and `session_fields`. If a node of an older
+// release refuses the latter, clears them and repeats the call: later calls in
+// the session would take that call's change for another client's.
 Task<absl::StatusOr<boost::json::value>> CallInSession(
     ClusterClient& client, HttpRequest request, boost::json::object body,
-    boost::json::object session_fields, MonotonicTime deadline);
+    boost::json::object& session_fields, MonotonicTime deadline);
 
 // Creates the collection at `collection_path` unless it exists, and yields its
 // description. No attempt creates it again after a later drop.
