@@ -5,9 +5,10 @@
 **Symptom.** During an upgrade from 0.1.0, an import that reaches a node before its first view of etcd gets 200 instead of 503. The job succeeded, all
 50 later deletes reappeared, and all 50 later upserts were overwritten. A `PATCH` of `target_recall` is accepted too.
 
-**Cause.** `CheckNodesUpgraded` returns OK without a view, and its callers wait for the view only afterwards. A controller of 0.1.0 ignores the job's
+**Cause.** `CheckNodesUpgraded` returned OK without a view, and its callers waited for the view only afterwards. A controller of 0.1.0 ignores the job's
 record of later writes.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** `CheckNodesUpgraded` returns Unavailable without a view. Both requests wait for the first view before the check, so they still succeed on a
+starting node of an upgraded cluster, and need no etcd afterwards.
 
-**Test.** `tests/known_bugs/operations/starting_node_skips_upgrade_check.py`, expected to fail.
+**Test.** `UpgradeTest.StartingNodeChecksTheReleasesOfOtherNodes`.

@@ -23,11 +23,14 @@ inline constexpr uint32_t kStateVersion = kVerifiedStateVersion;
 
 // Returns Unavailable if a node that is not removed last registered a version
 // below `required_version`. One that is down counts too: it may return and
-// apply the command.
+// apply the command. Also returns Unavailable before the first view.
 inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory,
                                        uint32_t required_version) {
   const auto view = directory.GetView();
-  if (view == nullptr) return absl::OkStatus();
+  if (view == nullptr) {
+    return absl::UnavailableError(
+        "this node has not yet read the releases of the other nodes from etcd");
+  }
   for (const auto& [node_id, member] : view->members) {
     if (member.registration.state_version() < required_version &&
         (member.is_live || member.state != proto::NodeIntent::REMOVED)) {

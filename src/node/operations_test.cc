@@ -75,6 +75,33 @@ TEST(CreationTest, RefusesATargetRecallUntilAllNodesAreUpgraded) {
   EXPECT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
 }
 
+TEST(UpgradeTest, StartingNodeChecksTheReleasesOfOtherNodes) {
+  SimulatedNodes nodes(/*seed=*/1, 3);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
+  proto::NodeRegistration registration;
+  registration.set_node_id("absent");
+  const NodeContext& context = nodes.GetContext(1);
+  ASSERT_OK(
+      nodes.RunTask(1, context.store.CompareAndSwap(
+                           MakeClusterKey(KeyKind::kMember, "absent"), 0,
+                           *SerializeMessage(registration, kMaxMessageBytes),
+                           {}, context.loop.GetTime() + 10s)));
+
+  nodes.RestartNode(0);
+  EXPECT_THAT(nodes.Call(0, &Service::StartImport, kName).status().message(),
+              HasSubstr("node absent has an older release"));
+  nodes.RestartNode(0);
+  SettingsUpdate update;
+  update.target_recall = 0.99;
+  EXPECT_THAT(nodes.Call(0, &Service::UpdateCollection, kName, update)
+                  .status()
+                  .message(),
+              HasSubstr("node absent has an older release"));
+}
+
 class OperationsTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kNodeCount = 5;

@@ -234,6 +234,9 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
   }
   if (update.layout) settings.set_layout(*update.layout);
   if (update.target_recall) {
+    if (directory_.GetView() == nullptr) {
+      SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+    }
     SIVF_CO_RETURN_IF_ERROR(
         CheckNodesUpgraded(directory_, kStateLimitsVersion));
     settings.set_target_recall(*update.target_recall);

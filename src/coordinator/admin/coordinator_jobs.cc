@@ -84,6 +84,10 @@ Service::Result<std::string> Coordinator::StartSessionJob(
 }
 
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
+  if (directory_.GetView() == nullptr) {
+    const MonotonicTime deadline = GetRequestDeadline();
+    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+  }
   SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_, kStateLimitsVersion));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
   command.mutable_submit_job()->mutable_job()->mutable_import_record();
