@@ -4,8 +4,11 @@
 
 **Symptom.** After the removal, a process with another ID runs on the same directory, and the owner is refused at its restart.
 
-**Cause.** `ClaimDataDirectory` runs only once, at startup.
+**Cause.** The directory was claimed only once, at startup.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** `DataDirectoryClaim` checks every second which directory the path names, locks a new one and restores a missing `node_id` file. If another
+node has claimed the directory first, the process exits instead of sharing it. Earlier locks stay, since the registration names the first.
 
-**Test.** `tests/known_bugs/known/k32_removed_directory_loses_its_lock.py`, expected to fail.
+**Cost.** One thread, and four system calls per second. Two processes can share a recreated directory for up to a second.
+
+**Test.** `test_running_node_claims_its_replaced_directory` in `tests/test_process_identity.py`.

@@ -115,3 +115,18 @@ def test_moved_replica_rejoins_while_the_third_is_excluded(start_cluster):
         collection.delete([1])
         oracle.delete([1])
         assert_rows_equal(collection, oracle)
+
+
+def test_running_node_claims_its_replaced_directory(start_cluster, tmp_path):
+    cluster = start_cluster()
+    directory = cluster.get_data_directory("n1")
+    expected_contents = (directory / "node_id").read_text()
+    directory.rename(tmp_path / "removed")
+    directory.mkdir(exist_ok=True)
+
+    wait_until((directory / "node_id").exists, "the node_id file is restored")
+    assert (directory / "node_id").read_text() == expected_contents
+    with start_second_process(cluster.read_command("n1"), directory) as second:
+        wait_until(lambda: second.process.poll() is not None, "the second process exits")
+        assert "another node is using it" in second.log_path.read_text()
+    assert is_running(cluster.get_pid("n1"))

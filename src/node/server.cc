@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -9,7 +11,10 @@
 #include <cstdlib>
 #include <cstring>
 #include <memory>
+#include <set>
 #include <string_view>
+#include <thread>
+#include <utility>
 
 #include "api/http/http_server.h"
 #include "base/crc32c.h"
@@ -42,29 +47,23 @@ constexpr size_t kDiskThreadCount = 16;
 // A request costs its HTTP thread a fraction of what its scan costs.
 constexpr size_t kQueryThreadsPerHttpThread = 4;
 
+constexpr Duration kDirectoryCheckInterval = 1s;
+
 std::string FormatNodeIdFile(const NodeId& node_id) {
   return absl::StrFormat("%s %08x\n", node_id, ComputeCrc32c(node_id));
 }
 
-// Reserves `directory` for `node_id`: against other processes until this one
-// exits, and against other node IDs for good.
-absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
-                                const NodeId& node_id) {
-  SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(directory));
-  const int descriptor = open(directory.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0 || flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-    return absl::FailedPreconditionError(
-        absl::StrFormat("cannot lock %s: %s", directory.string(),
-                        errno == EWOULDBLOCK ? "another node is using it"
-                                             : std::strerror(errno)));
-  }
+// Reserves `directory` for `node_id` for good. Returns AlreadyExists if it
+// belongs to another node ID.
+absl::Status WriteNodeIdFile(FileSystem& file_system, const Path& directory,
+                             const NodeId& node_id) {
   const Path path = directory / "node_id";
   const absl::StatusOr<std::string> contents = ReadWholeFile(file_system, path);
   if (contents.ok()) {
     const std::string owner = contents->substr(0, contents->rfind(' '));
     if (*contents == FormatNodeIdFile(node_id)) return absl::OkStatus();
     if (*contents == FormatNodeIdFile(owner)) {
-      return absl::FailedPreconditionError(absl::StrFormat(
+      return absl::AlreadyExistsError(absl::StrFormat(
           "%s names node '%s', expected '%s'", path.string(), owner, node_id));
     }
   }
@@ -73,12 +72,57 @@ absl::Status ClaimDataDirectory(FileSystem& file_system, const Path& directory,
     LogWarning("%s is corrupt; rewriting it for node '%s'", path.string(),
                node_id);
   }
-  absl::Status status =
-      WriteFileAtomically(file_system, path, FormatNodeIdFile(node_id));
-  if (!absl::IsResourceExhausted(status)) return status;
-  LogWarning("starting on a full disk: %s", status.message());
-  return absl::OkStatus();
+  return WriteFileAtomically(file_system, path, FormatNodeIdFile(node_id));
 }
+
+// Reserves the directory at a path against other processes and node IDs. Locks
+// last until the process exits, as NodeRegistration::directory_lock_id
+// requires.
+class DataDirectoryClaim {
+ public:
+  DataDirectoryClaim(Path directory, NodeId node_id)
+      : directory_(std::move(directory)), node_id_(std::move(node_id)) {}
+
+  // Locks the directory that the path now names, and writes its `node_id` file,
+  // unless both are done. Returns AlreadyExists if it belongs to another node.
+  absl::Status ClaimDirectory() {
+    const int descriptor = open(directory_.c_str(), O_RDONLY | O_CLOEXEC);
+    struct stat attributes{};
+    if (descriptor < 0 || fstat(descriptor, &attributes) != 0) {
+      return CloseAfterError(descriptor);
+    }
+    const std::pair inode(attributes.st_dev, attributes.st_ino);
+    FileSystem& file_system = GetPosixFileSystem();
+    if (locked_inodes_.contains(inode)) {
+      close(descriptor);
+      if (!absl::IsNotFound(
+              file_system.GetFileVersion(directory_ / "node_id").status())) {
+        return absl::OkStatus();
+      }
+    } else if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+      return CloseAfterError(descriptor);
+    }
+    locked_inodes_.insert(inode);
+    return WriteNodeIdFile(file_system, directory_, node_id_);
+  }
+
+ private:
+  // Returns the status for `errno`, and closes `descriptor` if it is valid.
+  absl::Status CloseAfterError(int descriptor) const {
+    const int error_number = errno;
+    if (descriptor >= 0) close(descriptor);
+    const bool is_locked = error_number == EWOULDBLOCK;
+    return {is_locked ? absl::StatusCode::kAlreadyExists
+                      : absl::StatusCode::kFailedPrecondition,
+            absl::StrFormat("cannot lock %s: %s", directory_.string(),
+                            is_locked ? "another node is using it"
+                                      : std::strerror(error_number))};
+  }
+
+  Path directory_;
+  NodeId node_id_;
+  std::set<std::pair<dev_t, ino_t>> locked_inodes_;
+};
 
 absl::StatusOr<std::string> GetAdvertisedAddress(
     const std::string& listen_address, const std::string& advertised_host) {
@@ -109,6 +153,16 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
   std::_Exit(EXIT_FAILURE);
 }
 
+// Claims the data directory again after it was removed, emptied or replaced.
+// Exits if another node has it by then, and retries after any other error.
+[[noreturn]] void MaintainDirectoryClaim(DataDirectoryClaim claim) {
+  while (true) {
+    std::this_thread::sleep_for(kDirectoryCheckInterval);
+    const absl::Status status = claim.ClaimDirectory();
+    if (absl::IsAlreadyExists(status)) ExitWithError(status);
+  }
+}
+
 }  // namespace
 
 absl::Status RunServer(ServerOptions options) {
@@ -132,8 +186,12 @@ absl::Status RunServer(ServerOptions options) {
       FormatEndpoint(http_address, security.api.tls.IsEnabled()));
 
   FileSystem& file_system = GetPosixFileSystem();
-  SIVF_RETURN_IF_ERROR(
-      ClaimDataDirectory(file_system, options.data_directory, node_id));
+  SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(options.data_directory));
+  DataDirectoryClaim directory_claim(options.data_directory, node_id);
+  if (absl::Status status = directory_claim.ClaimDirectory(); !status.ok()) {
+    if (!absl::IsResourceExhausted(status)) return status;
+    LogWarning("starting on a full disk: %s", status.message());
+  }
   registration.set_directory_lock_id(
       ComputeDirectoryLockId(options.data_directory));
   // A closed log pipe or a file size limit must fail a write, not end the node.
@@ -186,6 +244,7 @@ absl::Status RunServer(ServerOptions options) {
   if (!http_server.ok()) {
     ExitWithError(http_server.status());
   }
+  std::thread(MaintainDirectoryClaim, std::move(directory_claim)).detach();
   LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,
