@@ -5,9 +5,15 @@
 **Symptom.** The cluster runs on an emptied etcd, which then restarts on its former directories. Each node exits, reporting that the process at its
 own address has replaced it. No data is lost.
 
-**Cause.** A registration's generation comes only from etcd, so it restarts at 1. The restored registration of the previous process then looks like a
+**Cause.** A registration's generation came only from etcd, so it restarted at 1. The restored registration of the previous process then looked like a
 successor.
 
-**State.** Open. A fix that continues the generation from the node's `catalog` file was written, but never compiled or merged.
+**Fix.** A claim also exceeds the generation in the node's `catalog` file. A takeover adds 2^20, so that a start on the replaced directory cannot
+supersede the replacement in an emptied etcd. `IsReplacement` now depends on a stored predecessor, not on the generation, so that an ordinary restart
+still needs no log write.
 
-**Tests.** `tests/known_bugs/log/older_etcd_makes_all_nodes_exit.py`, `tests/known_bugs/history/restored_etcd_stops_all_nodes.py`, expected to fail.
+**Rejected.** Ignoring a successor with an equal address lets two processes overwrite each other's registration forever.
+
+**Limit.** A node that lost its `catalog` file together with etcd's data, or never saved its previous registration, can still exit once.
+
+**Tests.** `ClusterDirectoryTest.KeepsProcessesWhenAnEmptiedStoreIsRestored` and `ReplacedDirectoryDoesNotWinAnEmptiedStore`.

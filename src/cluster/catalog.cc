@@ -248,6 +248,11 @@ Task<> Catalog::LoadAndSaveFile() {
     LogWarning("replacing this node's copy of the catalog: %s",
                status.message());
   }
+  for (const auto& member : saved.members()) {
+    if (member.node_id() == context_.node_id) {
+      saved_generation_ = member.generation();
+    }
+  }
   review_.emplace(context_.node_id, saved);
   mirror_.Start([this] { UpdateView(); });
   while (review_.has_value()) co_await changed_.WaitUntil(MonotonicTime::max());

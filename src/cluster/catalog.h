@@ -32,6 +32,10 @@ class Catalog {
           std::function<bool(const ClusterView&)> claim_node_id,
           std::function<void(ClusterView)> publish_view);
 
+  // Returns the generation of this node in the file that the process started
+  // with, or 0. Valid from the first call of `claim_node_id`.
+  uint64_t GetSavedGeneration() const { return saved_generation_; }
+
   // Has the contract of ClusterDirectory::RefreshView.
   Task<absl::Status> Refresh(MonotonicTime deadline);
 
@@ -146,6 +150,7 @@ class Catalog {
 
   std::optional<CatalogReview> review_;  // From loading to acceptance.
   absl::Status review_status_;
+  uint64_t saved_generation_ = 0;
   bool is_file_trusted_ = false;  // By the operator.
   NodeIdSet awaited_node_ids_;    // The members not live since the last loss.
 

@@ -98,7 +98,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
     StopOnError(claim_.HandleStoredRegistration(
         member == stored.members.end() ? proto::NodeRegistration()
                                        : member->second.registration,
-        stored.IsLive(node_id)));
+        stored.IsLive(node_id), catalog_.GetSavedGeneration()));
     // Nodes that review their catalog files find each other by registrations.
     state_changed_.NotifyAll();
     return claim_.IsClaimed();

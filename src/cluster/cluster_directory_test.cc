@@ -204,6 +204,39 @@ TEST(ClusterDirectoryTest, KeepsReplacementWhenTheStoreRegresses) {
             cluster.GetAddress(second));
 }
 
+TEST(ClusterDirectoryTest, KeepsProcessesWhenAnEmptiedStoreIsRestored) {
+  DirectoryCluster cluster;
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  for (size_t i = 0; i < 3; ++i) cluster.CrashNode(i);
+  cluster.RunFor(1s);
+  cluster.GetStore().RestoreImage({});
+  for (size_t i = 0; i < 3; ++i) cluster.StartNode(i);
+  cluster.RunFor(5s);
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(10s);
+  for (size_t i = 0; i < 3; ++i) {
+    ASSERT_OK(cluster.GetStopReason(i));
+    EXPECT_FALSE(cluster.GetDirectory(i).IsReplacement());
+  }
+  cluster.ExpectConvergence();
+}
+
+TEST(ClusterDirectoryTest, ReplacedDirectoryDoesNotWinAnEmptiedStore) {
+  DirectoryCluster cluster;
+  cluster.CrashNode(1);
+  const size_t second = cluster.AddMachine("n1");
+  cluster.StartNode(second);
+  cluster.RunFor(5s);
+  cluster.PauseNode(second);
+  cluster.GetStore().RestoreImage({});
+  cluster.StartNode(1);
+  cluster.RunFor(1s);
+  cluster.ResumeNode(second);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.IsRunning(second));
+  EXPECT_FALSE(cluster.IsRunning(1));
+}
+
 TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {
   DirectoryCluster cluster;
   std::vector<CollectionId> ids;

@@ -6,6 +6,10 @@
 namespace sivf {
 namespace {
 
+// A takeover advances the generation further than restarts do, so that a start
+// on the replaced data directory cannot supersede it after a loss of the store.
+constexpr uint64_t kTakeoverGenerationStep = uint64_t{1} << 20;
+
 // Returns whether `own` holds an address or a lock that `other` held for life.
 bool HasEnded(const proto::NodeRegistration& other,
               const proto::NodeRegistration& own) {
@@ -23,7 +27,8 @@ RegistrationClaim::RegistrationClaim(proto::NodeRegistration registration,
 }
 
 absl::Status RegistrationClaim::HandleStoredRegistration(
-    const proto::NodeRegistration& stored, bool is_live) {
+    const proto::NodeRegistration& stored, bool is_live,
+    uint64_t saved_generation) {
   stored_rpc_address_ = stored.rpc_address();
   if (stored.incarnation_id() == registration_.incarnation_id()) {
     was_stored_ = true;
@@ -33,9 +38,13 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
   const bool follows_stored = !was_stored_ && HasEnded(stored, registration_);
   follows_ended_process_ |= follows_stored;
   if (follows_stored || (!IsClaimed() && !is_live)) {
-    registration_.set_generation(
-        std::max(registration_.generation(), stored.generation() + 1));
+    const bool is_takeover = !follows_stored && stored.generation() > 0;
+    registration_.set_generation(std::max(
+        {registration_.generation(), saved_generation + 1,
+         stored.generation() + (is_takeover ? kTakeoverGenerationStep : 1)}));
   }
+  has_stored_predecessor_ |= !was_stored_ && stored.generation() > 0 &&
+                             stored.generation() < registration_.generation();
   return CheckNotReplaced(stored);
 }
 

@@ -19,8 +19,12 @@ class RegistrationClaim {
   // Takes the store's registration of this node, which is empty if it has none,
   // and whether that one's lease is unexpired. Claims the ID unless another
   // process may be using it. Returns the error of CheckNotReplaced.
+  //
+  // The claim also exceeds `saved_generation`, that of the data directory's
+  // previous process, whose registration a restored store may contain again.
   absl::Status HandleStoredRegistration(const proto::NodeRegistration& stored,
-                                        bool is_live);
+                                        bool is_live,
+                                        uint64_t saved_generation);
 
   // Returns Aborted, naming the other process, if `other` supersedes the claim.
   absl::Status CheckNotReplaced(const proto::NodeRegistration& other) const;
@@ -37,7 +41,7 @@ class RegistrationClaim {
   bool IsEffective() const { return was_stored_ || follows_ended_process_; }
   // Whether the process that it replaces may still run at another address.
   bool IsReplacement() const {
-    return registration_.generation() > 1 && !follows_ended_process_;
+    return has_stored_predecessor_ && !follows_ended_process_;
   }
   const proto::NodeRegistration& GetRegistration() const {
     return registration_;
@@ -47,6 +51,7 @@ class RegistrationClaim {
   proto::NodeRegistration registration_;
   std::string stored_rpc_address_;
   bool was_stored_ = false;
+  bool has_stored_predecessor_ = false;
   bool follows_ended_process_ = false;
 };
 
