@@ -22,6 +22,8 @@ constexpr std::string_view kTrustFileName = "trust-catalog";
 
 // Bounds the delay that a failed node adds.
 constexpr Duration kSynchronizationTimeout = 1s;
+// Three intervals between lease renewals.
+constexpr Duration kMaxRenewalGap = 1500ms;
 constexpr Duration kFileRetryDelay = 1s;
 constexpr Duration kFileCheckInterval = 1s;
 // The second applies once each peer was polled twice.
@@ -96,7 +98,25 @@ Task<absl::Status> Catalog::RefreshName(std::string name,
   co_return co_await Refresh(deadline);
 }
 
+void Catalog::ExpireCompleteness() {
+  ++expiry_count_;
+  gap_start_time_ = loop_.GetTime();
+  if (completeness_.ok()) completeness_ = MakeUnconfirmedError("");
+}
+
+void Catalog::ExpireCompletenessAfterRenewalGap() {
+  if (loop_.GetTime() > gap_start_time_ + kMaxRenewalGap) ExpireCompleteness();
+}
+
+void Catalog::HandleLeaseRenewal(const absl::Status& status) {
+  if (!status.ok()) ExpireCompleteness();
+  ExpireCompletenessAfterRenewalGap();
+  gap_start_time_ = loop_.GetTime();
+}
+
 Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
+  // After a pause, a request may precede the next renewal.
+  ExpireCompletenessAfterRenewalGap();
   while (!completeness_.ok()) {
     if (!std::exchange(is_confirming_, true))
       Spawn(loop_, AttemptConfirmation());
@@ -505,6 +525,7 @@ Task<> Catalog::WaitForTwoCopies(MonotonicTime deadline) {
 Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   const uint64_t loss_count = loss_count_;
+  const uint64_t expiry_count = expiry_count_;
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, member] : view_.members) {
     if (member.is_live || member.state != proto::NodeIntent::REMOVED) {
@@ -524,7 +545,8 @@ Task<> Catalog::AttemptConfirmation() {
       confirmed_ids.size() >= kMinCopyCount &&
       std::ranges::none_of(node_ids,
                            [&](const NodeId& id) { return view_.IsLive(id); });
-  if (loss_count == loss_count_ &&
+  ExpireCompletenessAfterRenewalGap();
+  if (loss_count == loss_count_ && expiry_count == expiry_count_ &&
       (confirmed_ids.size() >= majority_count ||
        (loss_count == 0 && have_all_live_confirmed))) {
     completeness_ = absl::OkStatus();

@@ -45,8 +45,13 @@ class Catalog {
 
   // Yields OK once enough nodes have written their copies back that a
   // collection which the view lacks does not exist, or else Unavailable. Asks
-  // them only once per process and per detected loss.
+  // them only once per process, per detected loss and per interruption of the
+  // lease renewals.
   Task<absl::Status> ConfirmCompleteness(MonotonicTime deadline);
+
+  // Takes the result of each renewal of this node's lease. During a failure or
+  // a gap, the store may have gained and lost a collection unobserved.
+  void HandleLeaseRenewal(const absl::Status& status);
 
   // A process that finds no registration of its node in the store is either new
   // or reads an emptied store, and its own file may be old. Returns Unavailable
@@ -141,6 +146,10 @@ class Catalog {
 
   Task<> AttemptConfirmation();
 
+  // Invalidates the last confirmation and any that is in progress.
+  void ExpireCompleteness();
+  void ExpireCompletenessAfterRenewalGap();
+
   const NodeContext context_;
   EventLoop& loop_;
   StoreMirror& mirror_;
@@ -168,7 +177,9 @@ class Catalog {
   std::optional<FileVersion> file_version_;  // Absent during a write.
   bool is_file_lost_ = false;
 
-  uint64_t loss_count_ = 0;  // The merges that found the store to lack data.
+  uint64_t loss_count_ = 0;    // The merges that found the store to lack data.
+  uint64_t expiry_count_ = 0;  // The calls of ExpireCompleteness.
+  MonotonicTime gap_start_time_ = loop_.GetTime();  // Last renewal or expiry.
   bool has_read_store_ = false;
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;

@@ -185,11 +185,13 @@ class StoreBackedDirectory final : public ClusterDirectory {
       state_changed_.NotifyAll();
       absl::Status status;
       while (!absl::IsNotFound(status)) {
+        catalog_.HandleLeaseRenewal(status);
         if (status.ok()) renewal_time_ = loop_.GetTime();
         co_await SleepFor(
             loop_, status.ok() ? kLeaseRenewalInterval : kStoreRetryDelay);
         status = co_await store_.RenewLease(lease_id_, GetStoreDeadline());
       }
+      catalog_.HandleLeaseRenewal(status);
       LogWarning("the lease of node %s expired, registering again",
                  registration_.node_id());
       lease_id_ = 0;

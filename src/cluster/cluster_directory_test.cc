@@ -237,6 +237,32 @@ TEST(ClusterDirectoryTest, ReplacedDirectoryDoesNotWinAnEmptiedStore) {
   EXPECT_FALSE(cluster.IsRunning(1));
 }
 
+TEST(ClusterDirectoryTest, ConfirmsCompletenessAgainAfterAPause) {
+  DirectoryCluster cluster;
+  const auto confirm_completeness = [&] {
+    return cluster.RunTask(
+        2, cluster.GetDirectory(2).GetCatalog().ConfirmCompleteness(
+               cluster.GetDeadline(2)));
+  };
+  ASSERT_OK(confirm_completeness());
+  cluster.PauseNode(2);
+  cluster.RunFor(10s);
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  cluster.Create(0, "items");
+  cluster.RunFor(1s);
+  // The only nodes that know the collection cannot restore it yet.
+  cluster.PauseNode(0);
+  cluster.PauseNode(1);
+  cluster.GetStore().RestoreImage(image);
+  cluster.ResumeNode(2);
+  EXPECT_FALSE(confirm_completeness().ok());
+  cluster.ResumeNode(0);
+  cluster.ResumeNode(1);
+  cluster.RunFor(5s);
+  EXPECT_OK(confirm_completeness());
+  EXPECT_NE(cluster.GetView(2).FindCollection("items"), nullptr);
+}
+
 TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {
   DirectoryCluster cluster;
   std::vector<CollectionId> ids;
