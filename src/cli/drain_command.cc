@@ -21,8 +21,8 @@ namespace json = boost::json;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kPollInterval = 1s;
 
-// Work that began before the first call may still assign a log replica to the
-// node, and a query may still read from it, so it must stay empty this long.
+// A query that began before the first call may still read from the node, and an
+// older release may assign it a log replica, so it must stay empty this long.
 constexpr int kEmptyPollCount = 3;
 
 struct DrainArguments {

@@ -127,7 +127,7 @@ Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
 
 Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     proto::CatalogEntry entry, MonotonicTime deadline,
-    std::optional<int64_t> placeholder_revision) {
+    std::optional<int64_t> placeholder_revision, CreationPlanner plan) {
   entry.set_is_dropped(false);
   // The key's revision before a write that may have applied.
   std::optional<int64_t> replaced_revision;
@@ -160,13 +160,19 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
                                     deadline);
       continue;
     }
+    if (plan) {
+      SIVF_CO_ASSIGN_OR_RETURN(entry, plan(view_));
+    }
     // No counter in the store or in a file would survive their rollback. The
     // start is neither 0, the value of an unset field, nor about to overflow.
     if (next_collection_id_ == 0) {
       next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
     }
     entry.set_collection_id(next_collection_id_++);
-    const StoreMirror::Write write{key, SerializeMessage(entry).value()};
+    const StoreMirror::Write write{
+        .key = key,
+        .value = SerializeMessage(entry).value(),
+        .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
     const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
     if (!is_refused) replaced_revision = revision;
   }

@@ -60,6 +60,9 @@ class Catalog {
     return awaits_initial_completeness_ ? completeness_ : absl::OkStatus();
   }
 
+  using CreationPlanner =
+      std::function<absl::StatusOr<proto::CatalogEntry>(const ClusterView&)>;
+
   // Adds `entry` under a new collection_id, unless a collection has its name.
   // Yields the entry that then has the name. The view includes it.
   // Yields Unavailable if the collection that this call may have added is
@@ -68,9 +71,13 @@ class Catalog {
   // Calls with one `placeholder_revision`, a result of PrepareCreation, add at
   // most one collection together. After any collection has had the name since,
   // they yield InvalidArgument instead of adding another.
+  //
+  // Unless null, `plan` replaces `entry` before each write; no member's state
+  // changes between the view that it reads and the write.
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline,
-      std::optional<int64_t> placeholder_revision = std::nullopt);
+      std::optional<int64_t> placeholder_revision = std::nullopt,
+      CreationPlanner plan = nullptr);
 
   // Yields the revision of a placeholder under `name`, which lasts until a
   // creation replaces it or the tombstone cleaner deletes it. If a collection

@@ -96,8 +96,8 @@ class EtcdStore final : public KeyValueStore {
   Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) override {
-    return WriteKeyIf(CompareRevision(key, expected_revision), {key, value},
-                      lease_id,
+    return WriteKeyIf(json::array(1, CompareRevision(key, expected_revision)),
+                      {key, value}, lease_id,
                       absl::StrFormat("key %s no longer has revision %d", key,
                                       expected_revision),
                       deadline);
@@ -105,15 +105,18 @@ class EtcdStore final : public KeyValueStore {
 
   Task<absl::StatusOr<int64_t>> ComparePrefixAndSwap(
       std::string prefix, int64_t max_revision, std::string key,
-      std::string value, MonotonicTime deadline) override {
+      int64_t expected_revision, std::string value,
+      MonotonicTime deadline) override {
     json::object comparison = SelectPrefix(prefix);
     comparison["target"] = "MOD";
     comparison["result"] = "LESS";
     comparison["mod_revision"] = std::to_string(max_revision + 1);
     return WriteKeyIf(
-        std::move(comparison), {key, value}, /*lease_id=*/0,
-        absl::StrFormat("a key with prefix %s was written after revision %d",
-                        prefix, max_revision),
+        json::array{comparison, CompareRevision(key, expected_revision)},
+        {key, value}, /*lease_id=*/0,
+        absl::StrFormat("key %s no longer has revision %d, or a key with "
+                        "prefix %s was written after revision %d",
+                        key, expected_revision, prefix, max_revision),
         deadline);
   }
 
@@ -174,7 +177,7 @@ class EtcdStore final : public KeyValueStore {
   }
 
  private:
-  Task<absl::StatusOr<int64_t>> WriteKeyIf(json::object comparison,
+  Task<absl::StatusOr<int64_t>> WriteKeyIf(json::array comparisons,
                                            KeyValue entry, LeaseId lease_id,
                                            std::string conflict_message,
                                            MonotonicTime deadline) {
@@ -182,7 +185,7 @@ class EtcdStore final : public KeyValueStore {
                                {{"key", absl::Base64Escape(entry.key)},
                                 {"value", absl::Base64Escape(entry.value)},
                                 {"lease", std::to_string(lease_id)}}}};
-    const json::object request = {{"compare", json::array(1, comparison)},
+    const json::object request = {{"compare", comparisons},
                                   {"success", json::array(1, put)}};
     SIVF_CO_ASSIGN_OR_RETURN(
         const EtcdGateway::Response response,

@@ -59,11 +59,11 @@ class KeyValueStore {
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) = 0;
 
-  // Writes `value` unless a key with `prefix`, which `key` has, was written
-  // after `max_revision`. Yields the new revision, or else Aborted.
+  // CompareAndSwap without a lease, which also yields Aborted if a key with
+  // `prefix` was written after `max_revision`.
   virtual Task<absl::StatusOr<int64_t>> ComparePrefixAndSwap(
       std::string prefix, int64_t max_revision, std::string key,
-      std::string value, MonotonicTime deadline) = 0;
+      int64_t expected_revision, std::string value, MonotonicTime deadline) = 0;
 
   // Deletes the keys of at most kMaxDeleteCount `entries` if all still have
   // these revisions. Otherwise deletes none, and yields Aborted.

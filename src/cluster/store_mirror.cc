@@ -68,15 +68,17 @@ const KeyValue* StoreMirror::FindKey(const std::string& key) const {
 
 Task<bool> StoreMirror::AttemptWrite(Write write, MonotonicTime deadline) {
   const KeyValue* stored = FindKey(write.key);
+  const int64_t key_revision = stored != nullptr ? stored->revision : 0;
   const MonotonicTime write_deadline = std::min(deadline, GetStoreDeadline());
   Task<absl::StatusOr<int64_t>> swap =
       write.compared_prefix.empty()
-          ? store_.CompareAndSwap(
-                std::move(write.key), stored != nullptr ? stored->revision : 0,
-                std::move(write.value), write.lease_id, write_deadline)
+          ? store_.CompareAndSwap(std::move(write.key), key_revision,
+                                  std::move(write.value), write.lease_id,
+                                  write_deadline)
           : store_.ComparePrefixAndSwap(std::move(write.compared_prefix),
                                         GetRevision(), std::move(write.key),
-                                        std::move(write.value), write_deadline);
+                                        key_revision, std::move(write.value),
+                                        write_deadline);
   const absl::StatusOr<int64_t> revision = co_await swap;
   if (!revision.ok() && !absl::IsAborted(revision.status()) &&
       loop_.GetTime() + kStoreRetryDelay < deadline) {

@@ -21,8 +21,8 @@ class StoreMirror {
     std::string key;
     std::string value;
     KeyValueStore::LeaseId lease_id = 0;
-    // Unless empty, a prefix of `key`. A write of any key with that prefix then
-    // counts as a change of `key`. Requires that `lease_id` is 0.
+    // Unless empty, a write of any key with this prefix counts as a change of
+    // `key`. Requires that `lease_id` is 0.
     std::string compared_prefix;
   };
 

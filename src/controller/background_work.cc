@@ -36,6 +36,16 @@ const TailSnapshot& GetTail(const Term& term) {
   return term.GetCollection()->GetLatestSnapshot().tail;
 }
 
+// A drain fences the log with a ReportRestart, so the view then shows it.
+Task<absl::Status> CheckLogHost(Term& term, NodeId node_id) {
+  SIVF_CO_RETURN_IF_ERROR(co_await term.RefreshAddresses());
+  if (std::ranges::count(term.GetNodes().GetDrainingNodes(), node_id) == 0) {
+    co_return absl::OkStatus();
+  }
+  co_return absl::AbortedError(
+      absl::StrFormat("node %s is no longer active", node_id));
+}
+
 }  // namespace
 
 Task<absl::Status> TailFlusher::operator()(Term& term) {
@@ -172,9 +182,12 @@ Task<absl::Status> RepairLog(Term& term) {
   LogInfo("collection %s: replacing log replica %s by %s",
           term.GetCollection()->GetName(), replacement->first,
           replacement->second);
+  const ReplicatedLog::ReplacementCheck check = [&] {
+    return CheckLogHost(term, replacement->second);
+  };
   co_return co_await log.ReplaceReplica(
       replacement->first, replacement->second,
-      term.GetLoop().GetTime() + kReplicaReplacementTimeout);
+      term.GetLoop().GetTime() + kReplicaReplacementTimeout, check);
 }
 
 }  // namespace sivf

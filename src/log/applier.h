@@ -54,6 +54,8 @@ class Applier {
     return state_machine_.EstimateCheckpointBytes();
   }
 
+  const StateMachine& GetStateMachine() const { return state_machine_; }
+
   // Builds the checkpoint's state off the loop, and frees its data there.
   Result<ParsedCheckpoint> ParseCheckpoint(Checkpoint checkpoint);
 

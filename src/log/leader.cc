@@ -55,7 +55,8 @@ Leader::Leader(LogContext& context)
       replica_(context.replica),
       epoch_(replica_.GetPromisedEpoch()),
       start_time_(context.GetTime()),
-      released_index_(replica_.GetLog().GetLastIndex()) {}
+      released_index_(replica_.GetLog().GetLastIndex()),
+      fence_index_(replica_.GetLog().GetLastIndex()) {}
 
 bool Leader::IsActive() const {
   return !context_.is_dropped && replica_.IsLeader() &&
@@ -63,7 +64,7 @@ bool Leader::IsActive() const {
 }
 
 absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
-    proto::LogProposeRequest request) {
+    proto::LogProposeRequest request, const StateMachine& state_machine) {
   ProposerState& proposer = proposers_[request.proposer_id()];
   // A successor needs a log that no longer grows, and the store for its
   // election.
@@ -81,7 +82,12 @@ absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
   proposer.response.set_refusal(FindRefusal(request));
   if (proposer.response.refusal().empty()) {
     for (proto::LogEntry& entry : *request.mutable_entries()) {
+      const bool is_fence = state_machine.IsReplacementFence(entry.payload());
       replica_.AppendProposal(std::move(entry));
+      if (is_fence) {
+        fence_index_ = replica_.GetLog().GetLastIndex();
+        replacement_.reset();
+      }
     }
     context_.changed.NotifyAll();
   }
@@ -90,6 +96,11 @@ absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
 }
 
 absl::Status Leader::HandleReplace(const proto::LogReplaceRequest& request) {
+  if (request.has_approval_index() && request.approval_index() < fence_index_) {
+    return absl::AbortedError(
+        absl::StrFormat("approval_index is %d, expected at least %d",
+                        request.approval_index(), fence_index_));
+  }
   if (replacement_ &&
       replacement_->request.new_node_id() != request.new_node_id()) {
     return absl::UnavailableError(

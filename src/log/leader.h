@@ -26,7 +26,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Appends the entries without waiting for their commit. A repeated request
   // gets the same response and appends nothing.
   absl::StatusOr<proto::LogProposeResponse> HandlePropose(
-      proto::LogProposeRequest request);
+      proto::LogProposeRequest request, const StateMachine& state_machine);
 
   // Starts or continues a replacement. It is abandoned unless the request is
   // repeated until the new replica has caught up.
@@ -110,6 +110,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   std::map<NodeId, std::shared_ptr<Peer>> peers_;
   std::map<uint64_t, ProposerState> proposers_;
   std::optional<Replacement> replacement_;
+  // No later entry satisfies StateMachine::IsReplacementFence.
+  LogIndex fence_index_;
 };
 
 }  // namespace sivf::replication

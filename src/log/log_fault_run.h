@@ -394,7 +394,7 @@ class FaultRun {
           cluster_.GetLog(node).ReplaceReplica(
               cluster_.GetMachineNodeId(old_node),
               cluster_.GetMachineNodeId(new_node),
-              cluster_.GetDeadline(node, 3s)),
+              cluster_.GetDeadline(node, 3s), /*check=*/nullptr),
           [this](const absl::Status& status) {
             coverage_.replacement_count += status.ok() ? 1 : 0;
           });

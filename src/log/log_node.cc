@@ -98,7 +98,8 @@ Task<absl::Status> LogNode::WaitUntilReplicasRecover(MonotonicTime deadline) {
 
 Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
                                            NodeId new_node_id,
-                                           MonotonicTime deadline) {
+                                           MonotonicTime deadline,
+                                           ReplacementCheck check) {
   const auto retained = shared_from_this();
   proto::LogReplaceRequest request;
   request.set_old_node_id(old_node_id);
@@ -115,9 +116,14 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
           new_node_id, context_.collection_id,
           absl::StrJoin(GetMembers(current), ", ")));
     }
-    // The next iteration observes the outcome.
-    (co_await context_.Call(current.leader_node_id(), kReplaceReplica, request))
-        .IgnoreError();
+    if (!has_new) {
+      request.set_approval_index(applier_.GetAppliedIndex());
+      if (check) SIVF_CO_RETURN_IF_ERROR(co_await check());
+      // The next iteration observes the outcome.
+      (co_await context_.Call(current.leader_node_id(), kReplaceReplica,
+                              request))
+          .IgnoreError();
+    }
     co_await SleepFor(context_.node.loop, kHeartbeatInterval);
   }
   co_return context_.MakeWaitError(
@@ -170,6 +176,9 @@ LogStatus LogNode::GetStatus() const {
   LogStatus status;
   status.replica_node_ids.assign(configuration.replica_node_ids().begin(),
                                  configuration.replica_node_ids().end());
+  status.next_replica_node_ids.assign(
+      configuration.next_replica_node_ids().begin(),
+      configuration.next_replica_node_ids().end());
   std::ranges::partition(status.replica_node_ids, [&](const NodeId& node_id) {
     return node_id == configuration.leader_node_id();
   });
@@ -218,7 +227,8 @@ Result<proto::LogAppendResponse> LogNode::Handle(
 Result<proto::LogProposeResponse> LogNode::Handle(
     proto::LogProposeRequest request) {
   SIVF_CO_ASSIGN_OR_RETURN(Leader* const leader, GetLeader());
-  co_return leader->HandlePropose(std::move(request));
+  co_return leader->HandlePropose(std::move(request),
+                                  applier_.GetStateMachine());
 }
 
 Result<proto::LogFetchResponse> LogNode::Handle(

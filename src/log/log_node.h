@@ -37,7 +37,8 @@ class LogNode final : public ReplicatedLog,
                                       MonotonicTime deadline) override;
   Task<absl::Status> WaitUntilReplicasRecover(MonotonicTime deadline) override;
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
-                                    MonotonicTime deadline) override;
+                                    MonotonicTime deadline,
+                                    ReplacementCheck check) override;
   Result<std::optional<LogIndex>> ForceRecovery(
       std::vector<NodeId> spare_node_ids, ZoneMap zones,
       MonotonicTime deadline) override;

@@ -82,7 +82,7 @@ class LogTestFixture : public ::testing::TestWithParam<uint64_t> {
     return cluster_->RunTask(
         node, cluster_->GetLog(node).ReplaceReplica(
                   cluster_->GetNodeId(old_node), cluster_->GetNodeId(new_node),
-                  cluster_->GetDeadline(node)));
+                  cluster_->GetDeadline(node), /*check=*/nullptr));
   }
 
   absl::StatusOr<std::optional<LogIndex>> ForceRecovery(

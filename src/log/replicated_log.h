@@ -53,6 +53,13 @@ class StateMachine {
   // postpones a checkpoint that would not halve its files.
   virtual size_t EstimateCheckpointBytes() const { return 0; }
 
+  // Returns whether `payload` is a fence: a replacement of a replica takes
+  // effect after that entry only if ReplaceReplica's check has also run after
+  // it.
+  virtual bool IsReplacementFence(const std::string& /*payload*/) const {
+    return false;
+  }
+
   // Returns a function that builds the state of a checkpoint captured at an
   // index. That may run on any thread, also after the log is dropped.
   virtual CheckpointParser MakeCheckpointParser() = 0;
@@ -61,6 +68,8 @@ class StateMachine {
 struct LogStatus {
   // The replicas of the latest known configuration, the leader first.
   std::vector<NodeId> replica_node_ids;
+  // The replicas that follow them, while that configuration is joint.
+  std::vector<NodeId> next_replica_node_ids;
   // Whether that configuration is committed and no replacement is under way,
   // as far as this node knows. A replica that has failed since does not matter.
   bool is_stable = false;
@@ -113,10 +122,15 @@ class ReplicatedLog {
   virtual Task<absl::Status> WaitUntilReplicasRecover(
       MonotonicTime deadline) = 0;
 
-  // Replaces one replica. Yields OK once the new configuration is stable.
+  using ReplacementCheck = std::function<Task<absl::Status>()>;
+
+  // Replaces one replica. Yields OK once the new configuration is stable. Calls
+  // `check`, unless null, before each request to add the node, and yields its
+  // error.
   virtual Task<absl::Status> ReplaceReplica(NodeId old_node_id,
                                             NodeId new_node_id,
-                                            MonotonicTime deadline) = 0;
+                                            MonotonicTime deadline,
+                                            ReplacementCheck check) = 0;
 
   // Restarts a log that has lost its quorum from the live node with the most
   // recent entries, which may lose acknowledged ones. Yields an index up to

@@ -221,6 +221,14 @@ size_t Collection::EstimateCheckpointBytes() const {
          snapshot.manifest->settings().dimension() * sizeof(float);
 }
 
+bool Collection::IsReplacementFence(const std::string& payload) const {
+  // Exceeds the size of a ReportRestart, and spares the parsing of writes.
+  constexpr size_t kMaxFenceBytes = 8;
+  if (payload.size() > kMaxFenceBytes) return false;
+  const auto command = ParseMessage<proto::Command>(payload);
+  return command.ok() && command->has_report_restart();
+}
+
 StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
   return
       [this](LogIndex index,

@@ -99,6 +99,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
                                 const std::string& payload) override;
   CheckpointSerializer CaptureCheckpoint() override;
   size_t EstimateCheckpointBytes() const override;
+  bool IsReplacementFence(const std::string& payload) const override;
   CheckpointParser MakeCheckpointParser() override;
 
   // Calls `apply` with `*state_` on the executor, and publishes the result.

@@ -41,7 +41,8 @@ class CutLinkTest : public testing::TestWithParam<uint64_t> {
       ASSERT_OK(nodes_.RunTask(
           client, collection_.GetCollection().GetLog().ReplaceReplica(
                       old_id, nodes_.GetNodeId(spare),
-                      nodes_.GetContext(client).loop.GetTime() + 10s)));
+                      nodes_.GetContext(client).loop.GetTime() + 10s,
+                      /*check=*/nullptr)));
     }
     ASSERT_FALSE(IsControllerOrClient(GetLeader()));
   }

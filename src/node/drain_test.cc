@@ -184,6 +184,101 @@ TEST_F(UncommittedFilesTest, RecordOfAnEarlierImportIsCommittedOnActiveNodes) {
                   testing::Ne(nodes_.GetNodeId(holder_indexes[0]))));
 }
 
+// Delays one of the first requests to the store after the creation has begun.
+TEST(LogPlacementTest, CreationAvoidsANodeWhoseRemovalHasFinished) {
+  SetMinimumSeverity(Severity::kError);
+  for (uint64_t request_index = 0; request_index < 12; ++request_index) {
+    SimulatedNodes nodes(/*seed=*/1, /*node_count=*/5);
+    ASSERT_TRUE(nodes.WaitUntilReady());
+    nodes.RunFor(1s);
+    SimulatedStore& store = nodes.GetStore();
+    const uint64_t request_count = store.GetRequestCount() + request_index;
+    const auto wait_for_request_count = [&](uint64_t count) {
+      while (store.GetRequestCount() < count) nodes.RunFor(100us);
+    };
+    store.SetLatency({1ms, 1ms});
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    std::optional<absl::StatusOr<CollectionDescription>> description;
+    nodes.GetContext(4).loop.StartTimer(
+        nodes.GetContext(4).loop.GetTime(), [&] {
+          Spawn(nodes.GetContext(4).loop,
+                nodes.GetService(4).CreateCollection(kName, settings),
+                [&](const auto& result) { description = result; });
+        });
+    wait_for_request_count(request_count);
+    store.SetLatency({900ms, 900ms});
+    wait_for_request_count(request_count + 1);
+    store.SetLatency({1ms, 1ms});
+
+    ASSERT_OK_AND_ASSIGN(const NodeAssignments assignments,
+                         nodes.Call(2, &Service::SetNodeState,
+                                    MakeIntent(0, proto::NodeIntent::REMOVED)));
+    ASSERT_TRUE(nodes.RunUntil([&] { return description.has_value(); }, 1min));
+    ASSERT_OK(*description);
+    if (assignments.log_count == 0) {
+      EXPECT_THAT((*description)->log_node_ids,
+                  testing::Not(testing::Contains(nodes.GetNodeId(0))))
+          << "request_index=" << request_index;
+    }
+  }
+}
+
+TEST(LogPlacementTest, PendingReplacementAvoidsANodeWhoseRemovalHasFinished) {
+  SetMinimumSeverity(Severity::kError);
+  for (const size_t removed_index : {3, 4}) {
+    SimulatedNodes nodes(/*seed=*/1, /*node_count=*/5);
+    ASSERT_TRUE(nodes.WaitUntilReady());
+    nodes.RunFor(1s);
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
+    nodes.RunFor(2s);
+    // The replacement of node 2 waits until its destination responds.
+    for (const size_t index : {3, 4}) nodes.PauseNode(index);
+    ASSERT_OK(nodes.Call(0, &Service::SetNodeState,
+                         MakeIntent(2, proto::NodeIntent::DRAINING)));
+    nodes.RunFor(1s);
+    ASSERT_OK_AND_ASSIGN(
+        const NodeAssignments assignments,
+        nodes.Call(0, &Service::SetNodeState,
+                   MakeIntent(removed_index, proto::NodeIntent::REMOVED)));
+    ASSERT_EQ(assignments.log_count, 0);
+    for (const size_t index : {3, 4}) nodes.ResumeNode(index);
+
+    std::vector<NodeId> replica_ids;
+    for (int step = 0; step < 2000; ++step) {
+      nodes.RunFor(5ms);
+      replica_ids =
+          nodes.GetService(0).DescribeCluster()->collections[0].log_node_ids;
+      ASSERT_THAT(
+          replica_ids,
+          testing::Not(testing::Contains(nodes.GetNodeId(removed_index))));
+    }
+    EXPECT_THAT(replica_ids,
+                testing::Not(testing::Contains(nodes.GetNodeId(2))));
+  }
+}
+
+TEST(LogPlacementTest, ForcedRecoveryPrefersActiveNodes) {
+  SetMinimumSeverity(Severity::kError);
+  SimulatedNodes nodes(/*seed=*/1, /*node_count=*/6);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
+  ASSERT_OK(nodes.Call(0, &Service::SetNodeState,
+                       MakeIntent(3, proto::NodeIntent::REMOVED)));
+  for (const size_t index : {0, 1}) nodes.CrashNode(index);
+  nodes.RunFor(20s);
+  ASSERT_OK(nodes.Call(2, &Service::RecoverCluster).value().at(0).error);
+  EXPECT_THAT(
+      nodes.GetService(2).DescribeCluster()->collections[0].log_node_ids,
+      testing::UnorderedElementsAre(nodes.GetNodeId(2), nodes.GetNodeId(4),
+                                    nodes.GetNodeId(5)));
+}
+
 TEST(RemainingNodesTest, AcceptsOneOfTwoConcurrentDrains) {
   MaintainedCollection collection({});
   SimulatedNodes& nodes = collection.GetNodes();

@@ -45,12 +45,14 @@ class SimulatedStore::Client final : public KeyValueStore {
 
   Task<absl::StatusOr<int64_t>> ComparePrefixAndSwap(
       std::string prefix, int64_t max_revision, std::string key,
-      std::string value, MonotonicTime deadline) override {
+      int64_t expected_revision, std::string value,
+      MonotonicTime deadline) override {
     return SendRequest<absl::StatusOr<int64_t>>(
-        deadline, [prefix = std::move(prefix), max_revision,
+        deadline, [prefix = std::move(prefix), max_revision, expected_revision,
                    entry = Entry{{std::move(key), std::move(value)}}](
                       SimulatedStore& store, auto respond) {
-          respond(store.ComparePrefixAndSwap(prefix, max_revision, entry));
+          respond(store.ComparePrefixAndSwap(prefix, max_revision, entry,
+                                             expected_revision));
         });
   }
 
@@ -185,17 +187,16 @@ absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
 }
 
 absl::StatusOr<int64_t> SimulatedStore::ComparePrefixAndSwap(
-    const std::string& prefix, int64_t max_revision, Entry entry) {
-  int64_t key_revision = 0;
+    const std::string& prefix, int64_t max_revision, Entry entry,
+    int64_t expected_revision) {
   for (const KeyValue& stored : ReadPrefix(prefix).entries) {
     if (stored.revision > max_revision) {
       return absl::AbortedError(
           absl::StrFormat("key %s has revision %d, expected at most %d",
                           stored.key, stored.revision, max_revision));
     }
-    if (stored.key == entry.key_value.key) key_revision = stored.revision;
   }
-  return CompareAndSwap(std::move(entry), key_revision);
+  return CompareAndSwap(std::move(entry), expected_revision);
 }
 
 absl::Status SimulatedStore::DeleteKeys(const std::vector<KeyValue>& entries) {

@@ -78,7 +78,8 @@ class SimulatedStore {
                                          int64_t expected_revision);
   absl::StatusOr<int64_t> ComparePrefixAndSwap(const std::string& prefix,
                                                int64_t max_revision,
-                                               Entry entry);
+                                               Entry entry,
+                                               int64_t expected_revision);
   absl::Status DeleteKeys(const std::vector<KeyValue>& entries);
   void AddWatch(Watch watch);
   // Returns false, and does not notify, if there is no change for `watch`.

@@ -23,6 +23,19 @@ constexpr Duration kHolderTimeout = 5min;
 using FileNonces = std::set<uint64_t>;
 using FileRequests = std::map<NodeId, proto::FindIntactFilesRequest>;
 
+// A drained node may be stopped at any time, so it becomes a log replica only
+// if the live and active log hosts are too few for a quorum.
+std::vector<NodeId> SelectSpareNodes(const ClusterView& view) {
+  std::vector<NodeId> live_ids;
+  std::vector<NodeId> active_ids;
+  for (const auto& [node_id, member] : view.members) {
+    if (!member.is_live || !member.registration.is_log_replica()) continue;
+    live_ids.push_back(node_id);
+    if (member.AcceptsLogs()) active_ids.push_back(node_id);
+  }
+  return active_ids.size() > kLogReplicaCount / 2 ? active_ids : live_ids;
+}
+
 // A node may run without a lease, for example while it cannot reach etcd.
 Task<bool> IsRunning(const NodeContext& context,
                      const ClusterDirectory& directory, NodeId node_id) {
@@ -150,15 +163,9 @@ Task<CollectionRecovery> RecoverCollection(
     const NodeContext& context, const ClusterDirectory& directory,
     std::shared_ptr<Collection> collection) {
   CollectionRecovery recovery{.name = collection->GetName()};
-  std::vector<NodeId> spare_node_ids;
-  for (const auto& [node_id, member] : directory.GetView()->members) {
-    if (member.is_live && member.registration.is_log_replica()) {
-      spare_node_ids.push_back(node_id);
-    }
-  }
   const MonotonicTime deadline = context.loop.GetTime() + kLogTimeout;
   const auto last_kept_index = co_await collection->GetLog().ForceRecovery(
-      std::move(spare_node_ids),
+      SelectSpareNodes(*directory.GetView()),
       ZoneMap(*directory.GetView(), &Member::AcceptsLogs), deadline);
   recovery.error = last_kept_index.status();
   if (!recovery.error.ok()) co_return recovery;

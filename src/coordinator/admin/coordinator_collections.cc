@@ -167,12 +167,15 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
     SIVF_CO_RETURN_IF_ERROR(
         CheckNodesUpgraded(directory_, kStateLimitsVersion));
   }
+  const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
+    return PlanCollection(name, settings, view);
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry requested,
+                           plan(*directory_.GetView()));
   SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::CatalogEntry requested,
-      PlanCollection(name, std::move(settings), *directory_.GetView()));
-  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry entry,
-                           co_await directory_.GetCatalog().CreateCollection(
-                               requested, deadline, placeholder_revision));
+      const proto::CatalogEntry entry,
+      co_await directory_.GetCatalog().CreateCollection(
+          requested, deadline, placeholder_revision, plan));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeChangedCollection(name));
   if (is_new) {

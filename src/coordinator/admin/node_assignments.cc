@@ -75,8 +75,9 @@ Task<absl::Status> RefreshSnapshot(Collection& collection,
   co_return (co_await collection.GetFreshSnapshot(deadline)).status();
 }
 
-// The controller reads the node states again before its next commit, and the
-// log rejects a commit that it prepared earlier.
+// The controller reads the node states again before its next commit or
+// replacement of a log replica, and the log rejects one that it prepared
+// earlier.
 Task<absl::Status> FenceCommits(Collection& collection,
                                 MonotonicTime deadline) {
   proto::Command command;
@@ -124,8 +125,10 @@ NodeAssignments CountAssignments(const CollectionList& collections,
     if (collection->IsClosed()) continue;
     assignments.segment_count +=
         CountFiles(*collection->GetLatestSnapshot().manifest, intent.node_id());
-    assignments.log_count += std::ranges::count(
-        collection->GetLog().GetStatus().replica_node_ids, intent.node_id());
+    const LogStatus log = collection->GetLog().GetStatus();
+    assignments.log_count += std::max(
+        std::ranges::count(log.replica_node_ids, intent.node_id()),
+        std::ranges::count(log.next_replica_node_ids, intent.node_id()));
   }
   return assignments;
 }

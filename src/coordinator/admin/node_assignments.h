@@ -23,8 +23,9 @@ NodeAssignments CountAssignments(const CollectionList& collections,
                                  const proto::NodeIntent& intent);
 
 // Counts all that the node holds, also for work that is not committed yet. If
-// both counts are 0, no later commit assigns the node a file until it is active
-// again. Requires that the store has a state other than ACTIVE for the node.
+// both counts are 0, the node receives no file or log replica until it is
+// active again. Requires that the store has a state other than ACTIVE for the
+// node.
 Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
     const NodeContext& context, ClusterDirectory& directory,
     CollectionList collections, proto::NodeIntent intent,
