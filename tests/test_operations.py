@@ -9,6 +9,7 @@ import numpy as np
 
 from support.client import BRUTE_FORCE, Collection, get_hit_ids
 from support.cluster import run_sivf
+from support.http_proxy import HttpProxy
 from support.oracle import generate_vectors
 from support.waiting import wait_until
 
@@ -69,6 +70,51 @@ def test_recovery_reports_what_two_lost_nodes_held(start_cluster):
         assert expected_ids <= set(get_hit_ids(result))
         assert len(result["hits"]) == ROW_COUNT + 2 - sum(s["row_count"] for s in lost_segments)
     assert "nothing to discard" in run_command(collection, "node", "recover", "--accept-data-loss")
+
+
+def test_retried_recovery_reports_the_losses_of_its_first_attempt(start_cluster):
+    cluster = start_cluster(node_count=4)
+    fill_collection(cluster.get_collection("items"))
+    description = cluster.get_collection("items").describe()
+    lost_nodes = next(
+        set(segment["node_ids"])
+        for segment in description["segments"]
+        if set(segment["node_ids"]) < set(description["log_node_ids"])
+    )
+    lost_ids = [
+        s["segment_id"] for s in description["segments"] if set(s["node_ids"]) == lost_nodes
+    ]
+    first, second = (
+        cluster.get_collection("items", node_id)
+        for node_id in sorted(set(cluster.node_ids) - lost_nodes)
+    )
+    cluster.kill(*lost_nodes)
+    for collection in (first, second):
+        wait_until(
+            lambda collection=collection: (
+                f"{len(lost_ids)} segments have no live holder" in run_command(collection, "status")
+            ),
+            "status names the holders",
+        )
+
+    arguments = ("node", "recover", "--accept-data-loss")
+    with HttpProxy(first.client) as proxy:
+        proxy.drop_next_response("/recover")
+        result = run_sivf(*arguments, "--endpoint", proxy.endpoint, check=False)
+    assert result.returncode == 1
+    assert "the recovery is complete, but was retried" in result.stderr
+    assert "nothing to discard" not in result.stdout
+    assert "(earlier request): restarted the log" in result.stdout
+    assert "(earlier request): discarded these segments" in result.stdout
+
+    # The record outlives the processes, and every node reports it.
+    cluster.kill(*(set(cluster.node_ids) - lost_nodes))
+    cluster.start()
+    (report,) = json.loads(run_command(second, *arguments, "--json"))["collections"]
+    assert report["discarded_segments"] == []
+    log_loss, segment_loss = report["earlier_losses"]
+    assert int(log_loss["last_kept_version"]) >= int(description["snapshot_version"])
+    assert [segment["segment_id"] for segment in segment_loss["discarded_segments"]] == lost_ids
 
 
 def test_retrain_replaces_the_model_that_status_shows(collection):

@@ -8,6 +8,7 @@
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
+#include "rpc/asio_event_loop.h"
 
 namespace sivf {
 namespace {
@@ -22,9 +23,15 @@ struct RecoverArguments {
   bool accepts_data_loss = false;
 };
 
-void PrintRecovery(const json::value& collection) {
-  const std::string name = GetStringField(collection, "name");
-  const std::string version = GetStringField(collection, "last_kept_version");
+struct RecoveryResponse {
+  json::value body;
+  // Whether an attempt failed first, which may have discarded data.
+  bool is_retried = false;
+};
+
+// Returns false if `loss` is empty.
+bool PrintLoss(const std::string& name, const json::value& loss) {
+  const std::string version = GetStringField(loss, "last_kept_version");
   if (!version.empty()) {
     absl::PrintF(
         "%s: restarted the log; any write acknowledged with a "
@@ -33,8 +40,7 @@ void PrintRecovery(const json::value& collection) {
   }
   std::vector<std::vector<std::string>> table = {
       {"SEGMENT", "ROWS", "MIN ID", "MAX ID", "HOLDERS"}};
-  for (const json::value& segment :
-       GetArrayField(collection, "discarded_segments")) {
+  for (const json::value& segment : GetArrayField(loss, "discarded_segments")) {
     table.push_back({GetStringField(segment, "segment_id"),
                      std::to_string(GetCountField(segment, "row_count")),
                      GetStringField(segment, "min_row_id"),
@@ -43,9 +49,50 @@ void PrintRecovery(const json::value& collection) {
   }
   if (table.size() > 1) {
     absl::PrintF("%s: discarded these segments:\n%s", name, FormatTable(table));
-  } else if (version.empty() && GetErrorField(collection).ok()) {
+  }
+  return table.size() > 1 || !version.empty();
+}
+
+void PrintRecovery(const json::value& collection, bool is_complete) {
+  const std::string name = GetStringField(collection, "name");
+  if (!PrintLoss(name, collection) && is_complete) {
     absl::PrintF("%s: nothing to discard.\n", name);
   }
+  for (const json::value& loss : GetArrayField(collection, "earlier_losses")) {
+    PrintLoss(name + " (earlier request)", loss);
+  }
+}
+
+// Returns an error if a failed attempt may have discarded data that the last
+// response does not report as its own.
+absl::Status CheckFailedAttempts(const json::value& collection) {
+  const json::value& losses = GetField(collection, "earlier_losses");
+  if (!losses.is_array()) {
+    return absl::UnavailableError(
+        "a failed attempt may have discarded data, which an older release does "
+        "not "
+        "record; see the warnings in the nodes' logs");
+  }
+  if (losses.get_array().empty()) return absl::OkStatus();
+  return absl::UnavailableError(
+      "a failed attempt of this command may have caused the losses that are "
+      "reported for an earlier request");
+}
+
+Task<absl::StatusOr<RecoveryResponse>> RequestRecovery(
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
+                           ClusterClient::Create(loop, endpoints));
+  SIVF_CO_RETURN_IF_ERROR(co_await client->SelectEndpoint());
+  RecoveryResponse response;
+  CallOptions options;
+  options.is_retried = &response.is_retried;
+  const HttpRequest request{"POST", "/v1/cluster/recover",
+                            R"({"accept_data_loss":true})"};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      response.body, co_await client->Call(
+                         request, loop.GetTime() + kRecoveryTimeout, options));
+  co_return response;
 }
 
 absl::Status RunRecover(const RecoverArguments& arguments) {
@@ -56,25 +103,37 @@ absl::Status RunRecover(const RecoverArguments& arguments) {
         "or pass --accept-data-loss");
   }
   absl::FPrintF(stderr, "Examining the logs and the segments' holders.\n");
-  SIVF_ASSIGN_OR_RETURN(const json::value response,
-                        CallCluster(arguments.client.endpoints,
-                                    {"POST", "/v1/cluster/recover",
-                                     R"({"accept_data_loss":true})"},
-                                    kRecoveryTimeout));
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const RecoveryResponse response,
+      loop.RunTask(RequestRecovery(loop, arguments.client.endpoints)));
   if (arguments.client.prints_json) {
-    absl::PrintF("%s\n", json::serialize(response));
+    absl::PrintF("%s\n", json::serialize(response.body));
   }
   std::string errors;
-  for (const json::value& collection : GetArrayField(response, "collections")) {
-    if (!arguments.client.prints_json) PrintRecovery(collection);
-    if (const absl::Status error = GetErrorField(collection); !error.ok()) {
-      absl::StrAppendFormat(&errors, "\n%s: %s",
-                            GetStringField(collection, "name"),
-                            error.message());
-    }
+  std::string report_errors;
+  for (const json::value& collection :
+       GetArrayField(response.body, "collections")) {
+    const absl::Status error = GetErrorField(collection);
+    const absl::Status report_error = response.is_retried
+                                          ? CheckFailedAttempts(collection)
+                                          : absl::OkStatus();
+    if (!arguments.client.prints_json)
+      PrintRecovery(collection, error.ok() && report_error.ok());
+    const std::string name = GetStringField(collection, "name");
+    if (!error.ok())
+      absl::StrAppendFormat(&errors, "\n%s: %s", name, error.message());
+    if (!report_error.ok())
+      absl::StrAppendFormat(&report_errors, "\n%s: %s", name,
+                            report_error.message());
   }
-  return errors.empty() ? absl::OkStatus()
-                        : absl::UnavailableError("cannot recover:" + errors);
+  if (!errors.empty())
+    return absl::UnavailableError("cannot recover:" + errors + report_errors);
+  return report_errors.empty()
+             ? absl::OkStatus()
+             : absl::UnavailableError(
+                   "the recovery is complete, but was retried:" +
+                   report_errors);
 }
 
 }  // namespace

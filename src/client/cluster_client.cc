@@ -108,6 +108,8 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
         *upload_time += extension;
       };
     }
+    if (attempt_count > 1 && options.is_retried != nullptr)
+      *options.is_retried = true;
     absl::StatusOr<HttpResponse> response =
         co_await SendAttempt(index, request, deadline, options);
     if (attempt_count <= kMaxDeadlineExtensionCount) deadline += *upload_time;

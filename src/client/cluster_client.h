@@ -29,6 +29,8 @@ struct CallOptions {
   // The time until the last progress of the request's body counts neither
   // towards `attempt_timeout` nor, for the first attempts, the deadline.
   bool excludes_upload_time = false;
+  // Unless null, is set to true when the call repeats its request.
+  bool* is_retried = nullptr;
 };
 
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.

@@ -297,6 +297,12 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
           .ToProto();
   configuration.set_leader_node_id(context.node.node_id);
   configuration.set_commit_index(survey->last_kept_index);
+  auto& last_kept_indexes = *configuration.mutable_last_kept_indexes();
+  last_kept_indexes = replica.GetConfiguration().last_kept_indexes();
+  last_kept_indexes.Add(survey->last_kept_index);
+  if (last_kept_indexes.size() > kMaxRecordedRecoveryCount) {
+    last_kept_indexes.erase(last_kept_indexes.begin());
+  }
   *configuration.mutable_replica_node_ids() = request.replica_node_ids();
   *configuration.mutable_instances() = request.instances();
   SIVF_CO_RETURN_IF_ERROR(ValidateMessage(configuration));

@@ -188,6 +188,8 @@ LogStatus LogNode::GetStatus() const {
                          GetPosition(replica.GetCommittedConfiguration());
   status.excluded_node_id =
       GetExcludedNodeId(replica.GetCommittedConfiguration());
+  status.last_kept_indexes.assign(configuration.last_kept_indexes().begin(),
+                                  configuration.last_kept_indexes().end());
   status.is_started =
       replica.GetCommittedConfiguration().position().index() > 0;
   status.has_applied_read_index = catch_up_status_.ok();

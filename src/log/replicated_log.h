@@ -21,6 +21,9 @@ namespace sivf {
 
 inline constexpr size_t kLogReplicaCount = 3;
 
+// Bounds a collection's records of each kind of loss.
+inline constexpr int kMaxRecordedRecoveryCount = 4;
+
 // The least jump of the log index at a forced recovery.
 inline constexpr LogIndex kForcedRecoveryIndexGap = LogIndex{1} << 32;
 
@@ -75,6 +78,8 @@ struct LogStatus {
   bool is_stable = false;
   // The replica without which the other two can recover, or an empty ID.
   NodeId excluded_node_id;
+  // The results of the latest forced recoveries, the oldest first.
+  std::vector<LogIndex> last_kept_indexes;
   // Whether this node knows that the log has had a leader.
   bool is_started = false;
   // Whether this process has applied a read index obtained after it started.

@@ -261,7 +261,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       return Commit(command, manifest);
     case proto::Command::kDiscardSegments:
       manifest.set_commit_index(index_);
-      return DiscardSegments(command.discard_segments(), manifest);
+      return DiscardSegments(command.discard_segments(), index_, manifest);
     case proto::Command::kSubmitJob:
       return SubmitJob(command.submit_job(), index_, manifest);
     case proto::Command::kAddImportPart:

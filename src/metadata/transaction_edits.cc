@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 
+#include "log/replicated_log.h"
 #include "metadata/manifest.h"
 #include "metadata/repeated_field.h"
 
@@ -168,6 +169,24 @@ absl::Status UpdateModels(const proto::CommitTransactions& command,
   return absl::OkStatus();
 }
 
+void AddDiscardRecord(const proto::DiscardSegments& command, LogIndex index,
+                      proto::Manifest& manifest) {
+  auto& records = *manifest.mutable_discard_records();
+  if (records.size() >= kMaxRecordedRecoveryCount)
+    records.erase(records.begin());
+  proto::DiscardRecord& record = *records.Add();
+  record.set_index(index);
+  for (const proto::SegmentInfo& segment : command.segments()) {
+    proto::SegmentInfo& summary = *record.add_segments();
+    summary.set_segment_id(segment.segment_id());
+    summary.set_row_count(segment.row_count());
+    summary.set_deleted_row_count(segment.deleted_row_count());
+    summary.set_min_row_id(segment.min_row_id());
+    summary.set_max_row_id(segment.max_row_id());
+    *summary.mutable_node_ids() = segment.node_ids();
+  }
+}
+
 }  // namespace
 
 absl::Status BeginTransaction(const proto::BeginTransaction& command,
@@ -233,7 +252,7 @@ absl::StatusOr<LogIndex> CommitTransactions(
 }
 
 absl::Status DiscardSegments(const proto::DiscardSegments& command,
-                             proto::Manifest& manifest) {
+                             LogIndex index, proto::Manifest& manifest) {
   std::set<SegmentId> ids;
   for (const proto::SegmentInfo& expected : command.segments()) {
     const proto::SegmentInfo* segment =
@@ -247,6 +266,7 @@ absl::Status DiscardSegments(const proto::DiscardSegments& command,
     }
     ids.insert(expected.segment_id());
   }
+  if (command.is_recorded()) AddDiscardRecord(command, index, manifest);
   const auto is_discarded = [&](SegmentId id) { return ids.contains(id); };
   EraseIf(*manifest.mutable_transactions(),
           [&](const proto::Transaction& transaction) {

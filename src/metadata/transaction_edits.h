@@ -22,6 +22,6 @@ absl::StatusOr<LogIndex> CommitTransactions(
     const proto::CommitTransactions& command, proto::Manifest& manifest);
 
 absl::Status DiscardSegments(const proto::DiscardSegments& command,
-                             proto::Manifest& manifest);
+                             LogIndex index, proto::Manifest& manifest);
 
 }  // namespace sivf

@@ -237,6 +237,12 @@ struct ClusterDescription {
   std::vector<std::string> zone_warnings;
 };
 
+// One restart of the log, or one removal of segments, by an earlier request.
+struct EarlierLoss {
+  std::optional<LogIndex> last_kept_version;
+  std::vector<proto::SegmentInfo> discarded_segments;
+};
+
 // What a forced recovery gave up in one collection.
 struct CollectionRecovery {
   std::string name;
@@ -244,6 +250,8 @@ struct CollectionRecovery {
   std::optional<LogIndex> last_kept_version;
   std::vector<proto::SegmentInfo> discarded_segments;
   absl::Status error;  // Not OK if the recovery is incomplete.
+  // The latest ones. Absent while a node of an older release keeps no record.
+  std::optional<std::vector<EarlierLoss>> earlier_losses;
 };
 
 struct RecallRequest {

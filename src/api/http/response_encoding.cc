@@ -249,14 +249,24 @@ json::object ConvertDiscardedSegment(const proto::SegmentInfo& segment) {
            json::array(segment.node_ids().begin(), segment.node_ids().end())}};
 }
 
-json::object ConvertRecovery(const CollectionRecovery& recovery) {
+json::object ConvertLoss(const EarlierLoss& loss) {
   json::object object = {
-      {"name", recovery.name},
       {"last_kept_version", nullptr},
       {"discarded_segments",
-       ConvertArray(recovery.discarded_segments, ConvertDiscardedSegment)}};
-  if (recovery.last_kept_version.has_value()) {
-    object["last_kept_version"] = std::to_string(*recovery.last_kept_version);
+       ConvertArray(loss.discarded_segments, ConvertDiscardedSegment)}};
+  if (loss.last_kept_version.has_value()) {
+    object["last_kept_version"] = std::to_string(*loss.last_kept_version);
+  }
+  return object;
+}
+
+json::object ConvertRecovery(const CollectionRecovery& recovery) {
+  json::object object =
+      ConvertLoss({recovery.last_kept_version, recovery.discarded_segments});
+  object["name"] = recovery.name;
+  if (recovery.earlier_losses.has_value()) {
+    object["earlier_losses"] =
+        ConvertArray(*recovery.earlier_losses, ConvertLoss);
   }
   if (!recovery.error.ok()) object["error"] = ConvertError(recovery.error);
   return object;

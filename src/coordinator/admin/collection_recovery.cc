@@ -10,6 +10,7 @@
 #include "base/logging.h"
 #include "cluster/zone_map.h"
 #include "log/node_ping.h"
+#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -107,6 +108,8 @@ Task<absl::Status> DiscardLostSegments(const NodeContext& context,
     }
   }
   if (!command.has_discard_segments()) co_return absl::OkStatus();
+  command.mutable_discard_segments()->set_is_recorded(
+      CheckNodesUpgraded(directory, kVerifiedStateVersion).ok());
   const absl::StatusOr<LogIndex> index = co_await collection.Propose(
       command, context.loop.GetTime() + kLogTimeout);
   for (const auto& segment : command.discard_segments().segments()) {
@@ -157,9 +160,27 @@ Task<absl::Status> CheckModels(const NodeContext& context,
   co_return absl::OkStatus();
 }
 
-}  // namespace
+// Returns the recorded losses other than those of `recovery`.
+std::vector<EarlierLoss> ListEarlierLosses(Collection& collection,
+                                           const CollectionRecovery& recovery) {
+  std::vector<EarlierLoss> losses;
+  const LogStatus log = collection.GetLog().GetStatus();
+  for (const LogIndex index : log.last_kept_indexes) {
+    if (index != recovery.last_kept_version) losses.push_back({index, {}});
+  }
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  for (const proto::DiscardRecord& record : manifest->discard_records()) {
+    if (!std::ranges::equal(record.segments(), recovery.discarded_segments, {},
+                            &proto::SegmentInfo::segment_id,
+                            &proto::SegmentInfo::segment_id)) {
+      losses.push_back(
+          {std::nullopt, {record.segments().begin(), record.segments().end()}});
+    }
+  }
+  return losses;
+}
 
-Task<CollectionRecovery> RecoverCollection(
+Task<CollectionRecovery> DiscardLostData(
     const NodeContext& context, const ClusterDirectory& directory,
     std::shared_ptr<Collection> collection) {
   CollectionRecovery recovery{.name = collection->GetName()};
@@ -178,6 +199,19 @@ Task<CollectionRecovery> RecoverCollection(
       co_await DiscardLostSegments(context, directory, *collection, recovery);
   if (!recovery.error.ok()) co_return recovery;
   recovery.error = co_await CheckModels(context, directory, *collection);
+  co_return recovery;
+}
+
+}  // namespace
+
+Task<CollectionRecovery> RecoverCollection(
+    const NodeContext& context, const ClusterDirectory& directory,
+    std::shared_ptr<Collection> collection) {
+  CollectionRecovery recovery =
+      co_await DiscardLostData(context, directory, collection);
+  if (CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
+    recovery.earlier_losses = ListEarlierLosses(*collection, recovery);
+  }
   co_return recovery;
 }
 
