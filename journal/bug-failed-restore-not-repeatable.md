@@ -7,6 +7,11 @@ deleting the collection, which would discard the acknowledged write.
 
 **Cause.** `sivf restore` refuses any target that has rows, including those written during its own earlier attempt.
 
-**State.** Open. A fix was written and compiled, but not tested or merged in time.
+**Fix.** A restore sends a `restore_token`, the digest of its backup's checksums. When its job fails or is cancelled, the state machine moves the record
+to a placeholder job. A job with the same token takes over the record of the placeholder or of an unpublished attempt, and skips the check for rows.
+Merely accepting rows would have undone the deletes and upserts since the first attempt.
 
-**Test.** `tests/known_bugs/operations/failed_restore_is_not_repeatable_after_a_write.py`, expected to fail.
+**Cost.** The placeholder records writes until it expires after an hour; a collection with rows is then refused again. It is also refused if the record
+exceeded its limits, or if the first attempt ended before it had a job.
+
+**Test.** `test_repeated_restore_keeps_the_writes_since_its_first_attempt` in `tests/test_backup.py`.

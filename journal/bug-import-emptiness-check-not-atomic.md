@@ -7,8 +7,12 @@
 
 **Cause.** The commands check only at their start that the target is empty, and ignore an unpublished import. SIGHUP does not cancel the job.
 
-**State.** Open. A fix for `sivf restore` and `sivf import`, which checks the condition in the state machine and handles SIGHUP, was written and
-compiled, but not tested or merged in time. No fix was attempted yet for Python's `sivf-import`.
+**Fix.** The jobs of restores and of imports with default IDs are exclusive. The server checks emptiness at or after their creation, and the log entry that
+publishes an import fails every exclusive job that is later, or any exclusive job if the published one is exclusive too. Requiring emptiness at
+publication would have failed restores beside writes. `sivf-import` creates its job before it knows the IDs, so it passes that job's record to an
+exclusive one with `rank_job_id`.
 
-**Tests.** `tests/known_bugs/operations/restore_merges_with_interrupted_restore.py`,
-`tests/known_bugs/clients/overlapping_imports_with_default_ids_overwrite.py`, expected to fail.
+**Cost.** Exclusive jobs need state version 2 on all nodes, so they get 503 during a rolling upgrade.
+
+**Tests.** `test_restore_fails_once_another_restore_is_published` in `tests/test_backup.py`, and `test_second_of_two_imports_with_default_ids_is_refused`
+in `tests/test_import.py` and `tests/python_client/test_file_import.py`.

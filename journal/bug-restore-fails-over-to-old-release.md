@@ -8,7 +8,9 @@ upserts were overwritten.
 **Cause.** An upgraded node refuses the import with a retryable status, so the client moves on to the node of 0.1.0, whose job keeps no record of
 later writes. `sivf import` and `sivf-import` make the same call.
 
-**State.** Open. A fix for `sivf restore` and `sivf import`, which then refuse until all nodes are upgraded, was written and compiled, but not tested
-or merged in time. No fix was attempted yet for Python's `sivf-import`.
+**Fix.** All three commands always send the field `require_unwritten`, which older nodes refuse as unknown, so only a node that checks the cluster's
+versions creates their job.
 
-**Test.** `tests/known_bugs/operations/restore_during_rolling_upgrade_undoes_writes.py`, expected to fail.
+**Cost.** The commands of this release cannot import through a node of any older release. A program that sends no field can still reach a node of 0.1.0.
+
+**Test.** `test_import_creates_no_job_on_a_node_of_an_older_release` in `tests/test_import.py`.

@@ -525,6 +525,68 @@ def test_damaged_backup_names_the_cause_and_creates_no_collection(collection, ta
         assert target.client.send("GET", target.path).status == 404
 
 
+def test_restore_is_refused_after_a_write_between_its_collection_and_its_job(
+    collection, target, tmp_path
+):
+    populate_mirror(collection)
+    run_client_command("backup", collection, tmp_path)
+
+    def delete_row(method: str, path: str) -> bool:
+        if (method, path) == ("PUT", target.path):
+            target.delete([7])
+        return False
+
+    with HttpProxy(target.client) as proxy:
+        proxy.drops_response = delete_row
+        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name, tmp_path]
+        result = run_sivf("restore", *arguments, check=False)
+
+    assert result.returncode == 1
+    assert "exists with upserts or deletes" in result.stderr
+    assert target.describe()["row_count"] == 0
+
+
+def test_restore_fails_once_another_restore_is_published(collection, target, tmp_path):
+    mirror = populate_mirror(collection)
+    run_client_command("backup", collection, tmp_path / "first")
+    mirror.delete(range(100))
+    run_client_command("backup", collection, tmp_path / "second")
+
+    with suspend_command(target, "/parts/0", "restore", tmp_path / "first") as process:
+        run_client_command("restore", target, tmp_path / "second")
+
+    assert process.returncode == 1
+    assert "another import or restore was published first" in process.error
+    assert_stored_rows_equal(target, get_row_bits(mirror.rows))
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_repeated_restore_keeps_the_writes_since_its_first_attempt(
+    collection, target, tmp_path, signal_number
+):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+    collection.delete([1])
+    run_client_command("backup", collection, tmp_path / "other")
+
+    with suspend_command(target, "/parts/0", "restore", tmp_path / "backup") as process:
+        mirror = MirroredCollection(target)
+        mirror.upsert(*generate_rows([6], seed=4))
+        target.delete([7])
+        process.send_signal(signal_number)
+        process.wait(COMMAND_TIMEOUT_S)
+    target.delete([8])
+    target.post("compact")
+
+    assert "exists with 1 rows" in (
+        run_client_command("restore", target, tmp_path / "other", check=False).stderr
+    )
+    run_client_command("restore", target, tmp_path / "backup")
+    del expected_rows[7], expected_rows[8]
+    assert_stored_rows_equal(target, expected_rows | get_row_bits(mirror.rows))
+    assert run_client_command("restore", target, tmp_path / "backup", check=False).returncode == 1
+
+
 def test_writes_during_a_restore_into_an_empty_collection_win(collection, target, tmp_path):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")

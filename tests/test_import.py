@@ -3,6 +3,7 @@
 import json
 import struct
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -150,3 +151,60 @@ def test_writes_after_the_creation_of_the_job_win(collection, tmp_path):
     expected_rows = dict(enumerate(VECTORS.tolist())) | {3: [0] * 5}
     del expected_rows[1], expected_rows[2]
     assert collection.get_rows(range(100)) == expected_rows
+
+
+def test_import_is_refused_after_a_write_to_a_collection_that_was_absent(collection, tmp_path):
+    path = write_vector_file(tmp_path / "rows.npy", VECTORS)
+
+    def delete_row(method: str, request_path: str) -> bool:
+        if (method, request_path) == ("PUT", collection.path):
+            collection.delete([1])
+        return False
+
+    with HttpProxy(collection.client) as proxy:
+        proxy.drops_response = delete_row
+        arguments = ["--collection", collection.name, "--first-id", 0, path]
+        result = run_sivf("import", "--endpoint", proxy.endpoint, *arguments, check=False)
+
+    assert "exists with upserts or deletes" in result.stderr
+    assert collection.describe()["row_count"] == 0
+
+
+@pytest.mark.parametrize("method_and_suffix", [("GET", ""), ("PUT", "/parts/0")])
+def test_second_of_two_imports_with_default_ids_is_refused(collection, tmp_path, method_and_suffix):
+    collection.create(VECTORS.shape[1])
+    path = write_vector_file(tmp_path / "rows.npy", VECTORS + 1)
+    pending_requests = [method_and_suffix]
+
+    def import_other_rows(method: str, request_path: str) -> bool:
+        if any(method == name and request_path.endswith(end) for name, end in pending_requests):
+            pending_requests.clear()
+            import_vectors(collection, VECTORS[:10])
+        return False
+
+    with HttpProxy(collection.client) as proxy:
+        proxy.drops_response = import_other_rows
+        arguments = ["--endpoint", proxy.endpoint, "--collection", collection.name, path]
+        result = run_sivf("import", *arguments, check=False)
+
+    assert result.returncode == 1
+    assert collection.get_rows(range(100)) == dict(enumerate(VECTORS[:10].tolist()))
+
+
+def test_import_creates_no_job_on_a_node_of_an_older_release(collection, tmp_path):
+    collection.create(VECTORS.shape[1])
+    path = write_vector_file(tmp_path / "rows.npy", VECTORS)
+    send = collection.client.send
+
+    def send_to_older_node(method: str, request_path: str, body: bytes):
+        # Like /imports of an older release, /backups refuses the fields as unknown.
+        return send(
+            method, request_path.replace("/imports", "/backups") if body else request_path, body
+        )
+
+    with HttpProxy(SimpleNamespace(send=send_to_older_node)) as proxy:
+        arguments = ["--collection", collection.name, "--first-id", 0, path]
+        result = run_sivf("import", "--endpoint", proxy.endpoint, *arguments, check=False)
+
+    assert "a node has an older release" in result.stderr
+    assert collection.describe()["row_count"] == 0

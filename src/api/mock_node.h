@@ -53,6 +53,8 @@ class MockService : public Service {
   MOCK_METHOD(Result<std::string>, StartTraining, (std::string, uint32_t),
               (override));
   MOCK_METHOD(Result<std::string>, StartImport, (std::string), (override));
+  MOCK_METHOD(Result<std::string>, StartConditionalImport,
+              (std::string, ImportConditions), (override));
   MOCK_METHOD(Task<absl::Status>, AddImportPart, (ImportPart), (override));
   MOCK_METHOD(Task<absl::Status>, CommitImport, (std::string, ImportOptions),
               (override));

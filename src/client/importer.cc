@@ -6,6 +6,7 @@
 #include <csignal>
 #include <utility>
 
+#include "absl/strings/match.h"
 #include "api/http/response_encoding.h"
 #include "base/async.h"
 #include "base/resource_limits.h"
@@ -196,9 +197,12 @@ class Importer {
   }
 
   // A retry may leave an unused job, which expires.
-  Task<absl::Status> CreateJobIfAbsent() {
+  Task<absl::Status> CreateJobIfAbsent(bool was_collection_absent) {
     if (!job_id_.empty()) co_return absl::OkStatus();
-    co_return co_await SubmitJob("/imports", "");
+    ImportSettings settings = settings_;
+    if (was_collection_absent) settings.requires_unwritten_collection = true;
+    co_return ExplainImportRefusal(
+        co_await SubmitJob("/imports", EncodeImportRequest(settings)));
   }
 
   // Creates no collection until all checks have passed. The job of an existing
@@ -211,7 +215,8 @@ class Importer {
     if (!absl::IsNotFound(existing.status())) {
       SIVF_CO_RETURN_IF_ERROR(existing.status());
       SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(*existing));
-      SIVF_CO_RETURN_IF_ERROR(co_await CreateJobIfAbsent());
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await CreateJobIfAbsent(/*was_collection_absent=*/false));
       renewer_.emplace(endpoints_, job_id_, settings_.renewal_interval);
     }
     if (settings_.validates_rows_first) {
@@ -225,7 +230,8 @@ class Importer {
     SIVF_CO_ASSIGN_OR_RETURN(const json::value created,
                              co_await CreateCollection(target.metric));
     SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(created));
-    SIVF_CO_RETURN_IF_ERROR(co_await CreateJobIfAbsent());
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await CreateJobIfAbsent(/*was_collection_absent=*/true));
     co_return target;
   }
 
@@ -384,6 +390,26 @@ Task<absl::StatusOr<std::string>> CancelJob(AsioEventLoop& loop,
 }
 
 }  // namespace
+
+std::string EncodeImportRequest(const ImportSettings& settings) {
+  json::object request = {
+      {"require_unwritten", settings.requires_unwritten_collection},
+      {"require_empty", settings.requires_empty_collection}};
+  if (!settings.restore_token.empty()) {
+    request["restore_token"] = settings.restore_token;
+  }
+  return json::serialize(request);
+}
+
+absl::Status ExplainImportRefusal(const absl::Status& status) {
+  if (!absl::IsInvalidArgument(status) ||
+      !absl::StrContains(status.message(), "require_unwritten")) {
+    return status;
+  }
+  return absl::UnavailableError(
+      "a node has an older release, which cannot check the conditions of an "
+      "import; repeat the command once all nodes are upgraded");
+}
 
 absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,
                                               const RowReader& rows,

@@ -50,6 +50,10 @@ struct ImportSettings {
   // Refuses a collection that has rows.
   bool requires_empty_collection = false;
 
+  // The collection was absent when the caller began; see ImportConditions.
+  bool requires_unwritten_collection = false;
+  std::string restore_token;
+
   // Reads and checks every row before creating the collection or uploading
   // anything. Otherwise an invalid row fails the import during the upload.
   bool validates_rows_first = false;
@@ -66,10 +70,18 @@ struct ImportSettings {
   std::function<void(std::string_view)> report_progress;
 };
 
+// Returns the body of the request that creates the job of `settings`. Nodes of
+// older releases refuse it, because they would not enforce the job's rank.
+std::string EncodeImportRequest(const ImportSettings& settings);
+
+// Returns `status` of that request, with the remedy if an older node refused.
+absl::Status ExplainImportRefusal(const absl::Status& status);
+
 // Imports all `rows`, creating the collection if it is absent, and returns when
 // they are searchable. Spreads the segments over `endpoints`. Blocks the
 // calling thread, and reads `rows` on several others. For an existing
-// collection it first creates the job, so that writes from then on win.
+// collection it first creates the job, so that writes from then on win. For an
+// absent one, it returns AlreadyExists if a write precedes the job.
 //
 // Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
 // error it cancels the job, so that nothing is published, or else says so in

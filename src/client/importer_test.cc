@@ -115,7 +115,9 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
                   "c", testing::Property(
                            &proto::CollectionSettings::segment_rows, 1500)))
       .WillOnce(Yield(collection_));
-  EXPECT_CALL(service_, StartImport("c")).WillOnce(Yield("j"));
+  EXPECT_CALL(service_, StartConditionalImport(
+                            "c", ImportConditions{.requires_unwritten = true}))
+      .WillOnce(Yield("j"));
   EXPECT_CALL(service_, AddImportPart(Field(&ImportPart::has_centroids, true)))
       .WillOnce(Yield(absl::OkStatus()));
 

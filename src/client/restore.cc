@@ -7,6 +7,7 @@
 
 #include "absl/strings/str_join.h"
 #include "base/resource_limits.h"
+#include "base/sha256.h"
 #include "base/thread_pool.h"
 #include "client/backup_reader.h"
 #include "client/cluster_client.h"
@@ -26,6 +27,13 @@ struct BackupReaders {
   BackupRowReader centroids;
   BackupRowReader rows;
 };
+
+// Distinguishes the backups of different snapshots or collections.
+std::string MakeRestoreToken(const OpenedBackup& backup) {
+  std::string checksums;
+  for (const auto& [name, checksum] : backup.checksums) checksums += checksum;
+  return ComputeSha256(checksums);
+}
 
 // Returns whether the collection exists, or an error if it has rows or a model.
 absl::StatusOr<bool> CheckUnused(const ClusterEndpoints& endpoints,
@@ -117,16 +125,27 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       GetStringField(backup.manifest, "collection"));
   SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
                         MakeCollectionPath(name));
-  SIVF_ASSIGN_OR_RETURN(const bool exists,
-                        CheckUnused(endpoints, collection_path));
+  // The server accepts a used collection only if its rows were written since a
+  // failed attempt of this restore.
+  const absl::StatusOr<bool> lookup = CheckUnused(endpoints, collection_path);
+  if (!absl::IsAlreadyExists(lookup.status())) {
+    SIVF_RETURN_IF_ERROR(lookup.status());
+  }
+  const bool exists = lookup.value_or(true);
+  const std::string restore_token = MakeRestoreToken(backup);
   // Verification may take minutes, and the writes during it rank above the job.
   std::string job_id;
   if (exists) {
-    SIVF_ASSIGN_OR_RETURN(
-        const json::value job,
-        CallCluster(endpoints, {"POST", collection_path + "/imports"},
-                    kCollectionCallTimeout));
-    job_id = GetStringField(job, "job_id");
+    const absl::StatusOr<json::value> job =
+        CallCluster(endpoints,
+                    {"POST", collection_path + "/imports",
+                     EncodeImportRequest({.restore_token = restore_token})},
+                    kCollectionCallTimeout);
+    if (absl::IsAlreadyExists(job.status())) {
+      SIVF_RETURN_IF_ERROR(lookup.status());
+    }
+    SIVF_RETURN_IF_ERROR(ExplainImportRefusal(job.status()));
+    job_id = GetStringField(*job, "job_id");
   }
   const absl::StatusOr<BackupReaders> readers =
       PrepareImport(endpoints, settings, backup, collection_path, job_id);
@@ -143,6 +162,8 @@ absl::StatusOr<BackupSummary> RestoreCollection(
          .trained_row_count =
              has_model ? GetCountField(backup.manifest, "trained_row_count")
                        : 1,
+         .requires_unwritten_collection = !exists,
+         .restore_token = restore_token,
          .job_id = job_id,
          .report_progress = settings.report_progress}));
   } else if (exists) {

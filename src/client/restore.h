@@ -27,7 +27,8 @@ struct RestoreSettings {
 // saved centroids. Has the contract of ImportRows from there on.
 //
 // Returns AlreadyExists if the collection has rows, a model or other settings.
-// A failed restore leaves one with none of these, so it can be repeated.
+// A failed restore can be repeated, and the writes since its start still win,
+// until the placeholder of its job expires.
 absl::StatusOr<BackupSummary> RestoreCollection(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings);
 

@@ -89,6 +89,8 @@ class Coordinator final : public Service {
   Result<std::string> StartTraining(std::string name,
                                     uint32_t list_count) override;
   Result<std::string> StartImport(std::string name) override;
+  Result<std::string> StartConditionalImport(
+      std::string name, ImportConditions conditions) override;
   Result<std::string> StartSessionJob(std::string name, proto::Job job,
                                       WriteIdentity identity) override;
   Task<absl::Status> AddImportPart(ImportPart part) override;

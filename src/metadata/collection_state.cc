@@ -140,8 +140,12 @@ bool CollectionState::IsSlowCommand(const proto::Command& command) const {
 }
 
 Snapshot CollectionState::GetSnapshot() const {
-  return {index_, manifest_, tail_->GetSnapshot(index_),
-          changes_.GetSnapshot()};
+  return {index_,
+          manifest_,
+          tail_->GetSnapshot(index_),
+          changes_.GetSnapshot(),
+          /*collection_id=*/0,
+          first_write_index_};
 }
 
 absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
@@ -157,6 +161,7 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
   SIVF_RETURN_IF_ERROR(
       ReserveHistory(write.upsert_ids_size() + write.delete_ids_size()));
 
+  first_write_index_ = std::min(first_write_index_, index_);
   // A future segment or import depends on no change so far.
   const bool is_history_needed =
       retention_.GetMinIndex() != HistoryRetention::kUnneeded;
@@ -263,7 +268,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       manifest.set_commit_index(index_);
       return DiscardSegments(command.discard_segments(), index_, manifest);
     case proto::Command::kSubmitJob:
-      return SubmitJob(command.submit_job(), index_, manifest);
+      return SubmitJobWithRecord(command.submit_job(),
+                                 tail_->GetSnapshot(index_).GetRowCount(),
+                                 index_, manifest);
     case proto::Command::kAddImportPart:
       return AddImportPart(command.add_import_part(), index_, manifest);
     case proto::Command::kCommitImport:
@@ -274,7 +281,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kReportJobProgress:
       return ReportJobProgress(command.report_job_progress(), index_, manifest);
     case proto::Command::kFinishJob:
-      return FinishJob(command.finish_job(), index_, manifest);
+      return FinishJobKeepingRecord(command.finish_job(), index_, manifest);
     case proto::Command::kWriteRows:
     case proto::Command::kOpenSession:
     case proto::Command::ACTION_NOT_SET:
@@ -354,6 +361,7 @@ CollectionState::CheckpointSerializer CollectionState::CaptureCheckpoint()
       retention_.import_index != HistoryRetention::kUnneeded;
   checkpoint.set_format_version(has_new_fields ? kCheckpointFormatVersion
                                                : kMinCheckpointFormatVersion);
+  checkpoint.set_first_write_index(first_write_index_);
   sessions_.SaveSessions(checkpoint);
   return [checkpoint = std::move(checkpoint), snapshot = GetSnapshot(),
           retained_index = retention_.GetMinIndex()]() mutable {
@@ -403,6 +411,7 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
   auto state =
       std::make_unique<CollectionState>(checkpoint.manifest().settings());
   state->index_ = index;
+  state->first_write_index_ = checkpoint.first_write_index();
   state->SetManifest(std::make_shared<proto::Manifest>(checkpoint.manifest()));
   state->sessions_ = SessionTable::RestoreSessions(checkpoint);
   for (int i = 0; i < checkpoint.changed_ids_size(); ++i) {

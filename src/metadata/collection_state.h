@@ -71,6 +71,7 @@ class CollectionState {
   std::unique_ptr<Tail> CreateTail() const;
 
   LogIndex index_ = 0;
+  LogIndex first_write_index_ = UINT64_MAX;  // See Snapshot.
   std::shared_ptr<const proto::Manifest> manifest_;
   std::unique_ptr<Tail> tail_;
   ChangeHistory changes_;

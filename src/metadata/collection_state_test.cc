@@ -396,6 +396,40 @@ TEST_F(CollectionStateTest, ImportThatFillsTheHistoryFailsInsteadOfTheWrite) {
   EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 2);
 }
 
+TEST_F(CollectionStateTest, CheckpointKeepsTheIndexOfTheFirstWrite) {
+  RestoreFromCheckpoint();
+  EXPECT_EQ(state_->GetSnapshot().first_write_index, UINT64_MAX);
+  ASSERT_OK(Apply("write_rows { delete_ids: 1 }"));
+  const LogIndex delete_index = index_;
+  ASSERT_OK(UpsertRow(2, 2));
+  RestoreFromCheckpoint();
+  EXPECT_EQ(state_->GetSnapshot().first_write_index, delete_index);
+}
+
+TEST_F(CollectionStateTest,
+       FailedRestoreKeepsItsRecordUntilThePlaceholderEnds) {
+  const std::string submit =
+      "submit_job { job { kind: IMPORT import_record {} restore_token: 't' } }";
+  const auto fail_last_job = [&] {
+    return Apply(
+        absl::StrFormat("finish_job { job_id: %d error_code: 1 }", index_));
+  };
+  ASSERT_OK(Apply(submit));
+  const LogIndex first_job_id = index_;
+  ASSERT_OK(fail_last_job());
+  ASSERT_OK(UpsertRow(1, 1));
+  RestoreFromCheckpoint();
+  ASSERT_OK(Apply(submit));
+  EXPECT_EQ(FindJob(GetManifest(), index_)->import_record().spilled_index(),
+            first_job_id);
+
+  ASSERT_OK(fail_last_job());
+  EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 1);
+  ASSERT_OK(fail_last_job());
+  EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 0);
+  EXPECT_THAT(Apply(submit), IsError(StatusCode::kAlreadyExists, "with rows"));
+}
+
 TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {
   const LogIndex recorded_id = SubmitImport();
   const LogIndex unrecorded_id = SubmitImport();

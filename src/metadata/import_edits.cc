@@ -25,6 +25,46 @@ void FailImport(LogIndex job_id, const std::string& cause, LogIndex index,
   SIVF_CHECK(FinishJob(finish, index, manifest).ok());
 }
 
+// Requires that the job exists.
+void FailConflictingImport(LogIndex job_id, const std::string& cause,
+                           LogIndex index, proto::Manifest& manifest) {
+  proto::FinishJob finish;
+  finish.set_job_id(job_id);
+  finish.set_error_code(static_cast<int>(absl::StatusCode::kAlreadyExists));
+  finish.set_error_message(cause);
+  SIVF_CHECK(FinishJob(finish, index, manifest).ok());
+}
+
+// A later import that is not exclusive ranks like a later write, and so
+// conflicts with no job.
+void FailExclusiveImports(const proto::Job& published, LogIndex index,
+                          proto::Manifest& manifest) {
+  std::vector<LogIndex> job_ids;
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.is_exclusive() && job.has_import_record() &&
+        (published.is_exclusive() || published.job_id() < job.job_id())) {
+      job_ids.push_back(job.job_id());
+    }
+  }
+  for (const LogIndex job_id : job_ids) {
+    FailConflictingImport(job_id,
+                          "another import or restore was published first, and "
+                          "this one requires an empty collection",
+                          index, manifest);
+  }
+}
+
+// Returns the unpublished restore with `restore_token`, or null.
+const proto::Job* FindRestore(const proto::Manifest& manifest,
+                              const std::string& restore_token) {
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.has_import_record() && job.restore_token() == restore_token) {
+      return &job;
+    }
+  }
+  return nullptr;
+}
+
 // Returns the index in `record` of the file that `command` only gives new
 // holders, or nothing if `command` appends files.
 std::optional<int> FindMovedFile(const proto::ImportRecord& record,
@@ -103,12 +143,67 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
   return absl::OkStatus();
 }
 
+absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
+                                 size_t tail_row_count, LogIndex index,
+                                 proto::Manifest& manifest) {
+  std::optional<proto::ImportRecord> record;
+  const std::string& restore_token = command.job().restore_token();
+  if (restore_token.empty()) {
+    if (command.rank_job_id() != 0) {
+      const auto source = GetImportRecord(manifest, command.rank_job_id());
+      if (!source.ok()) {
+        return absl::InvalidArgumentError(
+            "rank_job_id is not an unpublished import; repeat the import");
+      }
+      record = **source;
+    }
+  } else if (const proto::Job* attempt = FindRestore(manifest, restore_token)) {
+    record = attempt->import_record();
+    FailConflictingImport(
+        attempt->job_id(),
+        "another restore of the same backup replaced this one", index,
+        manifest);
+  } else if (tail_row_count > 0 || !manifest.current_fingerprint().empty()) {
+    return absl::AlreadyExistsError(
+        "the collection exists with rows or a model, expected neither");
+  }
+  SIVF_RETURN_IF_ERROR(SubmitJob(command, index, manifest));
+  proto::Job& job = *manifest.mutable_jobs()->rbegin();
+  job.set_is_exclusive(command.job().is_exclusive());
+  job.set_restore_token(restore_token);
+  if (record.has_value()) *job.mutable_import_record() = *std::move(record);
+  return absl::OkStatus();
+}
+
+absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
+                                    LogIndex index, proto::Manifest& manifest) {
+  const proto::Job* job = FindJob(manifest, command.job_id());
+  if (job == nullptr || job->restore_token().empty() ||
+      !job->has_import_record() || job->is_placeholder() ||
+      command.error_code() == 0) {
+    return FinishJob(command, index, manifest);
+  }
+  proto::Job placeholder;
+  placeholder.set_job_id(index);
+  placeholder.set_update_index(index);
+  placeholder.set_kind(proto::Job::IMPORT);
+  placeholder.set_state(proto::Job::UPLOADING);
+  placeholder.set_is_exclusive(true);
+  placeholder.set_is_placeholder(true);
+  placeholder.set_restore_token(job->restore_token());
+  *placeholder.mutable_import_record() = job->import_record();
+  SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));
+  *manifest.add_jobs() = std::move(placeholder);
+  return absl::OkStatus();
+}
+
 absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                                    LogIndex index, proto::Manifest& manifest) {
   const proto::Job* job = FindJob(manifest, command.job_id());
   if (job == nullptr || job->kind() != proto::Job::IMPORT) {
     return absl::OkStatus();
   }
+  FailExclusiveImports(*job, index, manifest);
   for (const LogIndex job_id : ListEarlierImports(manifest, command.job_id())) {
     const auto extension = std::ranges::find(
         command.earlier_imports(), job_id, &proto::ExtendImportRecord::job_id);

@@ -33,8 +33,20 @@ std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
 absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
                                 LogIndex index, proto::Manifest& manifest);
 
-// If `command` publishes an import, adds its IDs to the records of the earlier
-// imports.
+// Submits the job of `command`. A restore fails an unpublished attempt with the
+// same token and continues its record. Without one, it returns AlreadyExists
+// if the collection has a model or `tail_row_count` is positive.
+absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
+                                 size_t tail_row_count, LogIndex index,
+                                 proto::Manifest& manifest);
+
+// Finishes the job of `command`. The record of an unpublished restore moves to
+// a placeholder job, which expires like any abandoned upload.
+absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
+                                    LogIndex index, proto::Manifest& manifest);
+
+// If `command` publishes an import, fails the exclusive imports that conflict
+// with it, and adds its IDs to the records of the earlier imports.
 absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                                    LogIndex index, proto::Manifest& manifest);
 

@@ -20,6 +20,9 @@ struct Snapshot {
   // after the `spilled_index` of each import.
   ChangeSnapshot changes;
   CollectionId collection_id = 0;
+  // No upsert or delete precedes this index. It is 0 after the checkpoint of an
+  // older release, so nodes may differ and no command may depend on it.
+  LogIndex first_write_index = 0;
 };
 
 }  // namespace sivf

@@ -155,6 +155,24 @@ struct SettingsUpdate {
   std::optional<WriteIdentity> identity;
 };
 
+// The preconditions of an import. A violated one yields AlreadyExists.
+struct ImportConditions {
+  // No upsert or delete precedes the job.
+  bool requires_unwritten = false;
+  // The collection has no rows. The job fails if an earlier import, or another
+  // one with this condition or a `restore_token`, is published first.
+  bool requires_empty = false;
+  // Unless empty, identifies a backup, and the job fails as above. It replaces
+  // an unpublished attempt with this token, whose rank it inherits. Without
+  // one, the collection has neither rows nor a model.
+  std::string restore_token;
+  // Unless empty, an unpublished import whose superseding writes also supersede
+  // this one.
+  std::string rank_job_id;
+
+  bool operator==(const ImportConditions&) const = default;
+};
+
 struct ImportOptions {
   // The number of parts, whose indexes are 0 to part_count - 1.
   uint32_t part_count = 0;
@@ -328,6 +346,10 @@ class Service {
   virtual Result<std::string> StartTraining(std::string name,
                                             uint32_t list_count) = 0;
   virtual Result<std::string> StartImport(std::string name) = 0;
+
+  // StartImport, if `conditions` hold.
+  virtual Result<std::string> StartConditionalImport(
+      std::string name, ImportConditions conditions) = 0;
 
   // Submits a compaction or training once per `identity`, and yields its ID.
   virtual Result<std::string> StartSessionJob(std::string name, proto::Job job,

@@ -452,6 +452,43 @@ def test_delete_while_the_files_are_opened_wins(client, name):
     assert products.get([6, 7, 8]).ids.tolist() == [6, 8]
 
 
+def test_delete_while_the_files_are_opened_wins_over_default_ids(client, name):
+    products = client.create_collection(name, 4)
+
+    def open_files():
+        products.delete([7])
+        return open_dataset("vectors")
+
+    import_dataset(client, name, open_files)
+
+    assert products.get([6, 7, 8]).ids.tolist() == [6, 8]
+
+
+def test_import_is_refused_after_a_write_to_a_collection_that_was_absent(client, name):
+    def open_files():
+        client.create_collection(name, 4).delete([7])
+        return open_dataset("vectors", first_id=0)
+
+    with pytest.raises(sivf.AlreadyExistsError, match="exists with upserts or deletes"):
+        import_dataset(client, name, open_files)
+
+    assert client.get_collection(name).describe()["row_count"] == 0
+
+
+def test_second_of_two_imports_with_default_ids_is_refused(client, name):
+    products = client.create_collection(name, 4)
+
+    def import_other_rows(progress) -> None:
+        if products.describe()["row_count"] == 0:
+            import_dataset(client, name, open_dataset("vectors/v_10.npy"))
+
+    options = ImportOptions(report_progress=import_other_rows)
+    with pytest.raises(sivf.SivfError, match="another import or restore was published first"):
+        import_dataset(client, name, open_dataset("vectors"), options)
+
+    assert products.describe()["row_count"] == SHARD_ROWS
+
+
 def test_file_that_does_not_open_leaves_no_unfinished_job(run_import, proxy, client, name):
     client.create_collection(name, 4)
     Path("broken.npy").write_bytes(b"not an array")

@@ -398,6 +398,35 @@ absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
   return request;
 }
 
+absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
+  const auto make_token_decoder = [](std::string& destination) -> JsonDecoder {
+    return {.expected_type = "a string",
+            .decode_string = [&destination](std::string_view text) {
+              constexpr size_t kMaxTokenBytes = 256;
+              if (text.empty() || text.size() > kMaxTokenBytes ||
+                  !std::ranges::all_of(text, absl::ascii_isgraph)) {
+                return absl::InvalidArgumentError(absl::StrFormat(
+                    "is %s, expected 1 to %d visible ASCII characters",
+                    QuoteText(text), kMaxTokenBytes));
+              }
+              destination = text;
+              return absl::OkStatus();
+            }};
+  };
+  ImportConditions conditions;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{"require_unwritten", MakeBoolDecoder(conditions.requires_unwritten)},
+       {"require_empty", MakeBoolDecoder(conditions.requires_empty)},
+       {"restore_token", make_token_decoder(conditions.restore_token)},
+       {"rank_job_id", make_token_decoder(conditions.rank_job_id)}}));
+  if (!conditions.restore_token.empty() && !conditions.rank_job_id.empty()) {
+    return absl::InvalidArgumentError(
+        "the request has restore_token and rank_job_id, expected at most one");
+  }
+  return conditions;
+}
+
 absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body) {
   constexpr uint64_t kMaxTrainedRowCount = uint64_t{1} << 53;
   ImportOptions options;

@@ -62,6 +62,8 @@ absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body);
 // Returns InvalidArgument unless the body accepts data loss.
 absl::Status DecodeRecoverRequest(std::string_view body);
 
+absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body);
+
 // For the calls without parameters.
 absl::Status DecodeEmptyRequest(std::string_view body);
 

@@ -399,10 +399,15 @@ BoundCall BindTrain(CallArguments arguments) {
 }
 
 BoundCall BindStartImport(CallArguments arguments) {
-  SIVF_RETURN_IF_ERROR(DecodeEmptyRequest(arguments.body));
-  return MakeCall([name = arguments.name](
-                      Service& service) { return service.StartImport(name); },
-                  EncodeJobId);
+  SIVF_ASSIGN_OR_RETURN(const ImportConditions conditions,
+                        DecodeImportRequest(arguments.body));
+  return MakeCall(
+      [name = arguments.name, conditions](Service& service) {
+        return conditions == ImportConditions()
+                   ? service.StartImport(name)
+                   : service.StartConditionalImport(name, conditions);
+      },
+      EncodeJobId);
 }
 
 BoundCall BindAddRowPart(CallArguments arguments) {

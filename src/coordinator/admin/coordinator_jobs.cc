@@ -94,6 +94,74 @@ Service::Result<std::string> Coordinator::StartImport(std::string name) {
   co_return co_await CreateEntryHandle(std::move(name), std::move(command));
 }
 
+Service::Result<std::string> Coordinator::StartConditionalImport(
+    std::string name, ImportConditions conditions) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  if (directory_.GetView() == nullptr) {
+    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+  }
+  const bool is_exclusive =
+      conditions.requires_empty || !conditions.restore_token.empty();
+  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(
+      directory_, is_exclusive || !conditions.rank_job_id.empty()
+                      ? kVerifiedStateVersion
+                      : kStateLimitsVersion));
+  proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
+  proto::SubmitJob& submit = *command.mutable_submit_job();
+  submit.mutable_job()->mutable_import_record();
+  submit.mutable_job()->set_is_exclusive(is_exclusive);
+  submit.mutable_job()->set_restore_token(conditions.restore_token);
+  std::optional<CollectionId> rank_collection_id;
+  if (!conditions.rank_job_id.empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const JobReference source,
+        co_await ResolveJob(conditions.rank_job_id, deadline));
+    if (source.collection->GetName() != name) {
+      co_return MakeUnknownJobError(conditions.rank_job_id);
+    }
+    rank_collection_id = source.collection->GetId();
+    submit.set_rank_job_id(source.job_id);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const std::string job_id,
+                           co_await CreateEntryHandle(name, command));
+
+  // These checks follow the job's creation, so every write that they miss ranks
+  // above the job. Its ID is disclosed only once they have passed.
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
+                           co_await ResolveJob(job_id, deadline));
+  absl::Status status;
+  if (rank_collection_id.has_value() &&
+      *rank_collection_id != job.collection->GetId()) {
+    status = MakeUnknownJobError(conditions.rank_job_id);
+  }
+  if (status.ok() && conditions.requires_unwritten) {
+    const absl::StatusOr<Snapshot> snapshot =
+        co_await job.collection->GetFreshSnapshot(deadline);
+    status = snapshot.status();
+    if (snapshot.ok() && snapshot->first_write_index < job.job_id) {
+      status = absl::AlreadyExistsError(absl::StrFormat(
+          "collection %s exists with upserts or deletes that followed the "
+          "start of this import, which could undo them; create the collection "
+          "first, or stop its writers until the import has started",
+          name));
+    }
+  }
+  if (status.ok() && conditions.requires_empty) {
+    const absl::StatusOr<CollectionDescription> description =
+        co_await DescribeCollection(name);
+    status = description.status();
+    if (description.ok() && description->row_count > 0) {
+      status = absl::AlreadyExistsError(
+          absl::StrFormat("collection %s exists with %d rows, expected 0", name,
+                          description->row_count));
+    }
+  }
+  if (status.ok()) co_return job_id;
+  // If this fails, the unused job expires.
+  (co_await CancelJob(job_id)).IgnoreError();
+  co_return status;
+}
+
 Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   const MonotonicTime deadline = context_.loop.GetTime() + kMaxSearchTimeout;
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,

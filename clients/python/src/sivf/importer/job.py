@@ -80,13 +80,14 @@ def import_dataset(
 
     Creates the collection if it is absent. A row replaces one with the same ID, unless that ID
     was upserted or deleted after the import began. Invalid input raises InvalidArgumentError
-    before a collection is created or a row is uploaded.
+    before a collection is created or a row is uploaded. If the collection was absent, a write
+    that precedes the import's job raises AlreadyExistsError.
 
     `dataset` may be a function that opens it. The import then begins before any file is read.
     """
     with contextlib.closing(_ReservedJob(client, collection_name)) as job:
+        job.reserve()
         if callable(dataset):
-            job.reserve()
             dataset = dataset()
         dataset = dataset.apply_schema(_read_schema(client, collection_name))
         _Importer(client, collection_name, dataset, options or ImportOptions(), job).run()
@@ -111,21 +112,39 @@ class _ReservedJob:
     def reserve(self) -> None:
         """Creates the job now, if the collection exists."""
         with contextlib.suppress(NotFoundError):
-            self._job_id = self.take()
+            self._job_id = self._create_job(require_unwritten=False)
 
-    def take(self) -> str:
-        """Returns the reserved job or a new one, which the caller must finish."""
+    def take(self, requires_empty: bool) -> str:
+        """Returns a job that undoes no write since `reserve`, and which the caller must finish."""
+        if self._job_id is None:
+            return self._create_job(require_unwritten=True, require_empty=requires_empty)
+        if requires_empty:
+            job_id = self._create_job(
+                require_unwritten=False, require_empty=True, rank_job_id=self._job_id
+            )
+            self.close()
+            return job_id
         job_id, self._job_id = self._job_id, None
-        return job_id or str(self._call("POST", self._path)["job_id"])
+        return job_id
 
     def close(self) -> None:
         """Cancels a reserved job. If that fails, the job expires."""
-        if self._job_id is not None:
+        job_id, self._job_id = self._job_id, None
+        if job_id is not None:
             with contextlib.suppress(SivfError):
-                self._call("DELETE", f"/v1/jobs/{self.take()}")
+                self._call("DELETE", f"/v1/jobs/{job_id}")
 
-    def _call(self, method: str, path: str) -> Any:
-        return self._transport.run(self._transport.dispatcher.call(method, path))
+    def _create_job(self, **conditions: bool | str) -> str:
+        """Nodes of older releases, which may not enforce the job's rank, refuse any field."""
+        try:
+            return str(self._call("POST", self._path, encode_json(conditions))["job_id"])
+        except InvalidArgumentError as error:
+            if "require_unwritten" in str(error):
+                error.add_note("A node has an older release; upgrade all nodes first.")
+            raise
+
+    def _call(self, method: str, path: str, body: bytes | None = None) -> Any:
+        return self._transport.run(self._transport.dispatcher.call(method, path, body))
 
 
 class _Importer:
@@ -253,6 +272,7 @@ class _Importer:
     def _start_job(self, digest: str) -> _State:
         dataset, options = self._dataset, self._options
         metric = options.metric or dataset.get_metric()
+        has_default_ids = dataset.id_column is None and dataset.first_id is None
         try:
             info = self._client.get_collection(self._name).describe()
         except NotFoundError:
@@ -266,11 +286,11 @@ class _Importer:
                 list_count=options.list_count,
                 segment_rows=options.segment_rows,
             )
-            return _State(self._job.take(), digest)
+            return _State(self._job.take(has_default_ids), digest)
         self._check_collection(info, metric)
         # The job precedes the check, so that the writes during it rank above the import. It is
         # not saved yet, because a resumed import skips the check.
-        state = _State(self._job.take(), digest)
+        state = _State(self._job.take(has_default_ids), digest)
         try:
             self._check_rows(info["metric"], info["attributes"], state.job_id)
         except BaseException:
