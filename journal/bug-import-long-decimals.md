@@ -1,27 +1,21 @@
-# `sivf-import` rounded long decimals
+# `sivf-import` rounds long decimals
 
 Found by an independent model-run test of the clients.
 
 ## Symptom
 
-`12345678901234567.5` in a CSV file was read as 12345678901234568.0, and `1e-400` as 0. JSON Lines and Parquet decimals were
-rounded too. Long strings of digits alone were reported as well, but already became keywords.
+`12345678901234567.5` in a CSV file is read as 12345678901234568.0, and `1e-400` as 0. JSON Lines and Parquet decimals are
+rounded too. Only whole numbers without an exponent are compared with their float.
 
-## Cause
+## A refusal, undone
 
-Only whole numbers without an exponent were compared with their float.
+Commit 8410f9f refused a number unless its float printed as it at some precision. A second test found that this refused ordinary
+files, even for a declared `float`: SQL quotients such as `4.3333333333333333`, Parquet `decimal(38,18)` quotients, timestamps with
+nanoseconds, and the output of pandas `to_json(double_precision=15)`. No option imported them as numbers.
 
-## Fix
-
-`convert_decimal` refuses a number unless its float prints as it, in the shortest form or with as many digits.
-
-Rejected: a limit of 17 digits, which refuses the `%.18e` of `numpy.savetxt` and accepts `9.007199254740993e+15`.
+That was worse than the rounding, so the refusal was undone. A decimal becomes the nearest float64, as documented. Declare the
+attribute as `keyword` to keep every digit of a text file.
 
 ## Test
 
-`test_decimal_text_that_a_float_would_round_is_refused` and the two tests after it in `tests/python_client/test_import_values.py`.
-
-## Cost
-
-Results of decimal arithmetic, such as `3.3333333333333333`, must be cast to float64 before the export. Each float in text is
-printed once more per read.
+`test_computed_decimal_text_becomes_the_nearest_float` and the three tests after it in `tests/python_client/test_import_values.py`.

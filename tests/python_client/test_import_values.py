@@ -1,5 +1,6 @@
 """The importer reads exactly the files' values, or refuses them with the cause."""
 
+import json
 from decimal import Decimal
 from pathlib import Path
 
@@ -87,15 +88,21 @@ def test_text_that_the_declared_type_would_change_is_refused(text, attribute_typ
 
 @pytest.mark.parametrize(
     "text",
-    ["0.12345678901234567890123", "12345678901234567.5", "9.007199254740993e+15", "1e-400"],
+    ["4.3333333333333333", "0.12345678901234567890123", "1700000000.123456789"],
 )
 @pytest.mark.parametrize(("suffix", "template"), [(".csv", "x\n%s\n"), (".jsonl", '{"x": %s}')])
-def test_decimal_text_that_a_float_would_round_is_refused(suffix, template, text):
+def test_computed_decimal_text_becomes_the_nearest_float(suffix, template, text):
     dataset = open_text_shards(suffix, template % text)
     for schema in ({}, {"x": "float"}):
-        with pytest.raises(sivf.InvalidArgumentError, match=r"'x' of row 0 .* would round"):
-            read_column(dataset, schema)
+        assert read_column(dataset, schema) == [repr(float(text))]
     assert read_column(dataset, {"x": "keyword"}) == [repr(text)]
+
+
+def test_floats_of_pandas_to_json_are_read():
+    frame = pd.DataFrame({"x": np.random.default_rng(1).uniform(1, 1000, size=200)})
+    text = frame.to_json(orient="records", lines=True, double_precision=15)
+    expected = [repr(json.loads(line)["x"]) for line in text.splitlines()]
+    assert read_column(open_text_shards(".jsonl", text, row_count=200)) == expected
 
 
 @pytest.mark.parametrize("number_format", ["%r", "%.6f", "%.15g", "%.17g", "%.18e", "%.30f"])
@@ -106,15 +113,14 @@ def test_floats_printed_at_any_precision_are_read(number_format):
     assert read_column(dataset) == [repr(float(text)) for text in texts]
 
 
-def test_parquet_decimal_that_a_float_would_round_is_refused():
+def test_parquet_decimal_becomes_the_nearest_float():
     def open_decimals(*values: Decimal | None) -> Dataset:
         column = pa.array(values, pa.decimal128(38, 18))
         pq.write_table(pa.table({"x": column, "embedding": [[1.0]] * len(values)}), "v.parquet")
         return open_dataset("v.parquet")
 
     assert read_column(open_decimals(Decimal("19.9"), None, Decimal(2))) == ["19.9", "None", "2.0"]
-    with pytest.raises(sivf.InvalidArgumentError, match="would round"):
-        read_column(open_decimals(Decimal("1.000000000000000001")))
+    assert read_column(open_decimals(Decimal("4.333333333333333333"))) == [repr(13 / 3)]
 
 
 @pytest.mark.parametrize("texts", [("1.1", "1.10"), ("1.100", "1.10")])

@@ -15,7 +15,6 @@ from sivf.importer.parquet import ColumnSource
 from sivf.importer.text_tables import CsvFile
 from sivf.importer.text_values import (
     ATTRIBUTE_TYPES,
-    convert_decimal,
     find_merged_values,
     parse_text,
 )
@@ -64,14 +63,10 @@ def read_attribute_column(
     """Returns the values of the column `name` in `table`, a batch of `source`."""
     with report_file_errors(source.path):
         values = list_values(table[name])
-        is_decimal = pa.types.is_decimal(source.get_column_type(name))
-        decimals = table[name].to_pylist() if is_decimal else []
         for index, value in enumerate(values):
             try:
                 if source.is_text and value is not None:
                     values[index] = parse_text(value, attribute_type)
-                elif is_decimal and isinstance(value, float):
-                    values[index] = convert_decimal(decimals[index])
                 if attribute_type == "float":
                     values[index] = _convert_to_float(values[index])
             except InvalidArgumentError as error:

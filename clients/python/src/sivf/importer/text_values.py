@@ -1,6 +1,5 @@
 """Decides which attribute types hold a column of text without changing a value, and converts it."""
 
-import math
 import re
 from decimal import Decimal
 from typing import Any
@@ -95,28 +94,10 @@ def parse_text(text: str, attribute_type: AttributeType) -> AttributeValue | Non
     elif re.match(NUMBER_PATTERN, value):
         number = Decimal(value)
         if attribute_type == "float" and not (number and re.match(WHOLE_NUMBER_PATTERN, value)):
-            return convert_decimal(number)
+            return float(value)
         if number.is_finite() and number == int(number):
             return int(number)
     raise InvalidArgumentError(f"is {text!r:.80}, expected a value of type {attribute_type}")
-
-
-def convert_decimal(number: Decimal) -> float:
-    """Raises InvalidArgumentError unless the float prints as `number` at some precision.
-
-    Thus 0.1 and 1.000000000000000056e-01 are the same float, and 0.10000000000000000001 is none.
-    """
-    converted = float(number)
-    if math.isinf(converted) or Decimal(repr(converted)) == number:
-        return converted
-    # Some writers pad 17 significant digits with zeros.
-    digit_count = len(bytes(number.as_tuple().digits).rstrip(b"\0"))
-    if Decimal(f"{converted:.{digit_count - 1}e}") != number:
-        raise InvalidArgumentError(
-            f"is {number!s:.80}, which the type float would round to {converted!r}; save the column"
-            " as float64, or as text for a collection that declares it as keyword"
-        )
-    return converted
 
 
 def _select_matches(values: Any, pattern: str) -> Any:
