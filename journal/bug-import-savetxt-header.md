@@ -12,14 +12,16 @@ NumPy writes `# ` before the header, so no column was named `id`.
 
 ## Fix
 
-An unquoted `# ` before a first name of one word is removed, as is the `#` of `#id`. `#`, `#tags` and `# of items` remain names.
-A header with `#` whose names
-are separated by spaces, NumPy's default, is refused.
+An unquoted `#` is removed if the first name then is `id` or a requested column, unless another column has that name or the name
+with `#` is requested. A header with `#` and `id` whose names are separated by spaces, NumPy's default, is refused.
+
+A first attempt removed `# ` before any name of one word. A second test found that it renamed `# reviews`, and refused `#id,id` and
+a lone `# of items`.
 
 ## Test
 
-`test_header_of_numpy_savetxt_names_the_columns` and the two tests after it in `tests/python_client/test_import_values.py`.
+`test_header_of_numpy_savetxt_names_the_columns` and the four tests after it in `tests/python_client/test_import_values.py`.
 
 ## Cost
 
-`--id-column '# id'` is refused, with the list of columns.
+`# price,id` has the attribute `# price`, unless `--attributes` names `price`.

@@ -204,13 +204,30 @@ def test_header_of_numpy_savetxt_names_the_columns(path, delimiter, prefix, name
     np.save("v.npy", np.ones((1, 1)))
     row = [{"id": 70, "x": 5}[name] for name in names]
     np.savetxt(path, [row], "%d", delimiter, header=delimiter.join(names), comments=prefix)
-    ((_, _, rows),) = open_dataset("v.npy", path).read_batches(1)
+    attribute_columns = ["x"] if names[0] == "x" else None
+    ((_, _, rows),) = open_dataset("v.npy", path, attribute_columns=attribute_columns).read_batches(
+        1
+    )
     assert (rows.ids.tolist(), rows.attributes) == ([70], [{"x": 5}] if "x" in names else [])
 
 
-@pytest.mark.parametrize("column", ["#", "#tags", "# of items"])
+@pytest.mark.parametrize("column", ["#", "#tags", "# of items", "# reviews", "#id"])
 def test_number_sign_that_is_no_header_prefix_is_kept(column):
     assert list(open_text_shards(".csv", f"{column},id\n1,2\n").attribute_types) == [column]
+
+
+@pytest.mark.parametrize("names", [["# of items"], ["# likes", "likes"]])
+def test_number_sign_is_kept_without_an_id_column(names):
+    text = f"{','.join(names)}\n{','.join('1' * len(names))}\n"
+    assert list(open_text_shards(".csv", text).attribute_types) == names
+
+
+@pytest.mark.parametrize(("header", "id_column"), [("# key", "key"), ("# id", "# id")])
+def test_id_column_is_selected_with_or_without_the_number_sign(header, id_column):
+    np.save("v.npy", np.ones((1, 1)))
+    Path("m.csv").write_text(f"{header},x\n70,5\n")
+    ((_, _, rows),) = open_dataset("v.npy", "m.csv", id_column=id_column).read_batches(1)
+    assert rows.ids.tolist() == [70]
 
 
 def test_header_of_numpy_savetxt_with_spaces_as_delimiters_is_refused():

@@ -277,7 +277,10 @@ def open_dataset(
         read_partitions(metadata_arguments, metadata_files),
         read_partitions(vector_arguments, vector_files),
     ]
-    shards = _open_shards(vector_files, metadata_files, partition_lists, vector_column)
+    requested_columns = list(filter(None, [id_column, *(attribute_columns or ())]))
+    shards = _open_shards(
+        vector_files, metadata_files, partition_lists, vector_column, requested_columns
+    )
     columns = _list_metadata_columns(shards)
     if first_id is not None:
         max_first_id = MAX_ID + 1 - sum(shard.row_count for shard in shards)
@@ -342,6 +345,7 @@ def _open_shards(
     metadata_paths: list[Path],
     partition_lists: list[list[Partition]],
     vector_column: str | None,
+    requested_columns: Sequence[str],
 ) -> list[Shard]:
     shards: list[Shard] = []
     empty_file_versions: list[FileVersion] = []
@@ -356,7 +360,7 @@ def _open_shards(
         )
         if metadata_paths:
             with report_file_errors(metadata_paths[index]):
-                metadata = _open_metadata(metadata_paths[index], vectors)
+                metadata = _open_metadata(metadata_paths[index], vectors, requested_columns)
         if vectors.shape[0] == 0:
             empty_file_versions += versions
             continue
@@ -391,12 +395,14 @@ def _check_equal_partitions(actual: Partition, expected: Partition, vector_path:
             )
 
 
-def _open_metadata(path: Path, vectors: VectorFile) -> ColumnSource:
+def _open_metadata(
+    path: Path, vectors: VectorFile, requested_columns: Sequence[str]
+) -> ColumnSource:
     metadata: ColumnSource
     if path.suffix.lower() == ".parquet" or is_parquet_file(path):
         metadata = ParquetFile(path)
     elif path.suffix.lower() in CSV_DELIMITERS:
-        metadata = CsvFile(path, vectors.shape[0])
+        metadata = CsvFile(path, vectors.shape[0], requested_columns)
     elif path.suffix.lower() in (*JSON_LINES_SUFFIXES, ".json"):
         metadata = JsonLinesFile(path)
     else:

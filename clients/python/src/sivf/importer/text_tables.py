@@ -5,7 +5,6 @@ import codecs
 import collections
 import itertools
 import json
-import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -67,7 +66,10 @@ class TextFile(ColumnSource):
 class CsvFile(TextFile):
     """Omits the rows of empty fields that follow the first `expected_row_count` rows."""
 
-    def __init__(self, path: Path, expected_row_count: int) -> None:
+    def __init__(
+        self, path: Path, expected_row_count: int, requested_columns: Sequence[str]
+    ) -> None:
+        self._requested_columns = requested_columns
         self._expected_row_count = expected_row_count
         self.padded_fractions: dict[str, Any] = {}
         super().__init__(path)
@@ -90,10 +92,11 @@ class CsvFile(TextFile):
         content = self.path.read_bytes().removeprefix(codecs.BOM_UTF8)
         if not content or content.isspace():
             return pa.table({})
-        content = _remove_header_prefix(content, delimiter)
         header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
         # The default delimiter of numpy.savetxt is a space.
-        other_delimiters = ",;\t| " if header.startswith("#") else ",;\t|"
+        is_savetxt_header = header.startswith("#") and "id" in header[1:].lower().split()
+        has_spaces = is_savetxt_header and len(header[1:].split()) > 1
+        other_delimiters = ",;\t| " if has_spaces else ",;\t|"
         if delimiter not in header and set(header) & set(other_delimiters):
             raise InvalidArgumentError(
                 f"the header {header!r:.200} has one column, expected the delimiter {delimiter!r}"
@@ -111,6 +114,9 @@ class CsvFile(TextFile):
                 f"the header {names} has spaces around its delimiters, which the values would keep"
             )
         check_quoting(content, delimiter)
+        if header.startswith("#"):
+            names[0] = _resolve_first_name(names, self._requested_columns)
+            table = table.rename_columns(names)
         # pandas writes an unnamed index as the first column, and a spreadsheet empty columns.
         for index, name in enumerate(names[1:], 1):
             if not name and any(names[:index]) and table.column(index).null_count < len(table):
@@ -125,14 +131,13 @@ class CsvFile(TextFile):
         return table.select([index for index, name in enumerate(names) if name])
 
 
-def _remove_header_prefix(content: bytes, delimiter: str) -> bytes:
-    """Removes the `# ` that numpy.savetxt writes before the header.
-
-    Keeps it in a first column name such as `#`, `#tags` or `# of items`, but not in `#id`.
-    """
-    pattern = rf"(?i)[\r\n]*#(?: +([^\s{delimiter}]+)|(id)) *(?:[{delimiter}\r\n]|\Z)"
-    match = re.match(pattern.encode(), content)
-    return content[max(match.start(1), match.start(2)) :] if match else content
+def _resolve_first_name(names: Sequence[str], requested_columns: Sequence[str]) -> str:
+    """Returns `names[0]`, without the `# ` of numpy.savetxt if it then is `id` or is requested."""
+    name = names[0].removeprefix("#").lstrip(" ")
+    if names[0] in requested_columns or name in names:
+        return names[0]
+    is_id = name.lower() == "id" and all(other.lower() != "id" for other in names)
+    return name if is_id or name in requested_columns else names[0]
 
 
 def _parse_csv(content: bytes, delimiter: str) -> pa.Table:
