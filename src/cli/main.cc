@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -63,6 +64,15 @@ std::string DescribeUsageError(const CLI::App& root, const CLI::Error& error) {
       words.empty() ? "missing" : sivf::QuoteText(words.front()), names);
 }
 
+// Output to a closed standard stream is discarded. Otherwise it would fail the
+// command, or reach a file or socket that reuses the descriptor.
+void OpenClosedStandardStreams() {
+  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) {
+    // `open` returns the lowest unused descriptor.
+    if (fcntl(descriptor, F_GETFD) < 0 && open("/dev/null", O_RDWR) < 0) return;
+  }
+}
+
 // Returns `exit_status`, or a failure if any write to standard output failed.
 int FlushOutput(int exit_status) {
   if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return exit_status;
@@ -76,6 +86,7 @@ int FlushOutput(int exit_status) {
 
 int main(int argc, char** argv) {
   if (getpid() == 1) return sivf::RunInitProcess(argv);
+  OpenClosedStandardStreams();
   RaiseOpenFileLimit();
   CLI::App app("A distributed vector search engine.", "sivf");
   app.set_version_flag("--version", SIVF_VERSION);
