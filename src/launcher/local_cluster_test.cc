@@ -94,7 +94,15 @@ TEST_F(LocalClusterTest, StartsOnlyExitedNodesAndStopsPausedOnes) {
   EXPECT_EQ(second.etcd(0).pid(), first.etcd(0).pid());
   // A repeated start still waits for the nodes, and restarts none.
   StartSleepingNodes();
-  EXPECT_EQ(Load().nodes(0).pid(), second.nodes(0).pid());
+  for (const auto& node : second.nodes()) {
+    RemoveStartupMarker(GetDirectory(), node);
+  }
+  EXPECT_OK(Start({}));
+  const proto::LocalCluster third = Load();
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(third.nodes(index).pid(), second.nodes(index).pid());
+    EXPECT_EQ(third.etcd(index).pid(), first.etcd(index).pid());
+  }
 
   ASSERT_OK(StopLocalCluster(GetDirectory()));
   EXPECT_EQ(CountRunning(second.nodes()) + CountRunning(second.etcd()), 0);
