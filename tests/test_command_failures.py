@@ -3,6 +3,9 @@
 import os
 import signal
 import subprocess
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
 
@@ -115,12 +118,59 @@ def test_down_stops_the_processes_of_a_renamed_directory(start_cluster):
 def test_ready_command_fails_during_an_outage_of_etcd_but_readyz_does_not(start_cluster):
     cluster = start_cluster()
     arguments = ["ready", "--endpoint", ",".join(cluster.get_endpoints())]
+    cluster.get_collection("items").create(2)
     cluster.kill("etcd0", "etcd1")
+    outage_start_time = time.monotonic()
 
-    result = run_sivf(*arguments, check=False)
+    for outage_duration_s, member_names in [(0, []), (10, ["etcd2"])]:
+        cluster.kill(*member_names)
+        time.sleep(max(0, outage_start_time + outage_duration_s - time.monotonic()))
+        result = run_sivf(*arguments, check=False)
 
-    assert result.returncode == 1
-    assert "etcd has no reachable quorum" in result.stderr
-    assert all(cluster.get_client(node_id).is_ready() for node_id in cluster.node_ids)
+        assert result.returncode == 1
+        assert "etcd has no reachable quorum" in result.stderr
+        assert all(cluster.get_client(node_id).is_ready() for node_id in cluster.node_ids)
     cluster.start()
     wait_until(lambda: run_sivf(*arguments, check=False).returncode == 0, "`sivf ready` succeeds")
+
+    leader_id, follower_id, _ = cluster.get_collection("items").describe()["log_node_ids"]
+    cluster.restart(leader_id)
+    collection = cluster.get_collection("items", follower_id)
+    collection.upsert([1], [[1, 2]])
+    assert collection.get_rows([1]) == {1: [1.0, 2.0]}
+
+
+@pytest.mark.parametrize(("readyz_status", "expected_exit_status"), [(200, 0), (503, 1)])
+def test_ready_command_uses_plain_readyz_if_the_parameter_is_refused(
+    readyz_status, expected_exit_status
+):
+    paths = []
+
+    class FirstReleaseHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self) -> None:
+            paths.append(self.path)
+            self.send_response_only(400 if "?" in self.path else readyz_status)
+            self.send_header("Content-Length", "2")
+            self.end_headers()
+            self.wfile.write(b"{}")
+
+    with HTTPServer(("127.0.0.1", 0), FirstReleaseHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            endpoint = f"http://127.0.0.1:{server.server_port}"
+            result = run_sivf("ready", "--endpoint", endpoint, check=False)
+        finally:
+            server.shutdown()
+
+    assert result.returncode == expected_exit_status
+    assert paths == ["/readyz?for=restart", "/readyz"]
+
+
+def test_up_succeeds_when_standard_output_is_closed(shared_cluster):
+    command = [BINARY, "up", "--data-dir", shared_cluster.directory]
+
+    subprocess.run(
+        ["sh", "-c", 'exec "$@" >&-', "sh", *command], check=True, timeout=COMMAND_TIMEOUT_S
+    )

@@ -20,6 +20,11 @@ absl::Status RunReady(const ClientOptions& options) {
   for (const auto& client : clients) {
     auto response = loop.RunTask(client->Send(
         {"GET", "/readyz?for=restart"}, loop.GetTime() + kRequestTimeout));
+    // Nodes of 0.1.0 refuse unknown query parameters.
+    if (response.ok() && response->status_code == 400) {
+      response = loop.RunTask(
+          client->Send({"GET", "/readyz"}, loop.GetTime() + kRequestTimeout));
+    }
     SIVF_RETURN_IF_ERROR(ExtractBody(std::move(response)).status());
   }
   absl::PrintF("%s\n", options.prints_json ? R"({"ready":true})" : "ready");
