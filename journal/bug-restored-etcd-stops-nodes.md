@@ -12,8 +12,12 @@ successor.
 supersede the replacement in an emptied etcd. `IsReplacement` now depends on a stored predecessor, not on the generation, so that an ordinary restart
 still needs no log write.
 
+An independent model-run test of this fix found that an empty directory at the same address added only 1, and so tied with the replaced one.
+It now counts as a takeover too. A replacement that 0695b4c made still added only 1.
+
 **Rejected.** Ignoring a successor with an equal address lets two processes overwrite each other's registration forever.
 
 **Limit.** A node that lost its `catalog` file together with etcd's data, or never saved its previous registration, can still exit once.
 
-**Tests.** `ClusterDirectoryTest.KeepsProcessesWhenAnEmptiedStoreIsRestored` and `ReplacedDirectoryDoesNotWinAnEmptiedStore`.
+**Tests.** `ClusterDirectoryTest.KeepsProcessesWhenAnEmptiedStoreIsRestored`, `ReplacedDirectoryDoesNotWinAnEmptiedStore` and
+`DiskReplacedAtOneAddressDoesNotWinAnEmptiedStore`.

@@ -221,6 +221,25 @@ TEST(ClusterDirectoryTest, KeepsProcessesWhenAnEmptiedStoreIsRestored) {
   cluster.ExpectConvergence();
 }
 
+TEST(ClusterDirectoryTest, DiskReplacedAtOneAddressDoesNotWinAnEmptiedStore) {
+  DirectoryCluster cluster;
+  cluster.CrashNode(1);
+  const size_t former = cluster.AddMachine("n1");
+  cluster.GetFileSystem(former).RestoreImage(
+      cluster.GetFileSystem(1).SaveImage());
+  cluster.GetFileSystem(1).Wipe();
+  cluster.StartNode(1);
+  cluster.RunFor(5s);
+  cluster.PauseNode(1);
+  cluster.GetStore().RestoreImage({});
+  cluster.StartNode(former);
+  cluster.RunFor(1s);
+  cluster.ResumeNode(1);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.IsRunning(1));
+  EXPECT_FALSE(cluster.IsRunning(former));
+}
+
 TEST(ClusterDirectoryTest, ReplacedDirectoryDoesNotWinAnEmptiedStore) {
   DirectoryCluster cluster;
   cluster.CrashNode(1);

@@ -38,7 +38,9 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
   const bool follows_stored = !was_stored_ && HasEnded(stored, registration_);
   follows_ended_process_ |= follows_stored;
   if (follows_stored || (!IsClaimed() && !is_live)) {
-    const bool is_takeover = !follows_stored && stored.generation() > 0;
+    // A new data directory replaces one also at the same address.
+    const bool is_takeover =
+        stored.generation() > 0 && (!follows_stored || saved_generation == 0);
     registration_.set_generation(std::max(
         {registration_.generation(), saved_generation + 1,
          stored.generation() + (is_takeover ? kTakeoverGenerationStep : 1)}));
