@@ -6,6 +6,7 @@
 
 **Cause.** The command polls by repeating the state change, unconditionally (`src/cli/drain_command.cc`).
 
-**State.** Open. A fix with a token for the node's state was written and compiled, but not tested or merged in time.
+**Fix.** All polls of one command carry one session, and a later change of the node's state makes them fail; see
+[changes that apply twice](bug-catalog-change-applies-twice.md), which has the cost.
 
-**Test.** `tests/known_bugs/operations/waiting_drain_undoes_activate.py`, expected to fail.
+**Tests.** `NodeSessionTest.RepeatedRequestDoesNotRevertALaterState` and `ClientCommandsTest.DrainSendsOneSessionWithEveryPoll`.
