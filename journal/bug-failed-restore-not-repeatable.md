@@ -11,6 +11,12 @@ deleting the collection, which would discard the acknowledged write.
 to a placeholder job. A job with the same token takes over the record of the placeholder or of an unpublished attempt, and skips the check for rows.
 Merely accepting rows would have undone the deletes and upserts since the first attempt.
 
+An independent model-run test of this fix noted that a restore which was refused after a write left a placeholder too, whose record lacked that
+write. A refusal now leaves none.
+
+**Open.** A second restore of the same backup replaces the first one's job before it has verified its files. If its copy is corrupt, both
+fail, and nothing is published. `tests/known_bugs/operations/corrupt_restore_cancels_running_restore.py` is expected to fail.
+
 **Cost.** The placeholder records writes until it expires after an hour; a collection with rows is then refused again. It is also refused if the record
 exceeded its limits, or if the first attempt ended before it had a job.
 

@@ -12,6 +12,9 @@ publishes an import fails every exclusive job that is later, or any exclusive jo
 publication would have failed restores beside writes. `sivf-import` creates its job before it knows the IDs, so it passes that job's record to an
 exclusive one with `rank_job_id`.
 
+An independent model-run test of this fix found that the exclusive job still ranked by its own ID among the imports, and so overwrote one that
+was created in between. It now inherits `rank_index` (`CollectionStateTest.ImportWithInheritedRankYieldsToImportsSinceThen`).
+
 **Cost.** Exclusive jobs need state version 2 on all nodes, so they get 503 during a rolling upgrade.
 
 **Tests.** `test_restore_fails_once_another_restore_is_published` in `tests/test_backup.py`, and `test_second_of_two_imports_with_default_ids_is_refused`

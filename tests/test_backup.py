@@ -545,6 +545,11 @@ def test_restore_is_refused_after_a_write_between_its_collection_and_its_job(
     assert "exists with upserts or deletes" in result.stderr
     assert target.describe()["row_count"] == 0
 
+    # The refused attempt's record lacks the delete, so no repetition may continue it.
+    target.upsert([7], generate_vectors(1, DIMENSION, seed=1))
+    arguments[1] = target.client.endpoint
+    assert "exists with 1 rows" in run_sivf("restore", *arguments, check=False).stderr
+
 
 def test_restore_fails_once_another_restore_is_published(collection, target, tmp_path):
     mirror = populate_mirror(collection)

@@ -9,6 +9,7 @@
 
 #include "base/bytes.h"
 #include "base/test_support.h"
+#include "metadata/import_edits.h"
 #include "metadata/manifest.h"
 #include "rpc/serialization.h"
 
@@ -428,6 +429,20 @@ TEST_F(CollectionStateTest,
   ASSERT_OK(fail_last_job());
   EXPECT_EQ(CountRetainedChanges(state_->GetSnapshot()), 0);
   EXPECT_THAT(Apply(submit), IsError(StatusCode::kAlreadyExists, "with rows"));
+}
+
+TEST_F(CollectionStateTest, ImportWithInheritedRankYieldsToImportsSinceThen) {
+  const LogIndex source_id = SubmitImport();
+  const LogIndex later_id = SubmitImport();
+  ASSERT_OK(Apply(absl::StrFormat(
+      "submit_job { job { kind: IMPORT import_record {} } rank_job_id: %d }",
+      source_id)));
+  const LogIndex inheriting_id = index_;
+  RestoreFromCheckpoint();
+  EXPECT_THAT(ListEarlierImports(GetManifest(), inheriting_id),
+              testing::ElementsAre(source_id));
+  EXPECT_THAT(ListEarlierImports(GetManifest(), later_id),
+              testing::ElementsAre(source_id, inheriting_id));
 }
 
 TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {

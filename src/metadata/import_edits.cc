@@ -12,6 +12,15 @@
 namespace sivf {
 namespace {
 
+LogIndex GetRankIndex(const proto::Job& job) {
+  return job.rank_index() != 0 ? job.rank_index() : job.job_id();
+}
+
+// Of two imports with the same ID, the one with the greater rank wins.
+std::pair<LogIndex, LogIndex> GetRank(const proto::Job& job) {
+  return {GetRankIndex(job), job.job_id()};
+}
+
 // Requires that the job exists.
 void FailImport(LogIndex job_id, const std::string& cause, LogIndex index,
                 proto::Manifest& manifest) {
@@ -42,7 +51,7 @@ void FailExclusiveImports(const proto::Job& published, LogIndex index,
   std::vector<LogIndex> job_ids;
   for (const proto::Job& job : manifest.jobs()) {
     if (job.is_exclusive() && job.has_import_record() &&
-        (published.is_exclusive() || published.job_id() < job.job_id())) {
+        (published.is_exclusive() || GetRank(published) < GetRank(job))) {
       job_ids.push_back(job.job_id());
     }
   }
@@ -94,9 +103,12 @@ absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
 
 std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
                                          LogIndex job_id) {
+  const proto::Job* reference = FindJob(manifest, job_id);
+  const auto rank =
+      reference != nullptr ? GetRank(*reference) : std::pair(job_id, job_id);
   std::vector<LogIndex> job_ids;
   for (const proto::Job& job : manifest.jobs()) {
-    if (job.has_import_record() && job.job_id() < job_id) {
+    if (job.has_import_record() && GetRank(job) < rank) {
       job_ids.push_back(job.job_id());
     }
   }
@@ -147,6 +159,7 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest) {
   std::optional<proto::ImportRecord> record;
+  LogIndex rank_index = 0;
   const std::string& restore_token = command.job().restore_token();
   if (restore_token.empty()) {
     if (command.rank_job_id() != 0) {
@@ -156,9 +169,11 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
             "rank_job_id is not an unpublished import; repeat the import");
       }
       record = **source;
+      rank_index = GetRankIndex(*FindJob(manifest, command.rank_job_id()));
     }
   } else if (const proto::Job* attempt = FindRestore(manifest, restore_token)) {
     record = attempt->import_record();
+    rank_index = GetRankIndex(*attempt);
     FailConflictingImport(
         attempt->job_id(),
         "another restore of the same backup replaced this one", index,
@@ -171,6 +186,7 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   proto::Job& job = *manifest.mutable_jobs()->rbegin();
   job.set_is_exclusive(command.job().is_exclusive());
   job.set_restore_token(restore_token);
+  job.set_rank_index(rank_index);
   if (record.has_value()) *job.mutable_import_record() = *std::move(record);
   return absl::OkStatus();
 }
@@ -180,7 +196,9 @@ absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
   const proto::Job* job = FindJob(manifest, command.job_id());
   if (job == nullptr || job->restore_token().empty() ||
       !job->has_import_record() || job->is_placeholder() ||
-      command.error_code() == 0) {
+      command.error_code() == 0 ||
+      command.error_code() ==
+          static_cast<int>(absl::StatusCode::kAlreadyExists)) {
     return FinishJob(command, index, manifest);
   }
   proto::Job placeholder;
@@ -190,6 +208,7 @@ absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
   placeholder.set_state(proto::Job::UPLOADING);
   placeholder.set_is_exclusive(true);
   placeholder.set_is_placeholder(true);
+  placeholder.set_rank_index(GetRankIndex(*job));
   placeholder.set_restore_token(job->restore_token());
   *placeholder.mutable_import_record() = job->import_record();
   SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));

@@ -25,8 +25,7 @@ inline constexpr size_t kMaxIdsPerRecordFile = 1'000'000;
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
     const proto::Manifest& manifest, LogIndex job_id);
 
-// Returns the IDs of the imports with a record that were created before
-// `job_id`.
+// Returns the IDs of the imports with a record that rank below `job_id`.
 std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
                                          LogIndex job_id);
 
@@ -41,7 +40,8 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  proto::Manifest& manifest);
 
 // Finishes the job of `command`. The record of an unpublished restore moves to
-// a placeholder job, which expires like any abandoned upload.
+// a placeholder job, which expires like any abandoned upload. That of one
+// which fails with AlreadyExists does not, since it lacks a conflicting write.
 absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
                                     LogIndex index, proto::Manifest& manifest);
 

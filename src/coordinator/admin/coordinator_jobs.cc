@@ -157,8 +157,15 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     }
   }
   if (status.ok()) co_return job_id;
+  // Unlike a cancellation, this code leaves no record for another attempt.
+  proto::Command refusal;
+  proto::FinishJob& finish = *refusal.mutable_finish_job();
+  finish.set_job_id(job.job_id);
+  finish.set_error_code(static_cast<int>(absl::StatusCode::kAlreadyExists));
+  finish.set_error_message("a condition of the import was not confirmed");
   // If this fails, the unused job expires.
-  (co_await CancelJob(job_id)).IgnoreError();
+  (co_await job.collection->Propose(refusal, GetRequestDeadline()))
+      .IgnoreError();
   co_return status;
 }
 
