@@ -7,6 +7,9 @@ three pods were unready for 6 of 70 s.
 
 **Cause.** Readiness fails on every node while any new log has no leader, and the manifest removes an endpoint after one failed probe.
 
+It also failed `test_readiness_follows_the_local_member_but_not_an_outage_of_etcd` once on a loaded machine: the node still awaited the new log's first
+read index, which the test took for the effect of its killed etcd member. That test now requires ready nodes before its fault.
+
 **State.** Open. A fix that gives a new collection a grace period was written, but never compiled or merged.
 
 **Test.** `tests/known_bugs/assumptions/collection_creation_fails_all_readiness_probes.py`, expected to fail.

@@ -201,6 +201,8 @@ def test_wiped_machine_is_not_ready_before_its_member_starts(deployment):
 def test_readiness_follows_the_local_member_but_not_an_outage_of_etcd(deployment):
     collection = deployment.create_collection()
     clients = [deployment.get_client(index) for index in HOST_INDEXES]
+    # Otherwise the new collection, not the killed member, could be the cause below.
+    wait_until(lambda: all(client.is_ready() for client in clients), "all nodes are ready")
     deployment.kill_hosts(0, prefix="etcd")
     wait_until(lambda: not clients[0].is_ready(), "n0 is not ready")
     assert "etcd member" in clients[0].send("GET", "/readyz").body["error"]["message"]
