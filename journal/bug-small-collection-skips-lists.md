@@ -14,3 +14,6 @@ the answer differs at the fresh snapshot.
 **Test.** `test_collection_scans_every_list_once_deletes_leave_few_rows`.
 
 **Cost.** A larger collection also scans every list while its unabsorbed changes outnumber nearly all of its rows.
+
+Its test failed once, because the only query of its control needed all 50 lists with that run's random centroids. The test now sends 100
+queries: one must skip a list at 2,001 rows, and none may at 2,000.

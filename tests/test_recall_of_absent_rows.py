@@ -69,7 +69,13 @@ def test_collection_scans_every_list_once_deletes_leave_few_rows(collection):
     MirroredCollection(collection).import_rows(range(len(rows)), rows, [{}] * len(rows))
     list_count = collection.describe()["model_list_count"]
 
+    def get_min_nprobe() -> int:
+        """Any single query may need all lists, depending on the random training."""
+        return min(
+            result["stats"]["nprobe"] for result in collection.search_batch(rows[:100], k=10)
+        )
+
     collection.delete(range(2001, len(rows)))
-    assert collection.search(rows[0], k=10)["stats"]["nprobe"] < list_count
+    assert get_min_nprobe() < list_count
     collection.delete([2000])
-    assert collection.search(rows[0], k=10)["stats"]["nprobe"] == list_count
+    assert get_min_nprobe() == list_count
