@@ -164,7 +164,7 @@ TEST_P(ForcedRecoveryTest, OutranksEpochsThatOnlyTheLostReplicasKnow) {
   cluster_->GetStore().RestoreImage({});
   cluster_->StartNode(other_follower_);
   cluster_->StartNode(3);
-  ASSERT_OK(ForceRecovery(3, {"n3"}));
+  ASSERT_OK(ForceRecovery(3, {"n3"}, /*zones=*/{}, 30s));
   AppendEntries(3, 1);
 
   cluster_->StartNode(leader_);

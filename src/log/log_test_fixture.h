@@ -86,11 +86,12 @@ class LogTestFixture : public ::testing::TestWithParam<uint64_t> {
   }
 
   absl::StatusOr<std::optional<LogIndex>> ForceRecovery(
-      size_t node, std::vector<NodeId> spare_node_ids, ZoneMap zones = {}) {
+      size_t node, std::vector<NodeId> spare_node_ids, ZoneMap zones = {},
+      Duration timeout = 10s) {
     return cluster_->RunTask(node,
                              cluster_->GetLog(node).ForceRecovery(
                                  std::move(spare_node_ids), std::move(zones),
-                                 cluster_->GetDeadline(node, 30s)));
+                                 cluster_->GetDeadline(node, timeout)));
   }
 
   void ExpireLeases(const std::vector<size_t>& nodes) {

@@ -92,6 +92,18 @@ TEST_F(TasksTest, RewritesEqualFileFromRemoteSourceWhenOneHolderIsPaused) {
             original.file().checksum());
 }
 
+TEST_F(TasksTest, RewritesEqualRowsWithChecksumSeedWhenOneHolderIsPaused) {
+  UpsertRows(0, 10'000);
+  FlushTail(/*max_segment_rows=*/10'000);
+  UpsertRows(10'000, 1);
+  FlushTail(/*max_segment_rows=*/1);
+  DeleteRows(10'000, 1);
+  cluster_.PauseNode(kBuilder);  // Reads fail over to kReplica.
+  MergeSegments(/*max_segment_rows=*/10'000, /*builder=*/1);
+  EXPECT_THAT(GetSegmentRowCounts(), ElementsAre(10'000));
+  ExpectRowsOnNode(1);
+}
+
 TEST_F(TasksTest, BuildsNothingWhenNoRowIsLive) {
   UpsertRows(0, 100);
   FlushTail(/*max_segment_rows=*/100);
