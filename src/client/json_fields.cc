@@ -1,8 +1,7 @@
 #include "client/json_fields.h"
 
-#include <boost/json/parse.hpp>
-
 #include "base/quoted_text.h"
+#include "client/json_parser.h"
 
 namespace sivf {
 namespace {
@@ -32,9 +31,8 @@ absl::StatusCode ParseStatusCode(std::string_view name) {
 }  // namespace
 
 absl::StatusOr<json::value> ParseResponseBody(std::string_view text) {
-  json::error_code error;
-  json::value value = json::parse(text, error);
-  if (value.is_object()) return value;
+  std::optional<json::value> value = ParseJsonValue(text);
+  if (value.has_value() && value->is_object()) return *std::move(value);
   return absl::InternalError(absl::StrFormat(
       "the response is %s, expected a JSON object", QuoteText(text)));
 }
