@@ -28,6 +28,7 @@ MAX_QUERIES_PER_REQUEST = 1024
 MAX_HITS_PER_REQUEST = 102_400
 # Bounds a response to about 80 MB at the largest dimension.
 MAX_IDS_PER_GET = 1000
+MAX_SEARCH_TIMEOUT_MS = 60_000
 DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
@@ -218,7 +219,7 @@ class CollectionOperations:
         query = validation.convert_query(vector)
         fields = _convert_search_options(options, DEFAULT_SEARCH_TIMEOUT_MS)
         fields |= {"vector": encoding.encode_vector(query), "k": k}
-        response = yield from self._post("search", fields, fields["timeout_ms"] / 1000)
+        response = yield from self._post("search", fields, _get_server_timeout_s(fields))
         return encoding.decode_search_result(response)
 
     def search_batch(
@@ -227,14 +228,14 @@ class CollectionOperations:
         """Returns one result per row of `vectors`. The results of one request share a snapshot."""
         matrix = validation.convert_vectors(vectors)
         fields = _convert_search_options(options, DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
-        validation.check_number("k", k)
-        batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST // max(k, 1))))
+        hit_count = validation.convert_positive_number("k", k)
+        batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST / hit_count)))
         results: list[SearchResult] = []
         collection_id = (yield from self._get_collection_id()) if len(matrix) > batch_size else None
         for begin in range(0, len(matrix), batch_size):
             queries = list(map(encoding.encode_vector, matrix[begin : begin + batch_size]))
             fields |= {"vectors": queries, "k": k}
-            response = yield from self._post("search_batch", fields, fields["timeout_ms"] / 1000)
+            response = yield from self._post("search_batch", fields, _get_server_timeout_s(fields))
             results += map(encoding.decode_search_result, response["results"])
         yield from self._check_collection_id(collection_id)
         return results
@@ -350,10 +351,15 @@ class CollectionOperations:
 def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> dict[str, Any]:
     """Returns the fields of all requests of a call. An iterator in the filter is read only here."""
     fields: dict[str, Any] = {name: value for name, value in options.items() if value is not None}
-    validation.check_number("timeout_ms", fields.get("timeout_ms", default_timeout_ms))
+    validation.convert_positive_number("timeout_ms", fields.get("timeout_ms", default_timeout_ms))
     if "filter" in fields:
         fields["filter"] = convert_filter(fields["filter"])
     return {"timeout_ms": default_timeout_ms, **fields}
+
+
+def _get_server_timeout_s(fields: Mapping[str, Any]) -> float:
+    """A node refuses a `timeout_ms` above its limit at once."""
+    return min(float(fields["timeout_ms"]), MAX_SEARCH_TIMEOUT_MS) / 1000
 
 
 def _split_ids(ids: Ids, batch_size: int) -> list[list[int]]:

@@ -44,12 +44,12 @@ def make_collection_path(name: str) -> str:
     return f"/v1/collections/{name}"
 
 
-def check_number(name: str, value: Any) -> None:
-    """For an argument that the client computes with. The server checks its range."""
-    try:
-        math.isfinite(value)
-    except (TypeError, OverflowError):
-        raise InvalidArgumentError(f"{name} is {value!r:.80}, expected an integer") from None
+def convert_positive_number(name: str, value: Any) -> float:
+    """For an argument that the client computes with. The server checks its upper limit."""
+    with contextlib.suppress(TypeError, OverflowError, ValueError):
+        if math.isfinite(value) and value > 0:
+            return float(value)
+    raise InvalidArgumentError(f"{name} is {value!r:.80}, expected a positive integer")
 
 
 def convert_ids(ids: Ids) -> list[int]:
