@@ -218,6 +218,8 @@ Task<absl::Status> Candidate::Campaign() {
   if (request.resets_recovery() || HasRemainingPair(configuration, votes)) {
     ReplaceInstances(configuration, votes);
   }
+  ExtendLineage(configuration, {epoch, last.index + 1}, last.epoch,
+                context_.incarnation_id);
   replica.BecomeLeader(configuration);
   StartLeader();
   co_return absl::OkStatus();

@@ -15,7 +15,7 @@ std::string GetRecordKey(const LogContext& context) {
 
 }  // namespace
 
-Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
+Result<StoredEpoch> ReadEpochRecord(const LogContext& context) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::optional<KeyValue> entry,
       co_await context.node.store.ReadKey(GetRecordKey(context),
@@ -23,9 +23,17 @@ Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
   if (!entry) co_return StoredEpoch{};
   SIVF_CO_ASSIGN_OR_RETURN(const proto::LogEpochRecord record,
                            ParseMessage<proto::LogEpochRecord>(entry->value));
-  context.replica.LearnCommittedConfiguration(record.committed_configuration());
-  context.changed.NotifyAll();
   co_return StoredEpoch{record, entry->revision};
+}
+
+Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
+  SIVF_CO_ASSIGN_OR_RETURN(StoredEpoch stored,
+                           co_await ReadEpochRecord(context));
+  if (stored.revision == 0) co_return stored;
+  context.replica.LearnCommittedConfiguration(
+      stored.record.committed_configuration());
+  context.changed.NotifyAll();
+  co_return stored;
 }
 
 Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,

@@ -14,6 +14,9 @@ struct StoredEpoch {
   int64_t revision = 0;  // 0 if the store has no record.
 };
 
+// Reads the record, and changes nothing.
+Result<StoredEpoch> ReadEpochRecord(const LogContext& context);
+
 // Reads the record, and lets the replica learn its committed configuration.
 Result<StoredEpoch> ReadStoredEpoch(LogContext& context);
 

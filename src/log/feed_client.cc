@@ -160,7 +160,9 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
         context_.GetTime() + (kHedgePausePerByte * response.ByteSizeLong());
   }
   Replica& replica = context_.replica;
-  replica.LearnCommittedConfiguration(response.committed_configuration());
+  SIVF_CO_RETURN_IF_ERROR(context_.LearnHistory(
+      node_id,
+      {response.committed_configuration(), GetEndPosition(response.batch())}));
   replica.LearnStableEntries(std::move(*response.mutable_batch()));
   context_.changed.NotifyAll();
   if (!response.needs_checkpoint() ||

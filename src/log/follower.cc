@@ -25,6 +25,11 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
         "epoch is %d, which the recipient itself leads", epoch));
   }
   const NodeId leader_node_id = request.leader_node_id();
+  // The leader sends it until a call has succeeded.
+  if (request.has_committed_configuration()) {
+    SIVF_CO_RETURN_IF_ERROR(context_.LearnHistory(
+        leader_node_id, {request.committed_configuration()}));
+  }
   const LogIndex base_index = request.base_index();
   const LogIndex awaited_index = request.batch().entries().empty()
                                      ? 0

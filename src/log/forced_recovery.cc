@@ -130,6 +130,18 @@ Task<absl::Status> CheckSilentNodesAreDown(
       absl::StrJoin(running_node_ids, ", "), context.collection_id));
 }
 
+// Makes the silent nodes cease to wait for a confirmation of their files, which
+// the lost replicas cannot give. They then answer a later survey.
+void EndConfirmations(LogContext& context, const std::set<NodeId>& node_ids,
+                      const StatusMap& statuses) {
+  proto::LogStatusRequest request;
+  request.set_ends_confirmation(true);
+  for (const NodeId& node_id : node_ids) {
+    if (statuses.contains(node_id)) continue;
+    context.SpawnTask(context.Call(node_id, kGetStatus, request));
+  }
+}
+
 // Yields nullopt if the log needs no forced recovery.
 Result<std::optional<LogSurvey>> SurveyLog(
     LogContext& context, const std::vector<NodeId>& live_node_ids) {
@@ -156,12 +168,14 @@ Result<std::optional<LogSurvey>> SurveyLog(
     }
   }
   if (survey.statuses.empty()) {
+    EndConfirmations(context, node_ids, survey.statuses);
     co_return absl::UnavailableError(
         absl::StrFormat("no node has loaded log %d", context.collection_id));
   }
   survey.most_recent_node_id =
       FindMostRecent(survey.statuses, replica.GetConfiguration());
   if (CanRecoverSafely(replica, survey)) co_return std::nullopt;
+  EndConfirmations(context, node_ids, survey.statuses);
   SIVF_CO_RETURN_IF_ERROR(co_await CheckSilentNodesAreDown(
       context, node_ids, live_node_ids, survey.statuses));
   survey.highest_commit_node_id = FindHighestCommit(survey.statuses);
@@ -297,6 +311,8 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
           .ToProto();
   configuration.set_leader_node_id(context.node.node_id);
   configuration.set_commit_index(survey->last_kept_index);
+  ExtendLineage(configuration, GetPosition(configuration), /*previous_epoch=*/0,
+                context.incarnation_id);
   auto& last_kept_indexes = *configuration.mutable_last_kept_indexes();
   last_kept_indexes = replica.GetConfiguration().last_kept_indexes();
   last_kept_indexes.Add(survey->last_kept_index);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/logging.h"
+
 namespace sivf::replication {
 
 LogContext::LogContext(NodeContext node_context, CollectionId id,
@@ -23,6 +25,22 @@ proto::LogReplicaStatus LogContext::GetReplicaStatus() const {
   status.set_incarnation_id(incarnation_id);
   status.set_has_live_leader(GetTime() < leader_expiry_time);
   return status;
+}
+
+absl::Status LogContext::LearnHistory(const NodeId& node_id,
+                                      const History& committed) {
+  if (!replica.HasDivergedFrom(committed)) {
+    diverged_node_ids.erase(node_id);
+    replica.LearnCommittedConfiguration(committed.configuration);
+    return absl::OkStatus();
+  }
+  absl::Status error = absl::FailedPreconditionError(
+      absl::StrFormat("log %d: %s and %s have committed different entries",
+                      collection_id, node.node_id, node_id));
+  if (diverged_node_ids.insert(node_id).second) {
+    LogError("%s", GetMessage(error));
+  }
+  return error;
 }
 
 void LogContext::PinEntriesAfter(LogIndex index, Duration duration) {
@@ -59,13 +77,12 @@ std::shared_ptr<LogContext::ResponseCollection> LogContext::CollectResponses(
     SpawnTask(std::move(calls[i]),
               [this, collection, node_id = node_ids[i]](
                   absl::StatusOr<proto::LogReplicaStatus> status) {
-                if (status.ok()) {
-                  replica.LearnCommittedConfiguration(
-                      status->committed_configuration());
+                if (status.ok() &&
+                    LearnHistory(node_id, GetCommittedHistory(*status)).ok()) {
                   changed.NotifyAll();
-                }
-                if (status.ok() && !replica.IsFormerProcess(node_id, *status)) {
-                  collection->statuses[node_id] = *std::move(status);
+                  if (!replica.IsFormerProcess(node_id, *status)) {
+                    collection->statuses[node_id] = *std::move(status);
+                  }
                 }
                 --collection->pending_count;
                 collection->responded.NotifyAll();

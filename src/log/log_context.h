@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -72,7 +73,8 @@ struct LogContext {
   }
 
   // Sends `request` to `node_ids`. Yields the responses once they satisfy
-  // `is_sufficient` or all calls have ended. Omits those of former processes.
+  // `is_sufficient` or all calls have ended. Omits those of former processes
+  // and of diverged histories.
   template <typename Request, typename Predicate>
   Task<StatusMap> CollectStatuses(
       std::vector<NodeId> node_ids,
@@ -92,6 +94,11 @@ struct LogContext {
   }
 
   proto::LogReplicaStatus GetReplicaStatus() const;
+
+  // Lets the replica learn the `committed` configuration of `node_id`. Returns
+  // FailedPrecondition instead if that history has diverged from this node's.
+  // The message that contains it must then be ignored.
+  absl::Status LearnHistory(const NodeId& node_id, const History& committed);
 
   // Retains the entries after `index` in memory for `duration`, within the
   // limit.
@@ -126,6 +133,8 @@ struct LogContext {
   NodeId last_leader_node_id;
   // When a leader or a candidate last addressed this node as a replica.
   MonotonicTime replica_contact_time;
+  // The nodes for which the last LearnHistory failed.
+  std::set<NodeId> diverged_node_ids;
 
  private:
   struct ResponseCollection {

@@ -73,6 +73,18 @@ absl::Status CheckFormatVersion(const Path& path, uint32_t version) {
                       version, kFormatVersion));
 }
 
+// Returns DataLoss if the cause of an error is the file's medium.
+absl::StatusOr<std::string> ReadStoredFile(FileSystem& file_system,
+                                           const Path& path) {
+  absl::StatusOr<std::string> bytes = ReadWholeFile(file_system, path);
+  if (absl::IsUnavailable(bytes.status()) &&
+      !IsProcessLimitError(bytes.status()) &&
+      file_system.OpenFile(path, FileSystem::OpenMode::kRead).ok()) {
+    return absl::DataLossError(bytes.status().message());
+  }
+  return bytes;
+}
+
 }  // namespace
 
 Checkpoint Checkpoint::Create(Position position, Configuration configuration,
@@ -141,6 +153,24 @@ absl::StatusOr<StoredLog> LogFiles::Load(
   // A killed process leaves unsynced renames in the page cache.
   SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
   return stored;
+}
+
+absl::StatusOr<Path> LogFiles::SetFilesAside(uint64_t unique_id) {
+  Path target = directory_ / absl::StrFormat("unused-%016x", unique_id);
+  SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(target));
+  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> names,
+                        file_system_.ListDirectory(directory_));
+  checkpoint_version_.reset();
+  // After an interruption, the last file still has the replica's state, and
+  // shows that entries are missing.
+  for (const std::string& name : names) {
+    if (name != kCheckpointName && !name.starts_with(kLogFilePrefix)) continue;
+    SIVF_RETURN_IF_ERROR(
+        file_system_.RenameFile(directory_ / name, target / name));
+    SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(target));
+    SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
+  }
+  return target;
 }
 
 absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
@@ -289,7 +319,7 @@ Path LogFiles::GetLogFilePath(uint64_t number) const {
 
 absl::StatusOr<std::optional<Checkpoint>> LogFiles::LoadCheckpoint() const {
   const Path path = directory_ / kCheckpointName;
-  absl::StatusOr<std::string> bytes = ReadWholeFile(file_system_, path);
+  absl::StatusOr<std::string> bytes = ReadStoredFile(file_system_, path);
   if (absl::IsNotFound(bytes.status())) return std::nullopt;
   SIVF_RETURN_IF_ERROR(bytes.status());
   Checkpoint checkpoint;
@@ -307,7 +337,7 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
                                   Position& synced_position) const {
   const Path path = GetLogFilePath(file.number);
   SIVF_ASSIGN_OR_RETURN(const std::string bytes,
-                        ReadWholeFile(file_system_, path));
+                        ReadStoredFile(file_system_, path));
   proto::LogFileRecord record;
   size_t intact_start = 0;
   size_t intact_end = 0;

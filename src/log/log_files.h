@@ -46,8 +46,13 @@ class LogFiles {
 
   // Returns the longest intact prefix of the log; a missing directory is an
   // empty log. Clears `state.is_complete` if a synced entry is lost. Returns
-  // FailedPrecondition for an unknown format version. Call it before writing.
+  // FailedPrecondition for an unknown format version, and DataLoss for a file
+  // that opens but cannot be read. Call it before writing.
   absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration);
+
+  // Moves the checkpoint and the log files to a subdirectory that is named
+  // after `unique_id`, and returns it. Call it only between two calls of Load.
+  absl::StatusOr<Path> SetFilesAside(uint64_t unique_id);
 
   // Writes and syncs `record`. A failed call may be followed by any record.
   absl::Status AppendRecord(proto::LogFileRecord record);

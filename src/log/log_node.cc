@@ -43,7 +43,8 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                     std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),
                 .on_checkpoint =
                     std::bind_front(&Proposer::HandleCheckpoint, &proposer_)}),
-      storage_(context_, applier_),
+      file_review_(context_),
+      storage_(context_, applier_, file_review_),
       follower_(context_),
       candidate_(context_),
       read_index_(context_, health_),
@@ -343,9 +344,17 @@ bool LogNode::HasReachedCatchUpIndex() const {
                   context_.replica.GetSyncedIndex()) >= *catch_up_index_;
 }
 
+bool LogNode::HasDivergedFromQuorum() const {
+  return HasQuorum(context_.replica.GetConfiguration(),
+                   [this](const NodeId& node_id) {
+                     return context_.diverged_node_ids.contains(node_id);
+                   });
+}
+
 bool LogNode::IsCaughtUp() const {
   const Replica& replica = context_.replica;
   return catch_up_status_.ok() && context_.lost_files_status.ok() &&
+         !HasDivergedFromQuorum() &&
          (!IsMemberNode() || (replica.IsRecovered() && replica.IsReadable() &&
                               replica.IsAdmitted() && IsAdmissionRecent() &&
                               HasReachedCatchUpIndex()));
@@ -372,6 +381,9 @@ Task<absl::Status> LogNode::ApplyReadIndex(MonotonicTime deadline) {
 
 std::string LogNode::GetWaitingReason() const {
   const Replica& replica = context_.replica;
+  if (!file_review_.GetWaitStatus().ok()) {
+    return std::string(GetMessage(file_review_.GetWaitStatus()));
+  }
   if (!context_.storage_status.ok()) {
     return absl::StrFormat("the log's files are inaccessible: %s",
                            GetMessage(context_.storage_status));
@@ -379,6 +391,12 @@ std::string LogNode::GetWaitingReason() const {
   if (!context_.lost_files_status.ok()) {
     return absl::StrFormat("rewriting the log from memory: %s",
                            GetMessage(context_.lost_files_status));
+  }
+  if (!context_.diverged_node_ids.empty() && !IsCaughtUp()) {
+    return absl::StrFormat(
+        "this node's log has diverged from that of %s; restart the nodes that "
+        "belong to a clone or hold abandoned entries",
+        absl::StrJoin(context_.diverged_node_ids, ", "));
   }
   if (const absl::Status status = candidate_.GetElectionStatus();
       !status.ok()) {

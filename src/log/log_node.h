@@ -8,6 +8,7 @@
 #include "log/candidate.h"
 #include "log/feed_client.h"
 #include "log/feed_server.h"
+#include "log/file_review.h"
 #include "log/follower.h"
 #include "log/log_context.h"
 #include "log/log_storage.h"
@@ -48,6 +49,8 @@ class LogNode final : public ReplicatedLog,
   // See LogService::ProbeStorage.
   void ProbeStorage();
 
+  FileReview& GetFileReview() { return file_review_; }
+
   // Whether the RPC handlers may be called.
   bool IsServing() const { return context_.is_loaded && !context_.is_dropped; }
 
@@ -71,6 +74,7 @@ class LogNode final : public ReplicatedLog,
   bool IsMemberNode() const;
   bool IsAdmissionRecent() const;
   bool HasReachedCatchUpIndex() const;
+  bool HasDivergedFromQuorum() const;
   bool IsCaughtUp() const;
   Task<> StopWhenReplaced();
   Task<absl::Status> ApplyReadIndex(MonotonicTime deadline);
@@ -81,6 +85,7 @@ class LogNode final : public ReplicatedLog,
   LogContext context_;
   PeerHealth health_;
   Applier applier_;
+  FileReview file_review_;
   LogStorage storage_;
   Follower follower_;
   Candidate candidate_;

@@ -80,7 +80,7 @@ TEST_P(LogReadinessTest, ResumedReplicaIsCaughtUpOnlyOnceItHasSynced) {
       [&] { return GetStatus(follower_).is_caught_up; }, 20s));
   EXPECT_GE(cluster_->GetAppliedIndex(follower_), last_index_);
   cluster_->CrashNode(follower_);
-  cluster_->IsolateNode(follower_);
+  cluster_->IsolateNodeFromPeers(follower_);
   cluster_->StartNode(follower_);
   cluster_->RunFor(5s);
   EXPECT_GE(cluster_->GetAppliedIndex(follower_), last_index_);

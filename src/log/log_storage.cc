@@ -28,19 +28,20 @@ Path GetLogDirectory(const NodeContext& node, CollectionId collection_id) {
   return node.data_directory / "logs" / std::to_string(collection_id);
 }
 
-LogStorage::LogStorage(LogContext& context, Applier& applier)
+LogStorage::LogStorage(LogContext& context, Applier& applier,
+                       FileReview& review)
     : context_(context),
       applier_(applier),
+      review_(review),
       files_(context.node.file_system,
              GetLogDirectory(context.node, context.collection_id),
              context.options.file_bytes),
       next_scrub_time_(context.GetTime() + context.options.scrub_period) {}
 
 Task<> LogStorage::Load() {
-  const Configuration initial = context_.replica.GetLog().GetConfigurationAt(0);
   while (!context_.is_dropped) {
-    absl::StatusOr<StoredLog> stored =
-        co_await RunOnDisk([&] { return files_.Load(initial); });
+    absl::StatusOr<StoredLog> stored = co_await LoadReviewedFiles();
+    if (context_.is_dropped) break;
     SetStorageStatus(stored.ok() ? co_await Restore(*std::move(stored))
                                  : stored.status());
     if (context_.storage_status.ok()) {
@@ -92,6 +93,34 @@ Task<> LogStorage::Run() {
   }
   SetStorageStatus(
       co_await RunOnDisk([this] { return files_.RemoveDirectory(); }));
+}
+
+Result<StoredLog> LogStorage::LoadReviewedFiles() {
+  const Configuration initial = context_.replica.GetLog().GetConfigurationAt(0);
+  const auto load = [&] { return files_.Load(initial); };
+  absl::StatusOr<StoredLog> stored = co_await RunOnDisk(load);
+  std::string cause(GetMessage(stored.status()));
+  if (stored.ok()) {
+    const HistoryVerdict verdict = co_await review_.ReviewHistory(*stored);
+    if (verdict != HistoryVerdict::kDiverged) co_return stored;
+    cause = absl::StrFormat(
+        "the entries up to index %d have diverged from the cluster's; they are "
+        "of a clone, or the other replicas have lost them",
+        stored->log.GetLastIndex());
+  } else {
+    // A single read error may be transient.
+    const bool is_unreadable = absl::IsDataLoss(stored.status()) &&
+                               stored.status() == context_.storage_status;
+    if (!is_unreadable) co_return stored;
+    if (!co_await review_.CanRecoverWithoutFiles()) co_return stored;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Path directory, co_await RunOnDisk([this] {
+        return files_.SetFilesAside(context_.incarnation_id);
+      }));
+  LogError("log %d: moved the files to %s, and recovering without them: %s",
+           context_.collection_id, directory.string(), cause);
+  co_return co_await RunOnDisk(load);
 }
 
 Task<absl::Status> LogStorage::Restore(StoredLog stored) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/applier.h"
+#include "log/file_review.h"
 #include "log/log_context.h"
 #include "log/log_files.h"
 
@@ -14,10 +15,10 @@ Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
 // corrupt or missing ones by a new checkpoint and a new log file.
 class LogStorage {
  public:
-  LogStorage(LogContext& context, Applier& applier);
+  LogStorage(LogContext& context, Applier& applier, FileReview& review);
 
   // Restores the replica and the state machine, retrying until that succeeds
-  // or the log is dropped.
+  // or the log is dropped. Sets diverged or unreadable files aside.
   Task<> Load();
 
   // Call it after Load. Removes the files after the drop.
@@ -30,6 +31,8 @@ class LogStorage {
                  std::move(function));
   }
 
+  // Yields the contents of the files that may be restored.
+  Result<StoredLog> LoadReviewedFiles();
   Task<absl::Status> Restore(StoredLog stored);
   bool HasUnsyncedEntries() const;
   bool IsCheckpointDue() const;
@@ -48,6 +51,7 @@ class LogStorage {
 
   LogContext& context_;
   Applier& applier_;
+  FileReview& review_;
   LogFiles files_;
   bool is_checkpoint_in_use_ = false;  // It is being written or verified.
   bool needs_new_checkpoint_ = false;

@@ -115,15 +115,14 @@ void ReadIndexClient::CallReplica(const std::shared_ptr<Read>& read,
         read->pending_node_ids.erase(node_id);
         read->finished_node_ids.insert(node_id);
         read->responded.NotifyAll();
-        if (status.ok()) {
-          context_.replica.LearnCommittedConfiguration(
-              status->committed_configuration());
-          if (GetPosition(status->configuration()) >
-              GetPosition(read->configuration)) {
-            read->configuration = status->configuration();
-          }
+        const bool is_usable =
+            status.ok() &&
+            context_.LearnHistory(node_id, GetCommittedHistory(*status)).ok();
+        if (is_usable && GetPosition(status->configuration()) >
+                             GetPosition(read->configuration)) {
+          read->configuration = status->configuration();
         }
-        if (status.ok() && status->is_readable()) {
+        if (is_usable && status->is_readable()) {
           health_.MarkResponsive(node_id);
           read->statuses[node_id] = *std::move(status);
         } else {

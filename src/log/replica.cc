@@ -37,6 +37,11 @@ const Configuration& Replica::GetConfiguration() const {
              : committed_configuration_;
 }
 
+bool Replica::HasDivergedFrom(const History& committed) const {
+  return HaveDiverged(
+      {committed_configuration_, log_.GetPositionAt(commit_index_)}, committed);
+}
+
 proto::LogReplicaStatus Replica::GetStatus() const {
   proto::LogReplicaStatus status;
   status.set_promised_epoch(promised_epoch_);
@@ -153,7 +158,8 @@ void Replica::LearnCommit(const proto::LogCommitWitness& witness) {
 }
 
 void Replica::LearnCommittedConfiguration(const Configuration& configuration) {
-  if (GetPosition(configuration) > GetPosition(committed_configuration_)) {
+  if (GetPosition(configuration) > GetPosition(committed_configuration_) &&
+      !HasDivergedFrom({configuration})) {
     committed_configuration_ = configuration;
     ObserveEpoch(configuration.position().epoch());
     DetectRollback();

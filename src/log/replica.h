@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "log/configuration.h"
 #include "log/entry_log.h"
+#include "log/history.h"
 
 namespace sivf::replication {
 
@@ -37,6 +38,9 @@ class Replica {
   const Configuration& GetCommittedConfiguration() const {
     return committed_configuration_;
   }
+
+  // Whether `committed` contradicts this replica's committed entries.
+  bool HasDivergedFrom(const History& committed) const;
 
   // Leaves `incarnation_id` and `has_live_leader` unset.
   proto::LogReplicaStatus GetStatus() const;
@@ -72,6 +76,7 @@ class Replica {
 
   void LearnStableEntries(proto::LogBatch batch);
   void LearnCommit(const proto::LogCommitWitness& witness);
+  // Ignores a configuration of a diverged history.
   void LearnCommittedConfiguration(const Configuration& configuration);
 
   // Makes the checkpoint's position stable. Returns false if the log contains

@@ -1,6 +1,7 @@
 #include "log/replicated_log.h"
 
 #include <map>
+#include <type_traits>
 #include <utility>
 
 #include "base/logging.h"
@@ -86,6 +87,11 @@ class LogServiceImpl final : public LogService {
     const std::shared_ptr<LogNode> log =
         entry == logs_.end() ? nullptr : entry->second.lock();
     if (!log || !log->IsServing()) {
+      if constexpr (std::is_same_v<Request, proto::LogStatusRequest>) {
+        auto status = log ? log->GetFileReview().HandleStatusRequest(request)
+                          : std::nullopt;
+        if (status) co_return *std::move(status);
+      }
       co_return absl::UnavailableError(
           absl::StrFormat("log %d is not open on %s", request.collection_id(),
                           context_.node_id));

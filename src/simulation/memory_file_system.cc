@@ -91,6 +91,7 @@ struct MemoryFileSystem::Inode {
   // The buffer and the byte count of each mapping.
   std::vector<std::pair<std::weak_ptr<char>, size_t>> mappings;
   uint64_t number = 0;
+  bool is_unreadable = false;
   uint64_t change_count = 0;
 };
 
@@ -106,6 +107,9 @@ class MemoryFileSystem::MemoryFile final : public File {
   absl::Status ReadAt(uint64_t offset, std::span<char> buffer) const override {
     const std::lock_guard lock(owner_.mutex_);
     if (buffer.empty()) return absl::OkStatus();
+    if (inode_->is_unreadable) {
+      return MakeError("read", path_, std::errc::io_error);
+    }
     const bool reads_medium =
         mode_ == OpenMode::kReadUncached && inode_->unsynced_changes.empty();
     const std::string& contents =
@@ -360,6 +364,14 @@ absl::Status MemoryFileSystem::CorruptByteOnMedium(const Path& path,
   }
   char& byte = inode->durable_contents[offset];
   byte = static_cast<char>(~byte);
+  return absl::OkStatus();
+}
+
+absl::Status MemoryFileSystem::SetFileUnreadable(const Path& path,
+                                                 bool is_unreadable) {
+  const std::lock_guard lock(mutex_);
+  SIVF_ASSIGN_OR_RETURN(const std::shared_ptr<Inode> inode, FindFile(path));
+  inode->is_unreadable = is_unreadable;
   return absl::OkStatus();
 }
 

@@ -59,6 +59,9 @@ class MemoryFileSystem final : public FileSystem {
   // Inverts one synced byte for uncached reads, and for all after a power loss.
   absl::Status CorruptByteOnMedium(const Path& path, uint64_t offset);
 
+  // While a file is unreadable, ReadAt fails as for a bad sector.
+  absl::Status SetFileUnreadable(const Path& path, bool is_unreadable);
+
   // While file descriptors are exhausted, OpenFile fails.
   void SetDescriptorsExhausted(bool are_exhausted);
 

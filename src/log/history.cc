@@ -1,0 +1,160 @@
+#include "log/history.h"
+
+#include <algorithm>
+#include <cstddef>
+#include <vector>
+
+namespace sivf::replication {
+namespace {
+
+// Each read index transfers two lineages, with about 10 bytes per epoch.
+constexpr int kMaxLineageEpochCount = 32;
+
+// A malformed message may have arrays of different sizes.
+int CountEpochs(const proto::LogLineage& lineage) {
+  return std::min({lineage.epochs_size(), lineage.first_indexes_size(),
+                   lineage.previous_epochs_size(),
+                   lineage.leader_nonces_size()});
+}
+
+std::optional<uint32_t> FindLeaderNonce(const Configuration& configuration,
+                                        Epoch epoch) {
+  const proto::LogLineage& lineage = configuration.lineage();
+  for (int i = CountEpochs(lineage) - 1; i >= 0; --i) {
+    if (lineage.epochs(i) == epoch) return lineage.leader_nonces(i);
+  }
+  return std::nullopt;
+}
+
+// Returns positions that the history certainly contains.
+std::vector<Position> ListPositions(const History& history) {
+  const Position position = GetPosition(history.configuration);
+  // An earlier end may be among the entries that a forced recovery gave up.
+  std::vector<Position> positions = {position, std::max(position, history.end)};
+  const proto::LogLineage& lineage = history.configuration.lineage();
+  for (int i = 0; i < CountEpochs(lineage); ++i) {
+    positions.push_back({lineage.epochs(i), lineage.first_indexes(i)});
+    if (lineage.previous_epochs(i) == 0) continue;
+    positions.push_back(
+        {lineage.previous_epochs(i), lineage.first_indexes(i) - 1});
+  }
+  return positions;
+}
+
+// Epochs never decrease along a log.
+bool CanShareLog(Position first, Position second) {
+  return first.epoch == second.epoch ||
+         std::min(first, second).index < std::max(first, second).index;
+}
+
+// The numbers of peers by what they say about a history.
+struct PeerCounts {
+  size_t confirming = 0;
+  size_t diverged = 0;         // In their committed entries.
+  size_t diverged_loaded = 0;  // Those of them whose own history is confirmed.
+  size_t conflicting = 0;      // In any of their entries.
+  size_t incomplete = 0;       // They may have lost the history.
+};
+
+PeerCounts CountPeers(const proto::LogReplicaStatus& own,
+                      const StatusMap& peers) {
+  const History history = GetCommittedHistory(own);
+  PeerCounts counts;
+  for (const auto& [node_id, peer] : peers) {
+    if (HaveDiverged(history, GetCommittedHistory(peer))) {
+      ++counts.diverged;
+      ++counts.conflicting;
+      if (!peer.is_unconfirmed()) ++counts.diverged_loaded;
+    } else if (ConfirmsHistory(peer.configuration(), own)) {
+      ++counts.confirming;
+    } else if (!peer.is_complete() && IsMember(peer.configuration(), node_id)) {
+      ++counts.incomplete;
+    } else if (HaveDiverged(history, {peer.configuration(),
+                                      Position::FromProto(peer.last())})) {
+      ++counts.conflicting;
+    }
+  }
+  return counts;
+}
+
+}  // namespace
+
+void ExtendLineage(Configuration& configuration, Position first,
+                   Epoch previous_epoch, uint64_t incarnation_id) {
+  proto::LogLineage& lineage = *configuration.mutable_lineage();
+  const auto append = [](auto* values, auto value) {
+    if (values->size() >= kMaxLineageEpochCount) values->erase(values->begin());
+    values->Add(value);
+  };
+  append(lineage.mutable_epochs(), first.epoch);
+  append(lineage.mutable_first_indexes(), first.index);
+  append(lineage.mutable_previous_epochs(), previous_epoch);
+  append(lineage.mutable_leader_nonces(),
+         static_cast<uint32_t>(incarnation_id));
+}
+
+History GetCommittedHistory(const proto::LogReplicaStatus& status) {
+  return {status.committed_configuration(),
+          Position::FromProto(status.commit())};
+}
+
+bool HaveDiverged(const History& first, const History& second) {
+  // The usual case: both are prefixes of one leader's log.
+  const Epoch last_epoch = first.configuration.position().epoch();
+  const auto last_nonce = FindLeaderNonce(first.configuration, last_epoch);
+  if (last_nonce && last_epoch == second.configuration.position().epoch() &&
+      last_nonce == FindLeaderNonce(second.configuration, last_epoch)) {
+    return false;
+  }
+  for (const Epoch epoch : first.configuration.lineage().epochs()) {
+    const auto nonce = FindLeaderNonce(second.configuration, epoch);
+    if (nonce && nonce != FindLeaderNonce(first.configuration, epoch)) {
+      return true;
+    }
+  }
+  const std::vector<Position> others = ListPositions(second);
+  return std::ranges::any_of(ListPositions(first), [&](Position position) {
+    return !std::ranges::all_of(
+        others, [&](Position other) { return CanShareLog(position, other); });
+  });
+}
+
+bool ConfirmsHistory(const Configuration& configuration,
+                     const proto::LogReplicaStatus& own) {
+  return configuration.position().epoch() >=
+             own.committed_configuration().position().epoch() &&
+         !HaveDiverged({configuration}, GetCommittedHistory(own));
+}
+
+HistoryVerdict JudgeHistory(const proto::LogReplicaStatus& own,
+                            const HistoryEvidence& evidence) {
+  using enum HistoryVerdict;
+  const auto& record = evidence.record;
+  const bool is_claimed =
+      record &&
+      record->epoch() >= own.committed_configuration().position().epoch();
+  const bool has_store_diverged =
+      record && HaveDiverged({record->committed_configuration()},
+                             GetCommittedHistory(own));
+  const PeerCounts peers = CountPeers(own, evidence.peers);
+  // A restarted replica does not know that its last entries were committed.
+  const size_t objecting_count =
+      evidence.have_all_responded && record && !is_claimed ? peers.conflicting
+                                                           : peers.diverged;
+  if (peers.confirming == 0 &&
+      objecting_count + (has_store_diverged ? 1 : 0) >= 2) {
+    return kDiverged;
+  }
+  if (evidence.is_forced) {
+    return peers.diverged_loaded > 0 ? kDiverged : kConfirmed;
+  }
+  if (peers.diverged > 0) return kUnknown;
+  const bool is_confirmed =
+      has_store_diverged
+          ? evidence.have_all_responded &&
+                peers.confirming == evidence.peers.size()
+          : is_claimed || peers.confirming > 0 || peers.incomplete > 0;
+  return is_confirmed ? kConfirmed : kUnknown;
+}
+
+}  // namespace sivf::replication
