@@ -99,6 +99,17 @@ class Deployment:
         for index in (0, 1):
             self.wait_for_log_line(f"etcd{index}", "records that etcd2 is excluded")
 
+    @contextlib.contextmanager
+    def run_member_with_consent(self, index: int) -> Iterator[subprocess.Popen[bytes]]:
+        """Runs `sivf etcd --accept-data-loss` for a stopped host."""
+        printed = subprocess.check_output(self.command, text=True).splitlines()
+        (line,) = (line for line in printed if f"'--name' 'etcd{index}'" in line)
+        with subprocess.Popen(["bash", "-c", f"exec {line} --accept-data-loss"]) as supervisor:
+            try:
+                yield supervisor
+            finally:
+                supervisor.kill()
+
     def call_etcd(self, index: int, verb: str, **fields: bytes) -> dict:
         client = self.get_etcd_client(index)
         body = {name: base64.b64encode(value).decode() for name, value in fields.items()}
@@ -351,12 +362,25 @@ def test_continues_with_one_log_only_with_consent(deployment):
     deployment.wait_for_log_line("etcd1", "restart etcd0 with --accept-data-loss")
 
     deployment.kill_hosts(0)
-    printed = subprocess.check_output(deployment.command, text=True).splitlines()
-    with subprocess.Popen(["bash", "-c", f"exec {printed[1]} --accept-data-loss"]) as survivor:
-        try:
-            deployment.assert_key_on_all_members(b"old")
-        finally:
-            survivor.kill()
+    with deployment.run_member_with_consent(0):
+        deployment.assert_key_on_all_members(b"old")
+
+
+def test_returning_members_join_the_one_that_continued_without_them(deployment):
+    deployment.exclude_last_host()
+    deployment.kill_hosts(0, 1)
+    with deployment.run_member_with_consent(2) as supervisor:
+        deployment.call_etcd(2, "put", key=b"new")
+        pids = [supervisor.pid, *list_child_pids(supervisor.pid)]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        assert deployment.start_hosts(0, 1) == [0, 0]
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        for index in (0, 1):
+            deployment.wait_for_log_line(f"etcd{index}", "keeps the data of the abandoned cluster")
+        deployment.assert_key_on_all_members(b"new")
+    assert len(list(deployment.directory.glob("etcd[01]/abandoned-member-*/wal"))) == 2
 
 
 def test_keeps_the_logs_when_every_member_fails_to_start(deployment):

@@ -93,6 +93,15 @@ absl::Status RemoveEtcdData(const Path& data_directory) {
   return GetPosixFileSystem().RemovePath(data_directory / "member");
 }
 
+absl::StatusOr<Path> SetEtcdDataAside(const Path& data_directory) {
+  const auto time = std::chrono::system_clock::now().time_since_epoch();
+  Path target =
+      data_directory / absl::StrFormat("abandoned-member-%d", time / 1ms);
+  SIVF_RETURN_IF_ERROR(
+      GetPosixFileSystem().RenameFile(data_directory / "member", target));
+  return target;
+}
+
 EtcdMemberIndexes ListOtherEtcdMembers(size_t index) {
   return {(index + 1) % kEtcdMemberCount, (index + 2) % kEtcdMemberCount};
 }

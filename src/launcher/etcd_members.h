@@ -57,6 +57,10 @@ std::vector<std::string> BuildEtcdArguments(
 // mount point.
 absl::Status RemoveEtcdData(const Path& data_directory);
 
+// Renames a stopped member's data to `abandoned-member-N`, and returns that
+// path.
+absl::StatusOr<Path> SetEtcdDataAside(const Path& data_directory);
+
 // Returns the indexes of all members but `index`.
 EtcdMemberIndexes ListOtherEtcdMembers(size_t index);
 

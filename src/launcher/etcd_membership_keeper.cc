@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -23,7 +24,10 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
   for (const ConfiguredEtcdMember& entry : configuration) {
     if (entry.name != member_.name) {
       peers.push_back(entry);
-    } else if (entry.peer_url != member_.GetPeerUrl()) {
+      continue;
+    }
+    own_id_ = entry.id;
+    if (entry.peer_url != member_.GetPeerUrl()) {
       SIVF_RETURN_IF_ERROR(
           UpdateEtcdPeerUrl(member_, entry.id, member_.GetPeerUrl()));
     }
@@ -34,6 +38,26 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
     std::erase_if(peers, [](const auto& peer) { return !peer.is_learner; });
   }
   return ExcludeUnreachableMember(peers);
+}
+
+const EtcdMember* EtcdMembershipKeeper::FindSupersedingMember() {
+  // Older releases count no forced restarts, but each leaves a single member.
+  const std::tuple own_rank(exchange_.GetForcedRestartCount(),
+                            static_cast<int>(excluded_names_.size()),
+                            member_.name);
+  for (const EtcdMember& other : members_) {
+    if (!absl::c_linear_search(excluded_names_, other.name)) continue;
+    const absl::StatusOr<proto::EtcdState> state =
+        exchange_.RequestState(other, /*omits_position=*/true);
+    if (state.ok() &&
+        absl::c_linear_search(state->excluded_names(), member_.name) &&
+        std::tuple(state->forced_restart_count(), state->excluded_names_size(),
+                   other.name) > own_rank &&
+        IsEtcdServing(other)) {
+      return &other;
+    }
+  }
+  return nullptr;
 }
 
 absl::Status EtcdMembershipKeeper::PromoteLearner(
@@ -51,6 +75,8 @@ absl::Status EtcdMembershipKeeper::PromoteLearner(
       return absl::UnavailableError(absl::StrFormat(
           "%s has not recorded the addition of %s", voter.name, member_.name));
     }
+    SIVF_RETURN_IF_ERROR(
+        exchange_.RaiseForcedRestartCount(state.forced_restart_count()));
   }
   return PromoteEtcdLearner(learner == configuration.begin()
                                 ? configuration.back()
@@ -71,6 +97,8 @@ absl::Status EtcdMembershipKeeper::RecordConfiguration(
   if (configuration.size() + record.excluded_names_size() != kEtcdMemberCount) {
     record.clear_excluded_names();
   }
+  excluded_names_.assign(record.excluded_names().begin(),
+                         record.excluded_names().end());
   SIVF_RETURN_IF_ERROR(exchange_.SaveRecord(std::move(record)));
   std::vector<std::string> member_ids;
   for (const ConfiguredEtcdMember& entry : configuration) {
@@ -91,6 +119,11 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(peer, /*omits_position=*/true);
     if (state.ok()) {
+      // The address may now be that of a member of a second cluster.
+      if (absl::c_linear_search(state->recorded_member_ids(), own_id_)) {
+        SIVF_RETURN_IF_ERROR(
+            exchange_.RaiseForcedRestartCount(state->forced_restart_count()));
+      }
       witness = &peer;
       witnessed_id = state->unreachable_member_id();
       continue;

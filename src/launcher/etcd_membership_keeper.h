@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -24,6 +25,10 @@ class EtcdMembershipKeeper {
   // configuration is current and it holds every write of an excluded member.
   absl::Status MaintainMembership();
 
+  // Returns an excluded member that serves a second cluster, which this member
+  // must join, or nullptr. Call it after MaintainMembership has succeeded.
+  const EtcdMember* FindSupersedingMember();
+
   // Promotes the member, which joined `configuration` as a learner, once every
   // voter has synced that it is no longer excluded, and it has caught up.
   absl::Status PromoteLearner(const EtcdConfiguration& configuration);
@@ -35,6 +40,8 @@ class EtcdMembershipKeeper {
   const EtcdMembers& members_;
   const EtcdMember& member_;
   EtcdStateExchange& exchange_;
+  std::vector<std::string> excluded_names_;  // As last recorded.
+  std::string own_id_;
   // By member ID, since when each call to its supervisor has failed.
   std::map<std::string, MonotonicTime> failure_start_times_;
 };

@@ -16,7 +16,8 @@ EtcdMemberIndexes ListAwaitedMembers(const EtcdMemberStates& states) {
   for (size_t index = 0; index < kEtcdMemberCount; ++index) {
     const size_t record_count =
         std::ranges::count_if(states, [&](const EtcdMemberState& state) {
-          return absl::c_linear_search(state.excluded_indexes, index);
+          return state.position.has_value() &&
+                 absl::c_linear_search(state.excluded_indexes, index);
         });
     if (!states[index].is_reachable && record_count < kEtcdQuorumSize) {
       indexes.push_back(index);
@@ -25,12 +26,18 @@ EtcdMemberIndexes ListAwaitedMembers(const EtcdMemberStates& states) {
   return indexes;
 }
 
+// The members that a forced restart gave up may have the higher terms.
+auto GetLogRank(const EtcdMemberState& state) {
+  return std::pair(state.forced_restart_count,
+                   std::max(state.position, state.refused_position));
+}
+
 // Treats excluded members as having no log. A member that has joined since its
 // exclusion has a later log than the record's holder, whose disk is then older.
 void ApplyExclusions(EtcdMemberStates& states) {
   for (EtcdMemberState& holder : states) {
     if (std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
-          return states[index].position > holder.position;
+          return GetLogRank(states[index]) > GetLogRank(holder);
         })) {
       holder.excluded_indexes.clear();
     }

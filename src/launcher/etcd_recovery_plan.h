@@ -27,7 +27,10 @@ struct EtcdMemberState {
   EtcdMemberIndexes excluded_indexes;
   // Whether its address differs from that in etcd's configuration.
   bool has_moved = false;
-  bool is_reachable = true;  // Otherwise the other fields are unknown.
+  bool is_reachable = true;           // Otherwise the other fields are unknown.
+  uint64_t forced_restart_count = 0;  // See proto::EtcdMembershipRecord.
+  // The end of a log that exists but is not usable.
+  std::optional<RaftPosition> refused_position;
 };
 
 using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;

@@ -72,6 +72,21 @@ TEST(EtcdRecoveryPlanTest, IgnoresTheRevokedExclusionOnAnOlderDisk) {
   ExpectPlan({holder, kEmpty, kNewer}, Action::kRestart, {2, 0});
 }
 
+TEST(EtcdRecoveryPlanTest, ForcedRestartOutranksTheLogsThatItGaveUp) {
+  const EtcdMemberState holder = AddExclusion(kNewer, {2});
+  EtcdMemberState forced = AddExclusion(kOlder, {0, 1});
+  forced.forced_restart_count = 1;
+  ExpectPlan({holder, holder, forced}, Action::kContinueAlone, {2});
+}
+
+TEST(EtcdRecoveryPlanTest, HonorsTheExclusionOfARefusedLogUnlessRevoked) {
+  EtcdMemberState refused = AddExclusion(kEmpty, {2});
+  refused.refused_position = kNewer.position;
+  ExpectPlan({refused, kOlder, kOlder}, Action::kAwaitConsent, {1});
+  refused.refused_position = kOlder.position;
+  ExpectPlan({refused, kOlder, kNewer}, Action::kRestart, {2, 1});
+}
+
 TEST(EtcdRecoveryPlanTest, ContinuesWithTheMostRecentLogAfterAMove) {
   EtcdMemberState moved = kOlder;
   moved.has_moved = true;

@@ -1,5 +1,6 @@
 #include "launcher/etcd_state_exchange.h"
 
+#include <algorithm>
 #include <future>
 #include <utility>
 
@@ -71,6 +72,8 @@ void EtcdStateExchange::SetProcessState(bool is_running, bool is_log_usable) {
 
 absl::Status EtcdStateExchange::SaveRecord(proto::EtcdMembershipRecord record) {
   record.set_peer_url(peer_url_);
+  record.set_forced_restart_count(
+      std::max(record.forced_restart_count(), GetForcedRestartCount()));
   if (SerializeMessage(record).value() == SerializeMessage(record_).value()) {
     return absl::OkStatus();
   }
@@ -83,6 +86,12 @@ absl::Status EtcdStateExchange::SaveRecord(proto::EtcdMembershipRecord record) {
   const std::scoped_lock lock(mutex_);
   record_ = std::move(record);
   return absl::OkStatus();
+}
+
+absl::Status EtcdStateExchange::RaiseForcedRestartCount(uint64_t count) {
+  proto::EtcdMembershipRecord record = record_;
+  record.set_forced_restart_count(count);
+  return SaveRecord(std::move(record));
 }
 
 absl::Status EtcdStateExchange::RemoveData() {
@@ -114,7 +123,14 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   const std::scoped_lock lock(mutex_);
   proto::EtcdState state = state_;
   state.set_records_exclusions(true);
-  if (omits_position) co_return state;
+  const auto add_record = [&] {
+    *state.mutable_excluded_names() = record_.excluded_names();
+    state.set_forced_restart_count(record_.forced_restart_count());
+  };
+  if (omits_position) {
+    add_record();
+    co_return state;
+  }
   if (state.is_running() || !position_.has_value()) {
     position_ = ReadLastEtcdPosition(GetPosixFileSystem(), data_directory_);
   }
@@ -122,10 +138,14 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   if (record_.is_learner()) state.set_is_running(false);
   if (!position_.has_value()) co_return state;
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
+  // A member that a refused log excludes still lacks the later writes.
+  add_record();
+  proto::EtcdWalEntry& position = state.has_refused_log()
+                                      ? *state.mutable_refused_position()
+                                      : *state.mutable_position();
+  position.set_term(position_->term);
+  position.set_index(position_->index);
   if (state.has_refused_log()) co_return state;
-  state.mutable_position()->set_term(position_->term);
-  state.mutable_position()->set_index(position_->index);
-  *state.mutable_excluded_names() = record_.excluded_names();
   state.set_has_moved(!record_.peer_url().empty() &&
                       record_.peer_url() != peer_url_);
   co_return state;

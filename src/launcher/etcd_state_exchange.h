@@ -39,8 +39,14 @@ class EtcdStateExchange {
   void SetProcessState(bool is_running, bool is_log_usable);
 
   // Syncs `record` into the member's directory, and then reports it. Sets its
-  // `peer_url` to the present one.
+  // `peer_url` to the present one, and never lowers `forced_restart_count`.
   absl::Status SaveRecord(proto::EtcdMembershipRecord record);
+
+  // Adopts the count of another member of the same cluster.
+  absl::Status RaiseForcedRestartCount(uint64_t count);
+  uint64_t GetForcedRestartCount() const {
+    return record_.forced_restart_count();
+  }
 
   // Removes the stopped member's data and its record.
   absl::Status RemoveData();

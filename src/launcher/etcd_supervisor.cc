@@ -84,8 +84,16 @@ class EtcdSupervisor {
   }
 
   EtcdMemberState ParseState(const proto::EtcdState& message) const {
-    EtcdMemberState state{.is_running = message.is_running(),
-                          .has_moved = message.has_moved()};
+    EtcdMemberState state{
+        .is_running = message.is_running(),
+        .has_moved = message.has_moved(),
+        .forced_restart_count = message.forced_restart_count()};
+    if (message.has_refused_position()) {
+      state.refused_position = {message.refused_position().term(),
+                                message.refused_position().index()};
+      // Its exclusions would leave no log to continue with.
+      if (accepts_data_loss_) return state;
+    }
     if (message.has_position()) {
       state.position = {message.position().term(), message.position().index()};
     }
@@ -158,6 +166,10 @@ class EtcdSupervisor {
     if (!plan.ok()) return ReportWait(GetMessage(plan.status()));
     if (plan->action == Action::kBootstrap) {
       SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
+      if (accepts_data_loss_) {
+        SIVF_RETURN_IF_ERROR(
+            exchange_->SaveRecord(MakeRecord(/*is_forced=*/true)));
+      }
       return RunMember("in a new cluster", EtcdStartMode::kBootstrap);
     }
     if (plan->action == Action::kRestart && IsSelected(*plan)) {
@@ -169,9 +181,23 @@ class EtcdSupervisor {
     return ReportWait(DescribeWait(*plan));
   }
 
+  // A forced restart outranks the logs of all members.
+  proto::EtcdMembershipRecord MakeRecord(bool is_forced) {
+    proto::EtcdMembershipRecord record;
+    if (!is_forced) return record;
+    uint64_t count = exchange_->GetForcedRestartCount();
+    for (const size_t other : ListOtherEtcdMembers(index_)) {
+      const absl::StatusOr<proto::EtcdState> state =
+          exchange_->RequestState(members_[other], /*omits_position=*/true);
+      if (state.ok()) count = std::max(count, state->forced_restart_count());
+    }
+    record.set_forced_restart_count(count + 1);
+    return record;
+  }
+
   absl::Status ContinueAlone() {
     // The record keeps the others from starting with their logs.
-    proto::EtcdMembershipRecord record;
+    proto::EtcdMembershipRecord record = MakeRecord(accepts_data_loss_);
     for (const size_t other : ListOtherEtcdMembers(index_)) {
       record.add_excluded_names(members_[other].name);
     }
@@ -188,6 +214,12 @@ class EtcdSupervisor {
     if (!configuration.ok()) {
       return ReportWait(absl::StrFormat("a new identity: %s",
                                         configuration.status().message()));
+    }
+    if (std::exchange(is_superseded_, false)) {
+      SIVF_ASSIGN_OR_RETURN(const Path path,
+                            SetEtcdDataAside(options_.process.data_directory));
+      LogWarning("%s keeps the data of the abandoned cluster in %s",
+                 members_[index_].name, path.string());
     }
     SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
     proto::EtcdMembershipRecord record;
@@ -257,7 +289,15 @@ class EtcdSupervisor {
         }
         accepts_data_loss_ = false;
         isolation_deadline = MonotonicTime::max();
-        ReportError(keeper.MaintainMembership());
+        const absl::Status status = keeper.MaintainMembership();
+        ReportError(status);
+        if (const EtcdMember* other =
+                status.ok() ? keeper.FindSupersedingMember() : nullptr) {
+          LogError("%s stops, because %s has continued as a second cluster",
+                   member.name, other->name);
+          is_superseded_ = true;
+          child.Kill();
+        }
         PollUntil([&] { return child.HasExited(); },
                   GetTime() + kMaintenanceInterval);
         continue;
@@ -297,6 +337,7 @@ class EtcdSupervisor {
   EtcdMembers members_;
   const size_t index_;
   bool accepts_data_loss_;
+  bool is_superseded_ = false;  // The member's data is of an abandoned cluster.
   std::string waiting_reason_;
   absl::Status last_error_;
   std::unique_ptr<EtcdStateExchange> exchange_;
