@@ -7,6 +7,10 @@ returned 200, the replacement crashed and one disk was rolled back; a get then r
 
 **Cause.** The leader publishes log configurations to etcd asynchronously, and readiness ignores that record.
 
-**State.** Open. A fix that makes readiness wait for the record was written, but never compiled or merged.
+**Fix.** A process first becomes ready once etcd's record of each of its logs names no earlier instance of its node. The log already reported that,
+but readiness did not use it. After the first success only `/readyz?for=restart` requires it, so that an outage of etcd just after a creation does
+not make all nodes unready.
 
-**Test.** `tests/known_bugs/known/k03_ready_before_replacement_is_recorded.py`, expected to fail.
+**Cost.** A rebooted replica stays unready while its log's leader cannot reach etcd. It serves requests meanwhile.
+
+**Test.** `ReadinessTest.NewInstanceIsUnreadyUntilTheStoreNamesIt`.

@@ -210,6 +210,7 @@ class Coordinator final : public Service {
   SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
   const std::function<absl::Status()> check_local_etcd_;
+  bool has_been_ready_ = false;
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;
   CoordinatorMetrics metrics_;

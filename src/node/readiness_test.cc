@@ -46,6 +46,17 @@ TEST_P(ReadinessTest, IdleReplicaWhoseSyncsFailIsUnreadyAndThenReplaced) {
               IsError(StatusCode::kUnavailable, "the disk is stalled"));
 }
 
+TEST_P(ReadinessTest, NewInstanceIsUnreadyUntilTheStoreNamesIt) {
+  const std::vector<size_t> replicas = GetReplicaIndexes();
+  nodes_.GetStore().SetReachable(nodes_.GetHostName(replicas[0]), false);
+  nodes_.RestartNode(replicas[1]);
+  nodes_.RunFor(20s);
+  EXPECT_THAT(nodes_.GetService(replicas[1]).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "recorded this process"));
+  nodes_.HealPartitions();
+  EXPECT_TRUE(nodes_.WaitUntilReady(10s));
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

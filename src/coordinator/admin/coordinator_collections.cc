@@ -113,6 +113,18 @@ void AddZoneWarning(const proto::Manifest& manifest,
       health.name, segment_count, log_zone_count));
 }
 
+// The replacement of an earlier process is a loss of state until then.
+absl::Status CheckInstanceIsStored(CollectionRegistry& registry) {
+  for (const auto& [id, collection] : registry.GetCollections()) {
+    if (collection->GetLog().GetStatus().is_instance_stored) continue;
+    return absl::UnavailableError(absl::StrFormat(
+        "collection '%s': the log's leader has not yet recorded this process "
+        "in etcd",
+        collection->GetName()));
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const NodeContext& context,
@@ -326,7 +338,11 @@ absl::Status Coordinator::CheckReadiness() {
         AddContext(CheckCollectionReadiness(*collection),
                    absl::StrFormat("collection '%s'", collection->GetName())));
   }
-  return check_local_etcd_();
+  // Later, an outage of etcd just after a creation would fail all nodes.
+  if (!has_been_ready_) SIVF_RETURN_IF_ERROR(CheckInstanceIsStored(registry_));
+  SIVF_RETURN_IF_ERROR(check_local_etcd_());
+  has_been_ready_ = true;
+  return absl::OkStatus();
 }
 
 Task<absl::Status> Coordinator::CheckRestartSafety() {
@@ -340,7 +356,7 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
   const auto entry = co_await context_.store.ReadKey(
       "quorum_probe", context_.loop.GetTime() + kQuorumReadTimeout);
   --pending_quorum_read_count_;
-  if (entry.ok()) co_return absl::OkStatus();
+  if (entry.ok()) co_return CheckInstanceIsStored(registry_);
   co_return absl::UnavailableError(
       absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
                       "not start again: %s",
