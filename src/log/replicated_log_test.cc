@@ -338,7 +338,10 @@ TEST_P(ReplicatedLogTest, ReplacesEveryReplicaUnderLoad) {
               IsError(StatusCode::kFailedPrecondition, "cannot replace"));
 
   cluster_->RunFor(10s);
-  EXPECT_LT(GetStoredByteCount(leader_), 100);
+  proto::LogConfiguration lineage_field;
+  *lineage_field.mutable_lineage() =
+      cluster_->GetStoredRecord().committed_configuration().lineage();
+  EXPECT_LT(GetStoredByteCount(leader_), 100 + lineage_field.ByteSizeLong());
   // This node knows only the initial replicas.
   cluster_->CrashNode(leader_);
   cluster_->CrashNode(other_follower_);
