@@ -175,9 +175,12 @@ absl::StatusOr<Path> LogFiles::SetFilesAside(uint64_t unique_id) {
 
 absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
   if (open_file_) {
-    SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count,
-                          open_file_->GetByteCount());
-    if (byte_count < synced_byte_count_) files_.back().was_truncated = true;
+    SIVF_ASSIGN_OR_RETURN(const FileVersion version, open_file_->GetVersion());
+    FileInfo& file = files_.back();
+    if (version.byte_count < synced_byte_count_) file.was_truncated = true;
+    if (version.modification_time != file.writes->modification_time) {
+      file.writes->needs_verification = true;
+    }
   }
   if (std::exchange(has_failed_write_, true) && open_file_) {
     // After a failed sync, only rewriting the bytes makes them durable.
@@ -188,7 +191,10 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
   }
   record.set_format_version(kFormatVersion);
   const std::string frame = EncodeFrame(record, synced_byte_count_);
-  SIVF_RETURN_IF_ERROR(open_file_->WriteAt(synced_byte_count_, frame));
+  const absl::Status status = open_file_->WriteAt(synced_byte_count_, frame);
+  SIVF_ASSIGN_OR_RETURN(const FileVersion written, open_file_->GetVersion());
+  files_.back().writes->modification_time = written.modification_time;
+  SIVF_RETURN_IF_ERROR(status);
   SIVF_RETURN_IF_ERROR(open_file_->Sync());
   has_failed_write_ = false;
   synced_byte_count_ += frame.size();
@@ -233,7 +239,8 @@ std::function<absl::Status()> LogFiles::CaptureFileCheck(
     for (const FileInfo& file : files) {
       check_file(GetLogFilePath(file.number), [&](const FileVersion& version) {
         return version.inode_number == file.inode_number &&
-               version.byte_count >= file.byte_count && !file.was_truncated;
+               version.byte_count >= file.byte_count && !file.was_truncated &&
+               !IsOverwritten(file, version);
       });
     }
     if (lost_names.empty()) return absl::OkStatus();
@@ -270,12 +277,33 @@ absl::StatusOr<std::optional<uint64_t>> LogFiles::VerifyFileAfter(
   const auto file =
       std::ranges::upper_bound(files_, number, {}, &FileInfo::number);
   if (file == files_.end()) return std::nullopt;
-  const Path path = GetLogFilePath(file->number);
+  SIVF_RETURN_IF_ERROR(VerifyFile(*file));
+  return file->number;
+}
+
+// The time alone proves nothing: `touch` changes it, and so does a sync on NFS.
+bool LogFiles::IsOverwritten(const FileInfo& file,
+                             const FileVersion& version) const {
+  WriteTracker& writes = *file.writes;
+  uint64_t known_time = writes.modification_time;
+  if (!writes.needs_verification.exchange(false) &&
+      known_time == version.modification_time) {
+    return false;
+  }
+  const absl::Status status = VerifyFile(file);
+  if (!status.ok()) writes.needs_verification = true;
+  writes.modification_time.compare_exchange_strong(known_time,
+                                                   version.modification_time);
+  return absl::IsDataLoss(status);
+}
+
+absl::Status LogFiles::VerifyFile(const FileInfo& file) const {
+  const Path path = GetLogFilePath(file.number);
   SIVF_ASSIGN_OR_RETURN(
       const std::string bytes,
       ReadWholeFile(file_system_, path, FileSystem::OpenMode::kReadUncached));
   proto::LogFileRecord record;
-  for (size_t offset = 0; offset < file->byte_count;) {
+  for (size_t offset = 0; offset < file.byte_count;) {
     const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
     if (!end) {
       return absl::DataLossError(absl::StrFormat(
@@ -283,7 +311,7 @@ absl::StatusOr<std::optional<uint64_t>> LogFiles::VerifyFileAfter(
     }
     offset = *end;
   }
-  return file->number;
+  return absl::OkStatus();
 }
 
 absl::Status LogFiles::RemoveFilesUpTo(LogIndex index) {
@@ -379,6 +407,7 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
       std::string_view(bytes).substr(intact_start, intact_end - intact_start)));
   SIVF_ASSIGN_OR_RETURN(const FileVersion version, handle->GetVersion());
   file.inode_number = version.inode_number;
+  file.writes->modification_time = version.modification_time;
   return handle->Sync();
 }
 
@@ -394,6 +423,7 @@ absl::Status LogFiles::CreateLogFile() {
   is_sealed_ = false;
   synced_byte_count_ = 0;
   files_.push_back({.number = number, .inode_number = version.inode_number});
+  files_.back().writes->modification_time = version.modification_time;
   return absl::OkStatus();
 }
 

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -62,7 +63,7 @@ class LogFiles {
   // The returned function may overlap any call. It returns DataLoss, naming
   // each file, if the present checkpoint, or a log file that a checkpoint of
   // `checkpoint_index` does not make redundant, has been removed, truncated or
-  // replaced. It reads no contents.
+  // replaced. It reads a file only if another process may have written it.
   std::function<absl::Status()> CaptureFileCheck(
       LogIndex checkpoint_index) const;
 
@@ -86,18 +87,28 @@ class LogFiles {
   absl::Status RemoveDirectory();
 
  private:
+  // Shared with the functions of CaptureFileCheck.
+  struct WriteTracker {
+    // After the last own write or verification.
+    std::atomic<uint64_t> modification_time = 0;
+    std::atomic<bool> needs_verification = false;
+  };
+
   struct FileInfo {
     uint64_t number = 0;
     LogIndex max_index = 0;
     uint64_t byte_count = 0;  // Up to the end of the last synced record.
     uint64_t inode_number = 0;
     bool was_truncated = false;  // A later write may have extended it again.
+    std::shared_ptr<WriteTracker> writes = std::make_shared<WriteTracker>();
   };
 
   Path GetLogFilePath(uint64_t number) const;
   absl::StatusOr<std::optional<Checkpoint>> LoadCheckpoint() const;
   absl::Status ReplayFile(FileInfo& file, StoredLog& stored,
                           Position& synced_position) const;
+  absl::Status VerifyFile(const FileInfo& file) const;
+  bool IsOverwritten(const FileInfo& file, const FileVersion& version) const;
   absl::Status CreateLogFile();
 
   FileSystem& file_system_;

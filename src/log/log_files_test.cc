@@ -62,6 +62,29 @@ TEST_F(LogFilesTest, LaterRecordReplacesConflictingSuffix) {
   EXPECT_EQ(stored.state.promised_epoch(), 2);
 }
 
+TEST_F(LogFilesTest, FileCheckReportsAFileThatWasOverwrittenInPlace) {
+  for (const bool appends_afterwards : {false, true}) {
+    ASSERT_OK(file_system_.RemovePath("/log"));
+    ASSERT_OK(file_system_.SyncDirectory("/"));
+    Reopen();
+    AppendEntries(3);
+    const auto overwrite_file = [&](const std::string& bytes) {
+      ASSERT_OK_AND_ASSIGN(
+          const auto file,
+          file_system_.OpenFile(kFirstFile, FileSystem::OpenMode::kReadWrite));
+      ASSERT_OK(file->WriteAt(0, bytes));
+    };
+    overwrite_file(ReadWholeFile(file_system_, kFirstFile).value());
+    EXPECT_OK(files_->CaptureFileCheck(0)());
+    overwrite_file(std::string(GetFileSize(), '\0'));
+    if (appends_afterwards) {
+      ASSERT_OK(AppendEntry({1, 3}, 1));
+    }
+    EXPECT_THAT(files_->CaptureFileCheck(0)(),
+                IsError(absl::StatusCode::kDataLoss, "log-000000000001"));
+  }
+}
+
 TEST_F(LogFilesTest, IgnoresTornLastRecord) {
   Reopen();
   AppendEntries(3);
