@@ -46,8 +46,9 @@ Task<HistoryVerdict> FileReview::ReviewHistory(const StoredLog& stored) {
       LogWarning("log %d: %s", context_.collection_id,
                  GetMessage(wait_status_));
     }
-    co_await SleepFor(context_.node.loop, delay);
-    verdict = co_await SurveyHistory(own);
+    co_await context_.WaitUntil(context_.GetTime() + delay,
+                                [this] { return is_forced_; });
+    if (!context_.is_dropped) verdict = co_await SurveyHistory(own);
   }
   unconfirmed_status_.reset();
   wait_status_ = absl::OkStatus();
