@@ -8,6 +8,21 @@ fails `/readyz` on every node. A drop also returns if only the three of five nod
 **Cause.** `WaitForTwoCopies` gives up after 1 s and discards its result, and a log is deleted before the catalog with its drop is saved. Two copies
 need not intersect the majority that later confirms the catalog.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** A change is acknowledged once half of the nodes that were not removed, rounded up and at least two, have it in their files. That is the smallest
+count that intersects every majority. The request carries the change itself, so neither a failed save nor a node that read an already emptied etcd counts; the
+old call confirmed both. A repeated `DELETE` gets its 404 only once the drops are durable, since clients take that for success. A new log starts only after the
+same count has saved its entry, so no write is acknowledged to a collection whose `PUT` got 503. A node deletes a dropped log after saving the drop, or when the save
+finds the disk full; segments go at once.
 
-**Tests.** `tests/known_bugs/known/k06_created_collection_is_lost.py`, `tests/known_bugs/known/k06_dropped_collection_returns.py`, expected to fail.
+**Rejected.** A full majority would refuse creations with two of four nodes down, which are safe. Withholding an unsaved drop from the view would list the
+collection on a node with a slow disk after the drop was acknowledged.
+
+**Cost.** With more than half of the nodes gone and not removed, creations and drops get 503 until `sivf node remove`, which needs at most all live nodes. They
+also wait for slow disks now. A drop on disks that stay full after it applies, but gets 503.
+
+**Limits.** Nodes of `0695b4c` still confirm a failed save, and nodes of 0.1.0 count while they are live. All live nodes still suffice to confirm the catalog unless
+they have seen a loss. So while half of the nodes are down, an unnoticed rollback can hide a change until one of them returns. Requiring a majority there would
+refuse every listing in a cluster that has shrunk.
+
+**Tests.** `ClusterDirectoryTest.AcknowledgesNoChangeThatOnlyOneNodeHasSaved`; in `CatalogRecoveryTest`, `KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved` and
+`RefusesChangesThatAMajorityWouldMissUntilNodesAreRemoved`. `DropDeletesTheLogOnAFullDisk` guards what worked before.

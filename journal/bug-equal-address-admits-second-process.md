@@ -7,6 +7,9 @@ and the second never becomes ready.
 
 **Cause.** `HasEnded` (`src/cluster/registration_claim.cc`) takes an equal address as proof that the former process has ended.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The registration has the instance ID, which identifies the listening socket on one boot of one machine. Unless it or the directory lock matches, the
+process waits for the lease. After that, an equal address still counts as a restart, which needs no log write and so works on a full disk.
 
-**Test.** `tests/known_bugs/known/k34_equal_address_admits_second_process.py`, expected to fail.
+**Cost.** A process that starts on another boot or machine, or right after release 0.1.0, waits until its predecessor's lease of 3 s has expired.
+
+**Test.** `RegistrationClaimTest.EqualAddressOnAnotherMachineAwaitsTheLease`.

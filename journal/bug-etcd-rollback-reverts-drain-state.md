@@ -7,6 +7,12 @@
 
 **Cause.** In `MergeIntents`, a stored state of version 0 always wins, also when no node of 0.1.0 is left.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** A state records etcd's revision at its change. A stored state of version 0 wins only if its key was written later. Writing a state back lowers that
+revision to etcd's present one, so that an old node can still change it afterwards.
 
-**Test.** `tests/known_bugs/operations/etcd_rollback_reverts_drain_state_after_upgrade.py`, expected to fail.
+**Rejected.** Letting version 0 lose once no old node is left. A rollback to before the upgrade restores the old registrations too, and a node that was down
+would revert what an old node changed meanwhile.
+
+**Limits.** States that `0695b4c` wrote have no revision, and lose as before. A rollback still reverts a change that a node of 0.1.0 acknowledged.
+
+**Test.** `ClusterDirectoryTest.OrdersUnversionedStatesAcrossARollback`.

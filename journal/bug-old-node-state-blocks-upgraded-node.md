@@ -8,6 +8,9 @@ continue.
 **Cause.** Release 0.1.0 writes node states with version 0. `MergeIntents` lets that version win, but the catalog review's `HasIntent` requires at
 least the version in the node's file, so nothing confirms the file.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Both use [one order](bug-etcd-rollback-reverts-drain-state.md). The next change after version 0 had the same flaw, since it restarted at 1. It now continues
+from the key's revision.
 
-**Test.** `tests/known_bugs/operations/upgraded_node_never_ready_after_old_node_changes_state.py`, expected to fail.
+**Limit, by reading.** If etcd was also emptied while the node was down, its revisions are too low, and the node waits as before.
+
+**Test.** `ClusterDirectoryTest.ReturningNodeAdoptsStatesThatFollowAnUnversionedOne`.

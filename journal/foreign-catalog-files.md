@@ -31,3 +31,5 @@ which never recurs. That costs one more write and read. A delayed placeholder cr
 - A clone whose catalog has not diverged is accepted, even if its logs have.
 - Two foreign nodes confirm each other's collections, and a foreign majority its drops.
 - An etcd without collections and drops accepts any file, and a running node whose etcd is exchanged writes its copy back.
+
+[A later fix](bug-foreign-catalog-drops-collection.md) covers most of the last two.

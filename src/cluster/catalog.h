@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "cluster/catalog_copy.h"
@@ -21,20 +22,49 @@ namespace sivf {
 // the store has lost; see journal/catalog-copies.md. Use it on the event loop.
 class Catalog {
  public:
+  // kStored is a claim whose registration the store has at present.
+  enum class ClaimState : uint8_t { kRefused, kClaimed, kStored };
+
   // Starts `mirror`, and calls `publish_view` after each change of the view.
   // The first view waits until the store has everything in this node's file.
   //
   // Passes the stored members to `claim_node_id` first. While that returns
-  // false, neither the file nor the store changes, since the file of a refused
-  // process may come from a clone of the cluster that has dropped collections.
-  // The same holds until CatalogReview accepts the file.
+  // kRefused, neither the file nor the store changes, since the file of a
+  // refused process may come from a clone of the cluster that has dropped
+  // collections. The same holds until CatalogReview accepts the file.
   Catalog(const NodeContext& context, StoreMirror& mirror,
-          std::function<bool(const ClusterView&)> claim_node_id,
+          std::function<ClaimState(const ClusterView&)> claim_node_id,
           std::function<void(ClusterView)> publish_view);
 
   // Returns the generation of this node in the file that the process started
   // with, or 0. Valid from the first call of `claim_node_id`.
   uint64_t GetSavedGeneration() const { return saved_generation_; }
+
+  // The same for the random ID of the data directory, which is never 0.
+  uint64_t GetDirectoryId() const { return directory_id_; }
+
+  // Returns the generation of this process's predecessor if only other nodes
+  // remember it, or else 0.
+  uint64_t GetLostGeneration() const { return lost_generation_; }
+
+  // Returns Unavailable once CatalogReview has refused this node's copy for
+  // several seconds.
+  absl::Status CheckAdmission() const;
+
+  // Returns false while the view does not follow the store.
+  bool HasCurrentView() const { return has_view_; }
+
+  // Returns a time since which the store cannot have lost data.
+  MonotonicTime GetObservationStartTime() const {
+    return observation_start_time_;
+  }
+
+  // `was_live_at` returns whether a collection's log is known to have had no
+  // drop at a time. This node then refutes the drop in other nodes' copies.
+  void SetLivenessCheck(
+      std::function<bool(CollectionId, MonotonicTime)> was_live_at) {
+    was_live_at_ = std::move(was_live_at);
+  }
 
   // Has the contract of ClusterDirectory::RefreshView.
   Task<absl::Status> Refresh(MonotonicTime deadline);
@@ -59,6 +89,11 @@ class Catalog {
   absl::Status CheckInitialCompleteness() const {
     return awaits_initial_completeness_ ? completeness_ : absl::OkStatus();
   }
+
+  // Yields Unavailable if too few nodes are live to save a change. The methods
+  // below that make one yield Unavailable until GetDurableCopyCount nodes have
+  // saved it; it may then have applied.
+  Task<absl::Status> WaitForLiveNodes(MonotonicTime deadline);
 
   using CreationPlanner =
       std::function<absl::StatusOr<proto::CatalogEntry>(const ClusterView&)>;
@@ -108,11 +143,40 @@ class Catalog {
   Task<absl::Status> MarkCollectionDropped(CollectionId collection_id,
                                            MonotonicTime deadline);
 
+  // Yields OK once every drop in the view would survive a loss of the store.
+  Task<absl::Status> WaitUntilDropsAreDurable(MonotonicTime deadline);
+
+  // Yields once this node's file has the view, or its disk is too full for it.
+  Task<> WaitUntilFileIsSaved();
+
+  // Records a forced recovery, which voids the drops that absent nodes have.
+  Task<absl::Status> MarkCollectionRecovered(CollectionId collection_id,
+                                             MonotonicTime deadline);
+
+  // Yields OK if this node may start the collection's log as a new one, given
+  // that the store has no record of it. The entry is then durable. Yields
+  // AlreadyExists if it never may.
+  Task<absl::Status> ConfirmLogIsNew(CollectionId collection_id);
+
   // Records that the collection's log must never be started as a new one.
   void MarkLogStarted(CollectionId collection_id);
 
  private:
   using NodeIdSet = std::set<NodeId>;
+  // Returns how many of `node_count` nodes must have saved a change.
+  using CopyCountRule = std::function<size_t(size_t node_count)>;
+
+  static constexpr Method<proto::CatalogSyncRequest, proto::CatalogSyncResponse>
+      kSynchronizeCopy{{150}};
+  static constexpr Method<proto::Ping, proto::CatalogFile> kGetCopy{{151}};
+
+  // An operator creates it in the data directory to skip one CatalogReview.
+  static constexpr std::string_view kTrustFileName = "trust-catalog";
+
+  // Bounds the delay that a failed node adds.
+  static constexpr Duration kSynchronizationTimeout = 1s;
+
+  static absl::Status MakeUnconfirmedError(const std::string& node_ids);
 
   // Returns the revision of `key` in the mirror, or 0 if it is absent.
   int64_t GetKeyRevision(const std::string& key) const;
@@ -126,31 +190,42 @@ class Catalog {
   // Has the file saved again if another process removes or changes it.
   Task<> WatchFile(Path path);
 
-  // Returns whether the file is accepted, and then loads it into `copy_`.
-  bool ReviewFile(const StoredCluster& stored);
+  // Applies the verdict of `review`, which is `review_`, and may end it.
+  // Returns whether the copy may be merged with `stored`.
+  bool ReviewCopy(CatalogReview& review, const StoredCluster& stored);
 
-  // Collects the copies of other nodes until the file is accepted.
+  // Collects the copies of other nodes until the review ends.
   Task<> PollPeers();
 
   // Serves another node's CatalogReview.
-  Task<absl::StatusOr<proto::CatalogFile>> GetCopy() const;
+  Task<absl::StatusOr<proto::CatalogFile>> GetCopy();
 
   void UpdateView();
   Task<> RepairStore();
 
-  // Serves another node: yields once this node's copy and the store are equal,
-  // and the write of the file has ended.
-  Task<absl::StatusOr<proto::Ping>> SynchronizeCopy(MonotonicTime deadline);
+  // Serves another node; see CatalogSyncRequest.
+  Task<absl::StatusOr<proto::CatalogSyncResponse>> SynchronizeCopy(
+      proto::CatalogSyncRequest request, MonotonicTime deadline);
+  void HandleSyncResponse(const proto::CatalogSyncResponse& response);
 
   // Calls SynchronizeCopy on `node_ids`. Yields the nodes that succeeded, once
   // they are `sufficient_count` or all calls have ended.
   Task<NodeIdSet> SynchronizeNodes(std::vector<NodeId> node_ids,
+                                   proto::CatalogSyncRequest request,
                                    size_t sufficient_count,
                                    MonotonicTime deadline);
 
-  // Waits briefly until two nodes have the present catalog in their files.
-  Task<> WaitForTwoCopies(MonotonicTime deadline);
+  // Returns the members that are live or not removed.
+  std::vector<NodeId> ListCountedNodeIds() const;
+  size_t CountLiveNodes() const;
+  absl::Status CheckLiveNodeCount() const;
 
+  // Yields OK once enough nodes have `change` in their files, or Unavailable.
+  Task<absl::Status> WaitForCopies(proto::CatalogFile change,
+                                   CopyCountRule get_required_count,
+                                   MonotonicTime deadline);
+
+  void RecordLoss();
   Task<> AttemptConfirmation();
 
   // Invalidates the last confirmation and any that is in progress.
@@ -160,15 +235,23 @@ class Catalog {
   const NodeContext context_;
   EventLoop& loop_;
   StoreMirror& mirror_;
-  const std::function<bool(const ClusterView&)> claim_node_id_;
+  const std::function<ClaimState(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
   CollectionId next_collection_id_ = 0;
 
-  std::optional<CatalogReview> review_;  // From loading to acceptance.
-  absl::Status review_status_;
+  std::function<bool(CollectionId, MonotonicTime)> was_live_at_;
+
+  // From loading, or from a loss, until the store may get the whole copy.
+  std::optional<CatalogReview> review_;
+  absl::Status admission_;
+  MonotonicTime refusal_time_;  // Since which `admission_` is an error.
+  bool is_polling_ = false;
+  // The dropped collections that this process has never opened.
+  DroppedIds revocable_drop_ids_;
   uint64_t saved_generation_ = 0;
-  bool is_file_trusted_ = false;  // By the operator.
-  NodeIdSet awaited_node_ids_;    // The members not live since the last loss.
+  uint64_t lost_generation_ = 0;
+  uint64_t directory_id_ = 0;   // 0 until the file is loaded.
+  NodeIdSet awaited_node_ids_;  // The members not live since the last loss.
 
   CatalogCopy copy_;
   ClusterView view_;
@@ -182,11 +265,14 @@ class Catalog {
   uint64_t written_change_count_ = 0;
 
   std::optional<FileVersion> file_version_;  // Absent during a write.
-  bool is_file_lost_ = false;
+  proto::CatalogFile saved_file_;  // The last that is known to be on the disk.
+  absl::Status save_status_;
 
   uint64_t loss_count_ = 0;    // The merges that found the store to lack data.
   uint64_t expiry_count_ = 0;  // The calls of ExpireCompleteness.
   MonotonicTime gap_start_time_ = loop_.GetTime();  // Last renewal or expiry.
+  const MonotonicTime start_time_ = loop_.GetTime();
+  MonotonicTime observation_start_time_ = start_time_;
   bool has_read_store_ = false;
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;

@@ -1,5 +1,6 @@
 #include "cluster/catalog_copy.h"
 
+#include <algorithm>
 #include <string>
 
 #include "base/logging.h"
@@ -19,12 +20,70 @@ void RenameCollection(proto::CatalogEntry& entry) {
       entry.former_name(), entry.name());
 }
 
+// Returns whether `intent` equals or follows `other`. Release 0.1.0 writes no
+// version, so the store's revision orders its intents.
+bool IsAtLeastAsRecent(const proto::NodeIntent& intent,
+                       const proto::NodeIntent& other) {
+  return intent.version() >= other.version() ||
+         (intent.version() == 0 &&
+          intent.store_revision() > other.store_revision());
+}
+
 }  // namespace
+
+bool HasEntry(const proto::CatalogFile& file,
+              const proto::CatalogEntry& entry) {
+  const auto known =
+      std::ranges::find(file.collections(), entry.collection_id(),
+                        &proto::CatalogEntry::collection_id);
+  if (known == file.collections().end()) {
+    return HasDrop(file, entry.collection_id());
+  }
+  return (entry.former_name().empty() || !known->former_name().empty()) &&
+         known->recovery_count() >= entry.recovery_count();
+}
+
+bool HasIntent(const proto::CatalogFile& file,
+               const proto::NodeIntent& intent) {
+  return std::ranges::any_of(file.intents(), [&](const auto& known) {
+    return known.node_id() == intent.node_id() &&
+           IsAtLeastAsRecent(known, intent);
+  });
+}
+
+bool HasDrop(const proto::CatalogFile& file, CollectionId id) {
+  return std::ranges::any_of(
+      file.dropped_ids().ranges(), [id](const auto& range) {
+        return range.first_id() <= id && id <= range.last_id();
+      });
+}
+
+bool HasDrops(const proto::CatalogFile& file,
+              const proto::DroppedIdRanges& drops) {
+  const DroppedIds known(file.dropped_ids());
+  // The union omits the generations that `known` has forgotten.
+  DroppedIds merged(drops);
+  merged.Merge(known);
+  return known.ContainsAll(merged);
+}
+
+bool HasChange(const proto::CatalogFile& file,
+               const proto::CatalogFile& change) {
+  return HasDrops(file, change.dropped_ids()) &&
+         std::ranges::all_of(
+             change.collections(),
+             [&](const auto& entry) { return HasEntry(file, entry); }) &&
+         std::ranges::all_of(change.intents(), [&](const auto& intent) {
+           return HasIntent(file, intent);
+         });
+}
 
 CatalogCopy::CatalogCopy(const proto::CatalogFile& file)
     : dropped_ids_(file.dropped_ids()),
       started_log_ids_(file.started_log_ids().begin(),
-                       file.started_log_ids().end()) {
+                       file.started_log_ids().end()),
+      refuted_drop_ids_(file.refuted_drop_ids().begin(),
+                        file.refuted_drop_ids().end()) {
   for (const auto& entry : file.collections()) {
     collections_[entry.collection_id()] = entry;
   }
@@ -40,22 +99,28 @@ proto::CatalogFile CatalogCopy::ToProto() const {
   for (const auto& [id, intent] : intents_) *file.add_intents() = intent;
   file.mutable_started_log_ids()->Add(started_log_ids_.begin(),
                                       started_log_ids_.end());
+  file.mutable_refuted_drop_ids()->Add(refuted_drop_ids_.begin(),
+                                       refuted_drop_ids_.end());
   return file;
 }
 
-std::deque<CatalogCopy::Repair> CatalogCopy::Merge(
-    const StoredCluster& stored) {
+std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
+                                                   bool restores_drops) {
   if (dropped_ids_.HasMissedDrops(stored.dropped_ids)) {
     // This copy is too old to tell a lost collection from a dropped one.
     collections_.clear();
   }
   DroppedIds stored_drops = stored.dropped_ids;
   for (const auto& [entry, key] : stored.id_keys) {
-    if (entry.is_dropped()) stored_drops.Add(entry.collection_id());
+    if (!entry.is_dropped()) continue;
+    stored_drops.Add(entry.collection_id());
+    stored_drops.Add(ComputeDropId(entry));
   }
+  std::erase_if(refuted_drop_ids_,
+                [&](CollectionId id) { return stored_drops.Contains(id); });
   dropped_ids_.Merge(stored_drops);
   std::deque<Repair> repairs;
-  if (!stored_drops.ContainsAll(dropped_ids_)) {
+  if (restores_drops && !stored_drops.ContainsAll(dropped_ids_)) {
     // This copy advances too. Otherwise the generations that its own repair
     // forgets would make it too old to restore its collections.
     dropped_ids_.AdvanceGeneration();
@@ -63,7 +128,13 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(
                         dropped_ids_.EncodeValue()}});
   }
   for (const auto& [node_id, member] : stored.view.members) {
-    members_[node_id] = member.registration;
+    proto::NodeRegistration& known = members_[node_id];
+    if (known.incarnation_id() != member.registration.incarnation_id() &&
+        known.generation() >= member.registration.generation()) {
+      lost_generations_[node_id] =
+          std::max(GetLostGeneration(node_id), known.generation());
+    }
+    known = member.registration;
   }
   MergeIntents(stored, repairs);
   MergeCollections(stored);
@@ -86,6 +157,11 @@ proto::NodeIntent CatalogCopy::GetIntent(const NodeId& node_id) const {
   return intent == intents_.end() ? proto::NodeIntent() : intent->second;
 }
 
+uint64_t CatalogCopy::GetLostGeneration(const NodeId& node_id) const {
+  const auto found = lost_generations_.find(node_id);
+  return found == lost_generations_.end() ? 0 : found->second;
+}
+
 bool CatalogCopy::MarkLogStarted(CollectionId collection_id) {
   return collections_.contains(collection_id) &&
          started_log_ids_.insert(collection_id).second;
@@ -97,7 +173,10 @@ void CatalogCopy::MergeCollections(const StoredCluster& stored) {
       if (dropped_ids_.Contains(entry.collection_id())) continue;
       auto& known =
           collections_.try_emplace(entry.collection_id(), entry).first->second;
+      const uint64_t recovery_count =
+          std::max(known.recovery_count(), entry.recovery_count());
       if (!entry.former_name().empty()) known = entry;
+      known.set_recovery_count(recovery_count);
     }
   }
   std::erase_if(collections_, [this](const auto& entry) {
@@ -111,15 +190,15 @@ void CatalogCopy::MergeIntents(const StoredCluster& stored,
                                std::deque<Repair>& repairs) {
   std::set<NodeId> current_node_ids;
   for (const auto& [node_id, intent] : stored.intents) {
-    // An intent without a version cannot be ordered, so the store's applies.
-    if (intent.version() == 0 ||
-        intent.version() >= intents_[node_id].version()) {
+    if (IsAtLeastAsRecent(intent, intents_[node_id])) {
       intents_[node_id] = intent;
       current_node_ids.insert(node_id);
     }
   }
-  for (const auto& [node_id, intent] : intents_) {
+  for (auto [node_id, intent] : intents_) {
     if (current_node_ids.contains(node_id)) continue;
+    // The store's revision has fallen, and later writes must still exceed this.
+    intent.set_store_revision(stored.revision);
     repairs.push_back({{MakeClusterKey(KeyKind::kIntent, node_id),
                         SerializeMessage(intent).value()}});
   }
@@ -129,20 +208,21 @@ void CatalogCopy::MergeIntents(const StoredCluster& stored,
 // it under that name.
 void CatalogCopy::AssignNames(const StoredCluster& stored,
                               std::deque<Repair>& repairs) {
-  std::map<std::string, CollectionId> owner_ids;
+  std::map<std::string, const proto::CatalogEntry*> owners;
   for (const auto& [entry, key] : stored.name_keys) {
     const auto known = collections_.find(entry.collection_id());
     if (known != collections_.end() && known->second.name() == entry.name()) {
-      owner_ids[entry.name()] = entry.collection_id();
+      owners[entry.name()] = &entry;
     }
   }
   for (auto& [id, entry] : collections_) {
-    const auto owner = owner_ids.find(entry.name());
-    if (owner != owner_ids.end() && owner->second != id &&
-        entry.former_name().empty()) {
-      RenameCollection(entry);
+    const auto owner = owners.find(entry.name());
+    if (owner != owners.end() && owner->second->collection_id() == id) {
+      if (owner->second->recovery_count() == entry.recovery_count()) continue;
+    } else if (owner != owners.end()) {
+      if (entry.former_name().empty()) RenameCollection(entry);
+      if (owners.contains(entry.name())) continue;
     }
-    if (owner_ids.contains(entry.name())) continue;
     repairs.push_back({{MakeClusterKey(KeyKind::kName, entry.name()),
                         SerializeMessage(entry).value()},
                        started_log_ids_.contains(id) ? id : 0});

@@ -1,73 +1,21 @@
 #include "cluster/catalog_review.h"
 
 #include <algorithm>
-#include <functional>
 #include <set>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "cluster/catalog_copy.h"
 
 namespace sivf {
 namespace {
 
-bool HasDrop(const proto::CatalogFile& file, CollectionId id) {
-  return std::ranges::any_of(
-      file.dropped_ids().ranges(), [id](const auto& range) {
-        return range.first_id() <= id && id <= range.last_id();
-      });
-}
-
-// Returns whether `file` has `entry` or a later state of its collection.
-bool HasEntry(const proto::CatalogFile& file,
-              const proto::CatalogEntry& entry) {
-  const auto known =
-      std::ranges::find(file.collections(), entry.collection_id(),
-                        &proto::CatalogEntry::collection_id);
-  if (known == file.collections().end()) {
-    return HasDrop(file, entry.collection_id());
-  }
-  return entry.former_name().empty() || !known->former_name().empty();
-}
-
-// Returns whether `file` has `intent` or a later one of its node.
-bool HasIntent(const proto::CatalogFile& file,
-               const proto::NodeIntent& intent) {
-  return std::ranges::any_of(file.intents(), [&](const auto& known) {
-    return known.node_id() == intent.node_id() &&
-           known.version() >= intent.version();
-  });
-}
-
-void RemoveDrop(proto::CatalogFile& file, CollectionId id) {
-  proto::DroppedIdRanges& drops = *file.mutable_dropped_ids();
-  const auto ranges = std::exchange(*drops.mutable_ranges(), {});
-  for (const auto& range : ranges) {
-    if (range.first_id() < id) {
-      (*drops.add_ranges() = range)
-          .set_last_id(std::min(range.last_id(), id - 1));
-    }
-    if (range.last_id() > id) {
-      (*drops.add_ranges() = range)
-          .set_first_id(std::max(range.first_id(), id + 1));
-    }
-  }
-}
-
-}  // namespace
-
-CatalogReview::CatalogReview(NodeId node_id, proto::CatalogFile file)
-    : node_id_(std::move(node_id)), file_(std::move(file)) {}
-
-void CatalogReview::AddPeerCopy(const NodeId& peer_id,
-                                proto::CatalogFile copy) {
-  peer_copies_[peer_id] = std::move(copy);
-}
-
-std::vector<NodeId> CatalogReview::ListPeerIds(
-    const StoredCluster& stored) const {
+std::vector<NodeId> ListPeerIds(const NodeId& own_id,
+                                const proto::CatalogFile& file,
+                                const StoredCluster& stored) {
   std::set<NodeId> node_ids;
-  for (const auto& member : file_.members()) node_ids.insert(member.node_id());
-  for (const auto& intent : file_.intents()) {
+  for (const auto& member : file.members()) node_ids.insert(member.node_id());
+  for (const auto& intent : file.intents()) {
     if (intent.state() == proto::NodeIntent::REMOVED) {
       node_ids.erase(intent.node_id());
     }
@@ -77,73 +25,166 @@ std::vector<NodeId> CatalogReview::ListPeerIds(
   for (const auto& [id, intent] : stored.intents) {
     if (intent.state() == proto::NodeIntent::REMOVED) node_ids.erase(id);
   }
-  node_ids.erase(node_id_);
+  node_ids.erase(own_id);
   return {node_ids.begin(), node_ids.end()};
 }
 
-absl::StatusOr<proto::CatalogFile> CatalogReview::Evaluate(
-    const StoredCluster& stored) const {
+absl::Status MakeRefutationError(CollectionId id) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "etcd lacks the drop of collection %d, which another node has served "
+      "since etcd can last have lost data",
+      id));
+}
+
+}  // namespace
+
+size_t GetDurableCopyCount(size_t node_count) {
+  return std::min(node_count, std::max<size_t>(2, (node_count + 1) / 2));
+}
+
+CatalogReview::CatalogReview(NodeId node_id, bool is_trusted)
+    : node_id_(std::move(node_id)), is_trusted_(is_trusted) {}
+
+void CatalogReview::AddPeerCopy(const NodeId& peer_id,
+                                proto::CatalogFile copy) {
+  peer_copies_[peer_id] = std::move(copy);
+}
+
+CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
+                                               const StoredCluster& stored) {
   CatalogCopy stored_copy;
   stored_copy.Merge(stored);
   const proto::CatalogFile current = stored_copy.ToProto();
-  // The last intact disk must be able to restore an empty store.
-  if (current.collections().empty() && current.dropped_ids().ranges().empty()) {
-    return file_;
-  }
-  const std::vector<NodeId> peer_ids = ListPeerIds(stored);
-  // Counts this node and the peers whose copies satisfy `predicate`.
-  const auto count_nodes = [&](const auto& predicate) -> size_t {
-    return 1 + std::ranges::count_if(peer_ids, [&](const NodeId& id) {
-             return peer_copies_.contains(id) && predicate(peer_copies_.at(id));
-           });
-  };
+  peer_ids_ = ListPeerIds(node_id_, file, stored);
   const auto awaits_this_node = [this](const proto::CatalogFile& copy) {
     return std::ranges::count(copy.members(), node_id_,
                               &proto::NodeRegistration::node_id) > 0;
   };
-  const bool is_loss_confirmed = count_nodes(awaits_this_node) > 1;
-  const size_t node_count = peer_ids.size() + 1;
-  const auto check_change = [&](const std::string& change, size_t min_count,
-                                const auto& has_change) {
-    const size_t count = count_nodes(has_change);
-    if (count >= std::min(min_count, node_count)) return absl::OkStatus();
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "etcd lacks %s, which %d of %d nodes confirm, expected %d", change,
-        count, node_count, min_count));
-  };
+  // The last intact disk must be able to restore an empty store.
+  is_loss_confirmed_ |=
+      CountNodes(awaits_this_node) > 1 ||
+      (current.collections().empty() && current.dropped_ids().ranges().empty());
 
-  proto::CatalogFile accepted = file_;
-  for (const proto::CatalogEntry& entry : current.collections()) {
-    const CollectionId id = entry.collection_id();
-    if (!HasDrop(file_, id)) continue;
-    absl::Status status = check_change(
-        absl::StrFormat("the drop of collection '%s'", entry.name()),
-        is_loss_confirmed ? 2 : (node_count / 2) + 1,
-        [id](const auto& copy) { return HasDrop(copy, id); });
-    if (status.ok()) continue;
-    if (!is_loss_confirmed ||
-        count_nodes([](const auto&) { return true; }) < node_count) {
-      return status;
+  Verdict verdict;
+  // A node that has not responded may hold a collection that `file` drops.
+  verdict.are_drops_confirmed =
+      is_trusted_ || HasDrops(current, file.dropped_ids()) ||
+      2 * CountRespondingNodes() > peer_ids_.size() + 1 ||
+      CountNodes([&](const auto& copy) {
+        return HasDrops(copy, file.dropped_ids());
+      }) > 1;
+  const auto review_drops = [&](const proto::CatalogFile& other,
+                                bool delays_admission) {
+    for (const proto::CatalogEntry& entry : other.collections()) {
+      const CollectionId id = entry.collection_id();
+      if (!HasDrop(file, id) || HasDrop(current, id) ||
+          absl::c_linear_search(verdict.void_drop_ids, id)) {
+        continue;
+      }
+      const absl::StatusOr<DropOutcome> outcome =
+          DecideDrop(file, entry, stored.view);
+      if (!outcome.ok()) {
+        verdict.are_drops_confirmed = false;
+        if (delays_admission) verdict.admission.Update(outcome.status());
+      } else if (*outcome == DropOutcome::kVoid) {
+        verdict.void_drop_ids.push_back(id);
+      } else if (*outcome == DropOutcome::kRefuted) {
+        verdict.refuted_drop_ids.push_back(id);
+        verdict.admission = MakeRefutationError(id);
+      }
     }
-    RemoveDrop(accepted, id);
+  };
+  review_drops(current, /*delays_admission=*/!is_admitted_);
+  for (const auto& [peer_id, copy] : peer_copies_) {
+    review_drops(copy, /*delays_admission=*/false);
   }
-  if (is_loss_confirmed) return accepted;
+  if (is_trusted_) return verdict;
+  for (const CollectionId id : file.refuted_drop_ids()) {
+    if (!HasDrop(current, id)) verdict.admission = MakeRefutationError(id);
+  }
+  if (!is_admitted_ && !is_loss_confirmed_) {
+    verdict.admission.Update(CheckAdditions(file, current));
+  }
+  is_admitted_ |= verdict.admission.ok();
+  return verdict;
+}
+
+size_t CatalogReview::CountNodes(CopyPredicate predicate) const {
+  return 1 + std::ranges::count_if(peer_ids_, [&](const NodeId& id) {
+           return peer_copies_.contains(id) && predicate(peer_copies_.at(id));
+         });
+}
+
+size_t CatalogReview::CountRespondingNodes() const {
+  return CountNodes([](const auto& /*copy*/) { return true; });
+}
+
+absl::Status CatalogReview::CheckChange(const std::string& change,
+                                        size_t min_count,
+                                        CopyPredicate has_change) const {
+  const size_t count = CountNodes(has_change);
+  const size_t node_count = peer_ids_.size() + 1;
+  if (count >= std::min(min_count, node_count)) return absl::OkStatus();
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "etcd lacks %s, which %d of %d nodes confirm, expected %d", change, count,
+      node_count, min_count));
+}
+
+absl::Status CatalogReview::CheckAdditions(
+    const proto::CatalogFile& file, const proto::CatalogFile& current) const {
   // CatalogCopy discards the collections of a file that has missed drops.
-  if (!DroppedIds(file_.dropped_ids()).HasMissedDrops(stored.dropped_ids)) {
-    for (const proto::CatalogEntry& entry : file_.collections()) {
+  if (!DroppedIds(file.dropped_ids())
+           .HasMissedDrops(DroppedIds(current.dropped_ids()))) {
+    for (const proto::CatalogEntry& entry : file.collections()) {
       if (HasEntry(current, entry)) continue;
-      SIVF_RETURN_IF_ERROR(check_change(
-          absl::StrFormat("collection '%s'", entry.name()), 2,
-          [&](const auto& copy) { return HasEntry(copy, entry); }));
+      SIVF_RETURN_IF_ERROR(
+          CheckChange(absl::StrFormat("collection '%s'", entry.name()), 2,
+                      [&](const auto& copy) { return HasEntry(copy, entry); }));
     }
   }
-  for (const proto::NodeIntent& intent : file_.intents()) {
+  for (const proto::NodeIntent& intent : file.intents()) {
     if (HasIntent(current, intent)) continue;
-    SIVF_RETURN_IF_ERROR(check_change(
+    SIVF_RETURN_IF_ERROR(CheckChange(
         absl::StrFormat("the state of node %s", intent.node_id()), 2,
         [&](const auto& copy) { return HasIntent(copy, intent); }));
   }
-  return accepted;
+  return absl::OkStatus();
+}
+
+absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
+    const proto::CatalogFile& file, const proto::CatalogEntry& entry,
+    const ClusterView& view) const {
+  // A forced recovery has followed the drop.
+  if (!HasDrop(file, ComputeDropId(entry))) return DropOutcome::kVoid;
+  if (is_trusted_) return DropOutcome::kConfirmed;
+  const CollectionId id = entry.collection_id();
+  if (CountNodes([id](const proto::CatalogFile& copy) {
+        return absl::c_linear_search(copy.live_collection_ids(), id);
+      }) > 1) {
+    return is_loss_confirmed_ ? DropOutcome::kVoid : DropOutcome::kRefuted;
+  }
+  const size_t node_count = peer_ids_.size() + 1;
+  const std::string change =
+      absl::StrFormat("the drop of collection '%s'", entry.name());
+  absl::Status status = CheckChange(
+      change, is_loss_confirmed_ ? 2 : GetDurableCopyCount(node_count),
+      [id](const auto& copy) { return HasDrop(copy, id); });
+  if (!status.ok()) {
+    if (is_loss_confirmed_ && CountRespondingNodes() == node_count) {
+      return DropOutcome::kVoid;
+    }
+    return status;
+  }
+  // Any live node may be the one that can refute the drop.
+  for (const NodeId& peer_id : peer_ids_) {
+    if (view.IsLive(peer_id) && !peer_copies_.contains(peer_id) &&
+        view.members.at(peer_id).registration.keeps_catalog_copy()) {
+      return absl::FailedPreconditionError(absl::StrFormat(
+          "etcd lacks %s, and the live node %s has not responded", change,
+          peer_id));
+    }
+  }
+  return DropOutcome::kConfirmed;
 }
 
 }  // namespace sivf

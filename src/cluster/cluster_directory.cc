@@ -91,8 +91,9 @@ class StoreBackedDirectory final : public ClusterDirectory {
     return loop_.GetTime() + kStoreTimeout;
   }
 
-  // Returns whether this process has claimed the node ID.
-  bool ClaimNodeId(const ClusterView& stored) {
+  Catalog::ClaimState ClaimNodeId(const ClusterView& stored) {
+    claim_.SetDirectoryId(catalog_.GetDirectoryId());
+    claim_.SupersedeGeneration(catalog_.GetLostGeneration());
     const NodeId& node_id = registration_.node_id();
     const auto member = stored.members.find(node_id);
     StopOnError(claim_.HandleStoredRegistration(
@@ -101,7 +102,12 @@ class StoreBackedDirectory final : public ClusterDirectory {
         stored.IsLive(node_id), catalog_.GetSavedGeneration()));
     // Nodes that review their catalog files find each other by registrations.
     state_changed_.NotifyAll();
-    return claim_.IsClaimed();
+    if (!claim_.IsClaimed()) return Catalog::ClaimState::kRefused;
+    return member != stored.members.end() &&
+                   member->second.registration.incarnation_id() ==
+                       registration_.incarnation_id()
+               ? Catalog::ClaimState::kStored
+               : Catalog::ClaimState::kClaimed;
   }
 
   // Withholds `view` unless this process has the node ID, so that no other one
@@ -189,6 +195,10 @@ class StoreBackedDirectory final : public ClusterDirectory {
         if (status.ok()) renewal_time_ = loop_.GetTime();
         co_await SleepFor(
             loop_, status.ok() ? kLeaseRenewalInterval : kStoreRetryDelay);
+        // A node with a stale view must be neither live nor the controller.
+        while (view_ != nullptr && !catalog_.CheckAdmission().ok()) {
+          co_await SleepFor(loop_, kLeaseRenewalInterval);
+        }
         status = co_await store_.RenewLease(lease_id_, GetStoreDeadline());
       }
       catalog_.HandleLeaseRenewal(status);
@@ -204,7 +214,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
     const NodeId& node_id = registration_.node_id();
     std::vector<Write> writes = {{MakeClusterKey(KeyKind::kMember, node_id),
                                   SerializeMessage(registration_).value()}};
-    if (lease_id_ != 0 && view_ != nullptr) {
+    if (lease_id_ != 0 && view_ != nullptr && catalog_.HasCurrentView()) {
       // These also replace the keys of this node's previous process.
       const std::string holder = EncodeLeaseHolder(node_id, lease_id_);
       writes.push_back(

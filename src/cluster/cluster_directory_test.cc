@@ -492,6 +492,91 @@ TEST(ClusterDirectoryTest, DeletesTheTombstonesOfTheFirstReleaseWithinABound) {
   EXPECT_THAT(cluster.GetView(2).collections, testing::IsEmpty());
 }
 
+absl::Status SetState(DirectoryCluster& cluster, size_t node_index,
+                      proto::NodeIntent::State state) {
+  proto::NodeIntent intent;
+  intent.set_node_id("n2");
+  intent.set_state(state);
+  return cluster.RunTask(
+      node_index, cluster.GetDirectory(node_index)
+                      .GetCatalog()
+                      .SetIntent(intent, cluster.GetDeadline(node_index)));
+}
+
+// Stores the state of n2 without a version, as release 0.1.0 does.
+void SetUnversionedState(DirectoryCluster& cluster,
+                         proto::NodeIntent::State state) {
+  proto::NodeIntent intent;
+  intent.set_node_id("n2");
+  intent.set_state(state);
+  SimulatedStore::Image image = cluster.GetStore().GetImage();
+  const std::string key = MakeClusterKey(KeyKind::kIntent, "n2");
+  image.entries[key].key_value = {key, intent.SerializeAsString(),
+                                  ++image.revision};
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(5s);
+}
+
+TEST(ClusterDirectoryTest, OrdersUnversionedStatesAcrossARollback) {
+  DirectoryCluster cluster;
+  SetUnversionedState(cluster, proto::NodeIntent::DRAINING);
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  for (int i = 0; i < 10; ++i) cluster.Create(0, std::to_string(i));
+  ASSERT_OK(SetState(cluster, 0, proto::NodeIntent::ACTIVE));
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(5s);
+  EXPECT_EQ(cluster.GetView(1).members.at("n2").state,
+            proto::NodeIntent::ACTIVE);
+  SetUnversionedState(cluster, proto::NodeIntent::REMOVED);
+  EXPECT_EQ(cluster.GetView(1).members.at("n2").state,
+            proto::NodeIntent::REMOVED);
+}
+
+TEST(ClusterDirectoryTest,
+     ReturningNodeAdoptsStatesThatFollowAnUnversionedOne) {
+  for (const auto state :
+       {proto::NodeIntent::ACTIVE, proto::NodeIntent::DRAINING}) {
+    DirectoryCluster cluster;
+    ASSERT_OK(SetState(cluster, 0, proto::NodeIntent::DRAINING));
+    ASSERT_OK(SetState(cluster, 0, proto::NodeIntent::REMOVED));
+    cluster.RunFor(1s);
+    cluster.CrashNode(0);
+    SetUnversionedState(cluster, proto::NodeIntent::ACTIVE);
+    ASSERT_OK(SetState(cluster, 1, state));
+    cluster.StartNode(0);
+    ASSERT_OK(cluster.Refresh(0));
+    EXPECT_EQ(cluster.GetView(0).members.at("n2").state, state);
+  }
+}
+
+TEST(ClusterDirectoryTest, AcknowledgesNoChangeThatOnlyOneNodeHasSaved) {
+  DirectoryCluster cluster;
+  const CollectionId id = cluster.Create(0, "a");
+  for (const size_t index : {1, 2})
+    cluster.GetFileSystem(index).SetSyncFailing(true);
+  const auto is_unsaved = IsError(StatusCode::kUnavailable, "n1, n2");
+  for (int attempt_count = 0; attempt_count < 2; ++attempt_count) {
+    EXPECT_THAT(cluster.RunTask(0, cluster.StartCreate(0, "b")), is_unsaved);
+    EXPECT_THAT(cluster.Drop(0, id), is_unsaved);
+    EXPECT_THAT(SetState(cluster, 0, proto::NodeIntent::DRAINING), is_unsaved);
+  }
+}
+
+TEST(ClusterDirectoryTest, KeepsAReplacementThatStartsOnAnEmptiedStore) {
+  DirectoryCluster cluster;
+  cluster.RestartNode(1);
+  cluster.RunFor(1s);
+  cluster.PauseNode(1);
+  cluster.GetStore().RestoreImage({});
+  const size_t second = cluster.AddMachine("n1");
+  cluster.StartNode(second);
+  cluster.RunFor(10s);
+  cluster.ResumeNode(1);
+  cluster.RunFor(10s);
+  EXPECT_TRUE(cluster.IsRunning(second));
+  EXPECT_FALSE(cluster.IsRunning(1));
+}
+
 void InjectRandomFault(DirectoryCluster& cluster) {
   Random& random = cluster.GetRandom();
   const size_t node_index = random.GenerateIndex(cluster.GetNodeCount());

@@ -1,5 +1,6 @@
 #include "cluster/cluster_keys.h"
 
+#include <algorithm>
 #include <array>
 #include <map>
 #include <optional>
@@ -75,6 +76,7 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
   ClusterView& view = stored.view;
   std::set<NodeId> live_node_ids;
   for (const KeyValue& entry : entries) {
+    stored.revision = std::max(stored.revision, entry.revision);
     if (HasKind(entry, KeyKind::kMember)) {
       if (const auto parsed = ParseValue<proto::NodeRegistration>(entry)) {
         view.members[parsed->node_id()].registration = *parsed;
@@ -82,7 +84,8 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
     } else if (HasKind(entry, KeyKind::kLiveness)) {
       live_node_ids.insert(ParseLeaseHolder(entry.value));
     } else if (HasKind(entry, KeyKind::kIntent)) {
-      if (const auto parsed = ParseValue<proto::NodeIntent>(entry)) {
+      if (auto parsed = ParseValue<proto::NodeIntent>(entry)) {
+        if (parsed->version() == 0) parsed->set_store_revision(entry.revision);
         stored.intents[parsed->node_id()] = *parsed;
       }
     } else if (HasKind(entry, KeyKind::kController)) {

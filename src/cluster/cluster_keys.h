@@ -53,10 +53,9 @@ struct StoredCluster {
   // The kName keys whose entry has no ID, since its creation is incomplete.
   std::vector<KeyValue> placeholder_keys;
   std::map<NodeId, proto::NodeIntent> intents;
-  DroppedIds dropped_ids;
-  bool has_unchecked_dropped_ids =
-      false;  // An older release wrote them.  // Without the tombstones in
-              // `id_keys`.
+  DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
+  bool has_unchecked_dropped_ids = false;  // An older release wrote them.
+  int64_t revision = 0;                    // The highest of any key.
 };
 
 // Skips unknown keys, and logs and skips malformed values.

@@ -23,6 +23,12 @@ uint32_t ComputeChecksum(proto::DroppedIdRanges message) {
 
 }  // namespace
 
+CollectionId ComputeDropId(const proto::CatalogEntry& entry) {
+  // Its multiples are far apart, and consecutive IDs stay consecutive.
+  constexpr uint64_t kRecoveryIdStep = 0x9E3779B97F4A7C15;
+  return entry.collection_id() + (entry.recovery_count() * kRecoveryIdStep);
+}
+
 DroppedIds::DroppedIds(const proto::DroppedIdRanges& message)
     : generation_(message.generation()),
       forgotten_generation_(message.forgotten_generation()) {
@@ -67,6 +73,14 @@ bool DroppedIds::ContainsAll(const DroppedIds& other) const {
   return std::ranges::all_of(other.ranges_, [this](const auto& entry) {
     return ContainsRange(entry.first, entry.second.last_id);
   });
+}
+
+void DroppedIds::Remove(CollectionId id) {
+  if (!Contains(id)) return;
+  const auto [first_id, range] = *std::prev(ranges_.upper_bound(id));
+  ranges_.erase(first_id);
+  if (first_id < id) ranges_[first_id] = {id - 1, range.generation};
+  if (id < range.last_id) ranges_[id + 1] = range;
 }
 
 void DroppedIds::Merge(const DroppedIds& other) {

@@ -11,6 +11,10 @@
 
 namespace sivf {
 
+// Returns the ID that a drop of `entry` records beside its collection_id. It
+// differs after each forced recovery, which so tells earlier from later drops.
+CollectionId ComputeDropId(const proto::CatalogEntry& entry);
+
 // The IDs of dropped collections, as ranges. A process assigns consecutive IDs,
 // so the size follows the number of live collections and of processes that have
 // created any, not the number of drops.
@@ -38,6 +42,8 @@ class DroppedIds {
 
   // Adds `id` to the next generation.
   void Add(CollectionId id) { AddRange(id, {id, generation_ + 1}); }
+
+  void Remove(CollectionId id);
 
   // Forms the union, without the generations that either set has forgotten.
   void Merge(const DroppedIds& other);

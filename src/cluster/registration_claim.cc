@@ -11,9 +11,12 @@ namespace {
 constexpr uint64_t kTakeoverGenerationStep = uint64_t{1} << 20;
 
 // Returns whether `own` holds an address or a lock that `other` held for life.
+// Two machines can advertise one address, so while the lease of `other` is
+// unexpired, only the same listening socket counts.
 bool HasEnded(const proto::NodeRegistration& other,
-              const proto::NodeRegistration& own) {
-  return other.rpc_address() == own.rpc_address() ||
+              const proto::NodeRegistration& own, bool is_other_live) {
+  return (other.rpc_address() == own.rpc_address() &&
+          (!is_other_live || other.instance_id() == own.instance_id())) ||
          (own.directory_lock_id() != 0 &&
           other.directory_lock_id() == own.directory_lock_id());
 }
@@ -35,7 +38,8 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
     return absl::OkStatus();
   }
   // The write of a process that has ended may arrive after this one's claim.
-  const bool follows_stored = !was_stored_ && HasEnded(stored, registration_);
+  const bool follows_stored =
+      !was_stored_ && HasEnded(stored, registration_, is_live);
   follows_ended_process_ |= follows_stored;
   if (follows_stored || (!IsClaimed() && !is_live)) {
     // A new data directory replaces one also at the same address.
@@ -48,6 +52,12 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
   has_stored_predecessor_ |= !was_stored_ && stored.generation() > 0 &&
                              stored.generation() < registration_.generation();
   return CheckNotReplaced(stored);
+}
+
+void RegistrationClaim::SupersedeGeneration(uint64_t generation) {
+  if (generation == 0 || !IsClaimed()) return;
+  registration_.set_generation(std::max(registration_.generation(),
+                                        generation + kTakeoverGenerationStep));
 }
 
 absl::Status RegistrationClaim::CheckNotReplaced(

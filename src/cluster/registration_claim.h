@@ -26,6 +26,12 @@ class RegistrationClaim {
                                         bool is_live,
                                         uint64_t saved_generation);
 
+  // Makes the claim a takeover from a predecessor with `generation`, whose
+  // registration the store has lost. Ignores 0.
+  void SupersedeGeneration(uint64_t generation);
+
+  void SetDirectoryId(uint64_t id) { registration_.set_directory_id(id); }
+
   // Returns Aborted, naming the other process, if `other` supersedes the claim.
   absl::Status CheckNotReplaced(const proto::NodeRegistration& other) const;
 

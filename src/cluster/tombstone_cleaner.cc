@@ -49,6 +49,8 @@ std::vector<CollectionId> ListTombstoneIds(const StoredCluster& stored) {
   for (const auto& [entry, key] : stored.id_keys) {
     if (entry.is_dropped() &&
         !stored.dropped_ids.Contains(entry.collection_id())) {
+      // The collection_id is last, since folding it deletes the tombstone.
+      if (entry.recovery_count() > 0) ids.push_back(ComputeDropId(entry));
       ids.push_back(entry.collection_id());
     }
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "absl/strings/str_join.h"
+#include "cluster/catalog.h"
 
 namespace sivf::replication {
 namespace {
@@ -229,6 +230,14 @@ Task<> Candidate::TryBootstrap() {
   const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
   if (!stored.ok()) co_return;
   has_seen_stored_epoch_ = stored->revision != 0;
+  if (!has_seen_stored_epoch_ && context_.options.catalog != nullptr) {
+    // The record is also absent after etcd has lost it.
+    const absl::Status status =
+        co_await context_.options.catalog->ConfirmLogIsNew(
+            context_.collection_id);
+    has_seen_stored_epoch_ = absl::IsAlreadyExists(status);
+    if (!status.ok() || !context_.replica.NeedsRecoveryTarget()) co_return;
+  }
   if (!has_seen_stored_epoch_) {
     context_.replica.SetRecoveryTarget({});
     context_.changed.NotifyAll();

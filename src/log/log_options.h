@@ -6,6 +6,8 @@
 
 namespace sivf {
 
+class Catalog;
+
 // The limits of each log on a node. Tests lower them to reach the
 // checkpoint and overload paths with little data.
 struct LogOptions {
@@ -24,6 +26,8 @@ struct LogOptions {
   size_t file_bytes = size_t{16} << 20;
   // The interval between two verifications of a replica's files.
   Duration scrub_period = 1h;
+  // Unless null, it must confirm that a log without a record in etcd is new.
+  Catalog* catalog = nullptr;
 };
 
 }  // namespace sivf

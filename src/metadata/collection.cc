@@ -159,7 +159,6 @@ Task<> Collection::FenceEarlierProcess(bool is_replacement) {
 
 void Collection::Close() {
   is_closed_ = true;
-  log_->Drop();
   manifest_changed_.NotifyAll();
 }
 

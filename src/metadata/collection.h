@@ -84,8 +84,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<> FenceEarlierProcess(bool is_replacement = false);
   bool HasFencedEarlierProcess() const { return has_fenced_earlier_process_; }
 
-  // Stops following the log and deletes its files. Tasks that serve the
-  // collection end when IsClosed turns true; manifest waiters are notified.
+  // Tasks that serve the collection end when IsClosed turns true; manifest
+  // waiters are notified. The log runs until the caller drops it.
   void Close();
   bool IsClosed() const { return is_closed_; }
 

@@ -11,6 +11,12 @@ namespace {
 
 // How long the node that began a drop has to finish it.
 constexpr Duration kDropTimeout = 5s;
+constexpr Duration kLivenessProofInterval = 2s;
+
+LogOptions AddNewLogCheck(LogOptions options, Catalog& catalog) {
+  options.catalog = &catalog;
+  return options;
+}
 
 std::vector<NodeId> GetLiveNodeIds(const ClusterDirectory& directory) {
   std::vector<NodeId> node_ids;
@@ -52,7 +58,14 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       directory_(directory),
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
-          log_options)) {
+          AddNewLogCheck(log_options, directory.GetCatalog()))) {
+  directory_.GetCatalog().SetLivenessCheck(
+      [this](CollectionId id, MonotonicTime time) {
+        const auto found = collections_.find(id);
+        return found != collections_.end() && found->second->WasLiveAt(time) &&
+               !found->second->GetLatestSnapshot().manifest->is_dropped();
+      });
+  Spawn(loop_, RenewLivenessProofs());
   directory_.Subscribe([this] { ApplyCatalog(); });
   Spawn(loop_,
         FindUnopenedDirectories(context.file_system, context.data_directory));
@@ -112,14 +125,40 @@ Task<absl::Status> CollectionRegistry::RefreshCatalog(MonotonicTime deadline) {
   co_return ConvertReadError(co_await directory_.RefreshView(deadline));
 }
 
+Task<absl::Status> CollectionRegistry::DropByName(
+    std::string name, std::optional<CollectionId> expected_id,
+    MonotonicTime deadline) {
+  Catalog& catalog = directory_.GetCatalog();
+  // Refuses before the log drops the collection if etcd or the nodes cannot
+  // record it.
+  SIVF_CO_RETURN_IF_ERROR(co_await RefreshCatalog(deadline));
+  auto collection = co_await ResolveName(name, deadline);
+  if (collection.ok() && expected_id.has_value() &&
+      *expected_id != (*collection)->GetId()) {
+    collection = absl::NotFoundError(absl::StrFormat(
+        "session_id belongs to another collection than the one that is named "
+        "'%s' now",
+        name));
+  }
+  if (absl::IsNotFound(collection.status())) {
+    // To a client that repeats a drop, this status acknowledges it.
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await catalog.WaitUntilDropsAreDurable(deadline));
+  }
+  SIVF_CO_RETURN_IF_ERROR(collection.status());
+  SIVF_CO_RETURN_IF_ERROR(co_await catalog.WaitForLiveNodes(deadline));
+  co_return co_await DropCollection(*std::move(collection), deadline);
+}
+
 Task<absl::Status> CollectionRegistry::DropCollection(
     std::shared_ptr<Collection> collection, MonotonicTime deadline) {
   proto::Command command;
   command.mutable_drop_collection();
   const absl::Status status =
       (co_await collection->Propose(command, deadline)).status();
-  if (collection->IsClosed()) co_return absl::OkStatus();
-  if (!status.ok() && !absl::IsNotFound(status)) co_return status;
+  if (!collection->IsClosed() && !status.ok() && !absl::IsNotFound(status)) {
+    co_return status;
+  }
   co_return co_await directory_.GetCatalog().MarkCollectionDropped(
       collection->GetId(), deadline);
 }
@@ -140,6 +179,9 @@ void CollectionRegistry::ApplyCatalog() {
     LogInfo("dropping collection '%s'", open.mapped()->GetName());
     creation_times_.erase(id);
     open.mapped()->Close();
+    // Until the catalog file has the drop, the log is its only record here.
+    Spawn(loop_, directory_.GetCatalog().WaitUntilFileIsSaved(),
+          [collection = open.mapped()] { collection->GetLog().Drop(); });
     NotifyDrop(id);
   }
   for (const auto& [id, entry] : view->collections) {
@@ -149,7 +191,8 @@ void CollectionRegistry::ApplyCatalog() {
   has_applied_view_ = true;
   std::erase_if(unopened_ids_, [&](CollectionId id) {
     if (!view->dropped_ids.Contains(id)) return collections_.contains(id);
-    log_service_->DeleteLogFiles(id);
+    Spawn(loop_, directory_.GetCatalog().WaitUntilFileIsSaved(),
+          [this, id] { log_service_->DeleteLogFiles(id); });
     NotifyDrop(id);
     return true;
   });
@@ -204,6 +247,24 @@ std::shared_ptr<Collection> CollectionRegistry::FindByName(
   return found == collections_.end() ? nullptr : found->second;
 }
 
+Task<> CollectionRegistry::RenewLivenessProofs() {
+  while (true) {
+    co_await SleepFor(loop_, kLivenessProofInterval);
+    if (!directory_.IsStoreAvailable()) continue;
+    const MonotonicTime start_time =
+        directory_.GetCatalog().GetObservationStartTime();
+    for (const auto& [id, collection] : collections_) {
+      if (!collection->HasFencedEarlierProcess() ||
+          collection->WasLiveAt(start_time))
+        continue;
+      Spawn(loop_,
+            collection->GetFreshSnapshot(loop_.GetTime() +
+                                         kLivenessProofInterval),
+            [owner = collection](const auto& /*snapshot*/) {});
+    }
+  }
+}
+
 Task<> CollectionRegistry::ResumeDrop(std::shared_ptr<Collection> collection) {
   while (!collection->IsClosed()) {
     if (!collection->GetLatestSnapshot().manifest->is_dropped()) {
@@ -211,6 +272,7 @@ Task<> CollectionRegistry::ResumeDrop(std::shared_ptr<Collection> collection) {
       continue;
     }
     co_await SleepFor(loop_, kDropTimeout);
+    if (collection->IsClosed()) break;
     (co_await DropCollection(collection, loop_.GetTime() + kDropTimeout))
         .IgnoreError();
   }

@@ -55,6 +55,12 @@ class CollectionRegistry {
   Task<absl::Status> DropCollection(std::shared_ptr<Collection> collection,
                                     MonotonicTime deadline);
 
+  // Drops the collection called `name`. Yields NotFound if there is none, or if
+  // its ID differs from `expected_id`, once the earlier drops are durable.
+  Task<absl::Status> DropByName(std::string name,
+                                std::optional<CollectionId> expected_id,
+                                MonotonicTime deadline);
+
   // Returns when this process opened a collection that was absent from its
   // first view, or else nullopt.
   std::optional<MonotonicTime> FindCreationTime(
@@ -64,6 +70,10 @@ class CollectionRegistry {
   void ApplyCatalog();
   void OpenCollection(const proto::CatalogEntry& entry);
   void NotifyDrop(CollectionId collection_id);
+
+  // Reads each log once after each interruption of the store, so that
+  // Catalog::SetLivenessCheck also covers idle collections.
+  Task<> RenewLivenessProofs();
 
   // Finds the directories of collections that were dropped while this node was
   // down.

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -109,6 +110,29 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
     }
   }
 
+  void AddNodes(size_t node_count) {
+    for (size_t i = 0; i < node_count; ++i) nodes_.AddNode();
+    ASSERT_TRUE(nodes_.WaitUntilReady());
+    nodes_.RunFor(1s);
+  }
+
+  std::vector<size_t> ListReplicaIndexes(const std::string& name) {
+    std::vector<size_t> indexes;
+    const auto description = nodes_.Call(0, &Service::DescribeCollection, name);
+    for (const NodeId& node_id : description.value().log_node_ids) {
+      indexes.push_back(std::stoul(node_id.substr(1)));
+    }
+    return indexes;
+  }
+
+  absl::Status SetNodeState(size_t caller_index, size_t node_index,
+                            proto::NodeIntent::State state) {
+    proto::NodeIntent intent;
+    intent.set_node_id(SimulatedNodes::GetNodeId(node_index));
+    intent.set_state(state);
+    return nodes_.Call(caller_index, &Service::SetNodeState, intent).status();
+  }
+
   SimulatedNodes nodes_{GetParam(), 3};
 };
 
@@ -154,6 +178,7 @@ TEST_P(CatalogRecoveryTest,
     EXPECT_THAT(ListNames(2).value(), ElementsAre("new", "recreated"));
     EXPECT_EQ(CountRows(2, "recreated").value(), 2);
     EXPECT_EQ(CountRows(2, "new").value(), 3);
+    nodes_.RunFor(1s);  // Readiness does not await the deletion of a log.
     EXPECT_EQ(ListLogDirectories(2).size(), 2);
     Drop("new");
     Drop("recreated");
@@ -358,6 +383,188 @@ TEST_P(CatalogRecoveryTest, LookupsOfAnUnknownNameReadNoPrefix) {
   }
   // Each of the three nodes reads the prefix at most once per 400 ms by itself.
   EXPECT_LE(nodes_.GetStore().GetPrefixReadCount() - initial_count, 6);
+}
+
+TEST_P(CatalogRecoveryTest,
+       RefusesChangesThatAMajorityWouldMissUntilNodesAreRemoved) {
+  CreateWithRows(0, "items", 2);
+  AddNodes(4);
+  for (size_t i = 3; i < 7; ++i) nodes_.CrashNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_THAT(nodes_.Call(0, &Service::DropCollection, "items"),
+              IsError(StatusCode::kUnavailable, "n3, n4, n5, n6"));
+  EXPECT_THAT(Create(0, "other"),
+              IsError(StatusCode::kUnavailable, "n3, n4, n5, n6"));
+  ASSERT_THAT(ListNames(0).value(), ElementsAre("items"));
+
+  ASSERT_OK(SetNodeState(0, 6, proto::NodeIntent::REMOVED));
+  Drop("items");
+  CreateWithRows(0, "other", 1);
+}
+
+TEST_P(CatalogRecoveryTest, KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  const std::string key =
+      MakeClusterKey(KeyKind::kCollection, ListLogDirectories(0).at(0));
+  nodes_.GetStore().SetLatency({5ms, 5ms});
+  std::optional<absl::Status> status;
+  Spawn(nodes_.GetContext(0).loop, nodes_.GetService(0).DropCollection("items"),
+        [&](const absl::Status& result) { status = result; });
+  while (!nodes_.GetStore().GetImage().entries.contains(key) && !status)
+    nodes_.RunFor(1ms);
+  for (size_t i = 0; i < 3; ++i) nodes_.GetFileSystem(i).SetSyncFailing(true);
+  ASSERT_TRUE(nodes_.RunUntil([&] { return status.has_value(); }, 1min));
+  EXPECT_THAT(status,
+              testing::Optional(IsError(StatusCode::kUnavailable, "saved")));
+  EXPECT_THAT(nodes_.Call(1, &Service::DropCollection, "items"),
+              IsError(StatusCode::kUnavailable, "saved"));
+  EXPECT_EQ(ListLogDirectories(0).size(), 1);
+
+  for (size_t i = 0; i < 3; ++i) nodes_.GetFileSystem(i).SetSyncFailing(false);
+  EXPECT_THAT(nodes_.Call(1, &Service::DropCollection, "items"),
+              IsError(StatusCode::kNotFound, "items"));
+  nodes_.RunFor(5s);
+  EXPECT_THAT(ListLogDirectories(0), IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest, DropDeletesTheLogOnAFullDisk) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  nodes_.GetFileSystem(2).SetDiskFull(true);
+  Drop("items");
+  nodes_.RunFor(5s);
+  EXPECT_THAT(ListLogDirectories(2), IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest, EmptyReplicasStartNoLogWhoseRecordIsLost) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  ASSERT_EQ(image.entries.erase(
+                MakeLogRecordKey(std::stoull(ListLogDirectories(0).at(0)))),
+            1);
+  CrashAllAndRestoreStore(image);
+  for (const size_t index : {1, 2}) nodes_.GetFileSystem(index).Wipe();
+  // The second processes start with catalog files.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const size_t index : {1, 2}) nodes_.RestartNode(index);
+    nodes_.RunFor(10s);
+    EXPECT_FALSE(CountRows(1, "items").ok());
+  }
+  nodes_.StartNode(0);
+  nodes_.RunFor(5s);
+  ASSERT_OK(nodes_.Call(0, &Service::RecoverCluster));
+  ASSERT_OK_AND_ASSIGN(const uint64_t row_count, CountRows(1, "items"));
+  EXPECT_EQ(row_count, 2);
+}
+
+TEST_P(CatalogRecoveryTest, EmptyNodesCountTheMembersThatTheStoreHasLost) {
+  CreateWithRows(0, "items", 2);
+  for (size_t i = 0; i < 3; ++i) nodes_.CrashNode(i);
+  // This node knows the collection, but the log has never served it.
+  nodes_.AddNode();
+  nodes_.RunFor(5s);
+  nodes_.GetStore().RestoreImage({});
+  for (const size_t index : {1, 2}) {
+    nodes_.GetFileSystem(index).Wipe();
+    nodes_.StartNode(index);
+  }
+  nodes_.RunFor(15s);
+  EXPECT_FALSE(CountRows(1, "items").ok());
+  EXPECT_EQ(nodes_.GetService(1).DescribeCluster().value().nodes.size(), 4);
+}
+
+TEST_P(CatalogRecoveryTest, InterruptedCreationCompletesOnReplacedDisks) {
+  ASSERT_OK(ListNames(0));
+  for (const size_t index : {1, 2}) nodes_.CrashNode(index);
+  EXPECT_FALSE(Create(0, "items").ok());
+  for (const size_t index : {1, 2}) nodes_.GetFileSystem(index).Wipe();
+  StartStoppedNodes();
+  EXPECT_OK(CountRows(1, "items"));
+}
+
+TEST_P(CatalogRecoveryTest, MajorityFromACloneDropsNoCollection) {
+  CreateWithRows(0, "items", 2);
+  const auto disk = RunClone([&] { Drop("items"); });
+  // The collection stays idle after an interruption of the store.
+  for (const bool is_available : {false, true}) {
+    nodes_.GetStore().SetAvailable(is_available);
+    nodes_.RunFor(5s);
+  }
+  nodes_.CrashNode(1);
+  for (const size_t index : {1, 2}) {
+    nodes_.GetFileSystem(index).RestoreImage(disk);
+    nodes_.StartNode(index);
+  }
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    nodes_.RunFor(15s);
+    EXPECT_EQ(ListLogDirectories(0).size(), 1);
+    EXPECT_FALSE(nodes_.GetService(1).CheckReadiness().ok());
+    for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
+  }
+}
+
+TEST_P(CatalogRecoveryTest, NodeOfACloneDropsNoCollectionThroughAnEmptyStore) {
+  CreateWithRows(0, "items", 2);
+  const auto disk = RunClone([&] { Drop("items"); });
+  CrashAllAndRestoreStore({});
+  nodes_.GetFileSystem(2).RestoreImage(disk);
+  nodes_.StartNode(2);
+  nodes_.RunFor(10s);
+  StartStoppedNodes();
+  ASSERT_OK_AND_ASSIGN(const uint64_t row_count, CountRows(2, "items"));
+  EXPECT_EQ(row_count, 2);
+}
+
+TEST_P(CatalogRecoveryTest, RunningNodeOfACloneChangesNoCollection) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  std::vector<MemoryFileSystem::Image> disks(3);
+  for (size_t i = 0; i < 3; ++i) disks[i] = nodes_.GetFileSystem(i).SaveImage();
+  AddNodes(1);
+  Drop("items");
+  CreateWithRows(0, "items", 5);
+  for (size_t i = 0; i < 3; ++i) {
+    nodes_.CrashNode(i);
+    nodes_.GetFileSystem(i).RestoreImage(disks[i]);
+  }
+  nodes_.GetStore().RestoreImage(image);
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  ASSERT_THAT(ListNames(0).value(), ElementsAre("items"));
+  EXPECT_EQ(CountRows(0, "items").value(), 2);
+  EXPECT_THAT(nodes_.GetService(3).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "etcd lacks the drop"));
+}
+
+TEST_P(CatalogRecoveryTest, ForcedRecoveryVoidsEarlierButNotLaterDrops) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  nodes_.CrashNode(2);
+  Drop("items");
+  CrashAllAndRestoreStore({});
+  nodes_.StartNode(2);
+  nodes_.AddNode();
+  nodes_.RunFor(5s);
+  ASSERT_OK(nodes_.Call(2, &Service::RecoverCluster).value().at(0).error);
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  nodes_.RunFor(1s);
+  // Only the returning nodes run at first, and they confirm each other.
+  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  CrashAllAndRestoreStore(image);
+  for (const size_t index : {0, 1}) nodes_.StartNode(index);
+  nodes_.RunFor(10s);
+  StartStoppedNodes();
+  ASSERT_OK_AND_ASSIGN(const uint64_t row_count, CountRows(0, "items"));
+  EXPECT_EQ(row_count, 2);
+
+  Drop("items");
+  nodes_.RunFor(5s);
+  CrashAllAndRestoreStore(image);
+  StartStoppedNodes();
+  EXPECT_THAT(ListNames(0).value(), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, CatalogRecoveryTest, testing::Values(1, 2, 3));

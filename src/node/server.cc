@@ -194,6 +194,8 @@ absl::Status RunServer(ServerOptions options) {
   }
   registration.set_directory_lock_id(
       ComputeDirectoryLockId(options.data_directory));
+  registration.set_instance_id(
+      ComputeInstanceId(options.rpc_address, registration.rpc_address()));
   // A closed log pipe or a file size limit must fail a write, not end the node.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -217,18 +219,12 @@ absl::Status RunServer(ServerOptions options) {
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);
   ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
-  const NodeContext context{
-      node_id,
-      options.data_directory,
-      loop,
-      *transport,
-      *store,
-      file_system,
-      query_pool,
-      background_pool,
-      disk_pool,
-      ComputeInstanceId(options.rpc_address, registration.rpc_address()),
-      ExitWithError};
+  const NodeContext context{node_id,      options.data_directory,
+                            loop,         *transport,
+                            *store,       file_system,
+                            query_pool,   background_pool,
+                            disk_pool,    registration.instance_id(),
+                            ExitWithError};
   HttpLimits http_limits;
   const uint64_t memory_bytes = options.memory_budget_mib == 0
                                     ? GetAvailableMemoryBytes()

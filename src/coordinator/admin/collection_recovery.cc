@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "cluster/catalog.h"
 #include "cluster/zone_map.h"
 #include "log/node_ping.h"
 #include "metadata/state_version.h"
@@ -180,8 +181,19 @@ std::vector<EarlierLoss> ListEarlierLosses(Collection& collection,
   return losses;
 }
 
+Task<absl::Status> RecordRecovery(ClusterDirectory& directory,
+                                  CollectionId collection_id,
+                                  MonotonicTime deadline) {
+  // An older release would record a later drop as if it were an earlier one.
+  if (!CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
+    co_return absl::OkStatus();
+  }
+  co_return co_await directory.GetCatalog().MarkCollectionRecovered(
+      collection_id, deadline);
+}
+
 Task<CollectionRecovery> DiscardLostData(
-    const NodeContext& context, const ClusterDirectory& directory,
+    const NodeContext& context, ClusterDirectory& directory,
     std::shared_ptr<Collection> collection) {
   CollectionRecovery recovery{.name = collection->GetName()};
   const MonotonicTime deadline = context.loop.GetTime() + kLogTimeout;
@@ -191,6 +203,13 @@ Task<CollectionRecovery> DiscardLostData(
   recovery.error = last_kept_index.status();
   if (!recovery.error.ok()) co_return recovery;
   recovery.last_kept_version = *last_kept_index;
+  // The second condition completes a call that was interrupted here.
+  if (last_kept_index->has_value() ||
+      !collection->GetLog().GetStatus().last_kept_indexes.empty()) {
+    recovery.error = co_await RecordRecovery(
+        directory, collection->GetId(), context.loop.GetTime() + kLogTimeout);
+    if (!recovery.error.ok()) co_return recovery;
+  }
   recovery.error = (co_await collection->GetFreshSnapshot(
                         context.loop.GetTime() + kLogTimeout))
                        .status();
@@ -205,7 +224,7 @@ Task<CollectionRecovery> DiscardLostData(
 }  // namespace
 
 Task<CollectionRecovery> RecoverCollection(
-    const NodeContext& context, const ClusterDirectory& directory,
+    const NodeContext& context, ClusterDirectory& directory,
     std::shared_ptr<Collection> collection) {
   CollectionRecovery recovery =
       co_await DiscardLostData(context, directory, collection);

@@ -16,7 +16,7 @@ namespace sivf {
 // Changes nothing in a
 // collection that is healthy or can repair itself.
 Task<CollectionRecovery> RecoverCollection(
-    const NodeContext& context, const ClusterDirectory& directory,
+    const NodeContext& context, ClusterDirectory& directory,
     std::shared_ptr<Collection> collection);
 
 }  // namespace sivf

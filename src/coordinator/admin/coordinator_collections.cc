@@ -268,12 +268,8 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
 }
 
 Task<absl::Status> Coordinator::DropCollection(std::string name) {
-  const MonotonicTime deadline = GetRequestDeadline();
-  // Refuses before the log drops the collection if etcd cannot record it.
-  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-  SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
-                           co_await registry_.ResolveName(name, deadline));
-  co_return co_await registry_.DropCollection(collection, deadline);
+  return registry_.DropByName(std::move(name), std::nullopt,
+                              GetRequestDeadline());
 }
 
 Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
@@ -332,6 +328,7 @@ absl::Status Coordinator::CheckReadiness() {
   if (view == nullptr || !view->members.contains(context_.node_id)) {
     return MakeNoViewError();
   }
+  SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckAdmission());
   SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckInitialCompleteness());
   for (const auto& [id, collection] : registry_.GetCollections()) {
     SIVF_RETURN_IF_ERROR(

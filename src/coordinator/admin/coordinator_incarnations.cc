@@ -147,17 +147,8 @@ Task<absl::Status> Coordinator::DropSessionCollection(std::string name,
     co_return absl::InvalidArgumentError(
         "session_id is malformed, expected a result of POST /sessions");
   }
-  const MonotonicTime deadline = GetRequestDeadline();
-  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-  SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
-                           co_await registry_.ResolveName(name, deadline));
-  if (collection->GetId() != session->collection_id) {
-    co_return absl::NotFoundError(absl::StrFormat(
-        "session_id belongs to another collection than the one that is named "
-        "'%s' now",
-        name));
-  }
-  co_return co_await registry_.DropCollection(collection, deadline);
+  co_return co_await registry_.DropByName(
+      std::move(name), session->collection_id, GetRequestDeadline());
 }
 
 }  // namespace sivf
