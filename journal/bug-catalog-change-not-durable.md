@@ -20,9 +20,11 @@ collection on a node with a slow disk after the drop was acknowledged.
 **Cost.** With more than half of the nodes gone and not removed, creations and drops get 503 until `sivf node remove`, which needs at most all live nodes. They
 also wait for slow disks now. A drop on disks that stay full after it applies, but gets 503.
 
-**Limits.** Nodes of `0695b4c` still confirm a failed save, and nodes of 0.1.0 count while they are live. All live nodes still suffice to confirm the catalog unless
-they have seen a loss. So while half of the nodes are down, an unnoticed rollback can hide a change until one of them returns. Requiring a majority there would
-refuse every listing in a cluster that has shrunk.
+**The same mistake elsewhere.** All live nodes sufficed to confirm the catalog unless they had seen a loss. Two of five that had missed a creation so answered 404 after a
+rollback. They now suffice only if the node has seen a majority live since etcd's last interruption, after the restored leases have expired. Otherwise, with half of the nodes
+gone, listings and unknown names get 503 until those are removed. `CatalogRecoveryTest.MinorityTrustsOnlyAStoreThatItHasFollowed` shows both sides.
+
+**Limit.** Nodes of `0695b4c` still confirm a failed save, and nodes of 0.1.0 count while they are live.
 
 **Tests.** `ClusterDirectoryTest.AcknowledgesNoChangeThatOnlyOneNodeHasSaved`; in `CatalogRecoveryTest`, `KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved` and
 `RefusesChangesThatAMajorityWouldMissUntilNodesAreRemoved`. `DropDeletesTheLogOnAFullDisk` guards what worked before.

@@ -273,6 +273,7 @@ class Catalog {
   MonotonicTime gap_start_time_ = loop_.GetTime();  // Last renewal or expiry.
   const MonotonicTime start_time_ = loop_.GetTime();
   MonotonicTime observation_start_time_ = start_time_;
+  MonotonicTime live_majority_time_ = MonotonicTime::min();  // The latest.
   bool has_read_store_ = false;
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;

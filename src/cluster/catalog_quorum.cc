@@ -151,6 +151,9 @@ void Catalog::HandleLeaseRenewal(const absl::Status& status) {
   if (!status.ok()) ExpireCompleteness();
   ExpireCompletenessAfterRenewalGap();
   gap_start_time_ = loop_.GetTime();
+  if (2 * CountLiveNodes() > ListCountedNodeIds().size()) {
+    live_majority_time_ = loop_.GetTime();
+  }
 }
 
 Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
@@ -252,8 +255,8 @@ Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
   co_return round->succeeded_ids;
 }
 
-// A majority suffices. Unless the store is known to have lost data, so do all
-// live nodes, or nodes that are gone for good would block the others.
+// A majority suffices. So do all live nodes if a majority has been live, and
+// has thus written its copies back, since the store can last have lost data.
 Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   const uint64_t loss_count = loss_count_;
@@ -276,7 +279,9 @@ Task<> Catalog::AttemptConfirmation() {
   if (!review_.has_value() && loss_count == loss_count_ &&
       expiry_count == expiry_count_ &&
       (confirmed_ids.size() >= majority_count ||
-       (loss_count == 0 && have_all_live_confirmed))) {
+       (have_all_live_confirmed &&
+        live_majority_time_ >
+            observation_start_time_ + kMaxAbandonedLeaseDuration))) {
     completeness_ = absl::OkStatus();
   } else {
     completeness_ = MakeUnconfirmedError(absl::StrJoin(node_ids, ", "));

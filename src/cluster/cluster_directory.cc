@@ -19,9 +19,6 @@ namespace {
 // Survives five missed renewals, such as during an election in the store.
 constexpr Duration kLeaseTimeToLive = 3s;
 constexpr Duration kLeaseRenewalInterval = 500ms;
-// A lease that lasts this long is being renewed: an election in the store
-// extends an abandoned one to little more than twice its time to live.
-constexpr Duration kRefusalDelay = 8s;
 
 // Responds with the registration that the recipient knows for the node of the
 // request, or an empty one.
@@ -122,8 +119,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
       stop_process_(status);
   }
 
-  // Stops this process if the lease of another one outlasts kRefusalDelay, with
-  // the store available throughout.
+  // Stops this process if the lease of another one outlasts
+  // kMaxAbandonedLeaseDuration, with the store available throughout.
   Task<> StopIfRefused() {
     MonotonicTime refusal_time = MonotonicTime::max();
     while (true) {
@@ -137,7 +134,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
       } else if (now >= refusal_time && !claim_.IsClaimed()) {
         co_return StopOnError(claim_.MakeRefusal());
       } else {
-        refusal_time = std::min(refusal_time, now + kRefusalDelay);
+        refusal_time = std::min(refusal_time, now + kMaxAbandonedLeaseDuration);
       }
     }
   }

@@ -12,6 +12,9 @@ namespace sivf {
 
 inline constexpr Duration kStoreTimeout = 2s;
 inline constexpr Duration kStoreRetryDelay = 50ms;
+// A lease that lasts this long is being renewed: an election in the store
+// extends an abandoned one to little more than twice its time to live.
+inline constexpr Duration kMaxAbandonedLeaseDuration = 8s;
 
 // A copy of the store's keys with kClusterKeyPrefix, which a watch and periodic
 // reads keep current. Use it on the node's event loop.

@@ -428,6 +428,26 @@ TEST_P(CatalogRecoveryTest, KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved) {
   EXPECT_THAT(ListLogDirectories(0), IsEmpty());
 }
 
+TEST_P(CatalogRecoveryTest, MinorityTrustsOnlyAStoreThatItHasFollowed) {
+  AddNodes(2);
+  nodes_.RestartNode(1);
+  nodes_.RunFor(15s);
+  for (const size_t index : {2, 3, 4}) nodes_.CrashNode(index);
+  nodes_.RunFor(5s);
+  EXPECT_OK(ListNames(1));
+
+  for (const size_t index : {0, 1}) nodes_.CrashNode(index);
+  for (const size_t index : {2, 3, 4}) nodes_.StartNode(index);
+  nodes_.RunFor(5s);
+  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  CreateWithRows(2, "items", 2);
+  CrashAllAndRestoreStore(image);
+  for (const size_t index : {0, 1}) nodes_.StartNode(index);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(CountRows(1, "items"),
+              IsError(StatusCode::kUnavailable, "n2, n3, n4"));
+}
+
 TEST_P(CatalogRecoveryTest, DropDeletesTheLogOnAFullDisk) {
   CreateWithRows(0, "items", 2);
   nodes_.RunFor(1s);
