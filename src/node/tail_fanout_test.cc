@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "attributes/test_support.h"
+#include "base/bytes.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -77,6 +78,29 @@ TEST_F(TailFanoutTest, ScansThePartOfAMalformedResponseLocally) {
       .GetRpc()
       .Serve(kScanTail, respond_without_queries);
   EXPECT_EQ(VerifySearches(), kNodeCount - 2);
+}
+
+TEST_F(TailFanoutTest, ReadsTheRecordsThatEarlierReleasesSend) {
+  constexpr RowId kFirstId = 1'000'000;
+  const auto respond_with_two_rows = [](proto::ScanTailRequest /*request*/,
+                                        MonotonicTime /*deadline*/)
+      -> Task<absl::StatusOr<proto::ScanTailResponse>> {
+    // The key, the distance and the ID of each row.
+    const std::vector<uint64_t> words = {0, 0, kFirstId, 0, 0, kFirstId + 1};
+    proto::ScanTailResponse response;
+    *response.add_candidates() = ViewAsBytes(words);
+    co_return response;
+  };
+  nodes_.GetContext((client_ + 1) % kNodeCount)
+      .GetRpc()
+      .Serve(kScanTail, respond_with_two_rows);
+  ASSERT_OK_AND_ASSIGN(
+      const auto results,
+      nodes_.Search(client_, MaintainedCollection::kName,
+                    collection_.GenerateRows(0, 1).GetVectors(),
+                    {.k = 2, .timeout = 5s}));
+  const std::vector<Hit> expected = {{kFirstId, 0}, {kFirstId + 1, 0}};
+  EXPECT_TRUE(results[0].hits == expected);
 }
 
 TEST_F(TailFanoutTest, AppliesTheFilterInEveryPart) {

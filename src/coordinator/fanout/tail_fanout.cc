@@ -79,9 +79,8 @@ TailFanout::QueryCandidates CollectCandidates(const TailParts& scan,
   TailFanout::QueryCandidates candidates(query_count);
   for (int index = 0; index < query_count; ++index) {
     for (const TailParts::Part& part : scan.parts) {
-      std::ranges::copy(
-          CopyFromBytes<Candidate>(part.response->candidates(index)),
-          std::back_inserter(candidates[index]));
+      std::ranges::copy(DecodeTailCandidates(part.response->candidates(index)),
+                        std::back_inserter(candidates[index]));
     }
   }
   return candidates;

@@ -14,6 +14,23 @@ namespace {
 // Per query thread. A refused part is scanned by its coordinator.
 constexpr size_t kMaxScansPerThread = 16;
 
+// The wire format of a candidate, which all releases share.
+struct TailCandidateRecord {
+  double key;
+  double distance;
+  RowId id;
+};
+static_assert(sizeof(TailCandidateRecord) == 24);
+
+std::string EncodeTailCandidates(std::span<const Candidate> candidates) {
+  std::vector<TailCandidateRecord> records;
+  records.reserve(candidates.size());
+  for (const Candidate& row : candidates) {
+    records.push_back({row.key, row.distance, row.id});
+  }
+  return std::string(ViewAsBytes(records));
+}
+
 absl::Status ValidateRequest(const proto::ScanTailRequest& request,
                              Metric metric, MatrixView queries) {
   if (request.k() == 0 || request.k() > kMaxK ||
@@ -31,6 +48,16 @@ absl::Status ValidateRequest(const proto::ScanTailRequest& request,
 }
 
 }  // namespace
+
+std::vector<Candidate> DecodeTailCandidates(std::string_view bytes) {
+  const auto records = CopyFromBytes<TailCandidateRecord>(bytes);
+  std::vector<Candidate> candidates;
+  candidates.reserve(records.size());
+  for (const TailCandidateRecord& row : records) {
+    candidates.push_back({row.key, row.distance, row.id});
+  }
+  return candidates;
+}
 
 TailPartScanner::TailPartScanner(const NodeContext& node,
                                  CollectionRegistry& registry)
@@ -65,7 +92,7 @@ Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ScanPart(
               request.filter().empty() ? nullptr : &filter);
     for (size_t query = begin; query < begin + count; ++query) {
       *response.mutable_candidates(static_cast<int>(query)) =
-          ViewAsBytes(std::move(results[query]).TakeSorted());
+          EncodeTailCandidates(std::move(results[query]).TakeSorted());
     }
   };
   ++active_scan_count_;

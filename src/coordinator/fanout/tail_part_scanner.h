@@ -1,6 +1,10 @@
 #pragma once
 
+#include <string_view>
+#include <vector>
+
 #include "cluster/node_context.h"
+#include "kernels/top_k.h"
 #include "metadata/collection_registry.h"
 #include "sivf/tail_scan.pb.h"
 
@@ -8,6 +12,9 @@ namespace sivf {
 
 inline constexpr Method<proto::ScanTailRequest, proto::ScanTailResponse>
     kScanTail{{131, TrafficClass::kInteractive}};
+
+// Decodes an element of ScanTailResponse.candidates.
+std::vector<Candidate> DecodeTailCandidates(std::string_view bytes);
 
 // Scans parts of this node's tails, and serves kScanTail. Use it on the loop.
 class TailPartScanner {
