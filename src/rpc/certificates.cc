@@ -9,7 +9,9 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/escaping.h"
+#include "absl/strings/str_cat.h"
 #include "absl/strings/str_join.h"
+#include "absl/strings/strip.h"
 #include "base/logging.h"
 #include "rpc/openssl_support.h"
 
@@ -108,7 +110,8 @@ absl::StatusOr<std::string> FormatAlternativeName(const std::string& host) {
   if (!host.empty() && host.size() <= kMaxHostNameBytes &&
       absl::ascii_isalnum(host.front()) &&
       std::ranges::all_of(host, is_valid)) {
-    return "DNS:" + host;
+    // RFC 5280, section 4.2.1.6, permits no final dot.
+    return absl::StrCat("DNS:", absl::StripSuffix(host, "."));
   }
   return absl::InvalidArgumentError(
       absl::StrFormat("host '%s' is invalid, expected a host name or an IP "

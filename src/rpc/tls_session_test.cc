@@ -26,9 +26,17 @@ TEST(TlsSessionTest, AbsoluteHostNameMatchesWithAndWithoutTheFinalDot) {
                          "host.sivf.test.")
         .status();
   };
-  EXPECT_OK(verify_certificate("host.sivf.test."));
+  // Issuing removes one final dot.
+  EXPECT_OK(verify_certificate("host.sivf.test.."));
   EXPECT_OK(verify_certificate("host.sivf.test"));
   EXPECT_FALSE(verify_certificate("other.sivf.test.").ok());
+}
+
+// HTTP libraries remove the final dot of a URL's host before they verify it.
+TEST(TlsSessionTest, CertificateOfAnAbsoluteHostNameOmitsTheFinalDot) {
+  const TestAuthority authority;
+  EXPECT_OK(
+      LoadMutualTls(authority.IssueFiles("host.sivf.test."), "host.sivf.test"));
 }
 
 }  // namespace
