@@ -72,3 +72,12 @@ def test_enum_member_is_its_value_in_attributes_and_filters(client, name, enum_t
         for condition in ({"eq": member}, {"in": [member]}, {"gte": member, "lte": member}):
             result = products.search([1], filter={"field": "mode", **condition}, timeout_ms=60_000)
             assert result.ids.tolist() == [member.value], condition
+
+
+def test_time_keeps_the_leading_zeros_of_its_fraction(client, name):
+    collection = client.create_collection(name, 1, attributes={"time": "keyword"})
+    times = [datetime.time(12, 0, 0, 5 * 10**exponent) for exponent in range(6)]
+    collection.upsert(range(6), [[1]] * 6, [{"time": time} for time in times])
+    assert collection.get(range(6)).attributes == [{"time": time.isoformat()} for time in times]
+    result = collection.search([1], filter={"field": "time", "eq": times[4]})
+    assert result.ids.tolist() == [4]

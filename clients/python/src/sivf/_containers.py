@@ -4,6 +4,7 @@ The module imports none of the optional libraries: a value can have one of their
 caller has imported it. Each function raises TypeError for a value that it cannot convert.
 """
 
+import datetime
 import enum
 import math
 import sys
@@ -42,6 +43,9 @@ def convert_value(value: Any) -> Any:
         return {name: convert_value(element) for name, element in value.items()}
     if _is_missing(value):
         return None
+    # orjson omits the leading zero of a microsecond with five digits.
+    if isinstance(value, datetime.time):
+        return value.isoformat()
     if isinstance(value, np.datetime64 | np.timedelta64):
         # `item` would return an integer, a date or a datetime, depending on the unit.
         raise TypeError(f"{value!r} is a time, expected a number or a string")
