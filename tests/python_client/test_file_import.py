@@ -498,3 +498,13 @@ def test_file_that_does_not_open_leaves_no_unfinished_job(run_import, proxy, cli
     (job_path,) = (path for path, _ in proxy.requests if path.startswith("/v1/jobs/"))
     with urllib.request.urlopen(proxy.endpoint + job_path) as response:
         assert json.load(response)["state"] == "failed"
+
+
+@pytest.mark.parametrize("redirection", [">&-", "2>&-"])
+def test_import_succeeds_with_a_closed_output(shared_cluster, client, name, redirection):
+    np.save("closed.npy", np.ones((3, 2)))
+    command = [sys.executable, "-m", "sivf._import_command", "closed.npy", f"--collection={name}"]
+    command += [f"--endpoint={shared_cluster.get_endpoints()[0]}"]
+    environment = os.environ | {"PYTHONPATH": str(Path(sivf.__file__).parents[1])}
+    subprocess.run(["sh", "-c", f'"$@" {redirection}', "sh", *command], env=environment, check=True)
+    assert len(client.get_collection(name).get(range(3)).ids) == 3

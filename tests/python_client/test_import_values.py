@@ -230,9 +230,35 @@ def test_id_column_is_selected_with_or_without_the_number_sign(header, id_column
     assert rows.ids.tolist() == [70]
 
 
-def test_header_of_numpy_savetxt_with_spaces_as_delimiters_is_refused():
+@pytest.mark.parametrize("header", ["# id x", "id x", "x ID", '"id" "x"'])
+def test_header_with_spaces_as_delimiters_is_refused(header):
     with pytest.raises(sivf.InvalidArgumentError, match="expected the delimiter ','"):
-        open_text_shards(".csv", "# id x\n70 5\n")
+        open_text_shards(".csv", f"{header}\n70 5\n")
+
+
+def test_quoted_header_of_numpy_savetxt_names_the_id_column():
+    assert open_text_shards(".csv", '"# id","x"\n70,5\n').id_column == "id"
+
+
+@pytest.mark.parametrize("value", [2**53 + 1, 2**64 + 1, -(10**30) - 1])
+def test_whole_decimal_that_float_would_round_is_refused(value):
+    column = pa.array([Decimal(value)], pa.decimal128(38, 2))
+    pq.write_table(pa.table({"x": column, "embedding": [[1.0]]}), "v.parquet")
+    with pytest.raises(sivf.InvalidArgumentError, match="would round"):
+        read_column(open_dataset("v.parquet"))
+
+
+@pytest.mark.parametrize("codes", [["A1", "B2", "C3"], [7, 8, 9]])
+def test_row_order_is_checked_if_the_id_column_is_an_attribute(codes):
+    pq.write_table(pa.table({"id": codes, "embedding": [[1.0]] * 3}), "v.parquet")
+    metadata = pd.DataFrame({"id": codes, "x": [1, 2, 3]})
+    metadata.to_csv("m.csv", index=False)
+    assert read_column(open_dataset("v.parquet", "m.csv", first_id=0)) == ["1", "2", "3"]
+    metadata.iloc[[0, 2, 1]].to_csv("m.csv", index=False)
+    with pytest.raises(sivf.InvalidArgumentError, match=r"row 1 .* the same row order"):
+        read_column(open_dataset("v.parquet", "m.csv", first_id=0))
+    dataset = open_dataset("v.parquet", "m.csv", first_id=0, attribute_columns=["x"])
+    assert read_column(dataset) == ["1", "3", "2"]
 
 
 def test_integers_are_not_rounded_because_of_another_shard():

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import functools
+import io
 import os
 import signal
 import sys
@@ -138,6 +139,8 @@ def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
 
 
 def main() -> None:
+    # Python sets a stream to None if its descriptor is closed.
+    sys.stderr = sys.stderr or io.StringIO()
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:

@@ -63,6 +63,11 @@ def read_attribute_column(
     """Returns the values of the column `name` in `table`, a batch of `source`."""
     with report_file_errors(source.path):
         values = list_values(table[name])
+        if pa.types.is_decimal(table[name].type):
+            # `list_values` converts the whole numbers beyond 64 bits to floats.
+            for index, number in enumerate(table[name].to_pylist()):
+                if number is not None and number == int(number):
+                    values[index] = int(number)
         for index, value in enumerate(values):
             try:
                 if source.is_text and value is not None:

@@ -4,14 +4,16 @@ import dataclasses
 import itertools
 import os
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
+from sivf._containers import list_values
 from sivf._validation import MAX_ID, convert_vectors
 from sivf.errors import InvalidArgumentError
 from sivf.importer.attribute_columns import (
@@ -174,11 +176,14 @@ class Dataset:
             if source := shard.find_source(name):
                 columns.setdefault(source, []).append(name)
         attribute_columns = {source: list(names) for source, names in columns.items()}
-        id_sources = [source for source in shard.sources if self.id_column in source.column_types]
+        # With `first_id`, an ID column that is an attribute still shows the order of the rows.
+        id_attributes = (name for name in self.attribute_types if name.lower() == DEFAULT_ID_COLUMN)
+        id_column = self.id_column or next(id_attributes, "")
+        id_sources = [source for source in shard.sources if id_column in source.column_types]
         if self.id_column and not id_sources:
             id_sources = [shard.path_partition]
         for source in id_sources:
-            columns.setdefault(source, []).append(self.id_column or "")
+            columns.setdefault(source, []).append(id_column)
         matrices = shard.vectors.read_batches(first_rows.step)
         matrices = itertools.islice(matrices, skipped_batch_count, None)
         readers = {
@@ -194,9 +199,12 @@ class Dataset:
             for source, reader in readers.items():
                 with report_file_errors(source.path):
                     tables[source] = next(reader)
+            id_tables = {source: tables[source] for source in id_sources}
             if self.id_column:
-                ids = _read_ids({key: tables[key] for key in id_sources}, self.id_column, first_row)
+                ids = _read_ids(id_tables, id_column, first_row, convert_id_column)
             else:
+                if len(id_tables) > 1:
+                    _read_ids(id_tables, id_column, first_row, _convert_to_texts)
                 ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
             attributes: list[dict[str, AttributeValue]] = []
             if self.attribute_types:
@@ -229,14 +237,21 @@ class Dataset:
         return rows
 
 
+def _convert_to_texts(table: pa.Table, column: str, _first_row: int) -> NDArray[Any]:
+    return np.array(list(map(str, list_values(table[column]))), object)
+
+
 def _read_ids(
-    tables: dict[ColumnSource, pa.Table], column: str, first_row: int
-) -> NDArray[np.uint64]:
+    tables: dict[ColumnSource, pa.Table],
+    column: str,
+    first_row: int,
+    convert_column: Callable[[pa.Table, str, int], NDArray[Any]],
+) -> NDArray[Any]:
     """Verifies the pairing of rows if both the vector file and the metadata file have IDs."""
     id_arrays = []
     for source, table in tables.items():
         with report_file_errors(source.path):
-            id_arrays.append(ids := convert_id_column(table, column, first_row))
+            id_arrays.append(ids := convert_column(table, column, first_row))
             if (is_unequal := ids != id_arrays[0]).any():
                 row = is_unequal.argmax()
                 raise InvalidArgumentError(

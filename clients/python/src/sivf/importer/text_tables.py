@@ -94,12 +94,13 @@ class CsvFile(TextFile):
             return pa.table({})
         header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
         # The default delimiter of numpy.savetxt is a space.
-        is_savetxt_header = header.startswith("#") and "id" in header[1:].lower().split()
-        has_spaces = is_savetxt_header and len(header[1:].split()) > 1
+        words = header.removeprefix("#").lower().split()
+        has_spaces = len(words) > 1 and not {"id", '"id"'}.isdisjoint(words)
         other_delimiters = ",;\t| " if has_spaces else ",;\t|"
         if delimiter not in header and set(header) & set(other_delimiters):
             raise InvalidArgumentError(
                 f"the header {header!r:.200} has one column, expected the delimiter {delimiter!r}"
+                + ("; quote a single name that has spaces" if has_spaces else "")
             )
         try:
             table = _parse_csv(content, delimiter)
@@ -114,7 +115,7 @@ class CsvFile(TextFile):
                 f"the header {names} has spaces around its delimiters, which the values would keep"
             )
         check_quoting(content, delimiter)
-        if header.startswith("#"):
+        if names[0].startswith("#"):
             names[0] = _resolve_first_name(names, self._requested_columns)
             table = table.rename_columns(names)
         # pandas writes an unnamed index as the first column, and a spreadsheet empty columns.
