@@ -63,6 +63,27 @@ TEST_P(ForcedRecoveryTest, WaitsForALoadingReplicaWithoutALease) {
   EXPECT_TRUE(HasKeptAllEntries());
 }
 
+TEST_P(ForcedRecoveryTest, IsRequiredAfterARollbackOfTheRemainingPair) {
+  StartCluster(3);
+  cluster_->CrashNode(other_follower_);
+  ExpireLeases({other_follower_});
+  cluster_->RunFor(6s);
+  std::map<size_t, MemoryFileSystem::Image> images;
+  for (const size_t node : {leader_, follower_}) {
+    images[node] = cluster_->GetFileSystem(node).SaveImage();
+  }
+  AppendEntries(leader_, 3);
+  cluster_->RunFor(4s);
+  for (const auto& [node, image] : images) {
+    cluster_->CrashNode(node);
+    cluster_->GetFileSystem(node).RestoreImage(image);
+    cluster_->StartNode(node);
+  }
+  EXPECT_FALSE(cluster_->Read(leader_).ok());
+  ASSERT_OK_AND_ASSIGN(const auto kept_index, ForceRecovery(leader_, {}));
+  EXPECT_THAT(kept_index, Optional(last_index_ - 3));
+}
+
 TEST_P(ForcedRecoveryTest, LeavesANewLogUnchanged) {
   for (Duration delay = 0ms; delay < 30ms; delay += 1ms) {
     cluster_ = std::make_unique<LogTestCluster>(GetParam(), 4);

@@ -34,6 +34,9 @@ constexpr Duration kPublishInterval = 2s;
 
 constexpr Duration kReplacementTimeout = 3s;
 
+// While a replica is excluded, how old a write is before the store reflects it.
+constexpr Duration kProgressDelay = 3s;
+
 // Keeps `failure_time` at the start of the present run of failures.
 void UpdateFailureTime(bool has_failed, MonotonicTime now,
                        MonotonicTime& failure_time) {
@@ -123,6 +126,7 @@ Task<> Leader::Run() {
     AdvanceIndexes();
     AdvanceInstances();
     AdvanceReplacement();
+    RecordProgress();
     UpdatePeers();
     if (HasResponsiveQuorum()) {
       context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
@@ -255,6 +259,23 @@ void Leader::AdvanceReplacement() {
     }
   }
   replica_.AppendConfiguration(std::move(configuration));
+  context_.changed.NotifyAll();
+}
+
+// The remaining pair can restart without the third replica, so only the store
+// can reveal that both disks were rolled back. It receives each configuration.
+void Leader::RecordProgress() {
+  const Configuration& configuration = replica_.GetConfiguration();
+  // A new replica must reach the configuration's index, which must stay fixed.
+  if (replacement_ || GetExcludedNodeId(configuration).empty() ||
+      configuration.position().index() >= replica_.GetCommitIndex()) {
+    progress_time_ = MonotonicTime::max();
+    return;
+  }
+  progress_time_ =
+      std::min(progress_time_, context_.GetTime() + kProgressDelay);
+  if (context_.GetTime() < progress_time_) return;
+  replica_.AppendConfiguration(configuration);
   context_.changed.NotifyAll();
 }
 

@@ -74,6 +74,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void AdvanceIndexes();
   void AdvanceInstances();
   void AdvanceReplacement();
+  void RecordProgress();
   void UpdatePeers();
   ReplicaObservation ObserveReplica(const NodeId& node_id) const;
   ReplicaObservation ObserveProcess(const NodeId& node_id) const;
@@ -104,6 +105,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   LogIndex released_index_;  // The last entry that may be sent to peers.
   MonotonicTime next_release_time_ = MonotonicTime::min();
   bool is_store_available_ = true;  // At the last read of the log's record.
+  // When RecordProgress appends a configuration.
+  MonotonicTime progress_time_ = MonotonicTime::max();
   // As in Peer, for this replica.
   MonotonicTime storage_failure_time_ = MonotonicTime::max();
   // Shared with pending calls, which may outlive a peer's membership.
