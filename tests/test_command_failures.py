@@ -1,11 +1,12 @@
 """Commands with interruptions, failing output, unusual option values and an outage of etcd."""
 
+import json
 import os
 import signal
 import subprocess
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 import pytest
 
@@ -166,6 +167,54 @@ def test_ready_command_uses_plain_readyz_if_the_parameter_is_refused(
 
     assert result.returncode == expected_exit_status
     assert paths == ["/readyz?for=restart", "/readyz"]
+
+
+@pytest.mark.parametrize("is_lost_node_serving", [True, False])
+def test_recovery_is_refused_while_a_node_without_a_lease_serves(is_lost_node_serving):
+    posted_paths = []
+
+    class PartitionedNodeHandler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def send_body(self, body: dict) -> None:
+            content = json.dumps(body).encode()
+            self.send_response_only(200)
+            self.send_header("Content-Length", str(len(content)))
+            self.end_headers()
+            self.wfile.write(content)
+
+        def do_GET(self) -> None:
+            is_lost = self.server is lost_server
+            endpoint = f"http://127.0.0.1:{lost_server.server_port}"
+            self.send_body(
+                {
+                    "node_id": "n1" if is_lost else "n0",
+                    "nodes": [{"node_id": "n1", "endpoint": endpoint, "live": False}],
+                    "collections": [{"name": "items", "ready": is_lost and is_lost_node_serving}],
+                }
+            )
+
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            posted_paths.append(self.path)
+            self.send_body({"collections": []})
+
+    with (
+        ThreadingHTTPServer(("127.0.0.1", 0), PartitionedNodeHandler) as live_server,
+        ThreadingHTTPServer(("127.0.0.1", 0), PartitionedNodeHandler) as lost_server,
+    ):
+        for server in (live_server, lost_server):
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            options = ["--endpoint", f"http://127.0.0.1:{live_server.server_port}"]
+            result = run_sivf("node", "recover", "--accept-data-loss", *options, check=False)
+        finally:
+            live_server.shutdown()
+            lost_server.shutdown()
+
+    assert result.returncode == int(is_lost_node_serving)
+    assert ("still serves collection 'items'" in result.stderr) == is_lost_node_serving
+    assert posted_paths == ([] if is_lost_node_serving else ["/v1/cluster/recover"])
 
 
 def test_up_succeeds_when_standard_output_is_closed(shared_cluster):

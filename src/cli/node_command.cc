@@ -7,6 +7,7 @@
 #include "cli/drain_command.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
+#include "client/cluster_status.h"
 #include "client/json_fields.h"
 #include "rpc/asio_event_loop.h"
 
@@ -104,6 +105,8 @@ absl::Status RunRecover(const RecoverArguments& arguments) {
   }
   absl::FPrintF(stderr, "Examining the logs and the segments' holders.\n");
   AsioEventLoop loop;
+  SIVF_RETURN_IF_ERROR(
+      loop.RunTask(CheckLostNodesAreStopped(loop, arguments.client.endpoints)));
   SIVF_ASSIGN_OR_RETURN(
       const RecoveryResponse response,
       loop.RunTask(RequestRecovery(loop, arguments.client.endpoints)));

@@ -1,5 +1,6 @@
 #include "client/cluster_status.h"
 
+#include <set>
 #include <utility>
 
 #include "base/async.h"
@@ -37,14 +38,50 @@ Task<absl::Status> AddReadiness(AsioEventLoop& loop,
   co_return status;
 }
 
-Task<absl::Status> AddOwnView(AsioEventLoop& loop,
-                              const ClientCredentials& credentials,
-                              json::value& node) {
+Task<absl::StatusOr<json::value>> FetchOwnView(
+    AsioEventLoop& loop, const ClientCredentials& credentials,
+    const json::value& node) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string body,
       co_await FetchBody(loop, credentials, GetStringField(node, "endpoint"),
                          "/v1/cluster"));
-  SIVF_CO_ASSIGN_OR_RETURN(const json::value view, ParseResponseBody(body));
+  co_return ParseResponseBody(body);
+}
+
+Task<absl::StatusOr<json::value>> FetchAnyView(AsioEventLoop& loop,
+                                               ClusterClient& client) {
+  const MonotonicTime deadline =
+      loop.GetTime() +
+      (kRequestTimeout * static_cast<int>(client.GetEndpointCount()));
+  return client.Call({"GET", "/v1/cluster"}, deadline,
+                     {.attempt_timeout = kRequestTimeout});
+}
+
+Task<absl::Status> CheckNodeServesNone(AsioEventLoop& loop,
+                                       const ClientCredentials& credentials,
+                                       const json::value& node,
+                                       const std::set<std::string>& names) {
+  const auto view = co_await FetchOwnView(loop, credentials, node);
+  const std::string node_id = GetStringField(node, "node_id");
+  if (!view.ok() || GetStringField(*view, "node_id") != node_id) {
+    co_return absl::OkStatus();
+  }
+  for (const json::value& collection : GetArrayField(*view, "collections")) {
+    const std::string name = GetStringField(collection, "name");
+    if (!GetBoolField(collection, "ready") || !names.contains(name)) continue;
+    co_return absl::FailedPreconditionError(absl::StrFormat(
+        "node %s at %s is cut off but still serves collection '%s', and would "
+        "acknowledge writes that a recovery discards; reconnect or stop it",
+        node_id, GetStringField(node, "endpoint"), name));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AddOwnView(AsioEventLoop& loop,
+                              const ClientCredentials& credentials,
+                              json::value& node) {
+  SIVF_CO_ASSIGN_OR_RETURN(const json::value view,
+                           co_await FetchOwnView(loop, credentials, node));
   json::array warnings;
   for (const json::value& collection : GetArrayField(view, "collections")) {
     if (GetBoolField(collection, "ready")) continue;
@@ -95,13 +132,8 @@ Task<absl::StatusOr<json::value>> FetchClusterStatus(
     AsioEventLoop& loop, ClusterEndpoints endpoints) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto client,
                            ClusterClient::Create(loop, endpoints));
-  const MonotonicTime deadline =
-      loop.GetTime() +
-      (kRequestTimeout * static_cast<int>(endpoints.urls.size()));
-  SIVF_CO_ASSIGN_OR_RETURN(
-      json::value cluster,
-      co_await client->Call({"GET", "/v1/cluster"}, deadline,
-                            {.attempt_timeout = kRequestTimeout}));
+  SIVF_CO_ASSIGN_OR_RETURN(json::value cluster,
+                           co_await FetchAnyView(loop, *client));
   std::vector<Task<absl::Status>> tasks;
   for (json::value* node : SelectObjects(cluster, "nodes")) {
     tasks.push_back(AddReadiness(loop, endpoints.credentials, *node));
@@ -113,6 +145,28 @@ Task<absl::StatusOr<json::value>> FetchClusterStatus(
   // The tasks record their errors in `cluster`.
   co_await WaitForAll(loop, std::move(tasks));
   co_return cluster;
+}
+
+Task<absl::Status> CheckLostNodesAreStopped(AsioEventLoop& loop,
+                                            ClusterEndpoints endpoints) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
+                           ClusterClient::Create(loop, endpoints));
+  const auto cluster = co_await FetchAnyView(loop, *client);
+  if (!cluster.ok()) co_return absl::OkStatus();
+  std::set<std::string> unready_names;
+  for (const json::value& collection : GetArrayField(*cluster, "collections")) {
+    if (GetBoolField(collection, "ready")) continue;
+    unready_names.insert(GetStringField(collection, "name"));
+  }
+  std::vector<Task<absl::Status>> checks;
+  for (const json::value& node : GetArrayField(*cluster, "nodes")) {
+    if (GetBoolField(node, "live")) continue;
+    checks.push_back(
+        CheckNodeServesNone(loop, endpoints.credentials, node, unready_names));
+  }
+  const auto statuses = co_await WaitForAll(loop, std::move(checks));
+  for (const absl::Status& status : statuses) SIVF_CO_RETURN_IF_ERROR(status);
+  co_return absl::OkStatus();
 }
 
 }  // namespace sivf

@@ -21,4 +21,9 @@ class AsioEventLoop;
 Task<absl::StatusOr<boost::json::value>> FetchClusterStatus(
     AsioEventLoop& loop, ClusterEndpoints endpoints);
 
+// Yields FailedPrecondition if a node without a lease still serves a collection
+// for which the node at `endpoints` is not ready. Ignores unreachable nodes.
+Task<absl::Status> CheckLostNodesAreStopped(AsioEventLoop& loop,
+                                            ClusterEndpoints endpoints);
+
 }  // namespace sivf
