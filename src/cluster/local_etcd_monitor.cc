@@ -76,12 +76,19 @@ absl::StatusOr<std::unique_ptr<LocalEtcdMonitor>> LocalEtcdMonitor::Start(
                         EtcdGateway::Create(loop, endpoints));
   std::unique_ptr<LocalEtcdMonitor> monitor(
       new LocalEtcdMonitor(loop, std::move(all_members)));
-  for (const std::string& url : local_urls) {
-    SIVF_ASSIGN_OR_RETURN(
-        EtcdGateway gateway,
-        EtcdGateway::Create(loop, {{url}, endpoints.credentials}));
-    monitor->local_members_.push_back({url, std::move(gateway)});
-  }
+  const auto add_members =
+      [&](const std::vector<std::string>& urls,
+          std::vector<LocalMember>& members) -> absl::Status {
+    for (const std::string& url : urls) {
+      SIVF_ASSIGN_OR_RETURN(
+          EtcdGateway gateway,
+          EtcdGateway::Create(loop, {{url}, endpoints.credentials}));
+      members.push_back({url, std::move(gateway)});
+    }
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(add_members(local_urls, monitor->local_members_));
+  SIVF_RETURN_IF_ERROR(add_members(endpoints.urls, monitor->listed_members_));
   for (LocalMember& member : monitor->local_members_) {
     Spawn(loop, monitor->MonitorMember(member));
   }
@@ -96,6 +103,24 @@ absl::Status LocalEtcdMonitor::CheckMembers() const {
       "this machine's etcd member at %s is not a caught-up voter; start "
       "`sivf etcd`, or see its log",
       member->url));
+}
+
+Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {
+  std::vector<Task<bool>> reads;
+  reads.reserve(listed_members_.size());
+  for (LocalMember& member : listed_members_) {
+    reads.push_back(IsServing(member.gateway));
+  }
+  const auto are_serving = co_await WaitForAll(loop_, std::move(reads));
+  for (size_t i = 0; i < listed_members_.size(); ++i) {
+    if (are_serving[i]) continue;
+    co_return absl::UnavailableError(absl::StrFormat(
+        "the etcd member at %s is not a caught-up voter, and may be this "
+        "machine's; start it, or give this node --local-etcd-endpoint with "
+        "its own member or 'none'",
+        listed_members_[i].url));
+  }
+  co_return absl::OkStatus();
 }
 
 Task<bool> LocalEtcdMonitor::IsServing(EtcdGateway& gateway) {

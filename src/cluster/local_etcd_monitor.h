@@ -36,6 +36,10 @@ class LocalEtcdMonitor {
   // because the nodes keep serving through it.
   absl::Status CheckMembers() const;
 
+  // Yields Unavailable unless every member answers a linearizable read now. It
+  // is for a node that cannot tell which member shares its machine.
+  Task<absl::Status> CheckAllMembers();
+
  private:
   struct LocalMember {
     std::string url;
@@ -52,6 +56,7 @@ class LocalEtcdMonitor {
   EventLoop& loop_;
   EtcdGateway all_members_;
   std::vector<LocalMember> local_members_;
+  std::vector<LocalMember> listed_members_;  // One per endpoint.
 };
 
 }  // namespace sivf

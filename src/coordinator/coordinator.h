@@ -41,6 +41,8 @@ struct CoordinatorOptions {
   uint64_t max_upsert_bytes = uint64_t{160} << 20;
   // A further condition of readiness; see LocalEtcdMonitor.
   std::function<absl::Status()> check_local_etcd = absl::OkStatus;
+  // Unless empty, a further condition of CheckRestartSafety.
+  std::function<Task<absl::Status>()> check_etcd_members;
 };
 
 // Implements the public API on any node. Holds no state that another node
@@ -210,6 +212,7 @@ class Coordinator final : public Service {
   SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
   const std::function<absl::Status()> check_local_etcd_;
+  const std::function<Task<absl::Status>()> check_etcd_members_;
   bool has_been_ready_ = false;
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;

@@ -215,6 +215,14 @@ absl::Status RunServer(ServerOptions options) {
   options.node.coordinator.check_local_etcd = [&] {
     return local_etcd->CheckMembers();
   };
+  if (local_etcd_urls.empty() && options.local_etcd_endpoint.empty()) {
+    LogWarning(
+        "no address in --etcd-endpoints is this machine's, so `sivf ready` "
+        "requires all members; set --local-etcd-endpoint to a URL or 'none'");
+    options.node.coordinator.check_etcd_members = [&] {
+      return local_etcd->CheckAllMembers();
+    };
+  }
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
                              kBackgroundNiceness);

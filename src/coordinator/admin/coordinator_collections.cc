@@ -138,6 +138,7 @@ Coordinator::Coordinator(const NodeContext& context,
       snapshot_rows_(snapshot_rows),
       check_files_(std::move(check_files)),
       check_local_etcd_(std::move(options.check_local_etcd)),
+      check_etcd_members_(std::move(options.check_etcd_members)),
       get_budget_(options.max_get_bytes, "gets in progress"),
       upsert_budget_(options.max_upsert_bytes, "upserts in progress"),
       fanout_(context, metrics_),
@@ -352,7 +353,12 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
   // The read is linearizable, so its success proves a quorum for any key.
   const auto entry = co_await context_.store.ReadKey(
       "quorum_probe", context_.loop.GetTime() + kQuorumReadTimeout);
+  absl::Status members_status;
+  if (entry.ok() && check_etcd_members_) {
+    members_status = co_await check_etcd_members_();
+  }
   --pending_quorum_read_count_;
+  SIVF_CO_RETURN_IF_ERROR(members_status);
   if (entry.ok()) co_return CheckInstanceIsStored(registry_);
   co_return absl::UnavailableError(
       absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
