@@ -8,6 +8,8 @@ has no quorum.
 **Cause.** `Rejoin` deletes the restarted member's intact log. The survivor has every write, but a learner is not recorded as excluded, so the
 recovery plan waits for a second usable log.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The only usable log continues alone if all supervisors respond, another member is a learner, and no refused log is later. The learner's
+addition needed both other members, so each had every write since; a promotion that it has not recorded shows as a later log. A learner that the
+survivor then excludes joins anew.
 
-**Test.** `tests/known_bugs/log/etcd_restart_and_one_lost_disk_need_accept_data_loss.py`, expected to fail.
+**Test.** `EtcdRecoveryPlanTest.ContinuesWithTheOnlyLogBesideALearnerThatIsNotAhead`. **Cost.** None.

@@ -8,6 +8,9 @@ became silent, no search succeeds for 35 s.
 **Cause.** The membership keeper's probes run in sequence, with timeouts of 1 s and 2 s on top of the 3 s. The witness is read before them, which can
 cost another round.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** After a timeout, the 3 s count from the previous round, at most 2 s earlier, and are checked after each probe. A slow round is followed at once by the next.
+The read from the silent member waits 1 s, and the witness is asked after it.
 
-**Test.** `tests/known_bugs/log/silent_etcd_member_is_excluded_late.py`, expected to fail.
+**Test.** Only `tests/known_bugs/log/silent_etcd_member_is_excluded_late.py`, which depends on real time and so can still fail on an overloaded machine.
+
+**Cost.** A paused machine is excluded, and so copies the store, after a shorter pause.

@@ -12,18 +12,16 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr Duration kCallTimeout = 2s;
-
 absl::StatusOr<json::value> CallEtcd(const ClusterEndpoints& endpoints,
                                      std::string target,
-                                     const json::value& request) {
+                                     const json::value& request,
+                                     Duration timeout = kEtcdCallTimeout) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
                         EtcdGateway::Create(loop, endpoints));
-  SIVF_ASSIGN_OR_RETURN(
-      EtcdGateway::Response response,
-      loop.RunTask(gateway.Call(std::move(target), request,
-                                loop.GetTime() + kCallTimeout)));
+  SIVF_ASSIGN_OR_RETURN(EtcdGateway::Response response,
+                        loop.RunTask(gateway.Call(std::move(target), request,
+                                                  loop.GetTime() + timeout)));
   return std::move(response.body);
 }
 
@@ -84,8 +82,10 @@ bool HasEtcdQuorum(const EtcdMembers& members,
   return CallEtcd(endpoints, "/v3/kv/range", MakeQuorumRead()).ok();
 }
 
-bool IsEtcdServing(const EtcdMember& member) {
-  return CallEtcd(GetEndpoints(member), "/v3/kv/range", MakeQuorumRead()).ok();
+bool IsEtcdServing(const EtcdMember& member, Duration timeout) {
+  return CallEtcd(GetEndpoints(member), "/v3/kv/range", MakeQuorumRead(),
+                  timeout)
+      .ok();
 }
 
 absl::Status SyncEtcdConfiguration(const EtcdMember& voter) {

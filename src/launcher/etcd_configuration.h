@@ -12,6 +12,8 @@
 
 namespace sivf {
 
+inline constexpr Duration kEtcdCallTimeout = 2s;
+
 // A member as etcd knows it, which may differ from the command line.
 struct ConfiguredEtcdMember : EtcdMember {
   std::string id;
@@ -26,7 +28,8 @@ bool HasEtcdQuorum(const EtcdMembers& members,
                    const EtcdMemberIndexes& indexes);
 
 // Returns whether `member` answers a linearizable read. A learner never does.
-bool IsEtcdServing(const EtcdMember& member);
+bool IsEtcdServing(const EtcdMember& member,
+                   Duration timeout = kEtcdCallTimeout);
 
 // Commits an entry without effect through `voter`, which a learner refuses. A
 // restarted member applies only the membership changes up to its stored commit

@@ -14,6 +14,9 @@ namespace {
 
 // Outlasts the restart of a supervisor by systemd.
 constexpr Duration kExclusionDelay = 3s;
+constexpr Duration kMaxElectionWait = 2s;
+// For a read from a member whose supervisor is unreachable.
+constexpr Duration kSilentMemberTimeout = 1s;
 
 }  // namespace
 
@@ -70,6 +73,10 @@ absl::Status EtcdMembershipKeeper::PromoteLearner(
     SIVF_ASSIGN_OR_RETURN(
         const proto::EtcdState state,
         exchange_.RequestState(voter, /*omits_position=*/true));
+    if (absl::c_linear_search(state.excluded_names(), member_.name)) {
+      return absl::NotFoundError(
+          absl::StrFormat("%s excludes %s", voter.name, member_.name));
+    }
     if (state.records_exclusions() &&
         !absl::c_linear_search(state.recorded_member_ids(), learner->id)) {
       return absl::UnavailableError(absl::StrFormat(
@@ -113,9 +120,12 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
   const auto previous_times = std::exchange(failure_start_times_, {});
   const ConfiguredEtcdMember* unreachable = nullptr;
   const ConfiguredEtcdMember* witness = nullptr;
-  std::string witnessed_id;
+  // If the leader has become silent, this round has waited for an election.
+  const MonotonicTime round_time = std::chrono::steady_clock::now();
+  const MonotonicTime silence_start_time =
+      std::max(std::exchange(last_round_time_, round_time),
+               round_time - kMaxElectionWait);
   for (const ConfiguredEtcdMember& peer : peers) {
-    const MonotonicTime now = std::chrono::steady_clock::now();
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(peer, /*omits_position=*/true);
     if (state.ok()) {
@@ -125,24 +135,34 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
             exchange_.RaiseForcedRestartCount(state->forced_restart_count()));
       }
       witness = &peer;
-      witnessed_id = state->unreachable_member_id();
       continue;
     }
+    const MonotonicTime first_failure_time =
+        absl::IsDeadlineExceeded(state.status()) ? silence_start_time
+                                                 : round_time;
     const auto previous = previous_times.find(peer.id);
     const MonotonicTime start_time = failure_start_times_[peer.id] =
-        previous == previous_times.end() ? now : previous->second;
-    if (now - start_time >= kExclusionDelay) unreachable = &peer;
+        previous == previous_times.end() ? first_failure_time
+                                         : previous->second;
+    if (std::chrono::steady_clock::now() - start_time >= kExclusionDelay) {
+      unreachable = &peer;
+    }
   }
   exchange_.SetUnreachableMemberId(unreachable != nullptr ? unreachable->id
                                                           : "");
-  if (unreachable == nullptr || IsEtcdServing(*unreachable)) {
+  if (unreachable == nullptr ||
+      IsEtcdServing(*unreachable, kSilentMemberTimeout)) {
     return absl::OkStatus();
   }
   // The witness keeps two voters from excluding each other over a cut link.
-  if (!unreachable->is_learner &&
-      (witness == nullptr || witnessed_id != unreachable->id ||
-       !IsEtcdServing(*witness))) {
-    return absl::OkStatus();
+  if (!unreachable->is_learner) {
+    if (witness == nullptr) return absl::OkStatus();
+    const auto state =
+        exchange_.RequestState(*witness, /*omits_position=*/true);
+    if (!state.ok() || state->unreachable_member_id() != unreachable->id ||
+        !IsEtcdServing(*witness)) {
+      return absl::OkStatus();
+    }
   }
   LogWarning("%s excludes %s, which is unreachable at %s", member_.name,
              unreachable->name, unreachable->GetClientUrl());

@@ -42,6 +42,7 @@ class EtcdMembershipKeeper {
   EtcdStateExchange& exchange_;
   std::vector<std::string> excluded_names_;  // As last recorded.
   std::string own_id_;
+  MonotonicTime last_round_time_;  // Of ExcludeUnreachableMember.
   // By member ID, since when each call to its supervisor has failed.
   std::map<std::string, MonotonicTime> failure_start_times_;
 };

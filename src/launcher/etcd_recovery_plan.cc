@@ -45,6 +45,18 @@ void ApplyExclusions(EtcdMemberStates& states) {
   }
 }
 
+// With fewer than three voters, each write is in the log of every voter. The
+// member with the only usable log is undamaged, since its partner is not.
+bool HasAllWrites(const EtcdMemberState& survivor,
+                  const EtcdMemberStates& states) {
+  if (!survivor.excluded_indexes.empty()) return true;
+  // A learner may have been promoted without recording it.
+  return std::ranges::any_of(states, &EtcdMemberState::is_learner) &&
+         std::ranges::none_of(states, [&](const EtcdMemberState& state) {
+           return GetLogRank(state) > GetLogRank(survivor);
+         });
+}
+
 }  // namespace
 
 EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
@@ -62,10 +74,9 @@ EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
   if (running.size() >= kEtcdQuorumSize) return {Action::kAwaitQuorum, running};
   if (with_log.empty()) return {Action::kBootstrap, stopped};
   if (with_log.size() < kEtcdQuorumSize) {
-    // With fewer than three voters, each write is in the log of every voter.
-    return {states[with_log.front()].excluded_indexes.empty()
-                ? Action::kAwaitConsent
-                : Action::kContinueAlone,
+    return {HasAllWrites(states[with_log.front()], states)
+                ? Action::kContinueAlone
+                : Action::kAwaitConsent,
             with_log};
   }
   const auto get_position = [&](size_t index) {

@@ -31,6 +31,7 @@ struct EtcdMemberState {
   uint64_t forced_restart_count = 0;  // See proto::EtcdMembershipRecord.
   // The end of a log that exists but is not usable.
   std::optional<RaftPosition> refused_position;
+  bool is_learner = false;  // It has a new identity, and awaits its promotion.
 };
 
 using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;

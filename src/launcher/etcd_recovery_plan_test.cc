@@ -87,6 +87,14 @@ TEST(EtcdRecoveryPlanTest, HonorsTheExclusionOfARefusedLogUnlessRevoked) {
   ExpectPlan({refused, kOlder, kNewer}, Action::kRestart, {2, 1});
 }
 
+TEST(EtcdRecoveryPlanTest,
+     ContinuesWithTheOnlyLogBesideALearnerThatIsNotAhead) {
+  EtcdMemberState learner{.is_learner = true};
+  ExpectPlan({kOlder, kEmpty, learner}, Action::kContinueAlone, {0});
+  learner.refused_position = kNewer.position;
+  ExpectPlan({kOlder, kEmpty, learner}, Action::kAwaitConsent, {0});
+}
+
 TEST(EtcdRecoveryPlanTest, ContinuesWithTheMostRecentLogAfterAMove) {
   EtcdMemberState moved = kOlder;
   moved.has_moved = true;

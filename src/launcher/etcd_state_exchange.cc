@@ -136,6 +136,7 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   }
   // A learner can be part of no quorum.
   if (record_.is_learner()) state.set_is_running(false);
+  state.set_is_learner(record_.is_learner());
   if (!position_.has_value()) co_return state;
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
   // A member that a refused log excludes still lacks the later writes.

@@ -23,6 +23,9 @@ namespace {
 using Action = EtcdRecoveryPlan::Action;
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kFullDiskDelay = 1s;
+// At its start, etcd preallocates 64 MB for its write-ahead log.
+constexpr uint64_t kMinAvailableBytes = uint64_t{64} << 20;
 // The child of a killed supervisor releases its ports a moment later.
 constexpr Duration kPortTimeout = 5s;
 constexpr Duration kMaintenanceInterval = 500ms;
@@ -49,8 +52,10 @@ class EtcdSupervisor {
         exchange_,
         EtcdStateExchange::Start(members_[index_], options_.process, tls));
     while (true) {
-      SIVF_RETURN_IF_ERROR(RunMemberIfSafe());
-      std::this_thread::sleep_for(kRetryDelay);
+      const absl::Status status = RunMemberIfSafe();
+      if (!absl::IsResourceExhausted(status)) SIVF_RETURN_IF_ERROR(status);
+      ReportError(status);
+      std::this_thread::sleep_for(status.ok() ? kRetryDelay : kFullDiskDelay);
     }
   }
 
@@ -87,7 +92,8 @@ class EtcdSupervisor {
     EtcdMemberState state{
         .is_running = message.is_running(),
         .has_moved = message.has_moved(),
-        .forced_restart_count = message.forced_restart_count()};
+        .forced_restart_count = message.forced_restart_count(),
+        .is_learner = message.is_learner()};
     if (message.has_refused_position()) {
       state.refused_position = {message.refused_position().term(),
                                 message.refused_position().index()};
@@ -161,6 +167,10 @@ class EtcdSupervisor {
   }
 
   absl::Status RunMemberIfSafe() {
+    if (is_awaiting_space_ && CheckDiskSpace().ok()) {
+      is_awaiting_space_ = false;
+      exchange_->SetProcessState(/*is_running=*/false, /*is_log_usable=*/true);
+    }
     if (HasEtcdQuorum(members_, ListOtherEtcdMembers(index_))) return Rejoin();
     const absl::StatusOr<EtcdRecoveryPlan> plan = PlanRecovery();
     if (!plan.ok()) return ReportWait(GetMessage(plan.status()));
@@ -236,6 +246,7 @@ class EtcdSupervisor {
     const EtcdMember& member = members_[index_];
     LogInfo("%s starts %s", member.name, description);
     waiting_reason_.clear();
+    absl::Status space_status = CheckDiskSpace();
     exchange_->SetProcessState(/*is_running=*/true, /*is_log_usable=*/true);
     SIVF_ASSIGN_OR_RETURN(
         const ChildProcess child,
@@ -249,11 +260,25 @@ class EtcdSupervisor {
     const bool has_served = SuperviseVoter(child, keeper, mode);
     const bool was_killed = child.WaitForExit();
     LogWarning("%s exited", member.name);
-    // A member that refuses to serve has a corrupt directory or a former
-    // identity.
+    space_status.Update(CheckDiskSpace());
+    // A member that refuses to serve although it has space has a corrupt
+    // directory or a former identity.
+    const bool has_refused = !has_served && !was_killed;
     exchange_->SetProcessState(/*is_running=*/false,
-                               /*is_log_usable=*/has_served || was_killed);
-    return absl::OkStatus();
+                               /*is_log_usable=*/!has_refused);
+    is_awaiting_space_ = has_refused && !space_status.ok();
+    return is_awaiting_space_ ? space_status : absl::OkStatus();
+  }
+
+  absl::Status CheckDiskSpace() const {
+    const Path& directory = options_.process.data_directory;
+    if (GetPosixFileSystem().GetAvailableBytes(directory).value_or(
+            kMinAvailableBytes) >= kMinAvailableBytes) {
+      return absl::OkStatus();
+    }
+    return absl::ResourceExhaustedError(
+        absl::StrFormat("%s has less than %d free bytes", directory.string(),
+                        kMinAvailableBytes));
   }
 
   // Returns once the learner is a voter or has exited.
@@ -289,6 +314,7 @@ class EtcdSupervisor {
         }
         accepts_data_loss_ = false;
         isolation_deadline = MonotonicTime::max();
+        const MonotonicTime next_round_time = GetTime() + kMaintenanceInterval;
         const absl::Status status = keeper.MaintainMembership();
         ReportError(status);
         if (const EtcdMember* other =
@@ -298,8 +324,7 @@ class EtcdSupervisor {
           is_superseded_ = true;
           child.Kill();
         }
-        PollUntil([&] { return child.HasExited(); },
-                  GetTime() + kMaintenanceInterval);
+        PollUntil([&] { return child.HasExited(); }, next_round_time);
         continue;
       }
       if (HasEtcdQuorum(members_, ListOtherEtcdMembers(index_))) {
@@ -337,6 +362,7 @@ class EtcdSupervisor {
   EtcdMembers members_;
   const size_t index_;
   bool accepts_data_loss_;
+  bool is_awaiting_space_ = false;  // The log was refused on a full disk.
   bool is_superseded_ = false;  // The member's data is of an abandoned cluster.
   std::string waiting_reason_;
   absl::Status last_error_;
