@@ -335,6 +335,27 @@ TEST(ImportRankTest, RecordFileMovesAwayFromALostNode) {
   collection.VerifyRows();
 }
 
+TEST(ImportRankTest, FormerHolderRemovesItsRecordFileBesideOtherTransactions) {
+  MaintainedCollection::Options options = MakeOptions();
+  options.controller.repair_delay = 5s;
+  MaintainedCollection collection(options);
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t holder = UploadImportWithRecordFile(collection).second;
+  nodes.CrashNode(holder);
+  ASSERT_TRUE(collection.WaitForManifest(
+      [&](const proto::Manifest& manifest) {
+        return !HoldsRecordFile(manifest, nodes.GetNodeId(holder));
+      },
+      30s));
+  nodes.StartNode(holder);
+  for (RowId id = 1000; id < 1015; ++id) {
+    collection.UpsertRows(id, 1);
+    ASSERT_OK(collection.Compact());
+    nodes.RunFor(1s);
+  }
+  EXPECT_EQ(CountRecordFiles(nodes, holder), 0);
+}
+
 TEST(HistoryLimitTest, FoldsAroundADeadHolderLongBeforeItsRepair) {
   MaintainedCollection::Options options = MakeOptions();
   options.controller.repair_delay = 24h;

@@ -16,7 +16,13 @@ namespace {
 // Short against the snapshot retention, for which a replaced file stays anyway.
 constexpr Duration kGarbageCollectionPeriod = 1s;
 
+// The transaction that moves a record file locks nothing.
+bool MayMoveRecordFile(const proto::Transaction& transaction) {
+  return transaction.segment_ids().empty() && !transaction.locks_tail();
+}
+
 void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
+                        bool may_receive_record_files,
                         std::set<FileKey>& files) {
   for (const proto::ModelInfo& model : manifest.models()) {
     files.erase(GetFileKey(model.file()));
@@ -31,9 +37,8 @@ void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
   }
   for (const proto::Job& job : manifest.jobs()) {
     for (const proto::ImportRecordFile& info : job.import_record().files()) {
-      // During any transaction, the file may be in transit to this node.
       if (std::ranges::count(info.node_ids(), node_id) > 0 ||
-          !manifest.transactions().empty()) {
+          may_receive_record_files) {
         files.erase(GetFileKey(info.file()));
       }
     }
@@ -54,9 +59,12 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
     return key.owner_id > snapshot.index ||
            IsOwnerActive(*snapshot.manifest, key.owner_id);
   });
+  const bool may_receive_record_files =
+      std::ranges::any_of(snapshot.manifest->transactions(), MayMoveRecordFile);
   for (const auto& manifest : std::views::reverse(manifests)) {
     if (files.empty()) break;
-    EraseRequiredFiles(*manifest, context.node.node_id, files);
+    EraseRequiredFiles(*manifest, context.node.node_id,
+                       may_receive_record_files, files);
   }
   return files;
 }
