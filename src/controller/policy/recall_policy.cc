@@ -88,17 +88,23 @@ std::optional<double> RecallPolicy::ChooseMissFactor() const {
   const double margin = kStandardErrorCount * standard_error;
   const double allowed_miss = 1 - conditions_.target_recall();
   const double intended_miss = kIntendedMissShare * allowed_miss;
-  const uint64_t decrease_sample_count = last_change_ == Change::kReversal
-                                             ? kReversedDecreaseSampleCount
-                                             : kDecreaseSampleCount;
+  const bool may_decrease =
+      recorded_count_ >= (last_change_ == Change::kReversal
+                              ? kReversedDecreaseSampleCount
+                              : kDecreaseSampleCount);
   double ratio = 1;
   if (mean - margin > allowed_miss) {
     ratio = mean / intended_miss;
-  } else if (mean + margin < kMinMissShare * allowed_miss &&
-             recorded_count_ >= decrease_sample_count) {
+  } else if (may_decrease && mean + margin < kMinMissShare * allowed_miss) {
     // The root keeps the target even if the miss grows with the square.
     ratio =
         std::max(kMinDecreaseRatio, std::sqrt((mean + margin) / intended_miss));
+  }
+  // Otherwise a factor near 1 would outlast its cause: it lowers the miss too
+  // little for the preceding test.
+  if (may_decrease && kMinDecreaseRatio * conditions_.miss_factor() <= 1 &&
+      (mean + margin) * conditions_.miss_factor() <= allowed_miss) {
+    ratio = kMinDecreaseRatio;
   }
   const double factor =
       std::clamp(conditions_.miss_factor() * ratio, 1.0, kMaxMissFactor);

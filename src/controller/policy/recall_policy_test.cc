@@ -52,6 +52,8 @@ TEST(RecallPolicyTest, ChangesTheFactorOnlyForASignificantDifference) {
       {"high, few samples", 4, 0.95, 1, 499, std::nullopt},
       {"high", 4, 0.95, 1, 500, 2},
       {"reaches 1", 1.5, 0.95, 1, 500, 1},
+      {"cause has gone", 1.44, 0.95, 0.97, 2000, 1},
+      {"still needed", 1.44, 0.95, 0.96, 2000, std::nullopt},
       {"high at 1", 1, 0.95, 1, 2000, std::nullopt},
       {"low for its target", 1, 0.99, 0.96, 200, 5},
       {"enough for its target", 1, 0.8, 0.85, 2000, std::nullopt}};
