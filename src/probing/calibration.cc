@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <functional>
+#include <ranges>
 
 namespace sivf {
 namespace {
@@ -49,6 +50,8 @@ constexpr double kMaxUnreservedTinyMiss = 0.01;
 
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
+// Trials without a miss are consistent with this many expected ones.
+constexpr double kUnseenMissCount = 3;
 
 // Returns the upper confidence bound of the missed share of trial `index`.
 double BoundMiss(const RecallTrials& trials, size_t index,
@@ -82,6 +85,7 @@ RecallTrials SelectHardQueries(RecallTrials trials) {
 struct TrialSeries {
   std::span<const float> margins;
   size_t first_index = 0;
+  double min_miss = 0;  // The least that the trials can prove.
 };
 
 // Returns the least margin whose miss bound is allowed. The logarithm of the
@@ -90,8 +94,9 @@ double InterpolateMargin(const RecallTrials& trials, TrialSeries series,
                          double standard_error_count, double allowed_miss) {
   double previous_miss = 0;
   for (size_t i = 0; i < series.margins.size(); ++i) {
-    const double miss =
-        BoundMiss(trials, series.first_index + i, standard_error_count);
+    const double miss = std::max(
+        series.min_miss,
+        BoundMiss(trials, series.first_index + i, standard_error_count));
     if (miss <= allowed_miss) {
       // Then these queries do not show at which margin hits begin to be missed.
       if (i == 0) return series.margins[1];
@@ -120,6 +125,53 @@ uint32_t InterpolateProbeCount(const RecallTrials& trials, double margin) {
   return std::max(1L, std::lround(sum / static_cast<double>(trials.size())));
 }
 
+double GetUsedMiss(double target_recall, uint64_t row_count) {
+  return (1 - target_recall) *
+         (row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare);
+}
+
+// Returns the least margin at which the mean recall reaches `target_recall`.
+double FitMeanMargin(const RecallTrials& trials, TrialSeries series,
+                     double target_recall, uint64_t row_count) {
+  const double permitted_miss = 1 - target_recall;
+  const double used_miss = GetUsedMiss(target_recall, row_count);
+  series.min_miss = std::min(series.min_miss, used_miss);
+  const double margin =
+      InterpolateMargin(trials, series, kStandardErrorCount, used_miss);
+  if (row_count >= kTinyRowCount || margin >= kMinDotMargin) return margin;
+  return InterpolateMargin(
+      trials, series, kStandardErrorCount,
+      std::max(used_miss, std::min(permitted_miss, kMaxUnreservedTinyMiss)));
+}
+
+// Returns no margin unless all queries have replayed trials.
+std::vector<float> FitReplayedMargins(const RecallTrials& trials,
+                                      double target_recall,
+                                      uint64_t row_count) {
+  const size_t trial_count =
+      std::ranges::min(trials | std::views::transform(std::ranges::size));
+  const size_t series_count =
+      (trial_count - kTrialMargins.size()) / kReplayedMargins.size();
+  if (series_count == 0) return {};
+  std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
+  for (size_t i = 0; i < series_count; ++i) {
+    const size_t k_index = i % kReplayedKs.size();
+    const TrialSeries series{
+        .margins = kReplayedMargins,
+        .first_index = kTrialMargins.size() + (i * kReplayedMargins.size()),
+        .min_miss = kUnseenMissCount /
+                    static_cast<double>(trials.size() * kReplayedKs[k_index])};
+    if (BoundMiss(trials, series.first_index, kStandardErrorCount) >
+        GetUsedMiss(target_recall, row_count)) {
+      margins[k_index] =
+          std::clamp(static_cast<float>(FitMeanMargin(
+                         trials, series, target_recall, row_count)),
+                     margins[k_index], kExhaustiveMargin);
+    }
+  }
+  return margins;
+}
+
 }  // namespace
 
 std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
@@ -137,22 +189,12 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
                        uint64_t row_count) {
   const double permitted_miss = 1 - target_recall;
-  const double used_share =
-      row_count < kSmallRowCount ? kSmallUsedMissShare : kUsedMissShare;
   const double hard_error_count = row_count < kTinyRowCount
                                       ? kTinyHardStandardErrorCount
                                       : kHardStandardErrorCount;
   const RecallTrials hard_trials = SelectHardQueries(trials);
   double margin =
-      InterpolateMargin(trials, {kTrialMargins}, kStandardErrorCount,
-                        used_share * permitted_miss);
-  if (row_count < kTinyRowCount && margin < kMinDotMargin) {
-    const double unreserved_miss =
-        std::min(permitted_miss, kMaxUnreservedTinyMiss);
-    margin = InterpolateMargin(
-        trials, {kTrialMargins}, kStandardErrorCount,
-        std::max(used_share * permitted_miss, unreserved_miss));
-  }
+      FitMeanMargin(trials, {kTrialMargins}, target_recall, row_count);
   // Otherwise the hard queries reach the target at any margin.
   if (BoundMiss(hard_trials, 0, hard_error_count) > permitted_miss) {
     const double hard_margin = InterpolateMargin(
@@ -170,7 +212,8 @@ FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
                                           : tiny_margin);
   }
   margin = std::min<double>(margin, kMaxCalibratedMargin);
-  return {static_cast<float>(margin), InterpolateProbeCount(trials, margin)};
+  return {static_cast<float>(margin), InterpolateProbeCount(trials, margin),
+          FitReplayedMargins(trials, target_recall, row_count)};
 }
 
 }  // namespace sivf

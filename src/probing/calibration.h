@@ -17,6 +17,19 @@ namespace sivf {
 inline constexpr std::array<float, 5> kTrialMargins = {
     kMinCalibratedMargin, -0.75, kMinDotMargin, 2, 3.5};
 
+// Calibration replays the searches of each of kReplayedKs with these margins.
+inline constexpr std::array<float, 11> kReplayedMargins = {kMinCalibratedMargin,
+                                                           -0.75,
+                                                           kMinDotMargin,
+                                                           2,
+                                                           kMaxReliableMargin,
+                                                           5,
+                                                           6.5,
+                                                           8,
+                                                           10,
+                                                           12,
+                                                           kExhaustiveMargin};
+
 // A stored row is compared with this many nearest rows, to find its near
 // duplicates.
 inline constexpr uint32_t kDuplicateSearchK = 256;
@@ -44,11 +57,13 @@ using RecallTrials = std::vector<std::vector<RecallTrial>>;
 struct FittedMargin {
   float margin = kUncalibratedMargin;
   uint32_t mean_probe_count = 0;
+  std::vector<float> replayed_margins;  // See ProbeGoal.
 };
 
 // Returns the least margin at which unseen queries reach `target_recall` with
 // high confidence. Requires at least two queries, each with a trial for each of
-// kTrialMargins.
+// kTrialMargins. If equally many results of TrialReplay::ReplayTrials follow
+// these in all queries, `replayed_margins` suffice for each of them.
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
                        uint64_t row_count);
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <iterator>
 #include <limits>
 #include <numeric>
 #include <utility>
@@ -32,6 +33,13 @@ constexpr float kUnusualExtraMargin = 2;
 constexpr float kFilterMargin = 1.25;
 constexpr float kMarginPerDoublingOfK = 0.22;
 constexpr float kMaxMarginOfK = 1;
+
+// Calibration sees few queries that need several times the mean lists, such as
+// those of a small dense region. Between these multiples of the mean, the
+// calibrated margin rises to at least kRareMargin.
+constexpr double kMaxCommonProbeFactor = 2;
+constexpr double kMinRareProbeFactor = 3;
+constexpr float kRareMargin = 1;
 
 // The ranking is deepened while the lists that it omits take more than this
 // part of the allowed share, since worse lists would have to make up for them.
@@ -69,13 +77,41 @@ float ComputePowerOfTwo(float exponent) {
          (1 + (fraction * (0.6565F + (0.3435F * fraction))));
 }
 
+// Returns about log2(`value` / `base`), with equal bits on every machine: the
+// bits of a float are nearly linear in its logarithm.
+float CountDoublings(double base, double value) {
+  return static_cast<float>(std::bit_cast<int32_t>(static_cast<float>(value)) -
+                            std::bit_cast<int32_t>(static_cast<float>(base))) *
+         0x1p-23F;
+}
+
+// Returns the calibrated margin for hits among the nearest `row_count` rows.
+float InterpolateCalibratedMargin(const ProbeGoal& goal, double row_count) {
+  const std::span<const float> margins = goal.replayed_margins;
+  if (margins.size() != kReplayedKs.size()) return goal.calibrated_margin;
+  size_t upper = 1;
+  while (upper + 1 < margins.size() && kReplayedKs[upper] < row_count) ++upper;
+  const float weight = std::min(
+      1.0F, CountDoublings(kReplayedKs[upper - 1], row_count) /
+                CountDoublings(kReplayedKs[upper - 1], kReplayedKs[upper]));
+  const float first = std::max(goal.calibrated_margin, margins[upper - 1]);
+  const float second = std::max(goal.calibrated_margin, margins[upper]);
+  // The required margin can change abruptly, so the greater one prevails.
+  const float distance = first > second ? weight : 1 - weight;
+  return std::max(first, second) -
+         (distance * distance * distance * std::abs(first - second));
+}
+
+// Returns the typical lists of `goal` relative to those of a top-50 search.
+// They grow with about the fourth root of k.
+double GetProbeFactor(const ProbeGoal& goal) {
+  return std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
+                             double{kCalibrationK}));
+}
+
 float GetRequestMargin(const ProbeGoal& goal, Metric metric) {
-  // The bits of a float are nearly linear in its logarithm.
-  const int32_t difference =
-      std::bit_cast<int32_t>(static_cast<float>(goal.k)) -
-      std::bit_cast<int32_t>(float{kCalibrationK});
-  const float doubling_count =
-      static_cast<float>(std::abs(difference)) * 0x1p-23F;
+  const float difference = CountDoublings(kCalibrationK, goal.k);
+  const float doubling_count = std::abs(difference);
   // Under kDot, the first hits are long rows, which can be in any list.
   const float k_factor = metric == Metric::kDot && difference < 0 ? 2 : 1;
   return std::max(goal.has_filter ? kFilterMargin : 0,
@@ -159,19 +195,22 @@ class ProbeRule {
       list_count_ = std::max(list_count_, models[model].list_count);
       row_count_ += models[model].row_count;
     }
+    calibrated_margin_ = InterpolateCalibratedMargin(goal, CountSpannedRows());
   }
 
   ProbeDecision Decide() const {
     if (scanned_list_count_ == list_count_) return {};
     if (!IsFirstRound() && !progress_.evidence.has_value()) return Widen();
+    if (depth_ < GetMinListCount()) return RankDeeper();
     std::vector<bool> is_selected(depth_);
     for (size_t model = 0; model < models_.size(); ++model) {
       const HitEstimate estimate =
           EstimateModelHits(model, GetModelK(model), progress_.evidence);
       const double miss_share = SumUnscannedShares(estimate);
-      const double allowed_share = GetAllowedEstimate(estimate);
+      const double allowed_share =
+          GetAllowedEstimate(estimate, scanned_list_count_);
       const bool is_estimate_allowed =
-          !IsFirstRound() &&
+          scanned_list_count_ >= GetMinListCount() &&
           miss_share <= GetTolerance(estimate) *
                             GetConfidence(scanned_list_count_) * allowed_share;
       if (is_estimate_allowed && !DoHitsNeedMoreLists(model, estimate))
@@ -185,7 +224,7 @@ class ProbeRule {
       } else if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
         return RankDeeper();
       } else {
-        SelectDensestLists(estimate, miss_share, allowed_share, is_selected);
+        SelectDensestLists(estimate, miss_share, is_selected);
       }
     }
     return ScanLists(is_selected);
@@ -197,6 +236,27 @@ class ProbeRule {
   bool IsScanned(size_t rank) const {
     return rank < progress_.is_scanned.size() && progress_.is_scanned[rank];
   }
+
+  // Returns among how many of the nearest rows the hits lie, counting those
+  // that do not match the filter.
+  double CountSpannedRows() const {
+    if (!goal_.has_filter) return goal_.k;
+    if (progress_.match_count == 0) return goal_.k * kFilteredKFactor;
+    return goal_.k / EstimateSelectivity(rankings_, models_, progress_);
+  }
+
+  // Returns at least 1.
+  size_t GetMinListCount() const {
+    if (calibrated_margin_ <= kMaxReliableMargin) return 1;
+    if (calibrated_margin_ >= kExhaustiveMargin) return list_count_;
+    const float exponent = CountDoublings(1, static_cast<double>(list_count_)) *
+                           (calibrated_margin_ - kMaxReliableMargin) /
+                           (kExhaustiveMargin - kMaxReliableMargin);
+    return std::min(static_cast<size_t>(ComputePowerOfTwo(exponent)),
+                    list_count_);
+  }
+
+  bool MayLackRows() const { return goal_.has_filter || goal_.may_lack_rows; }
 
   HitEstimate EstimateModelHits(size_t model, uint32_t k,
                                 std::optional<ScanEvidence> evidence) const {
@@ -217,8 +277,27 @@ class ProbeRule {
            std::ranges::lower_bound(indexes, first);
   }
 
+  // Returns whether the latest round has at least doubled the lists, and has
+  // changed little of the sample.
+  bool HasSampleConverged() const {
+    std::vector<double> new_keys;
+    std::ranges::set_difference(progress_.sample_keys,
+                                progress_.previous_sample_keys,
+                                std::back_inserter(new_keys));
+    return scanned_list_count_ >= 2 * progress_.previous_list_count &&
+           static_cast<double>(new_keys.size()) <=
+               goal_.allowed_miss_share *
+                   static_cast<double>(progress_.sample_keys.size());
+  }
+
   // `estimate` is the model's for its part of k.
   bool DoHitsNeedMoreLists(size_t model, const HitEstimate& estimate) const {
+    // Workers of older releases do not report the lists of their rows.
+    if (MayLackRows() &&
+        std::ranges::binary_search(progress_.sample_list_indexes,
+                                   Candidate::kUnknownList)) {
+      return !HasSampleConverged();
+    }
     const ListStatistics& statistics = models_[model];
     const uint32_t hit_count = CountHits(model, 0, statistics.list_count);
     if (hit_count == 0) return false;
@@ -230,7 +309,7 @@ class ProbeRule {
     const CheckContext context{
         .hit_count = progress_.sample_list_indexes.size(),
         .allowed_miss_share = goal_.allowed_miss_share,
-        .may_lack_rows = goal_.has_filter || goal_.may_lack_rows,
+        .may_lack_rows = MayLackRows(),
         .has_emptied_list = std::ranges::any_of(
             list_ids.first(std::min(list_ids.size(), kLocalListCount)),
             [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); })};
@@ -257,13 +336,16 @@ class ProbeRule {
     }
   }
 
-  // Divides k among the models in proportion to their rows.
+  // Returns the model's part of k, by its share of the rows or, if that is
+  // greater, of the sampled hits.
   uint32_t GetModelK(size_t model) const {
     const uint64_t k = goal_.has_filter && IsFirstRound()
                            ? goal_.k * kFilteredKFactor
                            : goal_.k;
     return std::max<uint64_t>(
-        1, k * models_[model].row_count / std::max<uint64_t>(row_count_, 1));
+        {1, k * models_[model].row_count / std::max<uint64_t>(row_count_, 1),
+         k * CountHits(model, 0, models_[model].list_count) /
+             std::max<size_t>(progress_.sample_list_indexes.size(), 1)});
   }
 
   double SumUnscannedShares(const HitEstimate& estimate) const {
@@ -274,13 +356,28 @@ class ProbeRule {
     return sum;
   }
 
-  double GetAllowedEstimate(const HitEstimate& estimate) const {
-    const float calibrated =
-        models_[0].metric == Metric::kDot
-            ? std::max(goal_.calibrated_margin, kMinDotMargin)
-            : goal_.calibrated_margin;
+  // Returns from 0 to 1 how rarely calibration has seen a search of
+  // `list_count` lists.
+  float GetRarity(size_t list_count) const {
+    if (goal_.calibrated_probe_count == 0) return 0;
+    const double factor = static_cast<double>(list_count) /
+                          static_cast<double>(goal_.calibrated_probe_count) /
+                          std::max(1.0, GetProbeFactor(goal_));
+    return static_cast<float>(
+        std::clamp((factor - kMaxCommonProbeFactor) /
+                       (kMinRareProbeFactor - kMaxCommonProbeFactor),
+                   0.0, 1.0));
+  }
+
+  // Returns the estimated share that a search of `list_count` lists may skip.
+  double GetAllowedEstimate(const HitEstimate& estimate,
+                            size_t list_count) const {
+    const float calibrated = models_[0].metric == Metric::kDot
+                                 ? std::max(calibrated_margin_, kMinDotMargin)
+                                 : calibrated_margin_;
     const float ordinary =
-        calibrated + GetRequestMargin(goal_, models_[0].metric);
+        calibrated + GetRequestMargin(goal_, models_[0].metric) +
+        (GetRarity(list_count) * std::max(0.0F, kRareMargin - calibrated));
     const float unusual =
         std::max(kUnusualMargin, calibrated + kUnusualExtraMargin);
     const float margin =
@@ -332,7 +429,6 @@ class ProbeRule {
   // Selects the lists with the most hits per row, until `miss_share` is
   // allowed.
   void SelectDensestLists(const HitEstimate& estimate, double miss_share,
-                          double allowed_share,
                           std::vector<bool>& is_selected) const {
     std::vector<Candidate> lists;  // Each ID is a rank.
     lists.reserve(estimate.scores.size());
@@ -346,10 +442,14 @@ class ProbeRule {
     SortByKey(lists);
     size_t count = 0;
     size_t core_count = 0;
-    for (; count < lists.size() &&
-           miss_share >
-               allowed_share * GetConfidence(scanned_list_count_ + count);
-         ++count) {
+    const size_t min_list_count = GetMinListCount();
+    for (; count < lists.size(); ++count) {
+      const size_t total_count = scanned_list_count_ + count;
+      if (total_count >= min_list_count &&
+          miss_share <= GetAllowedEstimate(estimate, total_count) *
+                            GetConfidence(total_count)) {
+        break;
+      }
       if (miss_share > 1 - kCoreShare) ++core_count;
       miss_share -= estimate.shares[lists[count].id];
     }
@@ -372,12 +472,15 @@ class ProbeRule {
   // The greatest among the models.
   size_t depth_ = 0;
   size_t list_count_ = 0;
-  uint64_t row_count_ = 0;  // Of all models.
+  uint64_t row_count_ = 0;       // Of all models.
+  float calibrated_margin_ = 0;  // For this k and selectivity.
 };
 
 }  // namespace
 
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
+  previous_sample_keys = sample_keys;
+  previous_list_count = std::ranges::count(is_scanned, true);
   is_scanned.resize(std::max<size_t>(is_scanned.size(), ranks.back() + 1));
   for (const uint32_t rank : ranks) is_scanned[rank] = true;
 }
@@ -387,11 +490,15 @@ void ProbeProgress::RecordCandidates(std::span<const Candidate> candidates,
   evidence = SummarizeCandidates(candidates, k);
   sample_evidence.reset();
   sample_list_indexes.clear();
+  sample_keys.clear();
   if (!evidence.has_value()) return;
   const std::span sample =
       candidates.first(std::min<size_t>(candidates.size(), GetSampleSize(k)));
   sample_evidence = SummarizeCandidates(sample, sample.size());
+  sample_list_indexes.reserve(sample.size());
+  sample_keys.reserve(sample.size());
   for (const Candidate& row : sample) {
+    sample_keys.push_back(row.key);
     sample_list_indexes.push_back(row.list_index);
   }
   std::ranges::sort(sample_list_indexes);
@@ -417,12 +524,9 @@ double EstimateSelectivity(std::span<const ListRanking> rankings,
 
 size_t ChooseRankingDepth(const ProbeGoal& goal, size_t typical_probe_count,
                           size_t list_count) {
-  // The lists that a search needs grow with about the fourth root of k.
-  const double k_factor =
-      std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
-                          double{kCalibrationK}));
-  const auto depth = static_cast<size_t>(
-      kDepthPerProbe * k_factor * static_cast<double>(typical_probe_count));
+  const auto depth =
+      static_cast<size_t>(kDepthPerProbe * GetProbeFactor(goal) *
+                          static_cast<double>(typical_probe_count));
   return std::min(std::max(depth, kMinRankingDepth), list_count);
 }
 

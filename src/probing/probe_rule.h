@@ -4,6 +4,7 @@
 
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -28,12 +29,20 @@ inline constexpr size_t kMinRankingDepth = 32;
 
 inline constexpr uint32_t kCalibrationK = 50;
 
+// Calibration also fits a margin for each of these values of k.
+inline constexpr std::array<uint32_t, 6> kReplayedKs = {
+    1, 3, 10, kCalibrationK, 200, 1000};
+
 // Values of ProbeGoal::calibrated_margin.
 inline constexpr float kMinCalibratedMargin = -2;
 // Under kDot, unusual queries are harder to tell from ordinary ones.
 inline constexpr float kMinDotMargin = 0.5;
 inline constexpr float kUncalibratedMargin = 1.5;
 inline constexpr float kMaxCalibratedMargin = 6;
+// A margin above the first shows that the estimate is unreliable. So it also
+// sets a least number of lists, which is all of them at the second.
+inline constexpr float kMaxReliableMargin = 3.5;
+inline constexpr float kExhaustiveMargin = 14;
 
 struct ProbeGoal {
   uint32_t k = 1;
@@ -45,6 +54,10 @@ struct ProbeGoal {
   float calibrated_margin = kUncalibratedMargin;
   // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
+  // Empty, or for each of kReplayedKs a lower limit of `calibrated_margin`.
+  std::span<const float> replayed_margins;
+  // The mean lists of calibration's top-50 searches, or 0 if it is unknown.
+  size_t calibrated_probe_count = 0;
 };
 
 // Returns how many of the lowest candidates the rule reads. With fewer, the
@@ -69,6 +82,10 @@ struct ProbeProgress {
   // the Candidate::list_index of each, ascending.
   std::optional<ScanEvidence> sample_evidence;
   std::vector<uint32_t> sample_list_indexes;
+  std::vector<double> sample_keys;  // Ascending.
+  // The sample and the number of scanned lists before the latest round.
+  std::vector<double> previous_sample_keys;
+  size_t previous_list_count = 0;
 };
 
 struct ProbeDecision {

@@ -136,6 +136,72 @@ TEST(ProbeRuleTest, ScansTheRanksThatAnyModelNeeds) {
   EXPECT_THAT(ranks, testing::IsSupersetOf(second.Decide(kGoal).ranks));
 }
 
+TEST(ProbeRuleTest, GivesAllOfKToASmallModelThatHoldsAllHits) {
+  const TestLists lists;
+  constexpr ProbeGoal kLargeGoal{.k = 500, .allowed_miss_share = 0.05};
+  const ListRanking ranking = lists.Rank(kListCount);
+  std::vector<Candidate> hits(
+      kLargeGoal.k,
+      {.key = ranking.distances[8], .list_index = ranking.list_ids[0]});
+  ProbeProgress progress{std::vector(8, true)};
+  progress.RecordCandidates(hits, kLargeGoal.k);
+  const auto other_model =
+      RoutingModel::Create(Metric::kL2,
+                           {GenerateVectors(1, 3, 100), kDimension})
+          .value();
+  const std::vector<ListRanking> rankings = {
+      ranking,
+      CreateListRanking(*other_model, lists.query, std::vector<ListId>{0})};
+  const std::vector<ListStatistics> models = {
+      lists.statistics,
+      {.row_count = 1'000'000'000, .first_list_index = kListCount}};
+
+  EXPECT_EQ(DecideProbes(rankings, models, kLargeGoal, progress),
+            lists.Decide(kLargeGoal, progress));
+}
+
+TEST(ProbeRuleTest, AppliesAReplayedMarginOnlyNearItsK) {
+  const TestLists lists;
+  std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
+  margins.back() = kExhaustiveMargin;
+  ProbeGoal goal = kGoal;
+  goal.replayed_margins = margins;
+  EXPECT_EQ(lists.Decide(goal), lists.Decide(kGoal));
+
+  // The hits of this filter lie among the nearest 5,000 rows.
+  const ProbeProgress progress = MakeProgress(
+      16, 0.5 * lists.Rank(kListCount).distances[0], /*match_count=*/160);
+  goal.has_filter = true;
+  EXPECT_THAT(lists.Decide(goal, progress).ranks, testing::SizeIs(240));
+}
+
+TEST(ProbeRuleTest, DistrustsALowMarginIfAQueryNeedsFarMoreListsThanTheMean) {
+  const TestLists lists;
+  ProbeGoal goal = kGoal;
+  goal.calibrated_margin = -1;
+  const size_t count = lists.Decide(goal).ranks.size();
+  goal.calibrated_probe_count = count;
+  EXPECT_EQ(lists.Decide(goal).ranks.size(), count);
+  goal.calibrated_probe_count = count / 3;
+  EXPECT_GT(lists.Decide(goal).ranks.size(), count);
+}
+
+TEST(ProbeRuleTest, DoublesUntilTheSampleConvergesIfItsListsAreUnknown) {
+  const TestLists lists;
+  ProbeGoal goal = kGoal;
+  goal.may_lack_rows = true;
+  const std::vector<Candidate> hits(
+      goal.k, {.key = 0.5 * lists.Rank(kListCount).distances[0]});
+  ProbeProgress progress;
+  for (const Action expected :
+       {Action::kScan, Action::kScan, Action::kFinish}) {
+    const ProbeDecision decision = lists.Decide(goal, progress);
+    ASSERT_EQ(decision.action, expected);
+    if (!decision.ranks.empty()) progress.MarkScanned(decision.ranks);
+    progress.RecordCandidates(hits, goal.k);
+  }
+}
+
 class ProbeRuleMetricTest : public testing::TestWithParam<Metric> {};
 
 TEST_P(ProbeRuleMetricTest, IgnoresTheScaleOfTheVectors) {

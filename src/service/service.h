@@ -101,6 +101,8 @@ struct SearchResult {
   bool is_routing_shared = true;
   SearchStats stats;
   std::vector<std::string> attribute_records;  // Per hit, if requested.
+  // Per hit, its Candidate::list_index. Only if `is_calibration`.
+  std::vector<uint32_t> list_indexes;
 };
 
 // Returns the segments named by the status of a refused read, if any.

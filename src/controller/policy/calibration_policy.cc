@@ -84,11 +84,15 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
                                    const FittedMargin& fitted) {
   const std::set<std::string> fingerprints = GetSegmentFingerprints(manifest);
   proto::Calibration calibration = manifest.calibration();
-  if (!HasCurrentMargin(manifest)) {
+  // The probe counts of different releases are not comparable.
+  if (!HasCurrentMargin(manifest) || calibration.replayed_margins().empty() !=
+                                         fitted.replayed_margins.empty()) {
     calibration.set_first_probe_count(fitted.mean_probe_count);
   }
   calibration.set_probe_count(fitted.mean_probe_count);
   calibration.set_margin(fitted.margin);
+  calibration.mutable_replayed_margins()->Assign(
+      fitted.replayed_margins.begin(), fitted.replayed_margins.end());
   calibration.set_target_recall(GetTargetRecall(manifest.settings()));
   calibration.set_row_count(CountUnmarkedRows(manifest));
   calibration.mutable_fingerprints()->Assign(fingerprints.begin(),

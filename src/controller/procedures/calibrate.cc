@@ -3,6 +3,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/strings/str_join.h"
 #include "base/logging.h"
 #include "controller/policy/calibration_policy.h"
 #include "controller/procedures/calibration_trials.h"
@@ -10,6 +11,7 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 #include "probing/list_statistics.h"
 
 namespace sivf {
@@ -45,8 +47,23 @@ CalibrationResult SummarizeLists(const Scope& scope,
   co_return calibration;
 }
 
+// Workers of older releases do not report the lists that a replay needs.
+bool CanReplayTrials(const Scope& scope) {
+  return CheckNodesUpgraded(scope.term.GetContext().directory,
+                            kVerifiedStateVersion)
+      .ok();
+}
+
+// Returns whether the calibration predates the upgrade of the last node.
+bool LacksReplayedMargins(const Scope& scope, const proto::Manifest& manifest) {
+  return manifest.calibration().replayed_margins().empty() &&
+         CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount &&
+         CanReplayTrials(scope);
+}
+
 CalibrationResult MeasureMargin(const Scope& scope,
                                 const proto::Manifest& manifest) {
+  const bool can_replay = CanReplayTrials(scope);
   FittedMargin fitted{.mean_probe_count =
                           GetLargestModel(manifest).list_count()};
   if (CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount) {
@@ -61,11 +78,15 @@ CalibrationResult MeasureMargin(const Scope& scope,
                          CountUnmarkedRows(manifest));
     }
   }
+  fitted.replayed_margins.resize(can_replay ? kReplayedKs.size() : 0,
+                                 fitted.margin);
   LogInfo(
       "collection %s: calibrated the margin %.2f and a mean nprobe of %d on %d "
-      "rows",
+      "rows, and the margins [%s] for k = [%s]",
       scope.term.GetCollection()->GetName(), fitted.margin,
-      fitted.mean_probe_count, CountUnmarkedRows(manifest));
+      fitted.mean_probe_count, CountUnmarkedRows(manifest),
+      absl::StrJoin(fitted.replayed_margins, ", "),
+      absl::StrJoin(kReplayedKs, ", "));
   co_return MakeCalibration(manifest, fitted);
 }
 
@@ -100,7 +121,10 @@ Task<absl::Status> CommitCalibration(
 
 Task<absl::Status> UpdateCalibration(const Scope& scope, double added_share) {
   const auto manifest = scope.term.GetManifest();
-  if (!NeedsCalibration(*manifest, added_share)) co_return absl::OkStatus();
+  if (!NeedsCalibration(*manifest, added_share) &&
+      !LacksReplayedMargins(scope, *manifest)) {
+    co_return absl::OkStatus();
+  }
   scope.ReportProgress("calibrating nprobe");
   // The trials are ordinary searches, so they need the summaries in their
   // snapshot.

@@ -3,17 +3,20 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <ranges>
 #include <span>
 #include <utility>
 #include <vector>
 
 #include "base/async.h"
 #include "base/bytes.h"
+#include "coordinator/fanout/query_chunks.h"
 #include "coordinator/recall/recall_check.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/search/search_executor.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
+#include "probing/trial_replay.h"
 
 namespace sivf {
 namespace {
@@ -23,8 +26,11 @@ namespace {
 constexpr uint32_t kMinTruthProbeCount = 512;
 constexpr uint32_t kListsPerTruthProbe = 64;
 constexpr double kTruthProbeFactor = 6;
-// Quantization discards a few rows near the k-th, so the truth has a greater k.
-constexpr uint32_t kTruthK = 200;
+// The truth has this share of the rows, and enough of them for a top 50 without
+// near duplicates, but no more than the greatest of kReplayedKs needs.
+constexpr uint64_t kRowsPerTruthHit = 16;
+constexpr uint32_t kMinTruthK = kDuplicateSearchK + (2 * kCalibrationK);
+constexpr uint32_t kMaxTruthK = kReplayedKs.back() + kCalibrationK;
 
 // Returns a request per node. Each `row_count` is the size of its sources.
 std::map<NodeId, proto::SampleRowsRequest> AssignSources(
@@ -148,15 +154,19 @@ Task<absl::StatusOr<double>> HoldOutDuplicates(const SearchContext& context,
 // Per search, the results of all queries.
 using SearchResults = std::vector<std::vector<SearchResult>>;
 
+struct BatchSearch {
+  std::vector<QueryInput> inputs;
+  SearchOptions options;
+};
+
 // Concurrently, because workers retain a replaced snapshot only for seconds.
 Task<absl::StatusOr<SearchResults>> SearchConcurrently(
     const SearchContext& context, const ReadScope& scope,
-    const std::vector<QueryInput>& inputs,
-    std::vector<SearchOptions> searches) {
+    std::vector<BatchSearch> searches) {
   std::vector<Task<absl::StatusOr<std::vector<SearchResult>>>> tasks;
   tasks.reserve(searches.size());
-  for (const SearchOptions& options : searches) {
-    tasks.push_back(SearchAll(context, scope, inputs, options));
+  for (auto& [inputs, options] : searches) {
+    tasks.push_back(SearchAll(context, scope, std::move(inputs), options));
   }
   SearchResults results;
   for (auto& search : co_await WaitForAll(context.loop, std::move(tasks))) {
@@ -166,29 +176,41 @@ Task<absl::StatusOr<SearchResults>> SearchConcurrently(
   co_return results;
 }
 
-// Returns the hits of one query in all of `searches`, with repetitions.
-std::vector<Hit> CollectHits(
+// Returns the distinct hits of one query in all of `searches`, nearest first.
+std::vector<Candidate> CollectNeighbors(
     std::span<const std::vector<SearchResult>> searches, size_t query) {
-  std::vector<Hit> hits;
+  std::vector<Candidate> rows;
   for (const std::vector<SearchResult>& results : searches) {
-    std::ranges::copy(results[query].hits, std::back_inserter(hits));
+    const SearchResult& result = results[query];
+    for (size_t i = 0; i < result.hits.size(); ++i) {
+      const Hit& hit = result.hits[i];
+      rows.push_back({hit.distance, hit.distance, hit.id,
+                      result.list_indexes.empty() ? Candidate::kUnknownList
+                                                  : result.list_indexes[i]});
+    }
   }
-  return hits;
+  SortByKey(rows);
+  rows.erase(std::ranges::unique(rows, {}, &Candidate::id).begin(), rows.end());
+  return rows;
 }
 
 // Compares each of the first `trial_count` searches with the others together.
-// Omits the queries that have no neighbor.
+// A query whose input holds out all of its neighbors gets no trial.
 RecallTrials ScoreTrials(const SearchResults& searches, size_t trial_count,
-                         uint32_t k) {
-  RecallTrials trials;
-  for (size_t query = 0; query < searches.front().size(); ++query) {
-    const std::vector<Hit> truth =
-        CollectHits(std::span(searches).subspan(trial_count), query);
-    if (truth.empty()) continue;
-    trials.emplace_back();
+                         std::span<const QueryInput> inputs, uint32_t k) {
+  RecallTrials trials(inputs.size());
+  for (size_t query = 0; query < inputs.size(); ++query) {
+    std::vector<Candidate> neighbors =
+        CollectNeighbors(std::span(searches).subspan(trial_count), query);
+    inputs[query].RemoveHeldOutRows(neighbors);
+    if (neighbors.empty()) continue;
+    std::vector<Hit> truth;
+    for (const Candidate& row : neighbors | std::views::take(k)) {
+      truth.push_back({row.id, row.distance});
+    }
     for (const auto& results : std::span(searches).first(trial_count)) {
       const SearchResult& result = results[query];
-      trials.back().push_back(
+      trials[query].push_back(
           {ComputeSampleRecall(result.hits, truth, k).value(),
            result.stats.probe_count});
     }
@@ -202,16 +224,53 @@ std::vector<SearchOptions> MakeTruthSearches(const ReadScope& scope,
                                              SearchOptions options,
                                              double probe_count) {
   const uint32_t list_count = scope.layout->GetMaxListCount();
+  options.k = std::clamp<uint64_t>(
+      scope.layout->GetRowCount() / kRowsPerTruthHit, kMinTruthK, kMaxTruthK);
   SearchOptions exact = options;
   exact.probe_count = CountCheapExactLists(
       *scope.layout, scope.snapshot.manifest->settings().dimension());
   exact.is_exact = true;
   if (exact.probe_count == list_count) return {exact};
-  options.k = kTruthK;
   options.probe_count =
       std::max({kMinTruthProbeCount, list_count / kListsPerTruthProbe,
                 static_cast<uint32_t>(kTruthProbeFactor * probe_count)});
   return {exact, options};
+}
+
+// Appends two replays to the `trials` of the stored row `id`: as a further view
+// of a stored item, which has its near duplicates as neighbors, and as an
+// unseen item. Appends none if a worker of an older release has omitted a row's
+// list.
+void AppendReplayedTrials(const ProbeRuleSetup& rule,
+                          size_t typical_probe_count, RowId id,
+                          const QueryInput& input,
+                          std::vector<Candidate> neighbors,
+                          std::vector<RecallTrial>& trials) {
+  if (trials.empty() || std::ranges::count(neighbors, Candidate::kUnknownList,
+                                           &Candidate::list_index) > 0) {
+    return;
+  }
+  const auto rank_lists = [&](size_t depth) {
+    return std::move(
+        RankModels(rule.models, {input.vector, input.vector.size()}, depth)[0]
+            .rankings);
+  };
+  TrialReplay replay(rule.statistics, rank_lists, rule.goal.allowed_miss_share,
+                     typical_probe_count);
+  std::erase_if(neighbors, [&](const Candidate& row) { return row.id == id; });
+  std::vector<RecallTrial> replayed = replay.ReplayTrials(neighbors);
+  std::ranges::copy(replayed, std::back_inserter(trials));
+  const size_t neighbor_count = neighbors.size();
+  input.RemoveHeldOutRows(neighbors);
+  if (neighbors.size() < neighbor_count)
+    replayed = replay.ReplayTrials(neighbors);
+  std::ranges::copy(replayed, std::back_inserter(trials));
+}
+
+size_t ComputeMeanProbeCount(std::span<const SearchResult> results) {
+  size_t sum = 0;
+  for (const SearchResult& result : results) sum += result.stats.probe_count;
+  return sum / results.size();
 }
 
 }  // namespace
@@ -235,13 +294,15 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
         (co_await HoldOutDuplicates(context, scope, queries, {}, inputs))
             .status());
   }
-  std::vector<SearchOptions> options = {
-      {.k = request.k, .probe_count = request.probe_count},
-      {.k = request.k, .probe_count = kMaxListCount, .is_exact = true}};
+  std::vector<BatchSearch> batches = {
+      {inputs, {.k = request.k, .probe_count = request.probe_count}},
+      {inputs,
+       {.k = request.k, .probe_count = kMaxListCount, .is_exact = true}}};
   SIVF_CO_ASSIGN_OR_RETURN(
       const SearchResults searches,
-      co_await SearchConcurrently(context, scope, inputs, std::move(options)));
-  const RecallTrials trials = ScoreTrials(searches, 1, request.k);
+      co_await SearchConcurrently(context, scope, std::move(batches)));
+  RecallTrials trials = ScoreTrials(searches, 1, inputs, request.k);
+  std::erase_if(trials, std::ranges::empty);
   if (trials.empty()) {
     co_return absl::InvalidArgumentError(
         "the collection has too few rows to measure recall");
@@ -270,16 +331,43 @@ Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
   SIVF_CO_ASSIGN_OR_RETURN(
       const double probe_count,
       co_await HoldOutDuplicates(context, scope, queries, base, inputs));
-  std::vector<SearchOptions> options;
+  std::vector<BatchSearch> batches;
   for (const float margin : kTrialMargins) {
-    options.emplace_back(base).trial_margin = margin;
+    batches.emplace_back(inputs, base).options.trial_margin = margin;
   }
-  std::ranges::copy(MakeTruthSearches(scope, base, probe_count),
-                    std::back_inserter(options));
+  for (const SearchOptions& truth :
+       MakeTruthSearches(scope, base, probe_count)) {
+    batches.emplace_back(CreateQueryInputs(queries.GetVectors()), truth);
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       const SearchResults searches,
-      co_await SearchConcurrently(context, scope, inputs, std::move(options)));
-  co_return ScoreTrials(searches, kTrialMargins.size(), kCalibrationK);
+      co_await SearchConcurrently(context, scope, std::move(batches)));
+  RecallTrials trials =
+      ScoreTrials(searches, kTrialMargins.size(), inputs, kCalibrationK);
+
+  const SearchOptions replayed{.k = kCalibrationK, .trial_margin = 0};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const SearchSetup setup,
+      co_await CreateSearchSetup(context, scope, replayed));
+  // A low count ranks few lists, which errs towards a greater margin.
+  const size_t typical_probe_count = ComputeMeanProbeCount(searches[1]);
+  const auto replay_chunk = [&](size_t begin, size_t count) {
+    if (!setup.rule.has_value()) return;
+    for (size_t i = begin; i < begin + count; ++i) {
+      AppendReplayedTrials(
+          *setup.rule, typical_probe_count, queries.ids[i], inputs[i],
+          CollectNeighbors(std::span(searches).subspan(kTrialMargins.size()),
+                           i),
+          trials[i]);
+    }
+  };
+  if (!co_await RunQueryChunks(context.loop, context.executor, inputs.size(),
+                               scope.deadline, replay_chunk)) {
+    co_return absl::DeadlineExceededError(
+        "the deadline passed during the replay of calibration trials");
+  }
+  std::erase_if(trials, std::ranges::empty);
+  co_return trials;
 }
 
 }  // namespace sivf

@@ -16,7 +16,8 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
     const RecallRequest& request);
 
 // Searches the segments with each stored row of `queries` and each of
-// kTrialMargins. Omits the queries that have no neighbor.
+// kTrialMargins, and appends the replayed trials that FitMargin takes. Omits
+// the queries that have no neighbor.
 Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
     const SearchContext& context, ReadScope scope, const RowBatch& queries);
 

@@ -55,6 +55,10 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
     rule.goal.may_lack_rows = MayHaveRemovedRows(snapshot);
     if (calibration.has_margin()) {
       rule.goal.calibrated_margin = calibration.margin();
+      rule.goal.replayed_margins = {
+          calibration.replayed_margins().data(),
+          static_cast<size_t>(calibration.replayed_margins_size())};
+      rule.goal.calibrated_probe_count = calibration.probe_count();
     }
   }
   for (const auto& model : rule.models) {

@@ -13,18 +13,19 @@
 namespace sivf {
 namespace {
 
-std::vector<Hit> SelectHits(TopK top_k, const QueryInput& input, size_t k) {
+void SelectHits(TopK top_k, const QueryInput& input,
+                const SearchOptions& options, SearchResult& result) {
   std::vector<Candidate> candidates = std::move(top_k).TakeSorted();
   input.RemoveHeldOutRows(candidates);
-  candidates.resize(std::min(candidates.size(), k));
-  std::vector<Hit> hits;
-  hits.reserve(candidates.size());
-  for (const Candidate& candidate : candidates) {
-    hits.push_back({candidate.id, candidate.distance});
+  candidates.resize(std::min<size_t>(candidates.size(), options.k));
+  std::ranges::sort(candidates, {}, [](const Candidate& row) {
+    return std::tie(row.distance, row.id);
+  });
+  result.hits.reserve(candidates.size());
+  for (const Candidate& row : candidates) {
+    result.hits.push_back({row.id, row.distance});
+    if (options.is_calibration) result.list_indexes.push_back(row.list_index);
   }
-  std::ranges::sort(
-      hits, {}, [](const Hit& hit) { return std::tie(hit.distance, hit.id); });
-  return hits;
 }
 
 // An ID has one live row in a snapshot, so the queries can share one table.
@@ -107,8 +108,7 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
               options.compiled_filter.empty() ? nullptr : &filter);
   }
   for (size_t i = 0; i < plans.size(); ++i) {
-    results[i].hits =
-        SelectHits(std::move(top_ks[i]), plans[i]->GetInput(), options.k);
+    SelectHits(std::move(top_ks[i]), plans[i]->GetInput(), options, results[i]);
     DescribeSearch(merge.snapshot, *plans[i], results[i]);
   }
   if (options.includes_attributes) AddHitAttributes(tail, plans, results);
