@@ -48,6 +48,10 @@ constexpr double kHighTargetRecall = 0.98;
 // reserve.
 constexpr double kMaxUnreservedTinyMiss = 0.01;
 
+// A row that is 5% longer than the others weighs as much as 265,000 of them.
+constexpr double kNormExponent = 256;
+constexpr double kLongRowGrowthFactor = 1.25;
+
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
 // Trials without a miss are consistent with this many expected ones.
@@ -184,6 +188,20 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
   std::vector<RowId> ids(count);
   std::ranges::transform(rows.first(count), ids.begin(), &RowExcess::id);
   return ids;
+}
+
+double ComputeSoftMaxNorm(std::span<const double> norms) {
+  const double max_norm = norms.empty() ? 0 : std::ranges::max(norms);
+  if (max_norm == 0) return 0;
+  double sum = 0;
+  for (const double norm : norms)
+    sum += std::pow(norm / max_norm, kNormExponent);
+  return max_norm * std::pow(sum, 1 / kNormExponent);
+}
+
+bool HasGainedLongRows(double calibrated_norm, double current_norm) {
+  return current_norm >
+         calibrated_norm * std::pow(kLongRowGrowthFactor, 1 / kNormExponent);
 }
 
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,

@@ -45,6 +45,14 @@ struct RowExcess {
 // ascend. An unseen query would have no such near duplicates.
 std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows);
 
+// Returns slightly more than the greatest of `norms`, and the more, the more of
+// them are near it. Results for disjoint sets combine like single norms.
+double ComputeSoftMaxNorm(std::span<const double> norms);
+
+// Compares results of ComputeSoftMaxNorm. Under kDot, even a few longer rows
+// are the first hits of many queries, so they invalidate a calibration.
+bool HasGainedLongRows(double calibrated_norm, double current_norm);
+
 // What one search found.
 struct RecallTrial {
   double recall = 0;

@@ -1,1 +1,1 @@
-sivf_add_module(worker DEPENDS sivf_metadata sivf_segment TEST_DEPENDS sivf_simulation)
+sivf_add_module(worker DEPENDS sivf_metadata sivf_probing sivf_segment TEST_DEPENDS sivf_simulation)

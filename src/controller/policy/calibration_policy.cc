@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
@@ -67,6 +68,14 @@ uint64_t CountAddedRows(const proto::Manifest& manifest) {
   return manifest.added_row_count() - manifest.calibration().added_row_count();
 }
 
+double CombineSoftMaxNorms(const proto::Manifest& manifest) {
+  std::vector<double> norms;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    norms.push_back(segment.soft_max_norm());
+  }
+  return ComputeSoftMaxNorm(norms);
+}
+
 }  // namespace
 
 const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest) {
@@ -99,6 +108,7 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
                                              fingerprints.end());
   calibration.set_added_row_count(manifest.added_row_count());
   calibration.set_last_segment_id(manifest.last_segment_id());
+  calibration.set_soft_max_norm(CombineSoftMaxNorms(manifest));
   return calibration;
 }
 
@@ -109,7 +119,9 @@ bool NeedsCalibration(const proto::Manifest& manifest, double added_share) {
          (!HasCurrentMargin(manifest) ||
           CountAddedRows(manifest) >= added_share * measured_count ||
           row_count <= kShrinkFactor * measured_count ||
-          CountUncalibratedRows(manifest) >= kRewrittenShare * row_count);
+          CountUncalibratedRows(manifest) >= kRewrittenShare * row_count ||
+          HasGainedLongRows(manifest.calibration().soft_max_norm(),
+                            CombineSoftMaxNorms(manifest)));
 }
 
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,

@@ -22,7 +22,7 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
 
 // Returns whether, since the calibration, the target recall has changed, or the
 // segments have changed their models, lost or rewritten notably many rows, or
-// received `added_share` times the rows they had.
+// received long rows or `added_share` times the rows they had.
 bool NeedsCalibration(const proto::Manifest& manifest, double added_share);
 
 // Returns how many stored rows a calibration uses as queries.

@@ -29,6 +29,22 @@ TEST(CalibrationPolicyTest, RecalibratesWhenRowsOrModelsChange) {
   EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
+TEST(CalibrationPolicyTest, RecalibratesWhenASegmentAddsLongRows) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_rows = [&](size_t row_count, double norm) {
+    AddTestSegment(manifest, row_count)
+        .set_soft_max_norm(ComputeSoftMaxNorm(std::vector(row_count, norm)));
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  EXPECT_TRUE(add_rows(100'000, 1));
+  EXPECT_FALSE(add_rows(1000, 1));
+  EXPECT_TRUE(add_rows(1, 1.1));
+  EXPECT_TRUE(add_rows(20, 1.1));
+  EXPECT_FALSE(add_rows(1, 1.1));
+}
+
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
   EXPECT_EQ(MakeProvisionalCalibration(manifest, 4).probe_count(), 4);

@@ -8,6 +8,7 @@
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
 #include "metadata/state_version.h"
+#include "probing/calibration.h"
 #include "segment/build/segment_writer.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -18,6 +19,14 @@ namespace {
 
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
+
+double MeasureSoftMaxNorm(MatrixView rows) {
+  std::vector<double> norms(rows.GetRowCount());
+  for (size_t row = 0; row < norms.size(); ++row) {
+    norms[row] = ComputeNorm(rows.GetRow(row));
+  }
+  return ComputeSoftMaxNorm(norms);
+}
 
 // Cuts a stream of rows into segments, and writes and loads them.
 class SegmentBuilder {
@@ -110,10 +119,17 @@ class SegmentBuilder {
             ? kAllSegmentFeatures
             : kNoSegmentFeatures;
     const uint32_t checksum_seed = task_.ChooseChecksumSeed(key);
+    const bool measures_norms =
+        model_->GetMetric() == Metric::kDot &&
+        CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok();
+    double soft_max_norm = 0;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
+        if (measures_norms) {
+          soft_max_norm = MeasureSoftMaxNorm(input.rows.GetVectors());
+        }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
                                   context.node.background_executor, file,
@@ -128,6 +144,7 @@ class SegmentBuilder {
     }
     written_keys_.push_back(key);
     info = DescribeSegment(key, summary);
+    info.set_soft_max_norm(soft_max_norm);
     const auto manifest = context.GetLatestManifest();
     Throttle throttle = task_.MakeThrottle();
     co_return (co_await context.cache.LoadSegment(info, *manifest, throttle))
