@@ -60,10 +60,13 @@ constexpr double kUnseenMissCount = 3;
 // Returns the upper confidence bound of the missed share of trial `index`.
 double BoundMiss(const RecallTrials& trials, size_t index,
                  double standard_error_count) {
-  const auto count = static_cast<double>(trials.size());
+  const auto count = static_cast<double>(std::ranges::count_if(
+      trials, [&](const auto& query) { return !query[index].is_skipped; }));
+  if (count < 2) return kMinMissShare;
   double mean = 0;
   double mean_square = 0;
   for (const std::vector<RecallTrial>& query : trials) {
+    if (query[index].is_skipped) continue;
     const double miss = 1 - query[index].recall;
     mean += miss / count;
     mean_square += miss * miss / count;

@@ -57,6 +57,7 @@ bool HasGainedLongRows(double calibrated_norm, double current_norm);
 struct RecallTrial {
   double recall = 0;
   uint32_t probe_count = 0;
+  bool is_skipped = false;  // Then the fit ignores it.
 };
 
 // Per query, its searches with the different options.

@@ -98,7 +98,10 @@ float InterpolateCalibratedMargin(const ProbeGoal& goal, double row_count) {
   const float second = std::max(goal.calibrated_margin, margins[upper]);
   // The required margin can change abruptly, so the greater one prevails.
   const float distance = first > second ? weight : 1 - weight;
-  return std::max(first, second) -
+  // It peaks where k exceeds a cluster's rows, which may be between the two.
+  const bool may_peak =
+      row_count > kCalibrationK && std::max(first, second) > kMaxReliableMargin;
+  return std::max(first, second) + (may_peak ? 4 * weight * (1 - weight) : 0) -
          (distance * distance * distance * std::abs(first - second));
 }
 

@@ -30,8 +30,8 @@ inline constexpr size_t kMinRankingDepth = 32;
 inline constexpr uint32_t kCalibrationK = 50;
 
 // Calibration also fits a margin for each of these values of k.
-inline constexpr std::array<uint32_t, 6> kReplayedKs = {
-    1, 3, 10, kCalibrationK, 200, 1000};
+inline constexpr std::array<uint32_t, 12> kReplayedKs = {
+    1, 3, 10, 22, kCalibrationK, 100, 200, 450, 1000, 2200, 4700, 10000};
 
 // Values of ProbeGoal::calibrated_margin.
 inline constexpr float kMinCalibratedMargin = -2;

@@ -1,6 +1,7 @@
 #include "probing/trial_replay.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <utility>
 
@@ -55,20 +56,28 @@ TrialReplay::TrialReplay(std::span<const ListStatistics> models,
 }
 
 std::vector<RecallTrial> TrialReplay::ReplayTrials(
-    std::span<const Candidate> neighbors) {
+    std::span<const Candidate> neighbors, size_t max_k) {
   std::vector<RecallTrial> trials;
   trials.reserve(kReplayedKs.size() * kReplayedMargins.size());
+  std::array<RecallTrial, kReplayedMargins.size()> series;
+  uint32_t series_k = 0;
   for (const uint32_t k : kReplayedKs) {
-    RecallTrial trial;
-    for (const float margin : kReplayedMargins) {
-      if (1 - trial.recall > kNegligibleMissShare * allowed_miss_share_) {
-        trial = ReplaySearch(neighbors,
-                             {.k = std::min<uint32_t>(k, neighbors.size()),
-                              .allowed_miss_share = allowed_miss_share_,
-                              .calibrated_margin = margin});
+    if (k > max_k) break;
+    // A few more neighbors would yield about the same series.
+    if (neighbors.size() > series_k + (series_k / 8)) {
+      series_k = std::min<uint32_t>(k, neighbors.size());
+      RecallTrial trial;
+      for (size_t i = 0; i < series.size(); ++i) {
+        if (1 - trial.recall > kNegligibleMissShare * allowed_miss_share_) {
+          trial = ReplaySearch(neighbors,
+                               {.k = series_k,
+                                .allowed_miss_share = allowed_miss_share_,
+                                .calibrated_margin = kReplayedMargins[i]});
+        }
+        series[i] = trial;
       }
-      trials.push_back(trial);
     }
+    trials.insert(trials.end(), series.begin(), series.end());
   }
   return trials;
 }

@@ -26,8 +26,9 @@ class TrialReplay {
 
   // Returns a trial for each of kReplayedKs and, within it, each of
   // kReplayedMargins. Requires one or more `neighbors`, sorted by key. A k
-  // above their number is replayed as that number.
-  std::vector<RecallTrial> ReplayTrials(std::span<const Candidate> neighbors);
+  // above their number is replayed as that number. Omits each k above `max_k`.
+  std::vector<RecallTrial> ReplayTrials(std::span<const Candidate> neighbors,
+                                        size_t max_k);
 
  private:
   RecallTrial ReplaySearch(std::span<const Candidate> neighbors,

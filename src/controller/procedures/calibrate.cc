@@ -1,5 +1,6 @@
 #include "controller/procedures/calibrate.h"
 
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -85,7 +86,10 @@ CalibrationResult MeasureMargin(const Scope& scope,
       "rows, and the margins [%s] for k = [%s]",
       scope.term.GetCollection()->GetName(), fitted.margin,
       fitted.mean_probe_count, CountUnmarkedRows(manifest),
-      absl::StrJoin(fitted.replayed_margins, ", "),
+      absl::StrJoin(fitted.replayed_margins, ", ",
+                    [](std::string* text, float margin) {
+                      absl::StrAppendFormat(text, "%.2f", margin);
+                    }),
       absl::StrJoin(kReplayedKs, ", "));
   co_return MakeCalibration(manifest, fitted);
 }

@@ -26,11 +26,18 @@ namespace {
 constexpr uint32_t kMinTruthProbeCount = 512;
 constexpr uint32_t kListsPerTruthProbe = 64;
 constexpr double kTruthProbeFactor = 6;
-// The truth has this share of the rows, and enough of them for a top 50 without
-// near duplicates, but no more than the greatest of kReplayedKs needs.
-constexpr uint64_t kRowsPerTruthHit = 16;
-constexpr uint32_t kMinTruthK = kDuplicateSearchK + (2 * kCalibrationK);
-constexpr uint32_t kMaxTruthK = kReplayedKs.back() + kCalibrationK;
+// Quantization discards a few rows near the k-th, so the truth has a greater k.
+constexpr uint32_t kTruthK = 200;
+
+// The recall of a greater k varies less between queries, and its truth is
+// costly. So only one query in `period` gets it.
+struct DeepTruth {
+  uint32_t k = 0;
+  size_t period = 1;
+};
+constexpr std::array<DeepTruth, 2> kDeepTruths = {
+    {{1000, 4}, {kReplayedKs.back(), 16}}};
+constexpr uint64_t kMinRowsPerTruthHit = 8;
 
 // Returns a request per node. Each `row_count` is the size of its sources.
 std::map<NodeId, proto::SampleRowsRequest> AssignSources(
@@ -181,6 +188,7 @@ std::vector<Candidate> CollectNeighbors(
     std::span<const std::vector<SearchResult>> searches, size_t query) {
   std::vector<Candidate> rows;
   for (const std::vector<SearchResult>& results : searches) {
+    if (query >= results.size()) continue;
     const SearchResult& result = results[query];
     for (size_t i = 0; i < result.hits.size(); ++i) {
       const Hit& hit = result.hits[i];
@@ -224,8 +232,6 @@ std::vector<SearchOptions> MakeTruthSearches(const ReadScope& scope,
                                              SearchOptions options,
                                              double probe_count) {
   const uint32_t list_count = scope.layout->GetMaxListCount();
-  options.k = std::clamp<uint64_t>(
-      scope.layout->GetRowCount() / kRowsPerTruthHit, kMinTruthK, kMaxTruthK);
   SearchOptions exact = options;
   exact.probe_count = CountCheapExactLists(
       *scope.layout, scope.snapshot.manifest->settings().dimension());
@@ -237,6 +243,30 @@ std::vector<SearchOptions> MakeTruthSearches(const ReadScope& scope,
   return {exact, options};
 }
 
+// Repeats the last of `batches` with each of kDeepTruths. Returns the greatest
+// k to replay for each query. Those of the deepest truth stand for any greater
+// k.
+std::vector<size_t> AppendDeepTruthSearches(const ReadScope& scope,
+                                            std::vector<BatchSearch>& batches) {
+  // In few dimensions, the distance to a centroid predicts that to its rows, so
+  // the estimate does not fail at a greater k.
+  const uint64_t dimension = scope.snapshot.manifest->settings().dimension();
+  const uint64_t max_truth_k = std::min(
+      dimension * dimension, scope.layout->GetRowCount() / kMinRowsPerTruthHit);
+  std::vector<size_t> max_ks(batches.back().inputs.size(), kTruthK);
+  for (const auto& [k, period] : kDeepTruths) {
+    BatchSearch deep = batches.back();
+    deep.options.k = std::min<uint64_t>(k, max_truth_k);
+    if (2 * deep.options.k < 3 * batches.back().options.k) break;
+    deep.options.is_exact = false;
+    deep.inputs.resize(std::max<size_t>(1, max_ks.size() / period));
+    std::fill_n(max_ks.begin(), deep.inputs.size(), k);
+    batches.push_back(std::move(deep));
+  }
+  std::fill_n(max_ks.begin(), batches.back().inputs.size(), kReplayedKs.back());
+  return max_ks;
+}
+
 // Appends two replays to the `trials` of the stored row `id`: as a further view
 // of a stored item, which has its near duplicates as neighbors, and as an
 // unseen item. Appends none if a worker of an older release has omitted a row's
@@ -244,7 +274,7 @@ std::vector<SearchOptions> MakeTruthSearches(const ReadScope& scope,
 void AppendReplayedTrials(const ProbeRuleSetup& rule,
                           size_t typical_probe_count, RowId id,
                           const QueryInput& input,
-                          std::vector<Candidate> neighbors,
+                          std::vector<Candidate> neighbors, size_t max_k,
                           std::vector<RecallTrial>& trials) {
   if (trials.empty() || std::ranges::count(neighbors, Candidate::kUnknownList,
                                            &Candidate::list_index) > 0) {
@@ -258,12 +288,17 @@ void AppendReplayedTrials(const ProbeRuleSetup& rule,
   TrialReplay replay(rule.statistics, rank_lists, rule.goal.allowed_miss_share,
                      typical_probe_count);
   std::erase_if(neighbors, [&](const Candidate& row) { return row.id == id; });
-  std::vector<RecallTrial> replayed = replay.ReplayTrials(neighbors);
+  std::vector<RecallTrial> replayed = replay.ReplayTrials(neighbors, max_k);
+  replayed.resize(kReplayedKs.size() * kReplayedMargins.size(),
+                  {.is_skipped = true});
   std::ranges::copy(replayed, std::back_inserter(trials));
+  // A top k of this many times the duplicates is nearly the same without them.
+  constexpr size_t kMaxHitsPerDuplicate = 16;
   const size_t neighbor_count = neighbors.size();
   input.RemoveHeldOutRows(neighbors);
-  if (neighbors.size() < neighbor_count)
-    replayed = replay.ReplayTrials(neighbors);
+  max_k = std::min(max_k,
+                   kMaxHitsPerDuplicate * (neighbor_count - neighbors.size()));
+  std::ranges::copy(replay.ReplayTrials(neighbors, max_k), replayed.begin());
   std::ranges::copy(replayed, std::back_inserter(trials));
 }
 
@@ -335,10 +370,16 @@ Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
   for (const float margin : kTrialMargins) {
     batches.emplace_back(inputs, base).options.trial_margin = margin;
   }
-  for (const SearchOptions& truth :
-       MakeTruthSearches(scope, base, probe_count)) {
-    batches.emplace_back(CreateQueryInputs(queries.GetVectors()), truth);
+  // The truth includes the held-out rows, which one of the replays needs.
+  SearchOptions truth = base;
+  for (const QueryInput& input : inputs) {
+    truth.k = std::max<uint32_t>(truth.k, kTruthK + input.held_out_ids.size());
   }
+  for (const SearchOptions& options :
+       MakeTruthSearches(scope, truth, probe_count)) {
+    batches.emplace_back(CreateQueryInputs(queries.GetVectors()), options);
+  }
+  const std::vector<size_t> max_ks = AppendDeepTruthSearches(scope, batches);
   SIVF_CO_ASSIGN_OR_RETURN(
       const SearchResults searches,
       co_await SearchConcurrently(context, scope, std::move(batches)));
@@ -358,7 +399,7 @@ Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
           *setup.rule, typical_probe_count, queries.ids[i], inputs[i],
           CollectNeighbors(std::span(searches).subspan(kTrialMargins.size()),
                            i),
-          trials[i]);
+          max_ks[i], trials[i]);
     }
   };
   if (!co_await RunQueryChunks(context.loop, context.executor, inputs.size(),
