@@ -163,7 +163,7 @@ TEST(ProbeRuleTest, GivesAllOfKToASmallModelThatHoldsAllHits) {
 TEST(ProbeRuleTest, AppliesAReplayedMarginOnlyNearItsK) {
   const TestLists lists;
   std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
-  margins.back() = kExhaustiveMargin;
+  std::fill(margins.end() - 2, margins.end(), kExhaustiveMargin);
   ProbeGoal goal = kGoal;
   goal.replayed_margins = margins;
   EXPECT_EQ(lists.Decide(goal), lists.Decide(kGoal));
