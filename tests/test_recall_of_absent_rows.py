@@ -6,7 +6,7 @@ import pytest
 from support.attributes import MirroredCollection
 from support.oracle import generate_vectors
 from support.recall_measurement import BruteForce, RecallMeter
-from support.workload import import_vectors
+from support.workload import import_vectors, run_client_command
 
 ROW_COUNT = 60_000
 QUERY_COUNT = 1000
@@ -41,7 +41,10 @@ def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
         assert measurement.scanned_share < 0.6, f"k={k}"
 
 
-def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(collection):
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(
+    collection, tmp_path, is_restored
+):
     random = np.random.default_rng(12)
     centers = 0.9 * random.standard_normal((25, 14))
     scales = random.uniform(0.6, 1.4, (len(centers), 1))
@@ -56,6 +59,10 @@ def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(co
     import_vectors(collection, rows)
     collection.delete(np.flatnonzero(categories < 3).tolist())
     collection.post("compact", full=True)
+    if is_restored:
+        run_client_command("backup", collection, tmp_path / "backup")
+        collection.client.call("DELETE", collection.path)
+        run_client_command("restore", collection, tmp_path / "backup")
 
     meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)
     measurement = meter.measure_recall()

@@ -12,6 +12,7 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -79,6 +80,10 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
   const uint64_t trained_row_count = job.import_options().trained_row_count();
   if (model.has_value() && (has_centroids || trained_row_count != 0)) {
     model->set_trained_row_count(trained_row_count);
+    model->set_has_imported_centroids(
+        has_centroids && CheckNodesUpgraded(scope.term.GetContext().directory,
+                                            kVerifiedStateVersion)
+                             .ok());
   }
   co_return model;
 }

@@ -48,10 +48,16 @@ bool MayHaveRemovedRows(const Snapshot& snapshot) {
   const proto::Manifest& manifest = *snapshot.manifest;
   const SegmentRowCounts counts = CountSegmentRows(snapshot);
   uint64_t list_count = 1;
+  uint64_t total_row_count = manifest.added_row_count();
   for (const proto::ModelInfo& model : manifest.models()) {
+    if (model.has_imported_centroids() || model.trained_row_count() == 0) {
+      return true;
+    }
     list_count = std::max<uint64_t>(list_count, model.list_count());
+    // A restore by an older release has not marked the model.
+    total_row_count = std::max(total_row_count, model.trained_row_count());
   }
-  return manifest.added_row_count() + counts.change_count >=
+  return total_row_count + counts.change_count >=
          counts.unmarked_count + (counts.unmarked_count / list_count);
 }
 

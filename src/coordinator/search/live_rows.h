@@ -11,7 +11,7 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot);
 
 // Returns whether as many rows as a mean list holds may ever have been deleted
 // or replaced. A later calibration does not help: the centroids of their region
-// stay.
+// stay. Imported centroids may have been trained on rows that are absent too.
 bool MayHaveRemovedRows(const Snapshot& snapshot);
 
 }  // namespace sivf
