@@ -40,7 +40,7 @@ limit for the last three quarters is therefore 36% instead of the table's 40%, w
   bound put 5% of the nearest rows behind the second, on 8 views per item. The hits are now chosen by distance (`RanksTheSampleOfASmallKByDistance`).
 - Rows first counted as absent only until the next calibration. In the first run on five new datasets, four met the target. The fifth
   had heavy tails, so its thinned lists were not nearly empty, and after a compaction it got 0.909 at `k` = 10 and 0.885 at 50. Any
-  removal in a collection's history now counts, which gave 0.974 (17%) and 0.972 (21%). A restore loses that history.
+  removal in a collection's history now counts, which gave 0.974 (17%) and 0.972 (21%). A restore [lost that history](bug-absent-rows-unnoticed.md).
 - Growing by half instead of doubling saved a sixth of the rows, but takes more rounds.
 
 **Tests.** `test_queries_of_an_absent_category_reach_target_recall` (0.88 to 0.94 before), `EstimateCheckTest`, and the list indexes in `SegmentReaderTest`.
@@ -48,4 +48,4 @@ limit for the last three quarters is therefore 36% instead of the table's 40%, w
 **Cost.** Affected queries scan 2 to 8 times the rows, in more rounds, and overshoot the target. Where rows may be absent, which
 includes every collection with a history of deletes or updates, ordinary queries scanned 8 to 20% more rows at `k` = 10 and 50, and up to 45% more at `k` = 1. A
 default search with `k` below 32 selects 34 candidates. A candidate has 32 bytes instead of 24, and a scan response has the new
-field `list_indexes`. Workers of older releases omit it, so the check does not see their hits during a rolling upgrade.
+field `list_indexes`. Workers of older releases omit it, so a rolling upgrade [needs another check](bug-absent-rows-unnoticed.md).
