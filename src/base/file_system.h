@@ -49,6 +49,12 @@ struct FileVersion {
   uint64_t modification_time = 0;  // In an unspecified unit.
 };
 
+struct DiskSpace {
+  uint64_t available_bytes = 0;
+  uint64_t capacity_bytes = 0;  // 0 if the file system reports none.
+  uint64_t device_id = 0;       // Identifies the file system on this machine.
+};
+
 // An open file. Thread-safe.
 class File {
  public:
@@ -115,7 +121,7 @@ class FileSystem {
   virtual absl::Status SyncDirectory(const Path& directory) = 0;
 
   // Returns the space that remains for new files in `directory`.
-  virtual absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) = 0;
+  virtual absl::StatusOr<DiskSpace> GetDiskSpace(const Path& directory) = 0;
 
   // Returns how many pages of mapped files have become zeros so far.
   virtual uint64_t GetUnreadablePageCount() const = 0;

@@ -236,12 +236,15 @@ class PosixFileSystem final : public FileSystem {
     return names;
   }
 
-  absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) override {
+  absl::StatusOr<DiskSpace> GetDiskSpace(const Path& directory) override {
     std::error_code error;
-    const uint64_t byte_count =
-        std::filesystem::space(directory, error).available;
+    const auto space = std::filesystem::space(directory, error);
     if (error) return MakeFileError("examine", directory, error);
-    return byte_count;
+    struct stat attributes{};
+    if (stat(directory.c_str(), &attributes) != 0) {
+      return MakeErrnoError("stat", directory);
+    }
+    return DiskSpace{space.available, space.capacity, attributes.st_dev};
   }
 
   uint64_t GetUnreadablePageCount() const override {

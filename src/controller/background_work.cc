@@ -130,7 +130,13 @@ Task<absl::Status> SegmentMerger::operator()(Term& term) {
     idle_manifest_ = manifest;
     co_return absl::OkStatus();
   }
-  co_return co_await MergeSegments(term, std::move(merges));
+  const absl::Status status = co_await MergeSegments(term, std::move(merges));
+  if (absl::IsResourceExhausted(status)) {
+    SIVF_CO_RETURN_IF_ERROR(co_await AbortOrphanedTransactions(term));
+    SIVF_CO_RETURN_IF_ERROR(co_await ReclaimSegments(
+        term, SelectReclaimableSegments(*term.GetManifest())));
+  }
+  co_return status;
 }
 
 Task<absl::Status> SegmentMover::operator()(Term& term) {

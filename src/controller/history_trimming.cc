@@ -129,7 +129,8 @@ Task<absl::Status> SpillNextImportRecord(Term& term) {
           ->job_id();
   // An attempt that cannot succeed would still add two log entries.
   SIVF_CO_RETURN_IF_ERROR(SelectWorkers(term).status());
-  co_return co_await SpillWrites(term, job_id);
+  co_return co_await SpillWrites(term, job_id,
+                                 IsOverdue(snapshot, spilled_index));
 }
 
 }  // namespace sivf

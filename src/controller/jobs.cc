@@ -47,7 +47,7 @@ absl::Status MakeExpiryError(const proto::Job& job) {
                 kUploadTimeout / 1s));
 }
 
-Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
+Task<absl::Status> FlushAndMerge(const Scope& scope, bool is_full) {
   if (scope.term.GetManifest()->flushed_index() < scope.job_id) {
     SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                              co_await LockForJob(scope, {.tail = true}));
@@ -55,6 +55,17 @@ Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
   }
   if (!is_full) co_return absl::OkStatus();
   co_return co_await MergeAllSegments(scope);
+}
+
+Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
+  const absl::Status status = co_await FlushAndMerge(scope, is_full);
+  if (is_full && absl::IsResourceExhausted(status)) {
+    // The next attempt has more space and less to rewrite.
+    SIVF_CO_RETURN_IF_ERROR(co_await ReclaimAllSegments(scope));
+    co_return AddContext(status,
+                         "dropped the deleted rows, but merged nothing");
+  }
+  co_return status;
 }
 
 Task<absl::Status> EditCollection(const Scope& scope, const proto::Job& job) {

@@ -104,6 +104,11 @@ struct Scope {
   bool yields_to_jobs = false;
   // If set, returns an error once the work cannot succeed any more.
   std::function<absl::Status()> check_inputs;
+  // The work frees disk space or keeps the log from growing, so its files have
+  // DiskPriority::kReclamation.
+  bool reclaims_space = false;
+  // A worker whose disk stays full is left out if two copies remain.
+  bool allows_fewer_holders = false;
 };
 
 }  // namespace sivf

@@ -71,6 +71,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
         identity->sequence_number);
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
+  const DiskPriority priority = GetDiskPriority(command);
   const auto encode = [&] {
     return EncodeWrite(manifest->settings(), command, vectors);
   };
@@ -79,7 +80,8 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
       vectors.values.size() > kMaxInlineValueCount
           ? co_await RunOn(context.loop, context.disk_executor, encode)
           : encode());
-  co_return co_await collection.GetLog().Append(std::move(payload), deadline);
+  co_return co_await collection.GetLog().AppendWithPriority(std::move(payload),
+                                                            priority, deadline);
 }
 
 // Awaits `task` while it holds `byte_count` of `budget`, or yields its refusal.

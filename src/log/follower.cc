@@ -37,6 +37,10 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   const MonotonicTime now = context_.GetTime();
   context_.replica_contact_time = now;
   context_.last_leader_node_id = leader_node_id;
+  context_.is_quorum_writable =
+      request.has_is_quorum_writable()
+          ? std::optional(request.is_quorum_writable())
+          : std::nullopt;
   if (request.should_campaign()) {
     context_.leader_expiry_time = now;
   } else if (request.has_quorum()) {
@@ -56,6 +60,8 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   });
   proto::LogAppendResponse response = replica.MakeAppendResponse(is_accepted);
   response.set_storage_error(std::string(GetMessage(context_.storage_status)));
+  response.set_available_disk_bytes(context_.disk_space.available_bytes);
+  response.set_disk_capacity_bytes(context_.disk_space.capacity_bytes);
   co_return response;
 }
 

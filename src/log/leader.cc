@@ -82,8 +82,14 @@ absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
     return proposer.response;
   }
   proposer.request_number = request.request_number();
+  proposer.response.Clear();
   proposer.response.set_refusal(FindRefusal(request));
   if (proposer.response.refusal().empty()) {
+    RemoveRefusedProposals(
+        replica_.GetConfiguration(),
+        std::bind_front(&Leader::ObserveDisk, this),
+        replica_.GetLog().GetByteCountAfter(replica_.GetCommitIndex()), request,
+        proposer.response);
     for (proto::LogEntry& entry : *request.mutable_entries()) {
       const bool is_fence = state_machine.IsReplacementFence(entry.payload());
       replica_.AppendProposal(std::move(entry));
@@ -123,6 +129,9 @@ Task<> Leader::Run() {
     UpdateFailureTime(!context_.storage_status.ok(), context_.GetTime(),
                       storage_failure_time_);
     UpdatePeers();
+    context_.is_quorum_writable =
+        IsQuorumWritable(replica_.GetConfiguration(),
+                         std::bind_front(&Leader::ObserveDisk, this));
     AdvanceIndexes();
     AdvanceInstances();
     AdvanceReplacement();
@@ -300,7 +309,9 @@ ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
       node_id == context_.node.node_id
           ? storage_failure_time_
           : peers_.at(node_id)->storage_failure_time;
-  if (context_.GetTime() - kExclusionDelay >= failure_time) {
+  // An exclusion would make the log depend on a disk that is full itself.
+  if (context_.GetTime() - kExclusionDelay >= failure_time &&
+      context_.is_quorum_writable.value_or(true)) {
     return {.is_lost = true};
   }
   if (failure_time != MonotonicTime::max() &&
@@ -324,6 +335,17 @@ ReplicaObservation Leader::ObserveProcess(const NodeId& node_id) const {
   return {.instance_id = peer.instance_id,
           .can_commit = peer.last_response.is_recovered() &&
                         peer.last_response.storage_error().empty()};
+}
+
+ReplicaDisk Leader::ObserveDisk(const NodeId& node_id) const {
+  if (node_id == context_.node.node_id) {
+    return {true, !context_.storage_status.ok(), context_.disk_space};
+  }
+  if (!IsResponsive(node_id)) return {};
+  const proto::LogAppendResponse& response = peers_.at(node_id)->last_response;
+  return {true,
+          !response.storage_error().empty(),
+          {response.available_disk_bytes(), response.disk_capacity_bytes()}};
 }
 
 bool Leader::IsCounted(const NodeId& node_id) const {
@@ -460,6 +482,7 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
         replica_.GetCommittedConfiguration();
   }
   request.set_has_quorum(HasResponsiveQuorum());
+  request.set_is_quorum_writable(context_.is_quorum_writable.value_or(true));
   request.set_should_campaign(IsLeaving() &&
                               peer.commit_index == log.GetLastIndex());
   peer.sent_commit_index = request.commit_index();

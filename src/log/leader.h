@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 
+#include "log/disk_admission.h"
 #include "log/instance_changes.h"
 #include "log/log_context.h"
 
@@ -78,6 +79,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void UpdatePeers();
   ReplicaObservation ObserveReplica(const NodeId& node_id) const;
   ReplicaObservation ObserveProcess(const NodeId& node_id) const;
+  ReplicaDisk ObserveDisk(const NodeId& node_id) const;
   // Whether the process that last responded for `node_id` may count.
   bool IsCounted(const NodeId& node_id) const;
   bool IsResponsive(const NodeId& node_id) const;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "base/disk_budget.h"
 #include "cluster/node_context.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
@@ -122,6 +123,8 @@ struct LogContext {
   bool is_dropped = false;
   absl::Status storage_status;       // Of the last access to the log files.
   bool needs_storage_probe = false;  // A write is due even without entries.
+  DiskSpace disk_space;  // Of the log files, about a second ago or later.
+  std::optional<bool> is_quorum_writable;  // As the last leader has stated.
   // An error while the files lack what this replica has synced.
   absl::Status lost_files_status;
   // Until when a leader that reaches a quorum, perhaps this node, is presumed.

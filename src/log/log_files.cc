@@ -11,6 +11,7 @@
 #include "absl/strings/numbers.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/disk_budget.h"
 #include "base/logging.h"
 #include "log/validation.h"
 
@@ -206,6 +207,10 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
 
 absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) {
   SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(directory_));
+  // An attempt that cannot succeed would fill the disk until it fails.
+  SIVF_RETURN_IF_ERROR(CheckDiskSpace(file_system_, directory_,
+                                      DiskPriority::kControl,
+                                      checkpoint.data.size()));
   const Path path = directory_ / kCheckpointName;
   SIVF_RETURN_IF_ERROR(WriteFileAtomically(
       file_system_, path,
@@ -312,6 +317,16 @@ absl::Status LogFiles::VerifyFile(const FileInfo& file) const {
     offset = *end;
   }
   return absl::OkStatus();
+}
+
+DiskSpace LogFiles::GetDiskSpace() const {
+  return file_system_.GetDiskSpace(directory_).value_or(DiskSpace());
+}
+
+uint64_t LogFiles::GetByteCount() const {
+  uint64_t byte_count = 0;
+  for (const FileInfo& file : files_) byte_count += file.byte_count;
+  return byte_count;
 }
 
 absl::Status LogFiles::RemoveFilesUpTo(LogIndex index) {

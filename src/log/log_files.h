@@ -74,6 +74,12 @@ class LogFiles {
   absl::StatusOr<std::optional<uint64_t>> VerifyFileAfter(
       uint64_t number) const;
 
+  // Returns no capacity if the space is unknown. May overlap any call.
+  DiskSpace GetDiskSpace() const;
+
+  // Returns the size of the log files, without the checkpoint. Does not block.
+  uint64_t GetByteCount() const;
+
   // Makes the next record start a file, so that all present ones can be
   // removed.
   void SealFile() { is_sealed_ = true; }

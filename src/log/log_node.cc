@@ -59,9 +59,11 @@ void LogNode::Start() {
   context_.SpawnTask(Run());
 }
 
-Result<LogIndex> LogNode::Append(std::string payload, MonotonicTime deadline) {
+Result<LogIndex> LogNode::AppendWithPriority(std::string payload,
+                                             DiskPriority priority,
+                                             MonotonicTime deadline) {
   const auto retained = shared_from_this();
-  co_return co_await proposer_.Append(std::move(payload), deadline);
+  co_return co_await proposer_.Append(std::move(payload), priority, deadline);
 }
 
 Result<LogIndex> LogNode::GetReadIndex(MonotonicTime deadline) {
@@ -198,6 +200,11 @@ LogStatus LogNode::GetStatus() const {
   status.has_been_caught_up = has_been_caught_up_;
   status.is_instance_stored = is_instance_stored_ || !IsMemberNode();
   status.can_write = context_.storage_status.ok();
+  status.is_disk_full = IsMemberNode() && IsDiskFull(context_.disk_space);
+  if (IsMemberNode() && IsAdmissionRecent() &&
+      context_.GetTime() < context_.leader_expiry_time) {
+    status.is_quorum_writable = context_.is_quorum_writable;
+  }
   status.waiting_reason = GetWaitingReason();
   return status;
 }
@@ -403,6 +410,12 @@ std::string LogNode::GetWaitingReason() const {
     return absl::StrFormat("the log has no leader: %s", GetMessage(status));
   }
   if (IsMemberNode()) {
+    if (IsDiskFull(context_.disk_space)) {
+      return absl::StrFormat(
+          "the log's disk is full: %d bytes are free, expected at least %d",
+          context_.disk_space.available_bytes,
+          GetReservedBytes(context_.disk_space, DiskPriority::kDeletion));
+    }
     if (!replica.IsRecovered()) {
       return "this log replica is recovering from a leader that the third "
              "replica or etcd confirms";

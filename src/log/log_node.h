@@ -32,7 +32,9 @@ class LogNode final : public ReplicatedLog,
   // Requires that a shared_ptr owns this object.
   void Start();
 
-  Result<LogIndex> Append(std::string payload, MonotonicTime deadline) override;
+  Result<LogIndex> AppendWithPriority(std::string payload,
+                                      DiskPriority priority,
+                                      MonotonicTime deadline) override;
   Result<LogIndex> GetReadIndex(MonotonicTime deadline) override;
   Task<absl::Status> WaitUntilApplied(LogIndex index,
                                       MonotonicTime deadline) override;

@@ -19,6 +19,9 @@ constexpr Duration kMaxRewriteDelay = 1min;
 // because the leader may be preparing it as a replacement.
 constexpr Duration kLearnerTimeout = 5s;
 
+// Smaller log files are not worth a checkpoint, however scarce space is.
+constexpr size_t kMinReclaimedBytes = size_t{64} << 10;
+
 // Bounds the memory that one write copies.
 constexpr size_t kBatchesPerRecord = 8;
 
@@ -63,6 +66,10 @@ Task<> LogStorage::Run() {
                                     removal_count_));
     }
     if (IsCheckpointDue()) context_.SpawnTask(WriteCheckpoint());
+    if (ShouldReclaimSpace()) {
+      next_reclamation_time_ = context_.GetTime() + kFileCheckInterval;
+      needs_new_log_file_ = true;
+    }
     if (has_obsolete_entries_ || ShouldStopStoring()) {
       SetStorageStatus(co_await RemoveEntries());
     } else if (std::exchange(needs_new_log_file_, false)) {
@@ -161,6 +168,26 @@ bool LogStorage::IsCheckpointDue() const {
              2 * applier_.EstimateCheckpointBytes();
 }
 
+// The log files otherwise shrink only after further writes, which a disk that
+// is short of space may never receive.
+bool LogStorage::ShouldReclaimSpace() const {
+  const uint64_t estimate = applier_.EstimateCheckpointBytes();
+  if (HasDiskSpace(context_.disk_space, DiskPriority::kGrowth, estimate) ||
+      !HasDiskSpace(context_.disk_space, DiskPriority::kControl, estimate) ||
+      context_.GetTime() < next_reclamation_time_ || is_checkpoint_in_use_ ||
+      needs_new_checkpoint_ || !context_.storage_status.ok() ||
+      !context_.replica.IsStoring()) {
+    return false;
+  }
+  const LogIndex index = applier_.GetBoundaryIndex();
+  const uint64_t log_byte_count = files_.GetByteCount();
+  return (index > checkpoint_index_ ||
+          index >= context_.replica.GetSyncedIndex()) &&
+         log_byte_count >
+             std::max(kMinReclaimedBytes, checkpoint_byte_count_) &&
+         checkpoint_byte_count_ + log_byte_count > 2 * estimate;
+}
+
 bool LogStorage::ShouldStopStoring() const {
   return context_.replica.IsReplaced() && !is_checkpoint_in_use_ &&
          context_.GetTime() > context_.replica_contact_time + kLearnerTimeout;
@@ -178,14 +205,19 @@ Task<absl::Status> LogStorage::WriteRecord() {
   const proto::LogReplicaState state = replica.GetState();
   const LogIndex stable_index = replica.GetStableIndex();
   Position end;
-  SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
+  DiskSpace disk_space;
+  const absl::Status status = co_await RunOnDisk([&] {
     proto::LogFileRecord record;
     *record.mutable_state() = state;
     *record.mutable_batch() = range.ToProto();
     record.set_stable_index(stable_index);
     end = GetEndPosition(record.batch());
-    return files_.AppendRecord(std::move(record));
-  }));
+    absl::Status append_status = files_.AppendRecord(std::move(record));
+    disk_space = files_.GetDiskSpace();
+    return append_status;
+  });
+  context_.disk_space = disk_space;
+  SIVF_CO_RETURN_IF_ERROR(status);
   bytes_since_checkpoint_ += range.byte_count;
   replica.MarkStateSynced(state);
   replica.MarkEntriesSynced(end);
@@ -239,7 +271,12 @@ Task<> LogStorage::WriteCheckpoint() {
 // may be applied only after the first rewrite.
 Task<> LogStorage::CheckFiles(std::function<absl::Status()> check,
                               uint64_t removal_count) {
-  absl::Status status = co_await RunOnDisk(std::move(check));
+  DiskSpace disk_space;
+  absl::Status status = co_await RunOnDisk([&] {
+    disk_space = files_.GetDiskSpace();
+    return check();
+  });
+  context_.disk_space = disk_space;
   next_file_check_time_ = context_.GetTime() + kFileCheckInterval;
   if (context_.is_dropped || removal_count != removal_count_) co_return;
   if (!status.ok() && status != context_.lost_files_status) {

@@ -36,6 +36,7 @@ class LogStorage {
   Task<absl::Status> Restore(StoredLog stored);
   bool HasUnsyncedEntries() const;
   bool IsCheckpointDue() const;
+  bool ShouldReclaimSpace() const;
   bool ShouldStopStoring() const;
   Task<absl::Status> WriteRecord();
   Task<absl::Status> RemoveEntries();
@@ -67,6 +68,7 @@ class LogStorage {
   // Pace the rewrites for an error that an earlier rewrite has not ended.
   Duration rewrite_delay_ = Duration::zero();
   MonotonicTime next_rewrite_time_ = MonotonicTime::min();
+  MonotonicTime next_reclamation_time_ = MonotonicTime::min();
   MonotonicTime next_scrub_time_;
   uint64_t scrubbed_file_number_ = 0;
 };

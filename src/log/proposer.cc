@@ -31,7 +31,8 @@ Proposer::Proposer(LogContext& context, const Applier& applier,
                    FeedClient& feed)
     : context_(context), applier_(applier), feed_(feed) {}
 
-Result<LogIndex> Proposer::Append(std::string payload, MonotonicTime deadline) {
+Result<LogIndex> Proposer::Append(std::string payload, DiskPriority priority,
+                                  MonotonicTime deadline) {
   if (context_.is_dropped) co_return context_.MakeWaitError("an append");
   if (payload.empty() || payload.size() > kMaxPayloadBytes) {
     co_return absl::InvalidArgumentError(
@@ -48,7 +49,7 @@ Result<LogIndex> Proposer::Append(std::string payload, MonotonicTime deadline) {
   }
   const uint64_t number = ++proposal_count_;
   const Promise<absl::StatusOr<LogIndex>> promise(context_.node.loop);
-  proposals_.emplace(number, Proposal{std::move(payload), promise});
+  proposals_.emplace(number, Proposal{std::move(payload), priority, promise});
   pending_byte_count_ += byte_count;
   StartSending();
   // No entry has index 0, and the message of a timeout is costly to format.
@@ -125,6 +126,8 @@ proto::LogProposeRequest Proposer::TakeRequest() {
         context_.options.batch_bytes - kEntryOverheadBytes, request);
     entry.set_proposer_id(context_.incarnation_id);
     entry.set_proposal_number(proposal->first);
+    request.add_disk_priorities(
+        static_cast<uint32_t>(proposal->second.priority));
     last_sent_number_ = proposal->first;
   }
   return request;
@@ -154,6 +157,10 @@ Task<> Proposer::SendRequests(Epoch epoch, NodeId leader_node_id) {
     }
     if (response->refusal().empty()) {
       feed_.RequestIndex(response->last_index());
+      for (const uint64_t number : response->refused_proposal_numbers()) {
+        ResolveProposal(number,
+                        absl::ResourceExhaustedError(response->disk_refusal()));
+      }
     } else {
       for (const proto::LogEntry& entry : request.entries()) {
         ResolveProposal(entry.proposal_number(),

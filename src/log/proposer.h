@@ -19,8 +19,9 @@ class Proposer {
  public:
   Proposer(LogContext& context, const Applier& applier, FeedClient& feed);
 
-  // Has the contract of ReplicatedLog::Append.
-  Result<LogIndex> Append(std::string payload, MonotonicTime deadline);
+  // Has the contract of ReplicatedLog::AppendWithPriority.
+  Result<LogIndex> Append(std::string payload, DiskPriority priority,
+                          MonotonicTime deadline);
 
   void HandleAppliedEntry(LogIndex index, const proto::LogEntry& entry,
                           absl::Status outcome);
@@ -33,6 +34,7 @@ class Proposer {
  private:
   struct Proposal {
     std::string payload;
+    DiskPriority priority;
     Promise<absl::StatusOr<LogIndex>> result;
   };
 

@@ -8,9 +8,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/any_invocable.h"
+#include "base/disk_budget.h"
 #include "base/status.h"
 #include "base/task.h"
 #include "cluster/node_context.h"
@@ -90,7 +92,11 @@ struct LogStatus {
   bool has_been_caught_up = false;  // At any time in this process.
   // False on a replica until the store names no earlier instance of its node.
   bool is_instance_stored = false;
-  bool can_write = false;  // Whether the last access to the files succeeded.
+  bool can_write = false;     // Whether the last access to the files succeeded.
+  bool is_disk_full = false;  // False unless this node is a replica.
+  // Whether a quorum of replicas have disks that are neither full nor failing.
+  // Unset unless this node is a replica that has a leader and a read index.
+  std::optional<bool> is_quorum_writable;
   // What this node waits for, for an operator. Empty if nothing.
   std::string waiting_reason;
 };
@@ -107,8 +113,16 @@ class ReplicatedLog {
   // read index includes it, and this node has applied it; or else the error of
   // ApplyEntry. ResourceExhausted (overload, full disk) means that it will
   // never be applied; after Unavailable or DeadlineExceeded it still may be.
-  virtual Task<absl::StatusOr<LogIndex>> Append(std::string payload,
-                                                MonotonicTime deadline) = 0;
+  Task<absl::StatusOr<LogIndex>> Append(std::string payload,
+                                        MonotonicTime deadline) {
+    return AppendWithPriority(std::move(payload), DiskPriority::kControl,
+                              deadline);
+  }
+
+  // Like Append, but also yields ResourceExhausted if too few replicas have
+  // disk space for `priority`.
+  virtual Task<absl::StatusOr<LogIndex>> AppendWithPriority(
+      std::string payload, DiskPriority priority, MonotonicTime deadline) = 0;
 
   // Yields a committed index that is at least that of every Append that
   // succeeded, on any node, before this call. Takes one round trip to any two

@@ -35,6 +35,12 @@ bool HasUncommittedFiles(const proto::Manifest& manifest) {
 
 }  // namespace
 
+DiskPriority GetDiskPriority(const proto::Command& command) {
+  if (!command.has_write_rows()) return DiskPriority::kControl;
+  return command.write_rows().upsert_ids().empty() ? DiskPriority::kDeletion
+                                                   : DiskPriority::kUpsert;
+}
+
 Collection::Collection(EventLoop& loop, Executor& executor,
                        LogService& log_service,
                        const proto::CatalogEntry& entry)
@@ -136,7 +142,8 @@ Task<absl::StatusOr<LogIndex>> Collection::Propose(
     const proto::Command& command, MonotonicTime deadline) {
   absl::StatusOr<std::string> payload = SerializeMessage(command);
   if (!payload.ok()) return MakeFailedProposal(payload.status());
-  return log_->Append(*std::move(payload), deadline);
+  return log_->AppendWithPriority(*std::move(payload), GetDiskPriority(command),
+                                  deadline);
 }
 
 Task<> Collection::FenceEarlierProcess(bool is_replacement) {

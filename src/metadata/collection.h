@@ -18,6 +18,9 @@
 
 namespace sivf {
 
+// Returns the priority with which `command` is appended to the log.
+DiskPriority GetDiskPriority(const proto::Command& command);
+
 class CollectionState;
 
 // One node's view of a collection: its log and the recent snapshots. Use it on

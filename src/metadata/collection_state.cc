@@ -298,7 +298,7 @@ absl::Status CollectionState::Commit(const proto::Command& command,
   manifest.set_last_segment_id(std::max(
       manifest.last_segment_id(), index_ - (index_ % kForcedRecoveryIndexGap)));
   if (commit.job_id() != 0) {
-    SIVF_RETURN_IF_ERROR(PublishJob(commit.job_id(), index_, manifest));
+    SIVF_RETURN_IF_ERROR(PublishJob(commit, index_, manifest));
     SIVF_RETURN_IF_ERROR(RecordPublishedImport(commit, index_, manifest));
   }
   SIVF_ASSIGN_OR_RETURN(const LogIndex tail_transaction_id,

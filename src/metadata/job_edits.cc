@@ -33,6 +33,15 @@ absl::Status CheckUploading(const proto::Job& job) {
           : "the job is not an import that accepts parts");
 }
 
+absl::Status CheckPublishable(LogIndex job_id, const proto::Job* job) {
+  if (job != nullptr && job->state() == proto::Job::RUNNING &&
+      !job->is_published()) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      absl::StrFormat("job %d is not running or is published", job_id));
+}
+
 absl::Status CheckPartCount(const Parts& parts, uint32_t expected_count,
                             std::string_view name) {
   // Parts are ordered by their distinct indexes.
@@ -159,19 +168,28 @@ absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
                                LogIndex index, proto::Manifest& manifest) {
   SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
                         EditJob(command.job_id(), index, manifest));
+  if (command.begins_attempt()) {
+    SIVF_RETURN_IF_ERROR(CheckPublishable(command.job_id(), job));
+    job->set_attempt_index(index);
+  }
   if (!IsFinished(*job)) {
     job->set_progress(TruncateText(command.progress(), manifest));
   }
   return absl::OkStatus();
 }
 
-absl::Status PublishJob(LogIndex job_id, LogIndex index,
+absl::Status PublishJob(const proto::CommitTransactions& commit, LogIndex index,
                         proto::Manifest& manifest) {
+  const LogIndex job_id = commit.job_id();
   const absl::StatusOr<proto::Job*> job = EditJob(job_id, index, manifest);
-  if (!job.ok() || (*job)->state() != proto::Job::RUNNING ||
-      (*job)->is_published()) {
-    return absl::AbortedError(
-        absl::StrFormat("job %d is not running or is published", job_id));
+  SIVF_RETURN_IF_ERROR(CheckPublishable(job_id, job.value_or(nullptr)));
+  // Garbage collection may have removed the files of an earlier attempt.
+  for (const LogIndex transaction_id : commit.transaction_ids()) {
+    if (transaction_id < (*job)->attempt_index()) {
+      return absl::AbortedError(
+          absl::StrFormat("transaction %d precedes attempt_index %d of job %d",
+                          transaction_id, (*job)->attempt_index(), job_id));
+    }
   }
   (*job)->set_is_published(true);
   (*job)->clear_import_record();

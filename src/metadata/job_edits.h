@@ -29,8 +29,9 @@ absl::Status CommitImport(const proto::CommitImport& command, LogIndex index,
 absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
                                LogIndex index, proto::Manifest& manifest);
 
-// Returns Aborted unless the job is running and unpublished.
-absl::Status PublishJob(LogIndex job_id, LogIndex index,
+// Returns Aborted unless the job of `commit` is running and unpublished, and
+// the commit belongs to its latest attempt.
+absl::Status PublishJob(const proto::CommitTransactions& commit, LogIndex index,
                         proto::Manifest& manifest);
 
 absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,

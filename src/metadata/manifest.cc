@@ -53,8 +53,17 @@ bool HasUnpublishedFiles(const proto::Job& job) {
          !job.is_published();
 }
 
+const proto::Job* FindOwnerJob(const proto::Manifest& manifest,
+                               LogIndex owner_id) {
+  const auto job =
+      std::ranges::find(manifest.jobs(), owner_id, &proto::Job::attempt_index);
+  return owner_id != 0 && job != manifest.jobs().end()
+             ? &*job
+             : FindJob(manifest, owner_id);
+}
+
 bool IsOwnerActive(const proto::Manifest& manifest, LogIndex owner_id) {
-  const proto::Job* job = FindJob(manifest, owner_id);
+  const proto::Job* job = FindOwnerJob(manifest, owner_id);
   return job != nullptr ? !IsFinished(*job)
                         : FindTransaction(manifest, owner_id) != nullptr;
 }

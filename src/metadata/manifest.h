@@ -69,7 +69,12 @@ bool IsFinished(const proto::Job& job);
 // Returns whether the job may own files that a later commit reads or names.
 bool HasUnpublishedFiles(const proto::Job& job);
 
-// Returns whether `owner_id` names an open transaction or an unfinished job.
+// Returns the job whose ID or `attempt_index` is `owner_id`, or null.
+const proto::Job* FindOwnerJob(const proto::Manifest& manifest,
+                               LogIndex owner_id);
+
+// Returns whether `owner_id` names an open transaction, an unfinished job or
+// the latest attempt of one.
 bool IsOwnerActive(const proto::Manifest& manifest, LogIndex owner_id);
 
 // Returns whether an open transaction locks the segment.

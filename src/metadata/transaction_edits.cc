@@ -122,7 +122,9 @@ absl::Status AddSegments(const proto::CommitTransactions& command,
   for (const proto::SegmentInfo& segment : command.added_segments()) {
     SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, segment.base_index()));
     SIVF_RETURN_IF_ERROR(
-        CheckHolders(segment, manifest.settings().replication_factor()));
+        CheckHolders(segment, command.allows_fewer_holders()
+                                  ? kMinReplicationFactor
+                                  : manifest.settings().replication_factor()));
     manifest.set_last_segment_id(manifest.last_segment_id() + 1);
     proto::SegmentInfo& added = *manifest.add_segments() = segment;
     added.set_segment_id(manifest.last_segment_id());

@@ -26,6 +26,7 @@
 #include "kernels/instruction_set.h"
 #include "node/node_security.h"
 #include "node/process_identity.h"
+#include "node/reserving_file_system.h"
 #include "node/resource_budgets.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
@@ -163,6 +164,13 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
   }
 }
 
+[[noreturn]] void MaintainDiskReserves(ReservingFileSystem* file_system) {
+  while (true) {
+    std::this_thread::sleep_for(kDirectoryCheckInterval);
+    file_system->RefillReserves();
+  }
+}
+
 }  // namespace
 
 absl::Status RunServer(ServerOptions options) {
@@ -185,13 +193,14 @@ absl::Status RunServer(ServerOptions options) {
   registration.set_http_endpoint(
       FormatEndpoint(http_address, security.api.tls.IsEnabled()));
 
-  FileSystem& file_system = GetPosixFileSystem();
+  ReservingFileSystem file_system(GetPosixFileSystem(), options.data_directory);
   SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(options.data_directory));
   DataDirectoryClaim directory_claim(options.data_directory, node_id);
   if (absl::Status status = directory_claim.ClaimDirectory(); !status.ok()) {
     if (!absl::IsResourceExhausted(status)) return status;
     LogWarning("starting on a full disk: %s", status.message());
   }
+  file_system.RefillReserves();
   registration.set_directory_lock_id(
       ComputeDirectoryLockId(options.data_directory));
   registration.set_instance_id(
@@ -249,6 +258,7 @@ absl::Status RunServer(ServerOptions options) {
     ExitWithError(http_server.status());
   }
   std::thread(MaintainDirectoryClaim, std::move(directory_claim)).detach();
+  std::thread(MaintainDiskReserves, &file_system).detach();
   LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,

@@ -126,8 +126,9 @@ class MemoryFileSystem::MemoryFile final : public File {
     SIVF_RETURN_IF_ERROR(CheckWritable());
     if (bytes.empty()) return absl::OkStatus();
     absl::Status status;
-    if (owner_.is_disk_full_ &&
-        offset + bytes.size() > inode_->contents.size()) {
+    const uint64_t end = offset + bytes.size();
+    if (end > inode_->contents.size() &&
+        end - inode_->contents.size() > owner_.ComputeAvailableBytes()) {
       bytes = bytes.substr(0, owner_.random_.GenerateIndex(bytes.size()));
       status = MakeError("write", path_, std::errc::no_space_on_device);
     }
@@ -277,10 +278,20 @@ absl::StatusOr<std::vector<std::string>> MemoryFileSystem::ListDirectory(
   return names;
 }
 
-absl::StatusOr<uint64_t> MemoryFileSystem::GetAvailableBytes(
+absl::StatusOr<DiskSpace> MemoryFileSystem::GetDiskSpace(
     const Path& /*directory*/) {
   const std::lock_guard lock(mutex_);
-  return is_disk_full_ ? 0 : UINT64_MAX;
+  return DiskSpace{ComputeAvailableBytes(), capacity_bytes_};
+}
+
+uint64_t MemoryFileSystem::ComputeAvailableBytes() const {
+  if (is_disk_full_) return 0;
+  if (capacity_bytes_ == 0) return UINT64_MAX;
+  uint64_t used_bytes = 0;
+  for (const auto& [path, inode] : entries_) {
+    if (inode != nullptr) used_bytes += inode->contents.size();
+  }
+  return capacity_bytes_ - std::min(capacity_bytes_, used_bytes);
 }
 
 absl::Status MemoryFileSystem::SyncDirectory(const Path& directory) {
@@ -378,6 +389,11 @@ absl::Status MemoryFileSystem::SetFileUnreadable(const Path& path,
 void MemoryFileSystem::SetDescriptorsExhausted(bool are_exhausted) {
   const std::lock_guard lock(mutex_);
   are_descriptors_exhausted_ = are_exhausted;
+}
+
+void MemoryFileSystem::SetCapacity(uint64_t capacity_bytes) {
+  const std::lock_guard lock(mutex_);
+  capacity_bytes_ = capacity_bytes;
 }
 
 void MemoryFileSystem::SetDiskFull(bool is_full) {

@@ -41,7 +41,7 @@ class MemoryFileSystem final : public FileSystem {
   absl::StatusOr<std::vector<std::string>> ListDirectory(
       const Path& directory) override;
   absl::Status SyncDirectory(const Path& directory) override;
-  absl::StatusOr<uint64_t> GetAvailableBytes(const Path& directory) override;
+  absl::StatusOr<DiskSpace> GetDiskSpace(const Path& directory) override;
   uint64_t GetUnreadablePageCount() const override { return 0; }
 
   void LosePower(UnsyncedChanges changes = UnsyncedChanges::kKeepRandomSubset);
@@ -68,6 +68,10 @@ class MemoryFileSystem final : public FileSystem {
   // While the disk is full, a write that extends a file stores a random prefix
   // and fails with ResourceExhausted.
   void SetDiskFull(bool is_full);
+
+  // Limits the total size of the files; 0 means no limit. Unlike SetDiskFull,
+  // this makes GetDiskSpace report a capacity.
+  void SetCapacity(uint64_t capacity_bytes);
 
   // While syncs fail, File::Sync also forgets the file's unsynced writes: as on
   // Linux, they stay readable but never become durable.
@@ -97,6 +101,7 @@ class MemoryFileSystem final : public FileSystem {
   };
 
   // These require `mutex_`.
+  uint64_t ComputeAvailableBytes() const;
   absl::StatusOr<std::shared_ptr<Inode>> FindFile(const Path& path) const;
   absl::Status CheckDirectory(const Path& directory) const;
   void ApplyOperation(DirectoryOperation operation);
@@ -108,6 +113,7 @@ class MemoryFileSystem final : public FileSystem {
   Entries durable_entries_;
   std::vector<DirectoryOperation> unsynced_operations_;
   uint64_t last_inode_number_ = 0;
+  uint64_t capacity_bytes_ = 0;
   bool are_descriptors_exhausted_ = false;
   bool is_disk_full_ = false;
   bool is_sync_failing_ = false;

@@ -7,10 +7,12 @@
 namespace sivf {
 
 Throttle::Throttle(EventLoop& loop, uint64_t bytes_per_second,
-                   std::function<absl::Status()> check_cancellation)
+                   std::function<absl::Status()> check_cancellation,
+                   DiskPriority disk_priority)
     : loop_(loop),
       bytes_per_second_(bytes_per_second),
       check_cancellation_(std::move(check_cancellation)),
+      disk_priority_(disk_priority),
       next_admission_time_(loop.GetTime()) {}
 
 Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/async.h"
+#include "base/disk_budget.h"
 #include "base/event_loop.h"
 #include "base/semaphore.h"
 #include "base/status.h"
@@ -14,13 +15,15 @@
 
 namespace sivf {
 
-// Limits the rate of, and cancels, operations that process files in chunks.
+// Limits the rate and the disk space of, and cancels, operations that process
+// files in chunks.
 class Throttle {
  public:
   // A `bytes_per_second` of 0 means no limit. An error from
   // `check_cancellation` ends the operations.
   Throttle(EventLoop& loop, uint64_t bytes_per_second,
-           std::function<absl::Status()> check_cancellation);
+           std::function<absl::Status()> check_cancellation,
+           DiskPriority disk_priority = DiskPriority::kReclamation);
 
   // Waits until the earlier bytes are within the limit, then accounts for
   // `byte_count` more. Yields the result of `check_cancellation`.
@@ -31,12 +34,14 @@ class Throttle {
   uint64_t LimitBurst(uint64_t max_byte_count) const;
 
   absl::Status CheckCancellation() const { return check_cancellation_(); }
+  DiskPriority GetDiskPriority() const { return disk_priority_; }
   uint64_t GetAdmittedByteCount() const { return admitted_byte_count_; }
 
  private:
   EventLoop& loop_;
   uint64_t bytes_per_second_;
   std::function<absl::Status()> check_cancellation_;
+  DiskPriority disk_priority_;
   MonotonicTime next_admission_time_;
   uint64_t admitted_byte_count_ = 0;
 };

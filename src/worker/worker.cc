@@ -45,6 +45,7 @@ proto::TaskScope GetScope(const proto::StageImportPartRequest& request) {
   proto::TaskScope scope;
   scope.set_collection_id(request.collection_id());
   scope.set_owner_id(request.job_id());
+  scope.set_is_growth(true);
   return scope;
 }
 

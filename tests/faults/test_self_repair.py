@@ -2,7 +2,6 @@
 
 import contextlib
 import os
-import subprocess
 import threading
 import time
 from collections.abc import Iterator
@@ -14,6 +13,7 @@ from loaded_cluster import LoadedCluster
 from static_collection import STATIC_COLLECTION, create_static_collection, search_all_rows
 
 from support.cluster import Cluster
+from support.disks import fill_disk, mount_tmpfs
 from support.waiting import wait_until
 
 REPAIR_DELAY_S = 3
@@ -142,12 +142,7 @@ def small_disk_cluster(tmp_path: Path) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path / "cluster")
     with contextlib.ExitStack() as stack:
         for directory in map(cluster.get_data_directory, cluster.node_ids):
-            directory.mkdir(parents=True)
-            command = ["mount", "-t", "tmpfs", "-o", f"size={TMPFS_SIZE}", "tmpfs", directory]
-            result = subprocess.run(command, capture_output=True, text=True)
-            if result.returncode != 0:
-                pytest.skip(f"cannot mount a tmpfs: {result.stderr}")
-            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            mount_tmpfs(directory, TMPFS_SIZE, stack)
         yield stack.enter_context(cluster)
 
 
@@ -159,9 +154,7 @@ def keep_disks_full(cluster: Cluster, node_ids: list[str]) -> Iterator[None]:
 
     def fill_disks() -> None:
         for path in paths:
-            with path.open("ab", buffering=0) as file, contextlib.suppress(OSError):
-                while True:
-                    file.write(bytes(1 << 20))
+            fill_disk(path)
 
     def refill_disks() -> None:
         while not is_stopped.wait(REFILL_INTERVAL_S):

@@ -118,6 +118,13 @@ size_t CountMergeInputs(const SegmentPointers& segments, uint64_t segment_rows,
   return input_count;
 }
 
+bool IsRewriteDue(const proto::Manifest& manifest,
+                  const proto::SegmentInfo& segment) {
+  return segment.deleted_row_count() >=
+             kMaxDeletedFraction * segment.row_count() &&
+         !IsSegmentLocked(manifest, segment.segment_id());
+}
+
 // Returns the inputs of one merge among `segments`, or none.
 Segments SelectMergeInputs(const proto::Manifest& manifest,
                            const SegmentPointers& segments,
@@ -130,11 +137,7 @@ Segments SelectMergeInputs(const proto::Manifest& manifest,
   for (const proto::SegmentInfo* segment : small) inputs.push_back(*segment);
   if (!inputs.empty()) return inputs;
   for (const proto::SegmentInfo* segment : segments) {
-    if (segment->deleted_row_count() >=
-            kMaxDeletedFraction * segment->row_count() &&
-        !IsSegmentLocked(manifest, segment->segment_id())) {
-      return {*segment};
-    }
+    if (IsRewriteDue(manifest, *segment)) return {*segment};
   }
   return {};
 }
@@ -285,6 +288,14 @@ std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
   }
   merges.resize(merge_count);
   return merges;
+}
+
+Segments SelectReclaimableSegments(const proto::Manifest& manifest) {
+  Segments segments;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    if (IsRewriteDue(manifest, segment)) segments.push_back(segment);
+  }
+  return segments;
 }
 
 std::vector<Segments> PlanFullCompaction(const Segments& segments,

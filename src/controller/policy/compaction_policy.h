@@ -74,4 +74,7 @@ Segments SelectFoldInputs(const proto::Manifest& manifest,
                           absl::FunctionRef<uint64_t(LogIndex)> count_changes,
                           absl::FunctionRef<bool(const NodeId&)> is_live);
 
+// Returns the unlocked segments with enough deleted rows for a rewrite.
+Segments SelectReclaimableSegments(const proto::Manifest& manifest);
+
 }  // namespace sivf

@@ -10,6 +10,7 @@
 #include "controller/steps/build_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -115,13 +116,19 @@ Task<absl::StatusOr<std::vector<TaskInput>>> PlanFlushTasks(
 
 Task<absl::Status> FlushTail(const Transaction& transaction,
                              FlushOptions options) {
-  const Scope& scope = transaction.GetScope();
+  Scope scope = transaction.GetScope();
+  scope.reclaims_space = true;
+  scope.allows_fewer_holders =
+      CheckNodesUpgraded(scope.term.GetContext().directory,
+                         kVerifiedStateVersion)
+          .ok();
   const auto manifest = scope.term.GetManifest();
   const TaskInput input = MakeTailInput(
       transaction.GetId(),
       scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount());
   proto::CommitTransactions edit;
   edit.set_flush_tail(true);
+  edit.set_allows_fewer_holders(scope.allows_fewer_holders);
   if (options.publishes_job) edit.set_job_id(scope.job_id);
   if (input.row_count == 0) co_return co_await transaction.Commit(edit);
 

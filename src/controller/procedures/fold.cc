@@ -31,7 +31,9 @@ Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids,
                                bool is_urgent) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, std::move(segment_ids)));
-  const Scope& scope = transaction->GetScope();
+  Scope scope = transaction->GetScope();
+  scope.reclaims_space = is_urgent;
+  scope.allows_fewer_holders = is_urgent;
   const Segments& targets = transaction->GetSegments();
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,

@@ -194,11 +194,35 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   co_return co_await transaction->Commit(std::move(edit));
 }
 
+// Yields the scope that owns this attempt's files. A new owner releases those
+// of the earlier attempts, which have left a progress report.
+Task<absl::StatusOr<Scope>> BeginAttempt(Scope scope, const proto::Job& job) {
+  Term& term = scope.term;
+  const bool is_repeated =
+      !job.progress().empty() || !term.GetJobProgress().empty();
+  const absl::Status upgrade_status =
+      CheckNodesUpgraded(term.GetContext().directory, kVerifiedStateVersion);
+  if (job.attempt_index() == 0 && (!is_repeated || !upgrade_status.ok())) {
+    co_return scope;
+  }
+  SIVF_CO_RETURN_IF_ERROR(upgrade_status);
+  proto::Command command;
+  proto::ReportJobProgress& report = *command.mutable_report_job_progress();
+  report.set_job_id(job.job_id());
+  report.set_progress(job.progress());
+  report.set_begins_attempt(true);
+  SIVF_CO_ASSIGN_OR_RETURN(scope.owner_id,
+                           co_await term.Propose(std::move(command)));
+  co_return scope;
+}
+
 }  // namespace
 
-Task<absl::Status> ImportRows(const Scope& scope, const proto::Job& job) {
-  Term& term = scope.term;
+Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
+  Term& term = job_scope.term;
   SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(term.GetNodes(), job));
+  SIVF_CO_ASSIGN_OR_RETURN(const Scope scope,
+                           co_await BeginAttempt(job_scope, job));
   const Scope part_scope = MakePartScope(scope, job);
   SIVF_CO_ASSIGN_OR_RETURN(const auto model,
                            co_await ChooseModel(part_scope, job));

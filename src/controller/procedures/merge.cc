@@ -1,6 +1,7 @@
 #include "controller/procedures/merge.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <map>
 #include <string>
@@ -23,9 +24,10 @@ namespace {
 // holders.
 Task<absl::Status> RewriteGroups(const Transaction& transaction,
                                  std::vector<Segments> groups,
-                                 proto::CommitTransactions edit,
-                                 Pacing pacing) {
-  const Scope& scope = transaction.GetScope();
+                                 proto::CommitTransactions edit, Pacing pacing,
+                                 bool reclaims_space = false) {
+  Scope scope = transaction.GetScope();
+  scope.reclaims_space = reclaims_space;
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   const auto manifest = scope.term.GetManifest();
   const ShardLayout layout(*manifest);
@@ -82,6 +84,40 @@ Task<absl::StatusOr<Segments>> CountDeletedRows(
   co_return segments;
 }
 
+using SegmentLocker = std::function<Task<TransactionResult>(SegmentId)>;
+
+Task<absl::Status> RewriteSegment(SegmentId segment_id,
+                                  const SegmentLocker& lock_segment) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                           co_await lock_segment(segment_id));
+  const Segments& locked = transaction->GetSegments();
+  const auto segment =
+      std::ranges::find(locked, segment_id, &proto::SegmentInfo::segment_id);
+  if (segment == locked.end()) co_return absl::OkStatus();
+  co_return co_await RewriteGroups(*transaction,
+                                   std::vector(1, Segments(1, *segment)), {},
+                                   Pacing::kFullSpeed, /*reclaims_space=*/true);
+}
+
+Task<absl::Status> RewriteSeparately(Term& term, Segments segments,
+                                     SegmentLocker lock_segment) {
+  // Afterwards, the earlier inputs and a failed attempt's output are removed.
+  constexpr Duration kGarbageCollectionDelay =
+      Collection::kSnapshotRetention + 2s;
+  std::ranges::sort(segments, {}, [](const proto::SegmentInfo& segment) {
+    return CountUnmarkedRows(segment);
+  });
+  for (const SegmentId segment_id : GetSegmentIds(segments)) {
+    absl::Status status = co_await RewriteSegment(segment_id, lock_segment);
+    if (absl::IsResourceExhausted(status)) {
+      co_await SleepFor(term.GetLoop(), kGarbageCollectionDelay);
+      status = co_await RewriteSegment(segment_id, lock_segment);
+    }
+    SIVF_CO_RETURN_IF_ERROR(status);
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups) {
@@ -120,6 +156,29 @@ Task<absl::Status> MergeAllSegments(const Scope& job) {
       PlanFullCompaction(
           segments, GetMaxSegmentRowCount(job.term.GetManifest()->settings())),
       std::move(edit), Pacing::kFullSpeed);
+}
+
+Task<absl::Status> ReclaimSegments(Term& term, Segments segments) {
+  return RewriteSeparately(term, std::move(segments),
+                           [&term](SegmentId segment_id) {
+                             return LockSegments(term, {segment_id});
+                           });
+}
+
+Task<absl::Status> ReclaimAllSegments(const Scope& job) {
+  const auto lock_segments = [&job](SegmentId /*segment_id*/) {
+    return LockForJob(job, {.segments = true});
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(const auto transaction, co_await lock_segments(0));
+  SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
+                           co_await CountDeletedRows(*transaction));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await AbortTransaction(job.term, transaction->GetId()));
+  std::erase_if(segments, [](const proto::SegmentInfo& segment) {
+    return segment.deleted_row_count() == 0;
+  });
+  co_return co_await RewriteSeparately(job.term, std::move(segments),
+                                       lock_segments);
 }
 
 }  // namespace sivf

@@ -16,4 +16,10 @@ Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups);
 // Changes no segment if there is nothing to gain.
 Task<absl::Status> MergeAllSegments(const Scope& job);
 
+// These rewrite segments without their deleted rows, one per commit and the
+// smallest first, so they need the disk space of only one output. The first is
+// background work. The second takes all segments that have deleted rows.
+Task<absl::Status> ReclaimSegments(Term& term, Segments segments);
+Task<absl::Status> ReclaimAllSegments(const Scope& job);
+
 }  // namespace sivf

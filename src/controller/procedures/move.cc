@@ -72,7 +72,8 @@ Task<absl::Status> MoveSegments(Term& term, std::vector<SegmentMove> moves,
   }
   const Scope& scope = transaction->GetScope();
   absl::Status status = co_await CopySegments(scope, copies);
-  if (absl::IsUnavailable(status) || absl::IsDataLoss(status)) {
+  if (absl::IsUnavailable(status) || absl::IsDataLoss(status) ||
+      absl::IsResourceExhausted(status)) {
     status = co_await CopySegmentsSeparately(scope, copies, options, edit);
   }
   SIVF_CO_RETURN_IF_ERROR(status);

@@ -157,7 +157,13 @@ class SegmentBuilder {
     co_return segments;
   }
 
-  NodeId ChooseBuilder(const NodeIds& holders, const TaskInput& input) {
+  NodeId ChooseBuilder(NodeIds holders, const TaskInput& input) {
+    // Each attempt would otherwise fail on the same full disk.
+    if (NodeIds responsive =
+            scope_.term.GetNodes().SelectResponsive(holders, 1);
+        !responsive.empty()) {
+      holders = std::move(responsive);
+    }
     if (!input.shard_node_ids.empty()) return holders.front();
     const NodeId& builder =
         *std::ranges::min_element(holders, {}, [&](const NodeId& node_id) {

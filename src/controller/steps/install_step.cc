@@ -1,11 +1,13 @@
 #include "controller/steps/install_step.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
+#include "metadata/transaction_edits.h"
 
 namespace sivf {
 namespace {
@@ -21,6 +23,19 @@ InstallTask InstallOnNode(const Scope& scope, const NodeId& node_id,
   for (const auto& model : request.models()) row_count += model.list_count();
   return CallWorker(scope, node_id, kInstallFiles, std::move(request),
                     EstimateTaskTimeout(scope, row_count, 0));
+}
+
+// Removes `node_id` from the holders of those `segments` that were to be
+// installed. Returns false if that leaves one with too few.
+bool RemoveHolder(const NodeId& node_id, const std::vector<SegmentCopy>& copies,
+                  Segments& segments) {
+  for (size_t i = 0; i < segments.size(); ++i) {
+    if (!ContainsNode(copies[i].destination_node_ids, node_id)) continue;
+    auto& holders = *segments[i].mutable_node_ids();
+    holders.erase(std::ranges::find(holders, node_id));
+    if (std::cmp_less(holders.size(), kMinReplicationFactor)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -41,7 +56,13 @@ Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
     segments.push_back(std::move(segment));
   }
   std::vector<InstallTask> tasks;
+  // A worker that failed recently is a destination only for lack of another.
+  NodeIds optional_ids;
   for (auto& [node_id, request] : requests) {
+    if (scope.allows_fewer_holders &&
+        scope.term.GetNodes().SelectResponsive({node_id}, 0).empty()) {
+      optional_ids.push_back(node_id);
+    }
     if (options.model != nullptr &&
         FindModel(*scope.term.GetManifest(), options.model->fingerprint()) ==
             nullptr) {
@@ -50,9 +71,16 @@ Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
     request.set_max_bytes_per_second(options.max_bytes_per_second);
     tasks.push_back(InstallOnNode(scope, node_id, std::move(request)));
   }
-  SIVF_CO_RETURN_IF_ERROR(
-      (co_await CollectResults(scope.term.GetLoop(), std::move(tasks)))
-          .status());
+  const auto results =
+      co_await WaitForAll(scope.term.GetLoop(), std::move(tasks));
+  auto result = results.begin();
+  for (const auto& [node_id, request] : requests) {
+    const absl::Status& status = (result++)->status();
+    const bool is_omitted = absl::IsResourceExhausted(status) &&
+                            ContainsNode(optional_ids, node_id) &&
+                            RemoveHolder(node_id, copies, segments);
+    if (!is_omitted) SIVF_CO_RETURN_IF_ERROR(status);
+  }
   co_return segments;
 }
 
@@ -68,14 +96,20 @@ Task<absl::Status> InstallModel(const Scope& scope,
   const auto results =
       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks));
   size_t copy_count = 0;
+  size_t full_disk_count = 0;
   absl::Status error;
   const NodeIds draining_ids = scope.term.GetNodes().GetDrainingNodes();
   for (size_t i = 0; i < results.size(); ++i) {
     copy_count += results[i].ok() && !ContainsNode(draining_ids, node_ids[i]);
+    full_disk_count += absl::IsResourceExhausted(results[i].status());
     error.Update(results[i].status());
   }
   const size_t replication_factor =
       scope.term.GetManifest()->settings().replication_factor();
+  if (scope.allows_fewer_holders && copy_count >= kMinReplicationFactor &&
+      copy_count + full_disk_count >= replication_factor) {
+    co_return absl::OkStatus();
+  }
   if (copy_count >= replication_factor) co_return absl::OkStatus();
   error.Update(absl::UnavailableError("too few nodes are live"));
   co_return AddContext(

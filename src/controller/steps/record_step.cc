@@ -12,6 +12,7 @@
 #include "metadata/manifest.h"
 #include "metadata/state_limits.h"
 #include "metadata/task_methods.h"
+#include "metadata/transaction_edits.h"
 
 namespace sivf {
 namespace {
@@ -25,6 +26,10 @@ using Extension = absl::StatusOr<proto::ExtendImportRecord>;
 Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
                                  const Segments& segments) {
   SIVF_CO_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(scope.term));
+  if (scope.allows_fewer_holders) {
+    workers = scope.term.GetNodes().SelectResponsive(std::move(workers),
+                                                     kMinReplicationFactor);
+  }
   // A random rotation spreads the files, and the attempts, over the workers.
   std::ranges::rotate(
       workers, workers.begin() + static_cast<ptrdiff_t>(
@@ -92,14 +97,15 @@ Task<Extension> RecordSegmentIds(const Scope& scope, LogIndex job_id,
 
 }  // namespace
 
-Task<absl::Status> SpillWrites(Term& term, LogIndex job_id) {
+Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, bool is_urgent) {
   // The transaction owns the files, so those of a failed attempt are removed.
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, {}));
+  Scope scope = transaction->GetScope();
+  scope.allows_fewer_holders = is_urgent;
   proto::Command command;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      *command.mutable_extend_import_record(),
-      co_await WriteRecordFiles(transaction->GetScope(), job_id, {}));
+  SIVF_CO_ASSIGN_OR_RETURN(*command.mutable_extend_import_record(),
+                           co_await WriteRecordFiles(scope, job_id, {}));
   SIVF_CO_RETURN_IF_ERROR((co_await term.Propose(std::move(command))).status());
   co_return co_await AbortTransaction(term, transaction->GetId());
 }

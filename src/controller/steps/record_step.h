@@ -12,7 +12,8 @@ namespace sivf {
 
 // Makes one attempt to move the unspilled writes of the import `job_id` to
 // files on `replication_factor` workers.
-Task<absl::Status> SpillWrites(Term& term, LogIndex job_id);
+// If `is_urgent`, two copies suffice while further workers fail.
+Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, bool is_urgent);
 
 // Syncs the IDs of `segments`, which the import `job` is about to publish, for
 // each earlier import whose record has room for them, and adds them to `edit`.

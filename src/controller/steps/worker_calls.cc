@@ -44,6 +44,7 @@ proto::TaskScope MakeTaskScope(const Scope& scope) {
   task_scope.set_collection_id(collection.GetId());
   task_scope.set_owner_id(scope.owner_id);
   task_scope.set_is_read_only(scope.owner_id == 0);
+  task_scope.set_is_growth(!scope.reclaims_space);
   task_scope.set_min_index(collection.GetLatestSnapshot().index);
   for (const NodeId& node_id : scope.term.GetNodes().GetAbsentNodes(0s)) {
     task_scope.add_absent_node_ids(node_id);

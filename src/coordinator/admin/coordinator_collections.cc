@@ -345,6 +345,17 @@ absl::Status Coordinator::CheckReadiness() {
 
 Task<absl::Status> Coordinator::CheckRestartSafety() {
   SIVF_CO_RETURN_IF_ERROR(CheckReadiness());
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    const LogStatus log = collection->GetLog().GetStatus();
+    if (!log.can_write || log.is_disk_full ||
+        !log.is_quorum_writable.value_or(true)) {
+      co_return absl::UnavailableError(
+          absl::StrFormat("collection '%s': disks of its log replicas are full "
+                          "or failing, so a "
+                          "stopped replica might not recover",
+                          collection->GetName()));
+    }
+  }
   if (pending_quorum_read_count_ == kMaxPendingQuorumReadCount) {
     co_return absl::UnavailableError(absl::StrFormat(
         "%d earlier checks are waiting for etcd", pending_quorum_read_count_));
@@ -369,7 +380,15 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
 absl::Status Coordinator::CheckCollectionReadiness(
     const Collection& collection) const {
   const LogStatus log = collection.GetLog().GetStatus();
-  if (log.is_caught_up && collection.HasFencedEarlierProcess()) {
+  // Without a writable quorum, no replica can be admitted, and all may be full.
+  // They serve reads, so a load balancer must keep them.
+  bool is_log_ready = log.is_caught_up;
+  if (log.is_quorum_writable.has_value()) {
+    is_log_ready = *log.is_quorum_writable
+                       ? log.is_caught_up && !log.is_disk_full
+                       : log.is_caught_up || log.has_been_caught_up;
+  }
+  if (is_log_ready && collection.HasFencedEarlierProcess()) {
     return check_files_(collection.GetId());
   }
   return absl::UnavailableError(log.waiting_reason.empty()

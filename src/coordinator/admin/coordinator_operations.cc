@@ -62,13 +62,12 @@ Service::Result<RecallTrials> Coordinator::MeasureCalibrationTrials(
 
 Task<> Coordinator::MonitorDiskSpace() {
   while (true) {
-    const absl::StatusOr<uint64_t> byte_count =
+    const absl::StatusOr<DiskSpace> space =
         co_await RunOn(context_.loop, context_.disk_executor, [this] {
-          return context_.file_system.GetAvailableBytes(
-              context_.data_directory);
+          return context_.file_system.GetDiskSpace(context_.data_directory);
         });
     available_disk_bytes_ =
-        byte_count.ok() ? std::optional(*byte_count) : std::nullopt;
+        space.ok() ? std::optional(space->available_bytes) : std::nullopt;
     co_await SleepFor(context_.loop, kDiskPollInterval);
   }
 }

@@ -262,8 +262,8 @@ Task<absl::Status> FileCache::RestoreFile(LoadedFiles<T>& loaded_files,
                                           Throttle& throttle) {
   const FileKey key = GetFileKey(file);
   if (const std::shared_ptr<const T> loaded = FindOrNull(loaded_files, key)) {
-    const absl::Status status =
-        co_await store_.WriteFile(key, [&](File& output) {
+    const absl::Status status = co_await store_.WriteFile(
+        key, throttle.GetDiskPriority(), [&](File& output) {
           return CopyLoadedFile(store_, *loaded, file, throttle, output);
         });
     if (!absl::IsDataLoss(status)) co_return status;

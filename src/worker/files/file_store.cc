@@ -11,6 +11,14 @@ namespace {
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
 
+// The change history cannot be trimmed without bitmaps and import records.
+DiskPriority ChoosePriority(FileKey key, DiskPriority requested) {
+  return key.kind == proto::FileReference::DELETE_BITMAP ||
+                 key.kind == proto::FileReference::IMPORT_RECORD
+             ? DiskPriority::kDeletion
+             : requested;
+}
+
 }  // namespace
 
 absl::Status CheckFileChecksum(const proto::FileReference& file,
@@ -55,11 +63,18 @@ absl::StatusOr<std::unique_ptr<File>> FileStore::OpenFile(
   return opened;
 }
 
-Task<absl::Status> FileStore::WriteFile(FileKey key,
+absl::Status FileStore::CheckSpace(const proto::FileReference& file,
+                                   DiskPriority priority) const {
+  return CheckDiskSpace(node_.file_system, directory_,
+                        ChoosePriority(GetFileKey(file), priority),
+                        file.byte_count());
+}
+
+Task<absl::Status> FileStore::WriteFile(FileKey key, DiskPriority priority,
                                         ContentWriter write_contents) {
   if (is_removed_) co_return absl::NotFoundError("the collection was dropped");
   tracked_files_.erase(key);
-  const auto version = co_await WriteAndRename(key, write_contents);
+  const auto version = co_await WriteAndRename(key, priority, write_contents);
   if (version.ok()) {
     unsynced_files_[key] = ++rename_count_;
     tracked_files_[key] = {*version, /*is_verified=*/true};
@@ -72,15 +87,15 @@ Task<absl::Status> FileStore::WriteFile(FileKey key,
 
 Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
     proto::FileReference::Kind kind, LogIndex owner_id,
-    const std::string& contents) {
-  return CreateFile(GenerateKey(kind, owner_id), contents);
+    const std::string& contents, DiskPriority priority) {
+  return CreateFile(GenerateKey(kind, owner_id), contents, priority);
 }
 
 Task<absl::StatusOr<proto::FileReference>> FileStore::CreateFile(
-    FileKey key, const std::string& contents) {
+    FileKey key, const std::string& contents, DiskPriority priority) {
   const FileLock lock = co_await LockFile(key);
   uint32_t checksum = 0;
-  SIVF_CO_RETURN_IF_ERROR(co_await WriteFile(key, [&](File& file) {
+  SIVF_CO_RETURN_IF_ERROR(co_await WriteFile(key, priority, [&](File& file) {
     return RunOnDisk([&] {
       checksum = ComputeCrc32c(contents);
       return file.WriteAt(0, contents);
@@ -301,10 +316,12 @@ absl::Status FileStore::CheckVersion(FileKey key, FileVersion expected) const {
 }
 
 Task<absl::StatusOr<FileVersion>> FileStore::WriteAndRename(
-    FileKey key, const ContentWriter& write_contents) {
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::unique_ptr<File> file,
-      co_await RunOnDisk([&] { return CreateTemporaryFile(key); }));
+    FileKey key, DiskPriority priority, const ContentWriter& write_contents) {
+  SIVF_CO_ASSIGN_OR_RETURN(std::unique_ptr<File> file, co_await RunOnDisk([&] {
+                             return CreateTemporaryFile(key);
+                           }));
+  file = LimitFileGrowth(std::move(file), node_.file_system, directory_,
+                         ChoosePriority(key, priority));
   SIVF_CO_RETURN_IF_ERROR(co_await write_contents(*file));
   co_return co_await RunOnDisk([&]() -> absl::StatusOr<FileVersion> {
     // A lost part fails an import that has published nothing.

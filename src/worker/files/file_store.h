@@ -74,15 +74,25 @@ class FileStore {
 
   // Passes an empty temporary file to `write_contents`, syncs it unless it is
   // an import part, and renames it, replacing any earlier copy. After an error
-  // the earlier copy remains. Requires the lock.
-  Task<absl::Status> WriteFile(FileKey key, ContentWriter write_contents);
+  // the earlier copy remains. Requires the lock. Yields ResourceExhausted if
+  // the disk has no space for `priority`, or for kDeletion if the file is a
+  // bitmap or an import record.
+  Task<absl::Status> WriteFile(FileKey key, DiskPriority priority,
+                               ContentWriter write_contents);
+
+  // Returns ResourceExhausted if WriteFile has no space for all of `file`.
+  // Blocks; thread-safe.
+  absl::Status CheckSpace(const proto::FileReference& file,
+                          DiskPriority priority) const;
 
   // Write `contents` under a new key, as WriteFile does.
   Task<absl::StatusOr<proto::FileReference>> CreateFile(
-      FileKey key, const std::string& contents);
+      FileKey key, const std::string& contents,
+      DiskPriority priority = DiskPriority::kReclamation);
   Task<absl::StatusOr<proto::FileReference>> CreateFile(
       proto::FileReference::Kind kind, LogIndex owner_id,
-      const std::string& contents);
+      const std::string& contents,
+      DiskPriority priority = DiskPriority::kReclamation);
 
   // Makes the names of all files written so far durable. Concurrent calls share
   // the work. A failed sync may discard directory entries for good, so the next
@@ -138,7 +148,7 @@ class FileStore {
   absl::StatusOr<std::unique_ptr<File>> CreateTemporaryFile(FileKey key) const;
   absl::Status CheckVersion(FileKey key, FileVersion expected) const;
   Task<absl::StatusOr<FileVersion>> WriteAndRename(
-      FileKey key, const ContentWriter& write_contents);
+      FileKey key, DiskPriority priority, const ContentWriter& write_contents);
   Task<absl::Status> VerifyContents(const File& opened,
                                     const proto::FileReference& file,
                                     Throttle& throttle);

@@ -68,8 +68,10 @@ Task<absl::Status> FileTransfer::FetchFile(const proto::FileReference& file,
   // Writes of whole huge pages let the page cache use them, which spares
   // reranking most TLB misses. See journal/one-machine-throughput.md.
   std::string buffer;
+  const DiskPriority priority = throttle.GetDiskPriority();
   const auto write_chunk = [&](File& output, uint64_t offset,
                                std::string_view chunk) {
+    if (offset == 0) SIVF_RETURN_IF_ERROR(store_.CheckSpace(file, priority));
     buffer.resize(offset % kHugePageByteCount);
     buffer.append(chunk);
     const uint64_t end = offset + chunk.size();
@@ -84,7 +86,7 @@ Task<absl::Status> FileTransfer::FetchFile(const proto::FileReference& file,
   };
   co_return co_await TryHolders(
       file, std::move(holder_ids), [&](const NodeId& holder_id) {
-        return store_.WriteFile(GetFileKey(file), [&](File& output) {
+        return store_.WriteFile(GetFileKey(file), priority, [&](File& output) {
           return CopyChunks(file, holder_id, throttle,
                             [&](uint64_t offset, std::string_view chunk) {
                               return write_chunk(output, offset, chunk);

@@ -45,6 +45,14 @@ void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
   }
 }
 
+bool IsNeededByOwner(const proto::Manifest& manifest, FileKey key) {
+  // A job owns its parts and the output of its first attempt.
+  const proto::Job* job = FindJob(manifest, key.owner_id);
+  const bool is_superseded = job != nullptr && job->attempt_index() != 0 &&
+                             key.kind != proto::FileReference::IMPORT_PART;
+  return !is_superseded && IsOwnerActive(manifest, key.owner_id);
+}
+
 std::set<FileKey> SelectGarbage(const CollectionContext& context,
                                 std::set<FileKey> files) {
   Collection& collection = *context.collection;
@@ -57,7 +65,7 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
   const Snapshot& snapshot = collection.GetLatestSnapshot();
   std::erase_if(files, [&](const FileKey& key) {
     return key.owner_id > snapshot.index ||
-           IsOwnerActive(*snapshot.manifest, key.owner_id);
+           IsNeededByOwner(*snapshot.manifest, key);
   });
   const bool may_receive_record_files =
       std::ranges::any_of(snapshot.manifest->transactions(), MayMoveRecordFile);

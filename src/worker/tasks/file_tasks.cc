@@ -47,7 +47,7 @@ bool IsIntactInMemory(const CollectionContext& context,
 
 bool IsUnpublished(const Snapshot& snapshot, FileKey key) {
   if (key.kind == proto::FileReference::MODEL) return false;
-  const proto::Job* job = FindJob(*snapshot.manifest, key.owner_id);
+  const proto::Job* job = FindOwnerJob(*snapshot.manifest, key.owner_id);
   return job != nullptr
              ? HasUnpublishedFiles(*job)
              : FindTransaction(*snapshot.manifest, key.owner_id) != nullptr;
@@ -106,8 +106,9 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
         return SerializePartFile(request.rows(), vectors, checksum_seed);
       }));
   proto::StageImportPartResponse response;
-  SIVF_CO_ASSIGN_OR_RETURN(*response.mutable_file(),
-                           co_await store.CreateFile(key, contents));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      *response.mutable_file(),
+      co_await store.CreateFile(key, contents, task.GetDiskPriority()));
   if (const absl::Status status = task.CheckNodeActive(); !status.ok()) {
     // Otherwise the drain would wait for the import.
     const FileStore::FileLock lock = co_await store.LockFile(key);

@@ -107,10 +107,10 @@ Task<absl::StatusOr<proto::ShardLoads>> TakeShardLoads(
   proto::ShardLoads loads =
       task.context.load_counter.TakeLoads(node.loop.GetTime());
   SIVF_CO_ASSIGN_OR_RETURN(
-      const uint64_t byte_count, co_await task.context.store.RunOnDisk([&] {
-        return node.file_system.GetAvailableBytes(node.data_directory);
+      const DiskSpace space, co_await task.context.store.RunOnDisk([&] {
+        return node.file_system.GetDiskSpace(node.data_directory);
       }));
-  loads.set_available_disk_bytes(byte_count);
+  loads.set_available_disk_bytes(space.available_bytes);
   co_return loads;
 }
 

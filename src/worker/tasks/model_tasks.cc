@@ -198,7 +198,8 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_file(),
       co_await context.store.CreateFile(proto::FileReference::MODEL,
-                                        task.scope.owner_id(), contents));
+                                        task.scope.owner_id(), contents,
+                                        task.GetDiskPriority()));
   Throttle throttle = task.MakeThrottle();
   SIVF_CO_RETURN_IF_ERROR(
       (co_await context.cache.LoadModel(info, throttle)).status());

@@ -139,8 +139,8 @@ class SegmentBuilder {
     };
     {
       const auto lock = co_await context.store.LockFile(key);
-      SIVF_CO_RETURN_IF_ERROR(
-          co_await context.store.WriteFile(key, write_contents));
+      SIVF_CO_RETURN_IF_ERROR(co_await context.store.WriteFile(
+          key, task_.GetDiskPriority(), write_contents));
     }
     written_keys_.push_back(key);
     info = DescribeSegment(key, summary);

@@ -24,10 +24,16 @@ struct TaskContext {
   // 0 while a node could not read such a file.
   uint32_t ChooseChecksumSeed(FileKey key) const;
 
+  // Returns the priority of the task's segments, models and import parts.
+  DiskPriority GetDiskPriority() const {
+    return scope.is_growth() ? DiskPriority::kGrowth
+                             : DiskPriority::kReclamation;
+  }
+
   // Returns a throttle that cancels as CheckCancellation does.
   Throttle MakeThrottle(uint64_t bytes_per_second = 0) const {
     return {context.node.loop, bytes_per_second,
-            [this] { return CheckCancellation(); }};
+            [this] { return CheckCancellation(); }, GetDiskPriority()};
   }
 
   // Records that `live` failed a checksum. Returns the error for the task,
