@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -14,6 +15,7 @@ import pytest
 
 from support.client import CONNECTION_ERRORS, Client, Collection, create_secure_client
 from support.cluster import BINARY, is_running, list_child_pids, run_sivf
+from support.disks import fill_disk, mount_tmpfs
 from support.ports import reserve_ports
 from support.waiting import wait_until
 
@@ -21,6 +23,8 @@ DEPLOY = Path(__file__).parents[1] / "scripts/deploy"
 HOST_INDEXES = (0, 1, 2)
 PORTS_PER_HOST = 10
 ETCD_PORT_OFFSET = 2
+# Covers several attempts to start a member.
+FULL_DISK_DURATION_S = 5
 
 
 class Deployment:
@@ -180,6 +184,33 @@ def test_keeps_rows_when_a_machine_is_replaced_and_all_restart(deployment):
     deployment.kill_hosts(*HOST_INDEXES)
     assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
+
+
+def test_etcd_recovers_after_two_members_restarted_on_full_disks(stopped_deployment):
+    deployment = stopped_deployment
+    directories = [deployment.directory / name for name in ("etcd1", "etcd2")]
+    with contextlib.ExitStack() as stack:
+        for directory in directories:
+            mount_tmpfs(directory, "200m", stack)
+        assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+        deployment.call_etcd(0, "put", key=b"old")
+        deployment.assert_key_on_all_members(b"old")
+        for directory in directories:
+            fill_disk(directory / "filler")
+        # Both members exit when their databases have to grow.
+        body = {"key": "AA==", "value": base64.b64encode(bytes(1_000_000)).decode()}
+
+        def try_exhausting_disks() -> bool:
+            with contextlib.suppress(*CONNECTION_ERRORS):
+                deployment.get_etcd_client(0).send("POST", "/v3/kv/put", body)
+            logs = [directory.with_suffix(".log").read_text() for directory in directories]
+            return all("no space left on device" in log for log in logs)
+
+        wait_until(try_exhausting_disks, "etcd1 and etcd2 exit")
+        time.sleep(FULL_DISK_DURATION_S)
+        for directory in directories:
+            (directory / "filler").unlink()
+        deployment.assert_key_on_all_members(b"old")
 
 
 def test_member_votes_whenever_its_wiped_machine_becomes_ready(deployment):

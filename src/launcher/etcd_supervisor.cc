@@ -272,8 +272,8 @@ class EtcdSupervisor {
 
   absl::Status CheckDiskSpace() const {
     const Path& directory = options_.process.data_directory;
-    if (GetPosixFileSystem().GetAvailableBytes(directory).value_or(
-            kMinAvailableBytes) >= kMinAvailableBytes) {
+    if (const auto space = GetPosixFileSystem().GetDiskSpace(directory);
+        !space.ok() || space->available_bytes >= kMinAvailableBytes) {
       return absl::OkStatus();
     }
     return absl::ResourceExhaustedError(
