@@ -9,7 +9,10 @@ after the syncs of two have failed for the repair delay.
 **Cause, by reading.** A small append still fits into a log file's last block, so each log can commit the exclusion of a different node. With failing
 syncs, repair starts replacements that cannot commit, and the healthy destinations stay members that do not count.
 
-**State.** Open; no fix was attempted yet. An exclusion should require that the other two disks pass their probes. The earlier fixes stay, because the
-bug that they end was worse: the documented restart stopped a collection.
+**Fix.** The leader tells its replicas whether a quorum has disks that are neither full nor failing. Without one, it excludes no replica for its disk, and a
+node that has been caught up and still obtains read indexes stays ready even if it does not count. `sivf ready` fails on all those replicas instead. With
+such a quorum, a replica whose disk is full is unready even before a write fails, because the next stop would end the writes.
 
-**Tests.** `tests/known_bugs/storage/full_disks_make_every_node_unready.py`, `tests/known_bugs/known/failing_syncs_make_healthy_nodes_unready.py`.
+**Cost.** One optional field. While a log lacks two writable disks, only `/readyz?for=restart` says whether a machine may be stopped.
+
+**Tests.** `DiskSpaceTest.FullDiskFailsReadinessOnlyWhileOthersHaveSpace`, `FailingDisksTest.HealthyNodesStayReadyBesideAReplacementThatCannotCommit`.

@@ -6,7 +6,7 @@
 
 **Cause.** As found, garbage collection needed a caught-up log replica, which needs disk space.
 
-**State.** Open. Since [another fix](bug-unwritable-replica-counts.md), garbage collection needs only an applied read index. No fix was attempted
-yet for this case itself.
+**Fix.** Since [another fix](bug-unwritable-replica-counts.md), garbage collection needs only an applied read index; the original script then
+passed in both of two runs. With the [disk reserve](bug-jobs-and-repair-fill-disks.md), parts cannot fill a disk, so that script now stops in its setup.
 
-**Test.** `tests/known_bugs/storage/full_disk_never_collects_garbage.py`, expected to fail.
+**Test.** `DiskSpaceTest.NodeThatRestartsOnAFullDiskRemovesCancelledParts`, which takes the remaining space away after the upload.

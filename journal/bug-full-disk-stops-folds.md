@@ -6,6 +6,10 @@
 
 **Cause.** The urgent fold needs `replication_factor` successful holders, although the commit accepts two.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Urgent folds and flushes leave out a destination that reports a full disk, if it had failed just before, which means that no other worker
+could replace it, and two copies remain. An overdue import record needs two copies too. A build avoids a holder that has just failed. A flush marks its
+commit with `allows_fewer_holders` once all nodes have state version 2; without that, the tail would grow to its limit.
 
-**Test.** `tests/known_bugs/storage/one_full_disk_stops_folds_and_then_writes.py`, expected to fail.
+**Cost.** Such segments have two copies until repair finds space. Such record files keep two.
+
+**Test.** `DiskSpaceTest.FoldsAndFlushesLeaveOutTheOnlyFullDisk`.
