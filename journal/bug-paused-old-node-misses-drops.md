@@ -7,6 +7,8 @@ duplicate names, and answers 503 for some recreated collections.
 
 **Cause.** The tombstone cleaner waits only for old nodes that are live.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** It waits for every node of 0.1.0 that is not removed, by the same rule as the state versions (`Member::MayRun`).
 
-**Test.** `tests/known_bugs/operations/dropped_collection_returns_on_paused_old_node.py`, expected to fail.
+**Cost.** Tombstones stay in etcd while such a node is down.
+
+**Test.** `test_paused_node_of_the_first_release_learns_of_a_drop` in `tests/compatibility/test_rolling_upgrade.py`.

@@ -25,6 +25,16 @@ constexpr Duration kLeaseRenewalInterval = 500ms;
 constexpr Method<proto::NodeRegistration, proto::NodeRegistration>
     kGetRegistration{{201}};
 
+// Returns a log host of release 0.1.0, or an empty ID.
+NodeId FindLegacyLogHost(const ClusterView& view) {
+  for (const auto& [node_id, member] : view.members) {
+    if (member.MayRunFirstRelease() && member.registration.is_log_replica()) {
+      return node_id;
+    }
+  }
+  return "";
+}
+
 class StoreBackedDirectory final : public ClusterDirectory {
  public:
   StoreBackedDirectory(const NodeContext& context,
@@ -96,7 +106,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
     StopOnError(claim_.HandleStoredRegistration(
         member == stored.members.end() ? proto::NodeRegistration()
                                        : member->second.registration,
-        stored.IsLive(node_id), catalog_.GetSavedGeneration()));
+        stored.IsLive(node_id), catalog_.GetSavedGeneration(),
+        FindLegacyLogHost(stored)));
     // Nodes that review their catalog files find each other by registrations.
     state_changed_.NotifyAll();
     if (!claim_.IsClaimed()) return Catalog::ClaimState::kRefused;

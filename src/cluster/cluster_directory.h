@@ -30,6 +30,13 @@ struct Member {
   bool AcceptsLogs() const {
     return state == proto::NodeIntent::ACTIVE && registration.is_log_replica();
   }
+
+  // A node that is down may return, unless it is removed.
+  bool MayRun() const { return is_live || state != proto::NodeIntent::REMOVED; }
+  // Returns whether a process of release 0.1.0 may run as this node.
+  bool MayRunFirstRelease() const {
+    return MayRun() && !registration.keeps_catalog_copy();
+  }
 };
 
 // The cluster's membership and catalog at one revision of the store.

@@ -86,10 +86,10 @@ Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
       MonotonicTime::max());
 }
 
-bool HasLiveLegacyMember(const ClusterView& view) {
+// Release 0.1.0 learns of a drop only from its tombstone.
+bool HasLegacyMember(const ClusterView& view) {
   return std::ranges::any_of(view.members, [](const auto& entry) {
-    return entry.second.is_live &&
-           !entry.second.registration.keeps_catalog_copy();
+    return entry.second.MayRunFirstRelease();
   });
 }
 
@@ -111,7 +111,7 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
     }
     const int64_t revision = mirror.GetRevision();
     const StoredCluster stored = ParseStoredCluster(mirror.GetEntries());
-    if (HasLiveLegacyMember(stored.view)) continue;
+    if (HasLegacyMember(stored.view)) continue;
     std::vector<KeyValue> folded_keys = ListFoldedKeys(stored);
     // Only a placeholder that outlasts a sweep interval is abandoned.
     if (is_sweep_due) {

@@ -33,7 +33,7 @@ inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory,
   }
   for (const auto& [node_id, member] : view->members) {
     if (member.registration.state_version() < required_version &&
-        (member.is_live || member.state != proto::NodeIntent::REMOVED)) {
+        member.MayRun()) {
       return absl::UnavailableError(absl::StrFormat(
           "node %s has an older release, which would apply this request "
           "differently; upgrade it, or run `sivf node remove %s`",
