@@ -15,10 +15,13 @@ which includes an old file under a new one's name, is compared with the manifest
 then checked against resident checksums; see [bug-record-checksum-errors-cancel.md](bug-record-checksum-errors-cancel.md). A first version compared only
 their IDs, which missed a stale vector of the same ID and position.
 
-**Remaining.** Two parts of equal size that were both uploaded before the
-upgrade ended, and are swapped while their node is down, cannot be told apart: nothing that was stored distinguishes them.
+A first version also withheld the seed of parts until all nodes were upgraded, so swapped parts were still published during an upgrade. Only the node that
+wrote a part reads its file, so parts now always have a seed (`test_swapped_part_fails_its_import_beside_the_previous_release`).
+
+**Remaining.** Two parts of equal size that an earlier release wrote, and that are swapped while their node is down, cannot be told apart: nothing that
+was stored distinguishes them.
 
 **Tests.** `RecordIntegrityTest`, `FileIdentityTest.NeverServesAPredecessorUnderASegmentsName` and `ReadsNoRowOfAnotherPartUnderAPartsName`.
 
-**Cost.** Segment feature bit 1 and part versions 3 and 4, written once all nodes have state version 2. After a restart, a node reads a
+**Cost.** Part versions 3 and 4, and segment feature bit 1, which is written once all nodes have state version 2. After a restart, a node reads a
 segment of an earlier release whole before it serves it. The time was not measured.

@@ -97,7 +97,8 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
   FileStore& store = task.context.store;
   const FileKey key = store.GenerateKey(proto::FileReference::IMPORT_PART,
                                         task.scope.owner_id());
-  const uint32_t checksum_seed = task.ChooseChecksumSeed(key);
+  // Only this node reads the file, so the releases of the others do not matter.
+  const uint32_t checksum_seed = key.GetChecksumSeed();
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string contents,
       co_await task.RunInBackground([&]() -> absl::StatusOr<std::string> {
@@ -153,6 +154,17 @@ CountUnpublishedFiles(const TaskContext& task,
   response.set_file_count(std::ranges::count_if(
       listing.files,
       [&](FileKey key) { return IsUnpublished(snapshot, key); }));
+  for (const auto& [job_id, pin] : task.context.collection->GetPins()) {
+    for (const proto::SegmentInfo& segment : pin.manifest->segments()) {
+      if (!IsHolder(segment, task.context.node.node_id) ||
+          !listing.files.contains(GetFileKey(segment.file()))) {
+        continue;
+      }
+      auto& pinned = *response.add_pinned_segments();
+      pinned.set_job_id(job_id);
+      pinned.set_segment_id(segment.segment_id());
+    }
+  }
   co_return response;
 }
 
