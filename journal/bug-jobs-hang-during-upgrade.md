@@ -6,6 +6,11 @@
 
 **Cause.** The controller requires `list_radii`, which a worker of 0.1.0 does not send.
 
-**State.** Open. A fix was written, but never compiled or merged.
+**Fix.** A response without radii contributes only its row counts. A list that no upgraded worker measured gets the mean radius of the others. The margin is
+then fitted by searches that use those summaries.
 
-**Test.** `tests/known_bugs/operations/jobs_hang_during_rolling_upgrade.py`, expected to fail.
+**Rejected.** Skipping the calibration until the upgrade ends would leave a newly trained model with a guessed `nprobe`.
+
+**Cost.** The estimated radii stay until the next calibration. Their effect on the number of probed lists was not measured.
+
+**Test.** `test_jobs_finish_with_a_worker_of_the_first_release` in `tests/compatibility/test_rolling_upgrade.py`, which also checks the recall.
