@@ -23,8 +23,7 @@ constexpr uint64_t kSpillDivisor = 16;
 
 // Returns whether the changes after `index` nearly fill the history.
 bool IsOverdue(const Snapshot& snapshot, LogIndex index) {
-  const uint64_t max_count =
-      GetStateLimits(*snapshot.manifest).max_change_count();
+  const uint64_t max_count = GetMaxChangeCount(*snapshot.manifest);
   return snapshot.changes.CountChanges(index) >= max_count - (max_count / 4);
 }
 
@@ -56,7 +55,7 @@ Task<absl::Status> EndBlockingTransaction(Term& term, LogIndex transaction_id) {
         absl::ResourceExhaustedError(absl::StrFormat(
             "the job kept the change history from being trimmed until that "
             "neared its limit of %d changes; repeat it at a lower write rate",
-            GetStateLimits(*term.GetManifest()).max_change_count()))));
+            GetMaxChangeCount(*term.GetManifest())))));
   }
   co_return co_await AbortTransaction(term, transaction_id);
 }
@@ -118,7 +117,7 @@ Task<absl::Status> SpillNextImportRecord(Term& term) {
   const LogIndex spilled_index =
       HistoryRetention(*snapshot.manifest).import_index;
   if (snapshot.changes.CountChanges(spilled_index) <=
-      GetStateLimits(*snapshot.manifest).max_change_count() / kSpillDivisor) {
+      GetMaxChangeCount(*snapshot.manifest) / kSpillDivisor) {
     co_return absl::OkStatus();
   }
   const LogIndex job_id =

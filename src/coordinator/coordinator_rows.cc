@@ -9,6 +9,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "metadata/state_limits.h"
 #include "rpc/serialization.h"
 
 namespace sivf {
@@ -72,6 +73,12 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);
+  // The state has no limit while a node of release 0.1.0 may apply the log.
+  if (!manifest->has_limits()) {
+    SIVF_CO_RETURN_IF_ERROR(CheckUnfoldedChangeCount(
+        CountRetainedChanges(collection.GetLatestSnapshot()),
+        GetMaxChangeCount(*manifest)));
+  }
   const auto encode = [&] {
     return EncodeWrite(manifest->settings(), command, vectors);
   };

@@ -75,6 +75,21 @@ const proto::StateLimits& GetStateLimits(const proto::Manifest& manifest) {
   return manifest.has_limits() ? manifest.limits() : *limits;
 }
 
+uint64_t GetMaxChangeCount(const proto::Manifest& manifest) {
+  return (manifest.has_limits() ? manifest.limits() : GetDefaultStateLimits())
+      .max_change_count();
+}
+
+absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
+                                      uint64_t max_count) {
+  if (unfolded_count < max_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the change history has %d changes and its limit is %d; retry after "
+      "they are folded into delete bitmaps, which needs replication_factor "
+      "live workers and a live holder of each segment",
+      unfolded_count, max_count));
+}
+
 uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
   constexpr uint64_t kMaxVarintBytes = 10;
   // Covers the scalar fields, tags and lengths of a checkpoint and its

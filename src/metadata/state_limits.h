@@ -18,6 +18,14 @@ const proto::StateLimits& GetDefaultStateLimits();
 // release 0.1.0, so that its log entries have the outcomes that they had.
 const proto::StateLimits& GetStateLimits(const proto::Manifest& manifest);
 
+// Returns the number of unfolded changes at which writes are refused. Until a
+// controller sets limits, coordinators enforce the default before they propose.
+uint64_t GetMaxChangeCount(const proto::Manifest& manifest);
+
+// Returns ResourceExhausted unless `unfolded_count` is below `max_count`.
+absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
+                                      uint64_t max_count);
+
 // Returns an upper bound on the checkpoint of a state within `limits`.
 uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits);
 

@@ -318,7 +318,7 @@ Segments SelectFoldInputs(const proto::Manifest& manifest,
   const uint64_t threshold = std::min(
       std::clamp<uint64_t>(kMaxDeletedFraction * CountUnmarkedRows(manifest),
                            kMinFoldChangeCount, kMaxFoldChangeCount),
-      (GetStateLimits(manifest).max_change_count() / 4) + 1);
+      (GetMaxChangeCount(manifest) / 4) + 1);
   Segments segments;
   bool is_due = false;
   for (const proto::SegmentInfo& segment : manifest.segments()) {

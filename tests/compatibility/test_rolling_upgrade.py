@@ -1,0 +1,148 @@
+"""Clusters in which some nodes run the binaries of earlier releases."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+
+import pytest
+
+from support.attributes import encode_part
+from support.cluster import Cluster
+from support.oracle import Oracle, generate_vectors
+from support.second_process import start_second_process
+from support.waiting import wait_until
+from support.workload import DIMENSION, assert_error, assert_rows_equal
+
+# The environment variables that name the binaries of 0.1.0 and of 0695b4c.
+FIRST_RELEASE = "SIVF_RELEASED_BINARY"
+PREVIOUS_RELEASE = "SIVF_PREVIOUS_BINARY"
+COMMON_OPTIONS = ["--node-id", "--data-dir", "--http-address", "--rpc-address"]
+COMMON_OPTIONS += ["--etcd-endpoints", "--threads"]
+MAX_CHANGE_COUNT = 16_000_000
+
+
+@contextlib.contextmanager
+def run_older_node(
+    cluster: Cluster, node_id: str, release: str, *arguments: str
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Replaces a node of a cluster without collections by a process of `release`."""
+    if release not in os.environ:
+        pytest.skip(f"{release} is not set; scripts/test sets it")
+    current_command = cluster.read_command(node_id)
+    command = [os.environ[release], "serve", *arguments]
+    for option in COMMON_OPTIONS:
+        command += [option, current_command[current_command.index(option) + 1]]
+    cluster.kill(node_id)
+    cluster.wipe(node_id)
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
+            yield process
+        finally:
+            process.kill()
+
+
+def is_live(cluster: Cluster, node_id: str) -> bool:
+    nodes = cluster.get_client().call("GET", "/v1/cluster")["nodes"]
+    return any(node["node_id"] == node_id and node["live"] for node in nodes)
+
+
+@pytest.mark.parametrize("replaced_id", ["n1", "n2"])
+def test_replacement_is_refused_until_the_first_release_is_gone(
+    start_cluster, tmp_path, replaced_id
+):
+    cluster = start_cluster()
+    command = cluster.read_command(replaced_id)
+    with run_older_node(cluster, "n2", FIRST_RELEASE) as process:
+        cluster.get_collection("items").create(DIMENSION)
+        pid = process.pid if replaced_id == "n2" else cluster.get_pid(replaced_id)
+        os.kill(pid, signal.SIGSTOP)
+        with start_second_process(command, tmp_path / "refused") as second:
+            wait_until(
+                lambda: second.process.poll() is not None or second.client.is_ready(),
+                "the replacement exits or is ready",
+            )
+            log = second.log_path.read_text()
+        os.kill(pid, signal.SIGCONT)
+        assert "cannot be fenced while node n2 has release 0.1.0" in log
+
+    cluster.start()
+    cluster.kill(replaced_id)
+    with start_second_process(command, tmp_path / "accepted") as second:
+        wait_until(second.client.is_ready, "the replacement is ready")
+
+
+def test_paused_node_of_the_first_release_learns_of_a_drop(start_cluster):
+    cluster = start_cluster()
+    with run_older_node(cluster, "n2", FIRST_RELEASE) as process:
+        collection = cluster.get_collection("items")
+        collection.create(DIMENSION)
+        cluster.get_collection("items", "n2").describe()
+        process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: not is_live(cluster, "n2"), "the lease of n2 expires")
+        collection.client.call("DELETE", collection.path)
+        time.sleep(5)  # The cleaner would delete the tombstone within 2 s.
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: is_live(cluster, "n2"), "n2 registers again")
+        wait_until(
+            lambda: not cluster.get_client("n2").call("GET", "/v1/collections")["collections"],
+            "n2 lists no collection",
+        )
+
+
+def test_jobs_finish_with_a_worker_of_the_first_release(start_cluster):
+    cluster = start_cluster()
+    with run_older_node(cluster, "n2", FIRST_RELEASE, "--roles", "worker,log"):
+        collection = cluster.get_collection("items")
+        collection.create(DIMENSION, segment_rows=1000, auto_compaction=False)
+        oracle = Oracle()
+        for seed, action in enumerate(["compact", "train"]):
+            ids = range(5000 * seed, 5000 * (seed + 1))
+            vectors = generate_vectors(len(ids), DIMENSION, seed)
+            collection.upsert(ids, vectors)
+            oracle.upsert(ids, vectors)
+            job = collection.client.wait_for_job(collection.post(action, wait=False)["job_id"])
+            assert job["state"] == "succeeded", job
+
+    cluster.start()
+    assert_rows_equal(collection, oracle)
+    queries = generate_vectors(500, DIMENSION, seed=2)
+    assert oracle.compute_recall(collection.search_batch(queries, k=50), queries, 50) >= 0.94
+
+
+def test_swapped_part_fails_its_import_beside_the_previous_release(start_cluster):
+    cluster = start_cluster()
+    with run_older_node(cluster, "n2", PREVIOUS_RELEASE):
+        collection = cluster.get_collection("items")
+        collection.create(DIMENSION)
+        for seed in range(2):
+            job_id = collection.post("imports")["job_id"]
+            part = encode_part(range(100), generate_vectors(100, DIMENSION, seed), [{}] * 100)
+            collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
+        cluster.kill("n0")
+    paths = sorted(cluster.list_files("n0/files/*/*.part"))
+    contents = [path.read_bytes() for path in paths]
+    for path, content in zip(paths, reversed(contents), strict=True):
+        path.write_bytes(content)
+    cluster.start()
+    collection.client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
+    assert collection.client.wait_for_job(job_id)["state"] == "failed"
+    assert collection.describe()["row_count"] == 0
+
+
+def test_change_history_is_limited_while_a_node_of_the_first_release_is_down(start_cluster):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    with run_older_node(cluster, "n2", FIRST_RELEASE):
+        # Folds need three live workers.
+        collection.create(DIMENSION, replication_factor=3)
+        collection.upsert(range(100), generate_vectors(100, DIMENSION, seed=0))
+        collection.post("compact")
+    for first_id in range(1, MAX_CHANGE_COUNT, 10_000):
+        collection.delete(range(first_id, first_id + 10_000))
+    assert_error(collection.send("delete", ids=[0]), 429, "RESOURCE_EXHAUSTED", "change history")
+    cluster.start()
+    collection.delete([0])
