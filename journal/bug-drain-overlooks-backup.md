@@ -7,6 +7,11 @@ parts are unreadable. The same happens if the other holder has restarted after a
 
 **Cause.** `CountPinnedSegments` reads pins that exist only in memory, and takes any live, active holder to have the file.
 
-**State.** Open. No fix was attempted yet. The drained node could count every segment that it has pinned.
+**Fix.** While a backup is open, the coordinator asks the drained node which segments it has both pinned and on disk, and subtracts those that a live,
+active worker reports for the same backup. If the drained node does not answer, each backup counts as one segment.
 
-**Test.** `tests/known_bugs/history/removal_through_new_node_breaks_backup.py`, expected to fail.
+**Rejected.** Counting every segment that the drained node has pinned needs one call, but makes each drain wait for each backup.
+
+**Cost.** One call per worker and poll while the node has pinned segments. A node of an earlier release reports none, so its drain waits for all backups.
+
+**Test.** `BackupJobTest.DrainWaitsIfTheOtherHoldersHaveLostTheirPins`.

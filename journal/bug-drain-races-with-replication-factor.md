@@ -6,6 +6,15 @@
 
 **Cause.** The `PATCH` checks etcd and writes to the log, and the drain checks the log and writes to etcd. Neither checks again after its write.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** After it has stored its state, a drain fences every log and checks the factors again. If one has grown too large, it activates the node and
+answers 503; a retry gets 400. A `PATCH` reads the index of the last fence before it counts the workers, and the log rejects it after another fence, upon which
+it counts again. So the log orders the two.
 
-**Test.** `tests/known_bugs/operations/drain_races_with_replication_factor_increase.py`, expected to fail.
+**Rejected.** A `PATCH` that checks again and restores the former factor could overwrite another client's acknowledged setting.
+
+**Remaining.** If the drain's coordinator fails between the two steps, the node stays draining although no request was acknowledged; `sivf node activate`
+undoes that. Before all nodes have state version 2, only the drain checks again.
+
+**Cost.** One log entry per collection when a drain starts, and the field `UpdateSettings.restart_index`.
+
+**Test.** `RemainingNodesTest.RefusesADrainOrAConcurrentIncreaseOfTheFactor`.

@@ -219,14 +219,9 @@ absl::Status CollectionState::ReserveHistory(size_t change_count) {
                         change_count, limits.max_changes_per_write()));
   }
   const ChangeSnapshot changes = changes_.GetSnapshot();
-  const size_t unfolded_count = changes.CountChanges(retention_.segment_index);
-  if (unfolded_count >= limits.max_change_count()) {
-    return absl::ResourceExhaustedError(absl::StrFormat(
-        "the change history has %d changes and its limit is %d; retry after "
-        "they are folded into delete bitmaps, which needs replication_factor "
-        "live workers and a live holder of each segment",
-        unfolded_count, limits.max_change_count()));
-  }
+  SIVF_RETURN_IF_ERROR(
+      CheckUnfoldedChangeCount(changes.CountChanges(retention_.segment_index),
+                               limits.max_change_count()));
   if (changes.CountChanges(retention_.import_index) >=
       limits.max_change_count()) {
     auto edited = std::make_shared<proto::Manifest>(*manifest_);
@@ -240,6 +235,12 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
                                            proto::Manifest& manifest) {
   switch (command.action_case()) {
     case proto::Command::kUpdateSettings:
+      if (command.update_settings().has_restart_index() &&
+          command.update_settings().restart_index() !=
+              manifest.restart_index()) {
+        return absl::AbortedError(
+            "a node was drained or restarted during this request");
+      }
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());
     case proto::Command::kSetMissFactor:

@@ -98,6 +98,38 @@ TEST(BackupDrainTest, RemovalWaitsForABackupThatHasNoOtherHolder) {
   EXPECT_EQ(count_segments_after_drain(2), 0);
 }
 
+TEST_F(BackupJobTest, DrainWaitsIfTheOtherHoldersHaveLostTheirPins) {
+  proto::BackupOptions options;
+  options.set_idle_timeout_ms(10min / 1ms);
+  options.set_part_rows(1000);
+  ASSERT_OK_AND_ASSIGN(
+      const BackupDescription backup,
+      collection_.Call(&Service::StartBackup, collection_.kName, options));
+  ReplaceAllSegments();
+  const size_t drained_index =
+      (collection_.GetClientIndex() + 1) % nodes_.GetNodeCount();
+  for (size_t index = 0; index < nodes_.GetNodeCount(); ++index) {
+    if (index == drained_index) continue;
+    nodes_.CrashNode(index);
+    nodes_.StartNode(index);
+    nodes_.RunFor(10s);
+  }
+  ASSERT_TRUE(collection_.GetCollection().GetPins().empty());
+
+  proto::NodeIntent intent;
+  intent.set_node_id(nodes_.GetNodeId(drained_index));
+  intent.set_state(proto::NodeIntent::DRAINING);
+  ASSERT_OK(collection_.Call(&Service::SetNodeState, intent));
+  nodes_.RunFor(30s);
+  EXPECT_GT(
+      collection_.Call(&Service::SetNodeState, intent).value().segment_count,
+      0);
+  ASSERT_OK(collection_.Call(&Service::CancelJob, backup.job_id));
+  EXPECT_EQ(
+      collection_.Call(&Service::SetNodeState, intent).value().segment_count,
+      0);
+}
+
 TEST_F(BackupJobTest, RefusesPartRowsThatYieldTooManyParts) {
   for (RowId id = 10'000; id < 110'000; id += 10'000) {
     collection_.UpsertRows(id, 10'000);

@@ -297,6 +297,39 @@ TEST(RemainingNodesTest, AcceptsOneOfTwoConcurrentDrains) {
                          StatusCode::kOk, StatusCode::kInvalidArgument));
 }
 
+TEST(RemainingNodesTest, RefusesADrainOrAConcurrentIncreaseOfTheFactor) {
+  for (Duration delay = -200ms; delay <= 400ms; delay += 25ms) {
+    MaintainedCollection collection({});
+    SimulatedNodes& nodes = collection.GetNodes();
+    nodes.GetStore().SetLatency({50ms, 50ms});
+    std::vector<StatusCode> codes;
+    const auto record_code = [&](const auto& result) {
+      codes.push_back(result.status().code());
+    };
+    for (const bool is_drain : {delay >= 0ms, delay < 0ms}) {
+      if (is_drain) {
+        Spawn(nodes.GetContext(0).loop,
+              nodes.GetService(0).SetNodeState(
+                  MakeIntent(3, proto::NodeIntent::DRAINING)),
+              record_code);
+      } else {
+        Spawn(nodes.GetContext(1).loop,
+              nodes.GetService(1).UpdateCollection(kName,
+                                                   {.replication_factor = 4}),
+              record_code);
+      }
+      nodes.RunFor(std::chrono::abs(delay));
+    }
+    ASSERT_TRUE(nodes.RunUntil([&] { return codes.size() == 2; }, 1min));
+    nodes.RunFor(5s);
+    EXPECT_EQ(std::ranges::count(codes, StatusCode::kOk), 1) << delay / 1ms;
+    EXPECT_EQ(nodes.GetService(0).DescribeCluster().value().nodes[3].state ==
+                  proto::NodeIntent::ACTIVE,
+              collection.GetManifest().settings().replication_factor() == 4)
+        << delay / 1ms;
+  }
+}
+
 TEST(RemainingNodesTest, CountsOnlyLiveNodesUnlessTheDrainedOneIsDown) {
   MaintainedCollection collection({});
   const size_t down_index = (collection.GetClientIndex() + 1) % 4;

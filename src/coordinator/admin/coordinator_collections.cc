@@ -257,14 +257,29 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
         CheckNodesUpgraded(directory_, kStateLimitsVersion));
     settings.set_target_recall(*update.target_recall);
   }
-  if (update.replication_factor) {
-    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-    SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,
-                                                   *directory_.GetView()));
-    settings.set_replication_factor(*update.replication_factor);
+  absl::Status status = absl::AbortedError("the request has timed out");
+  while (absl::IsAborted(status) && context_.loop.GetTime() < deadline) {
+    if (update.replication_factor) {
+      SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                               co_await registry_.ResolveName(name, deadline));
+      // A drain that the next read misses fences the log afterwards. Either
+      // that rejects this command, or the drain sees the new factor.
+      const LogIndex restart_index =
+          collection->GetLatestSnapshot().manifest->restart_index();
+      SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+      SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,
+                                                     *directory_.GetView()));
+      settings.set_replication_factor(*update.replication_factor);
+      if (CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok()) {
+        settings.set_restart_index(restart_index);
+      }
+    }
+    status =
+        (co_await CreateEntryHandle(name, command, update.identity)).status();
   }
-  SIVF_CO_RETURN_IF_ERROR(
-      (co_await CreateEntryHandle(name, command, update.identity)).status());
+  if (absl::IsAborted(status))
+    co_return absl::UnavailableError(status.message());
+  SIVF_CO_RETURN_IF_ERROR(status);
   co_return co_await DescribeChangedCollection(name);
 }
 

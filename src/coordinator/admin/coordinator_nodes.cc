@@ -74,6 +74,27 @@ CollectionList CopyCollections(const CollectionRegistry& registry) {
   return collections;
 }
 
+// Activates the node again if a replication_factor has increased since its
+// drain was checked in `checked_view`. The fence rejects the increases that
+// counted the node and are still in transit. All errors are Unavailable, since
+// the drain was stored.
+Task<absl::Status> ConfirmDrain(EventLoop& loop, Catalog& catalog,
+                                const CollectionRegistry& registry,
+                                const ClusterView& checked_view,
+                                proto::NodeIntent intent,
+                                MonotonicTime deadline) {
+  absl::Status status =
+      co_await FenceCollections(loop, CopyCollections(registry), deadline);
+  const absl::Status refusal = CheckRemainingNodes(
+      checked_view, intent.node_id(), CopyCollections(registry));
+  if (!refusal.ok()) {
+    intent.set_state(proto::NodeIntent::ACTIVE);
+    status = co_await catalog.SetIntent(intent, deadline);
+    status.Update(refusal);
+  }
+  co_return status.ok() ? status : absl::UnavailableError(status.message());
+}
+
 }  // namespace
 
 // The handle of a node session has a random collection_id, and its index is the
@@ -124,11 +145,15 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
         context_.loop, CopyCollections(registry_), deadline));
     proto::NodeIntent drain = intent;
     drain.set_state(proto::NodeIntent::DRAINING);
+    ClusterView checked_view;
     SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(
         drain, deadline, [&](const ClusterView& current_view) {
+          checked_view.members = current_view.members;
           return CheckRemainingNodes(current_view, member->first,
                                      CopyCollections(registry_));
         }));
+    SIVF_CO_RETURN_IF_ERROR(co_await ConfirmDrain(
+        context_.loop, catalog, registry_, checked_view, drain, deadline));
   }
   SIVF_CO_ASSIGN_OR_RETURN(NodeAssignments assignments,
                            co_await CountRemainingAssignments(

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <set>
+#include <utility>
+#include <vector>
 
 #include "base/async.h"
 #include "metadata/manifest.h"
@@ -30,25 +33,6 @@ uint64_t CountFiles(const proto::Manifest& manifest, const NodeId& node_id) {
     }
   }
   return file_count;
-}
-
-// A backup reads from the holders that its snapshot names, whatever has moved
-// since. Counts its segments that no remaining node could serve.
-uint64_t CountPinnedSegments(const Collection& collection,
-                             const ClusterView& view, const NodeId& node_id) {
-  const auto is_remaining = [&](const NodeId& holder_id) {
-    return view.IsLive(holder_id) &&
-           view.members.at(holder_id).state == proto::NodeIntent::ACTIVE;
-  };
-  uint64_t segment_count = 0;
-  for (const auto& [job_id, pin] : collection.GetPins()) {
-    segment_count += std::ranges::count_if(
-        pin.manifest->segments(), [&](const proto::SegmentInfo& segment) {
-          return IsHolder(segment, node_id) &&
-                 std::ranges::none_of(segment.node_ids(), is_remaining);
-        });
-  }
-  return segment_count;
 }
 
 Task<absl::Status> IgnoreErrorIfDropped(const Collection& collection,
@@ -85,6 +69,61 @@ Task<absl::Status> FenceCommits(Collection& collection,
   co_return (co_await collection.Propose(command, deadline)).status();
 }
 
+Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>> RequestFileCount(
+    const NodeContext& context, const Collection& collection, NodeId node_id,
+    MonotonicTime deadline) {
+  proto::CountUnpublishedFilesRequest request;
+  request.mutable_scope()->set_collection_id(collection.GetId());
+  request.mutable_scope()->set_min_index(collection.GetLatestSnapshot().index);
+  request.mutable_scope()->set_is_read_only(true);
+  co_return co_await context.GetRpc().Call(
+      node_id, kCountUnpublishedFiles, request,
+      std::min(deadline, context.loop.GetTime() + kFileCountTimeout));
+}
+
+// A backup reads from the holders that its snapshot names, whatever has moved
+// since. Counts the node's segments that no remaining node could serve to one.
+// Only a holder knows, since a restart can lose its pins. If the node does not
+// report them, each backup counts as one.
+Task<absl::Status> AddPinnedSegments(const NodeContext& context,
+                                     const ClusterView& view,
+                                     const Collection& collection,
+                                     NodeAssignments& assignments,
+                                     MonotonicTime deadline) {
+  const NodeId& node_id = assignments.intent.node_id();
+  const uint64_t backup_count =
+      std::ranges::count(collection.GetLatestSnapshot().manifest->jobs(),
+                         proto::Job::DOWNLOADING, &proto::Job::state);
+  if (backup_count == 0) co_return absl::OkStatus();
+  const auto response =
+      co_await RequestFileCount(context, collection, node_id, deadline);
+  if (!response.ok()) {
+    assignments.segment_count += backup_count;
+    co_return absl::OkStatus();
+  }
+  std::set<std::pair<LogIndex, SegmentId>> needed_segments;
+  for (const auto& pinned : response->pinned_segments()) {
+    needed_segments.emplace(pinned.job_id(), pinned.segment_id());
+  }
+  if (needed_segments.empty()) co_return absl::OkStatus();
+  std::vector<Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>>> calls;
+  for (const auto& [other_id, member] : view.members) {
+    if (other_id != node_id && member.is_live && member.AcceptsSegments()) {
+      calls.push_back(
+          RequestFileCount(context, collection, other_id, deadline));
+    }
+  }
+  for (const auto& other :
+       co_await WaitForAll(context.loop, std::move(calls))) {
+    if (!other.ok()) continue;
+    for (const auto& pinned : other->pinned_segments()) {
+      needed_segments.erase({pinned.job_id(), pinned.segment_id()});
+    }
+  }
+  assignments.segment_count += needed_segments.size();
+  co_return absl::OkStatus();
+}
+
 // Only the node and the controller know these files. If the node does not
 // report them, each transaction and job that may have one there counts as one.
 Task<absl::Status> AddUnpublishedFiles(const NodeContext& context,
@@ -96,13 +135,8 @@ Task<absl::Status> AddUnpublishedFiles(const NodeContext& context,
       manifest->transactions_size() +
       std::ranges::count_if(manifest->jobs(), HasUnpublishedFiles);
   if (owner_count == 0) co_return absl::OkStatus();
-  proto::CountUnpublishedFilesRequest request;
-  request.mutable_scope()->set_collection_id(collection.GetId());
-  request.mutable_scope()->set_min_index(collection.GetLatestSnapshot().index);
-  request.mutable_scope()->set_is_read_only(true);
-  const auto response = co_await context.GetRpc().Call(
-      assignments.intent.node_id(), kCountUnpublishedFiles, request,
-      std::min(deadline, context.loop.GetTime() + kFileCountTimeout));
+  const auto response = co_await RequestFileCount(
+      context, collection, assignments.intent.node_id(), deadline);
   assignments.segment_count +=
       response.ok() ? response->file_count() : owner_count;
   co_return absl::OkStatus();
@@ -115,6 +149,14 @@ Task<absl::Status> RefreshSnapshots(EventLoop& loop, CollectionList collections,
   co_return co_await VisitCollections(
       loop, collections, [&](Collection& collection) {
         return RefreshSnapshot(collection, deadline);
+      });
+}
+
+Task<absl::Status> FenceCollections(EventLoop& loop, CollectionList collections,
+                                    MonotonicTime deadline) {
+  co_return co_await VisitCollections(
+      loop, collections, [&](Collection& collection) {
+        return FenceCommits(collection, deadline);
       });
 }
 
@@ -144,10 +186,12 @@ Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
   // The commits replace a node that is down, or else the work is repeated.
   if (assignments.segment_count == 0 &&
       directory.GetView()->IsLive(intent.node_id())) {
-    for (const std::shared_ptr<Collection>& collection : collections) {
-      assignments.segment_count += CountPinnedSegments(
-          *collection, *directory.GetView(), intent.node_id());
-    }
+    const auto view = directory.GetView();
+    SIVF_CO_RETURN_IF_ERROR(co_await VisitCollections(
+        loop, collections, [&](Collection& collection) {
+          return AddPinnedSegments(context, *view, collection, assignments,
+                                   deadline);
+        }));
     SIVF_CO_RETURN_IF_ERROR(co_await VisitCollections(
         loop, collections, [&](Collection& collection) {
           return AddUnpublishedFiles(context, collection, assignments,
@@ -157,9 +201,7 @@ Task<absl::StatusOr<NodeAssignments>> CountRemainingAssignments(
   // A fence makes every open commit confirm its files, so it comes last.
   if (!IsEmpty(assignments)) co_return assignments;
   SIVF_CO_RETURN_IF_ERROR(
-      co_await VisitCollections(loop, collections, [&](Collection& collection) {
-        return FenceCommits(collection, deadline);
-      }));
+      co_await FenceCollections(loop, collections, deadline));
   co_return CountAssignments(collections, intent);
 }
 

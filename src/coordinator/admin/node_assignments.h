@@ -18,6 +18,11 @@ using CollectionList = std::vector<std::shared_ptr<Collection>>;
 Task<absl::Status> RefreshSnapshots(EventLoop& loop, CollectionList collections,
                                     MonotonicTime deadline);
 
+// Makes each log reject the commands that were prepared with earlier node
+// states. The latest snapshots then include all that it has accepted.
+Task<absl::Status> FenceCollections(EventLoop& loop, CollectionList collections,
+                                    MonotonicTime deadline);
+
 // Counts what the latest applied states of `collections` assign to the node.
 NodeAssignments CountAssignments(const CollectionList& collections,
                                  const proto::NodeIntent& intent);
