@@ -6,6 +6,7 @@
 
 **Cause.** A collection keeps 128 finished jobs, and the waiting call passes on the NotFound for an evicted one.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The waiting call answers 500 `UNKNOWN`, as a write with a forgotten sequence number does. It is not retryable, since a retry without a session
+would run the job again. `GET /v1/jobs/{id}`, and a wait that overlaps a drop, still get 404.
 
-**Test.** `tests/known_bugs/history/awaited_job_gets_404_after_succeeding.py`, expected to fail.
+**Test.** `RoutesTest.ReportsAnUnknownOutcomeIfAnAwaitedJobHasExpired`.

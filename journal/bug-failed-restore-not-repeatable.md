@@ -14,8 +14,9 @@ Merely accepting rows would have undone the deletes and upserts since the first 
 An independent model-run test of this fix noted that a restore which was refused after a write left a placeholder too, whose record lacked that
 write. A refusal now leaves none.
 
-**Open.** A second restore of the same backup replaces the first one's job before it has verified its files. If its copy is corrupt, both
-fail, and nothing is published. `tests/known_bugs/operations/corrupt_restore_cancels_running_restore.py` is expected to fail.
+Another such test found that a second restore of the same backup replaced the first one's job before it had verified its files, so a corrupt copy failed
+both. The server now refuses a request that does not name the running job. The command then verifies first, which is safe because it inherits the earlier
+rank. `test_restore_of_a_corrupt_copy_leaves_a_running_restore` shows it.
 
 **Cost.** The placeholder records writes until it expires after an hour; a collection with rows is then refused again. It is also refused if the record
 exceeded its limits, or if the first attempt ended before it had a job.

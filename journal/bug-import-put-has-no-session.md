@@ -6,6 +6,12 @@
 
 **Cause.** `sivf restore` and `sivf import` do not create their collection through `CreateCollectionOnce`.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Both do now. `sivf-import` already used the Python client's `create_collection`, which has a session.
 
-**Test.** `tests/known_bugs/operations/delayed_restore_attempt_recreates_dropped_collection.py`, expected to fail.
+A delayed copy of a restore's `POST /imports` had a similar effect: it replaced the job of its own retry, so the restore failed. A request now replaces a
+running job only if it names it in `rank_job_id`, and the refusal supplies that ID.
+
+**Cost.** One more request per creation, and per replaced job.
+
+**Tests.** `test_delayed_requests_of_a_restore_have_no_effect` in `tests/test_backup.py`, and `test_delayed_put_of_an_import_does_not_outlive_a_drop` in
+`tests/test_import.py`.

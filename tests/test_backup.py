@@ -592,6 +592,43 @@ def test_repeated_restore_keeps_the_writes_since_its_first_attempt(
     assert run_client_command("restore", target, tmp_path / "backup", check=False).returncode == 1
 
 
+def test_restore_of_a_corrupt_copy_leaves_a_running_restore(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+    path = shutil.copytree(tmp_path / "backup", tmp_path / "copy") / "rows-000000.bin"
+    path.write_bytes(path.read_bytes()[::-1])
+
+    with suspend_command(target, "/parts/0", "restore", tmp_path / "backup") as process:
+        result = run_client_command("restore", target, tmp_path / "copy", check=False)
+
+    assert path.name in result.stderr
+    assert process.returncode == 0, process.error
+    assert_stored_rows_equal(target, expected_rows)
+
+
+def test_delayed_requests_of_a_restore_have_no_effect(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+
+    def drops_response(method: str, path: str) -> bool:
+        bodies = proxy.get_bodies("/imports")
+        if path.endswith("/parts/0"):
+            for body in bodies:
+                target.client.send("POST", f"{target.path}/imports", body)
+        return path.endswith("/imports") and len(bodies) == 1
+
+    with HttpProxy(target.client) as proxy:
+        proxy.drops_response = drops_response
+        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name]
+        run_sivf("restore", *arguments, tmp_path / "backup")
+    assert_stored_rows_equal(target, expected_rows)
+
+    target.client.call("DELETE", target.path)
+    for body in filter(None, proxy.get_bodies(target.path)):
+        target.client.send("PUT", target.path, body)
+    assert target.client.send("GET", target.path).status == 404
+
+
 def test_writes_during_a_restore_into_an_empty_collection_win(collection, target, tmp_path):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")

@@ -8,8 +8,10 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from support.client import Client, Collection
 from support.cluster import run_sivf
 from support.http_proxy import HttpProxy
+from support.oracle import generate_vectors
 from support.workload import get_fingerprints, import_vectors, run_client_command
 
 # Every numeric type represents these values exactly.
@@ -208,3 +210,13 @@ def test_import_creates_no_job_on_a_node_of_an_older_release(collection, tmp_pat
 
     assert "a node has an older release" in result.stderr
     assert collection.describe()["row_count"] == 0
+
+
+def test_delayed_put_of_an_import_does_not_outlive_a_drop(collection):
+    with HttpProxy(collection.client) as proxy:
+        proxied = Collection(Client(proxy.endpoint), collection.name)
+        import_vectors(proxied, generate_vectors(100, 8, seed=0))
+    collection.client.call("DELETE", collection.path)
+    for body in filter(None, proxy.get_bodies(collection.path)):
+        collection.client.send("PUT", collection.path, body)
+    assert collection.client.send("GET", collection.path).status == 404

@@ -14,6 +14,7 @@
 #include "client/cluster_client.h"
 #include "client/import_plan.h"
 #include "client/json_fields.h"
+#include "client/session_calls.h"
 #include "rpc/asio_event_loop.h"
 #include "service/service.h"
 
@@ -39,6 +40,9 @@ constexpr Duration kCallTimeout = 100s;
 constexpr Duration kCancelTimeout = 15s;
 constexpr CallOptions kShortAttempts = {.attempt_timeout = 6s};
 constexpr Duration kUploadAttemptTimeout = 45s;
+
+// Each lost response and each concurrent restore costs one request.
+constexpr int kMaxJobRequestCount = 16;
 
 // What an import needs to know of its collection.
 struct TargetCollection {
@@ -177,20 +181,22 @@ class Importer {
   }
 
   // Returns `fields` and the layout options that are set.
-  std::string EncodeWithLayoutOptions(json::object fields) const {
+  json::object AddLayoutOptions(json::object fields) const {
     if (settings_.list_count != 0) fields["list_count"] = settings_.list_count;
     if (settings_.segment_rows != 0) {
       fields["segment_rows"] = settings_.segment_rows;
     }
-    return json::serialize(fields);
+    return fields;
   }
 
   Task<absl::StatusOr<json::value>> CreateCollection(Metric metric) {
-    const std::string body = EncodeWithLayoutOptions(
-        {{"dimension", rows_.GetDimension()},
-         {"metric", std::string(GetMetricName(metric))},
-         {"auto_compaction", settings_.auto_compaction}});
-    auto collection = co_await Call({"PUT", collection_path_, body});
+    const json::object settings =
+        AddLayoutOptions({{"dimension", rows_.GetDimension()},
+                          {"metric", std::string(GetMetricName(metric))},
+                          {"auto_compaction", settings_.auto_compaction}});
+    auto collection = co_await CreateCollectionOnce(
+        *client_, collection_path_, settings, loop_.GetTime() + kCallTimeout,
+        kShortAttempts);
     if (!absl::IsAlreadyExists(collection.status())) co_return collection;
     // Another client created it meanwhile.
     co_return co_await Call({"GET", collection_path_});
@@ -201,8 +207,15 @@ class Importer {
     if (!job_id_.empty()) co_return absl::OkStatus();
     ImportSettings settings = settings_;
     if (was_collection_absent) settings.requires_unwritten_collection = true;
-    co_return ExplainImportRefusal(
-        co_await SubmitJob("/imports", EncodeImportRequest(settings)));
+    // A request names the job that it replaces, so a delayed copy has no
+    // effect.
+    absl::Status status;
+    for (int i = 0; i < kMaxJobRequestCount; ++i) {
+      status = co_await SubmitJob("/imports", EncodeImportRequest(settings));
+      settings.replaced_job_id = FindRunningRestoreId(status);
+      if (settings.replaced_job_id.empty()) break;
+    }
+    co_return ExplainImportRefusal(status);
   }
 
   // Creates no collection until all checks have passed. The job of an existing
@@ -350,7 +363,7 @@ class Importer {
         co_await ProcessRows(&rows_, target, /*uploads=*/true));
     const absl::StatusOr<json::value> committed =
         co_await Call({"POST", MakeJobPath(job_id_) + "/commit",
-                       EncodeWithLayoutOptions(counts)});
+                       json::serialize(AddLayoutOptions(counts))});
     // While parts are missing the commit is refused, so the last process's
     // counts.
     if (!settings_.share || !absl::IsInvalidArgument(committed.status())) {
@@ -398,7 +411,19 @@ std::string EncodeImportRequest(const ImportSettings& settings) {
   if (!settings.restore_token.empty()) {
     request["restore_token"] = settings.restore_token;
   }
+  if (!settings.replaced_job_id.empty()) {
+    request["rank_job_id"] = settings.replaced_job_id;
+  }
   return json::serialize(request);
+}
+
+std::string FindRunningRestoreId(const absl::Status& status) {
+  constexpr std::string_view kPrefix = "send rank_job_id ";
+  const std::string_view message = GetMessage(status);
+  const size_t offset = message.find(kPrefix);
+  if (!absl::IsAlreadyExists(status) || offset == std::string_view::npos)
+    return "";
+  return std::string(message.substr(offset + kPrefix.size()));
 }
 
 absl::Status ExplainImportRefusal(const absl::Status& status) {

@@ -53,6 +53,8 @@ struct ImportSettings {
   // The collection was absent when the caller began; see ImportConditions.
   bool requires_unwritten_collection = false;
   std::string restore_token;
+  // Unless empty, the running restore whose job this one replaces.
+  std::string replaced_job_id;
 
   // Reads and checks every row before creating the collection or uploading
   // anything. Otherwise an invalid row fails the import during the upload.
@@ -76,6 +78,10 @@ std::string EncodeImportRequest(const ImportSettings& settings);
 
 // Returns `status` of that request, with the remedy if an older node refused.
 absl::Status ExplainImportRefusal(const absl::Status& status);
+
+// Returns the ID of the running restore for which that request was refused with
+// `status`, or an empty string.
+std::string FindRunningRestoreId(const absl::Status& status);
 
 // Imports all `rows`, creating the collection if it is absent, and returns when
 // they are searchable. Spreads the segments over `endpoints`. Blocks the

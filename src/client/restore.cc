@@ -1,7 +1,6 @@
 #include "client/restore.h"
 
 #include <algorithm>
-#include <boost/json/serialize.hpp>
 #include <utility>
 #include <vector>
 
@@ -13,7 +12,9 @@
 #include "client/cluster_client.h"
 #include "client/importer.h"
 #include "client/json_fields.h"
+#include "client/session_calls.h"
 #include "metadata/manifest.h"
+#include "rpc/asio_event_loop.h"
 
 namespace sivf {
 namespace {
@@ -53,27 +54,39 @@ absl::StatusOr<bool> CheckUnused(const ClusterEndpoints& endpoints,
       row_count == 0 ? " and a model" : ""));
 }
 
-std::string EncodeSettings(const OpenedBackup& backup,
-                           std::optional<uint64_t> replication_factor) {
-  json::value settings = GetField(backup.manifest, "settings");
-  if (settings.is_object() && replication_factor.has_value()) {
-    settings.get_object()["replication_factor"] = *replication_factor;
+json::object GetSettings(const OpenedBackup& backup,
+                         std::optional<uint64_t> replication_factor) {
+  const json::value& stored = GetField(backup.manifest, "settings");
+  json::object settings =
+      stored.is_object() ? stored.get_object() : json::object();
+  if (replication_factor.has_value()) {
+    settings["replication_factor"] = *replication_factor;
   }
-  return json::serialize(settings);
+  return settings;
+}
+
+absl::StatusOr<json::value> CreateCollection(const ClusterEndpoints& endpoints,
+                                             const std::string& collection_path,
+                                             const json::object& settings) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(const auto client,
+                        ClusterClient::Create(loop, endpoints));
+  SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
+  return loop.RunTask(
+      CreateCollectionOnce(*client, collection_path, settings,
+                           loop.GetTime() + kCollectionCallTimeout));
 }
 
 // A PUT also accepts the settings that a collection was created with, so this
-// compares its current ones with `encoded_settings`.
+// compares its current ones with `expected`.
 absl::Status CheckCurrentSettings(const json::value& collection,
-                                  const std::string& encoded_settings) {
-  SIVF_ASSIGN_OR_RETURN(json::value expected,
-                        ParseResponseBody(encoded_settings));
+                                  json::object expected) {
   // Release 0.1.0 lacks this setting, in its backups and in its responses.
   if (!GetField(collection, "target_recall").is_null()) {
-    expected.get_object().emplace("target_recall", kDefaultTargetRecall);
+    expected.emplace("target_recall", kDefaultTargetRecall);
   }
   std::vector<std::string> names;
-  for (const auto& [name, value] : expected.get_object()) {
+  for (const auto& [name, value] : expected) {
     if (GetField(collection, name) != value) names.emplace_back(name);
   }
   if (names.empty()) return absl::OkStatus();
@@ -83,11 +96,12 @@ absl::Status CheckCurrentSettings(const json::value& collection,
 }
 
 // Verifies the files, then creates the collection or checks its settings.
-// `job_id` is empty unless the collection existed.
+// `job_id` is empty unless the restore has a job already.
 absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
                                             const RestoreSettings& settings,
                                             const OpenedBackup& backup,
                                             const std::string& collection_path,
+                                            bool has_existed,
                                             const std::string& job_id) {
   ImportRenewer renewer(endpoints, job_id);
   const auto report_progress = [&](std::string_view step) {
@@ -104,13 +118,12 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
       BackupRowReader::Open(backup, kBackupRows, pool, report_progress));
   // Without a job, the import would replace the rows of a collection that
   // another client has created meanwhile.
-  if (job_id.empty()) {
+  if (!has_existed) {
     SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path).status());
   }
-  const std::string body = EncodeSettings(backup, settings.replication_factor);
+  const json::object body = GetSettings(backup, settings.replication_factor);
   SIVF_ASSIGN_OR_RETURN(const json::value collection,
-                        CallCluster(endpoints, {"PUT", collection_path, body},
-                                    kCollectionCallTimeout));
+                        CreateCollection(endpoints, collection_path, body));
   SIVF_RETURN_IF_ERROR(CheckCurrentSettings(collection, body));
   return BackupReaders{std::move(centroids), std::move(rows)};
 }
@@ -134,21 +147,26 @@ absl::StatusOr<BackupSummary> RestoreCollection(
   const bool exists = lookup.value_or(true);
   const std::string restore_token = MakeRestoreToken(backup);
   // Verification may take minutes, and the writes during it rank above the job.
+  // A running attempt has an earlier rank, so it is replaced only afterwards.
   std::string job_id;
+  std::string replaced_job_id;
   if (exists) {
     const absl::StatusOr<json::value> job =
         CallCluster(endpoints,
                     {"POST", collection_path + "/imports",
                      EncodeImportRequest({.restore_token = restore_token})},
                     kCollectionCallTimeout);
-    if (absl::IsAlreadyExists(job.status())) {
-      SIVF_RETURN_IF_ERROR(lookup.status());
+    replaced_job_id = FindRunningRestoreId(job.status());
+    if (replaced_job_id.empty()) {
+      if (absl::IsAlreadyExists(job.status())) {
+        SIVF_RETURN_IF_ERROR(lookup.status());
+      }
+      SIVF_RETURN_IF_ERROR(ExplainImportRefusal(job.status()));
+      job_id = GetStringField(*job, "job_id");
     }
-    SIVF_RETURN_IF_ERROR(ExplainImportRefusal(job.status()));
-    job_id = GetStringField(*job, "job_id");
   }
-  const absl::StatusOr<BackupReaders> readers =
-      PrepareImport(endpoints, settings, backup, collection_path, job_id);
+  const absl::StatusOr<BackupReaders> readers = PrepareImport(
+      endpoints, settings, backup, collection_path, exists, job_id);
   const bool has_model = readers.ok() && readers->centroids.GetRowCount() > 0;
   if (has_model || (readers.ok() && readers->rows.GetRowCount() > 0)) {
     // Every search scans all rows of a collection without a model, as it does
@@ -164,9 +182,10 @@ absl::StatusOr<BackupSummary> RestoreCollection(
                        : 1,
          .requires_unwritten_collection = !exists,
          .restore_token = restore_token,
+         .replaced_job_id = replaced_job_id,
          .job_id = job_id,
          .report_progress = settings.report_progress}));
-  } else if (exists) {
+  } else if (!job_id.empty()) {
     // If this fails, the unused job expires.
     CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id},
                 kCollectionCallTimeout)

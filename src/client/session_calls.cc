@@ -23,10 +23,11 @@ bool IsSessionUnsupported(const absl::Status& status) {
 Task<absl::StatusOr<json::object>> OpenSessionFields(ClusterClient& client,
                                                      std::string path,
                                                      json::object body,
-                                                     MonotonicTime deadline) {
+                                                     MonotonicTime deadline,
+                                                     CallOptions options) {
   const HttpRequest request{"POST", std::move(path), json::serialize(body)};
   const absl::StatusOr<json::value> session =
-      co_await client.Call(request, deadline);
+      co_await client.Call(request, deadline, options);
   json::object fields;
   if (IsSessionUnsupported(session.status())) co_return fields;
   SIVF_CO_RETURN_IF_ERROR(session.status());
@@ -34,33 +35,31 @@ Task<absl::StatusOr<json::object>> OpenSessionFields(ClusterClient& client,
   co_return fields;
 }
 
-Task<absl::StatusOr<json::value>> CallInSession(ClusterClient& client,
-                                                HttpRequest request,
-                                                json::object body,
-                                                json::object& session_fields,
-                                                MonotonicTime deadline) {
+Task<absl::StatusOr<json::value>> CallInSession(
+    ClusterClient& client, HttpRequest request, json::object body,
+    json::object& session_fields, MonotonicTime deadline, CallOptions options) {
   json::object session_body = body;
   session_body.insert(session_fields.begin(), session_fields.end());
   request.body = json::serialize(session_body);
   absl::StatusOr<json::value> response =
-      co_await client.Call(request, deadline);
+      co_await client.Call(request, deadline, options);
   if (!IsSessionUnsupported(response.status())) co_return response;
   session_fields.clear();
   request.body = json::serialize(body);
-  co_return co_await client.Call(request, deadline);
+  co_return co_await client.Call(request, deadline, options);
 }
 
 Task<absl::StatusOr<json::value>> CreateCollectionOnce(
     ClusterClient& client, std::string collection_path, json::object settings,
-    MonotonicTime deadline) {
+    MonotonicTime deadline, CallOptions options) {
   const json::object session_body = {{"for_creation", true}};
   SIVF_CO_ASSIGN_OR_RETURN(
       json::object session_fields,
       co_await OpenSessionFields(client, collection_path + "/sessions",
-                                 session_body, deadline));
+                                 session_body, deadline, options));
   const HttpRequest request{"PUT", std::move(collection_path)};
   co_return co_await CallInSession(client, request, std::move(settings),
-                                   session_fields, deadline);
+                                   session_fields, deadline, options);
 }
 
 }  // namespace sivf

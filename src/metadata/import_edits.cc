@@ -63,17 +63,6 @@ void FailExclusiveImports(const proto::Job& published, LogIndex index,
   }
 }
 
-// Returns the unpublished restore with `restore_token`, or null.
-const proto::Job* FindRestore(const proto::Manifest& manifest,
-                              const std::string& restore_token) {
-  for (const proto::Job& job : manifest.jobs()) {
-    if (job.has_import_record() && job.restore_token() == restore_token) {
-      return &job;
-    }
-  }
-  return nullptr;
-}
-
 // Returns the index in `record` of the file that `command` only gives new
 // holders, or nothing if `command` appends files.
 std::optional<int> FindMovedFile(const proto::ImportRecord& record,
@@ -155,6 +144,16 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
   return absl::OkStatus();
 }
 
+const proto::Job* FindRestore(const proto::Manifest& manifest,
+                              const std::string& restore_token) {
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.has_import_record() && job.restore_token() == restore_token) {
+      return &job;
+    }
+  }
+  return nullptr;
+}
+
 absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest) {
@@ -172,6 +171,10 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
       rank_index = GetRankIndex(*FindJob(manifest, command.rank_job_id()));
     }
   } else if (const proto::Job* attempt = FindRestore(manifest, restore_token)) {
+    if (!attempt->is_placeholder() &&
+        attempt->job_id() != command.rank_job_id()) {
+      return absl::AbortedError("a restore of the same backup is running");
+    }
     record = attempt->import_record();
     rank_index = GetRankIndex(*attempt);
     FailConflictingImport(
@@ -181,6 +184,9 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   } else if (tail_row_count > 0 || !manifest.current_fingerprint().empty()) {
     return absl::AlreadyExistsError(
         "the collection exists with rows or a model, expected neither");
+  } else if (command.rank_job_id() != 0) {
+    return absl::InvalidArgumentError(
+        "rank_job_id is not an unpublished restore; repeat the restore");
   }
   SIVF_RETURN_IF_ERROR(SubmitJob(command, index, manifest));
   proto::Job& job = *manifest.mutable_jobs()->rbegin();

@@ -32,9 +32,14 @@ std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
 absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
                                 LogIndex index, proto::Manifest& manifest);
 
+// Returns the unpublished restore with `restore_token`, or null.
+const proto::Job* FindRestore(const proto::Manifest& manifest,
+                              const std::string& restore_token);
+
 // Submits the job of `command`. A restore fails an unpublished attempt with the
-// same token and continues its record. Without one, it returns AlreadyExists
-// if the collection has a model or `tail_row_count` is positive.
+// same token and continues its record, or returns Aborted if that attempt is
+// neither a placeholder nor `rank_job_id`. Without one, it returns
+// AlreadyExists if the collection has a model or `tail_row_count` is positive.
 absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest);

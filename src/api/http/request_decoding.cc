@@ -420,10 +420,6 @@ absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
        {"require_empty", MakeBoolDecoder(conditions.requires_empty)},
        {"restore_token", make_token_decoder(conditions.restore_token)},
        {"rank_job_id", make_token_decoder(conditions.rank_job_id)}}));
-  if (!conditions.restore_token.empty() && !conditions.rank_job_id.empty()) {
-    return absl::InvalidArgumentError(
-        "the request has restore_token and rank_job_id, expected at most one");
-  }
   return conditions;
 }
 

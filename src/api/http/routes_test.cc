@@ -2,6 +2,7 @@
 
 #include "api/mock_node.h"
 #include "base/test_support.h"
+#include "service/expired_job.h"
 
 namespace sivf {
 namespace {
@@ -130,6 +131,16 @@ TEST_F(RoutesTest, WaitsForAJobUnlessAskedNotTo) {
   const ApiResponse failure = Call("POST", "compact");
   EXPECT_EQ(failure.status_code, 429);
   EXPECT_THAT(failure.body, HasSubstr("job j failed: disk full"));
+}
+
+TEST_F(RoutesTest, ReportsAnUnknownOutcomeIfAnAwaitedJobHasExpired) {
+  const absl::Status not_found = absl::NotFoundError("no such job");
+  EXPECT_CALL(service_, StartCompaction("c", false)).WillRepeatedly(Yield("j"));
+  EXPECT_CALL(service_, DescribeJob("j", _))
+      .WillOnce(Yield(MarkJobExpired(not_found)))
+      .WillOnce(Yield(not_found));
+  EXPECT_EQ(Call("POST", "compact").status_code, 500);
+  EXPECT_EQ(Call("POST", "compact").status_code, 404);
 }
 
 TEST_F(RoutesTest, MapsErrorCodes) {

@@ -12,6 +12,7 @@
 #include "api/http/response_encoding.h"
 #include "api/http/static_files.h"
 #include "api/result_size.h"
+#include "service/expired_job.h"
 
 namespace sivf {
 namespace {
@@ -97,6 +98,11 @@ Service::Result<JobDescription> RunJob(Service& service,
   while (true) {
     absl::StatusOr<JobDescription> job =
         co_await service.DescribeJob(job_id, kJobPollInterval);
+    // A 4xx status would promise that the job was not applied.
+    if (IsJobExpired(job.status())) {
+      co_return absl::UnknownError(absl::StrFormat(
+          "job %s has finished, but its outcome has expired", job_id));
+    }
     if (!job.ok()) {
       co_return AddContext(job.status(), "waiting for job " + job_id);
     }

@@ -8,9 +8,11 @@
 #include "base/bytes.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
+#include "metadata/import_edits.h"
 #include "metadata/manifest.h"
 #include "metadata/state_version.h"
 #include "metadata/worker_methods.h"
+#include "service/expired_job.h"
 
 namespace sivf {
 namespace {
@@ -24,6 +26,22 @@ proto::Command MakeSubmitCommand(proto::Job::Kind kind) {
   proto::Command command;
   command.mutable_submit_job()->mutable_job()->set_kind(kind);
   return command;
+}
+
+// Names the job that a repeated request can replace. `sivf restore` reads the
+// ID from the end of the message.
+absl::Status MakeRunningRestoreError(const Collection& collection,
+                                     const std::string& restore_token) {
+  const proto::Job* job =
+      FindRestore(*collection.GetLatestSnapshot().manifest, restore_token);
+  if (job == nullptr) {
+    return absl::UnavailableError(
+        "another restore of the same backup ended during this request");
+  }
+  return absl::AlreadyExistsError(
+      absl::StrFormat("a restore of the same backup is running; to replace it, "
+                      "send rank_job_id %s",
+                      EntryHandle{collection.GetId(), job->job_id()}.Format()));
 }
 
 // Returns `local_node_id` if it is a worker, or else a live worker.
@@ -122,8 +140,14 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     rank_collection_id = source.collection->GetId();
     submit.set_rank_job_id(source.job_id);
   }
-  SIVF_CO_ASSIGN_OR_RETURN(const std::string job_id,
-                           co_await CreateEntryHandle(name, command));
+  absl::StatusOr<std::string> submitted =
+      co_await CreateEntryHandle(name, command);
+  if (absl::IsAborted(submitted.status())) {
+    SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                             co_await registry_.ResolveName(name, deadline));
+    co_return MakeRunningRestoreError(*collection, conditions.restore_token);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const std::string job_id, std::move(submitted));
 
   // These checks follow the job's creation, so every write that they miss ranks
   // above the job. Its ID is disclosed only once they have passed.
@@ -261,9 +285,8 @@ Service::Result<JobDescription> Coordinator::DescribeJob(std::string job_id,
   while (true) {
     const proto::Job* job =
         FindJob(*collection.GetLatestSnapshot().manifest, reference.job_id);
-    if (job == nullptr || collection.IsClosed()) {
-      co_return MakeUnknownJobError(job_id);
-    }
+    if (collection.IsClosed()) co_return MakeUnknownJobError(job_id);
+    if (job == nullptr) co_return MarkJobExpired(MakeUnknownJobError(job_id));
     if (IsFinished(*job) || context_.loop.GetTime() >= wait_end) {
       co_return JobDescription{
           .job_id = job_id,
