@@ -14,4 +14,4 @@ active worker reports for the same backup. If the drained node does not answer, 
 
 **Cost.** One call per worker and poll while the node has pinned segments. A node of an earlier release reports none, so its drain waits for all backups.
 
-**Test.** `BackupJobTest.DrainWaitsIfTheOtherHoldersHaveLostTheirPins`.
+**Test.** `CheckpointedBackupTest.DrainWaitsIfTheOtherHoldersHaveLostTheirPins`.

@@ -629,6 +629,40 @@ def test_delayed_requests_of_a_restore_have_no_effect(collection, target, tmp_pa
     assert target.client.send("GET", target.path).status == 404
 
 
+def test_restore_keeps_a_delete_between_the_requests_for_its_job(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path / "backup")
+    with HttpProxy(target.client) as proxy:
+        proxy.drop_next_response("/imports", lambda: target.delete([7]))
+        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name]
+        run_sivf("restore", *arguments, tmp_path / "backup")
+    del expected_rows[7]
+    assert_stored_rows_equal(target, expected_rows)
+
+
+@pytest.mark.parametrize("is_recreated", [False, True])
+def test_restore_fails_if_its_new_collection_is_dropped(collection, target, tmp_path, is_recreated):
+    import_vectors(collection, generate_vectors(100, DIMENSION, seed=0), "--metric", "cosine")
+    run_client_command("backup", collection, tmp_path / "backup")
+
+    def drop_collection(method: str, path: str) -> bool:
+        if (method, path) == ("PUT", target.path):
+            proxy.drops_response = lambda method, path: False
+            target.client.call("DELETE", target.path)
+            if is_recreated:
+                target.create(DIMENSION, metric="dot")
+        return False
+
+    with HttpProxy(target.client) as proxy:
+        proxy.drops_response = drop_collection
+        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name]
+        assert run_sivf("restore", *arguments, tmp_path / "backup", check=False).returncode == 1
+    if is_recreated:
+        assert target.describe()["row_count"] == 0
+    else:
+        assert target.client.send("GET", target.path).status == 404
+
+
 def test_writes_during_a_restore_into_an_empty_collection_win(collection, target, tmp_path):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")

@@ -2,6 +2,7 @@
 
 import json
 import struct
+import threading
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -220,3 +221,25 @@ def test_delayed_put_of_an_import_does_not_outlive_a_drop(collection):
     for body in filter(None, proxy.get_bodies(collection.path)):
         collection.client.send("PUT", collection.path, body)
     assert collection.client.send("GET", collection.path).status == 404
+
+
+@pytest.mark.parametrize(("first_id", "exit_status"), [(99, 1), (100, 0)])
+def test_import_into_an_absent_collection_replaces_no_row_of_a_later_import(
+    collection, first_id, exit_status
+):
+    vectors = generate_vectors(100, 8, seed=0)
+    with HttpProxy(collection.client) as proxy:
+        lock = threading.Lock()
+
+        def run_later_import(method: str, path: str) -> bool:
+            with lock:
+                is_absent = collection.client.send("GET", collection.path).status == 404
+                if path.endswith("/sessions") and is_absent:
+                    import_vectors(collection, vectors)
+            return False
+
+        proxy.drops_response = run_later_import
+        proxied = Collection(Client(proxy.endpoint), collection.name)
+        result = import_vectors(proxied, -vectors, "--first-id", first_id, check=False)
+    assert result.returncode == exit_status, result.stderr
+    assert np.array_equal(np.float32(collection.get_rows([99])[99]), vectors[99])

@@ -225,11 +225,17 @@ class Importer {
         co_await Call({"GET", collection_path_}, kFirstCallTimeout);
     TargetCollection target{settings_.metric.value_or(Metric::kL2),
                             kMaxSegmentRows};
-    if (!absl::IsNotFound(existing.status())) {
+    if (!absl::IsNotFound(existing.status()) || settings_.check_collection) {
       SIVF_CO_RETURN_IF_ERROR(existing.status());
       SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(*existing));
       SIVF_CO_RETURN_IF_ERROR(
           co_await CreateJobIfAbsent(/*was_collection_absent=*/false));
+      if (settings_.check_collection) {
+        // If this describes a later collection of the name, the job has ended.
+        SIVF_CO_ASSIGN_OR_RETURN(const json::value current,
+                                 co_await Call({"GET", collection_path_}));
+        SIVF_CO_RETURN_IF_ERROR(settings_.check_collection(current));
+      }
       renewer_.emplace(endpoints_, job_id_, settings_.renewal_interval);
     }
     if (settings_.validates_rows_first) {

@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <boost/json/value.hpp>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -55,6 +56,10 @@ struct ImportSettings {
   std::string restore_token;
   // Unless empty, the running restore whose job this one replaces.
   std::string replaced_job_id;
+
+  // If set, an absent collection is not created, and this function must accept
+  // the description of the collection that has the job.
+  std::function<absl::Status(const boost::json::value&)> check_collection;
 
   // Reads and checks every row before creating the collection or uploading
   // anything. Otherwise an invalid row fails the import during the upload.

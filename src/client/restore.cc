@@ -183,6 +183,12 @@ absl::StatusOr<BackupSummary> RestoreCollection(
          .requires_unwritten_collection = !exists,
          .restore_token = restore_token,
          .replaced_job_id = replaced_job_id,
+         .check_collection =
+             [&](const json::value& collection) {
+               return CheckCurrentSettings(
+                   collection,
+                   GetSettings(backup, settings.replication_factor));
+             },
          .job_id = job_id,
          .report_progress = settings.report_progress}));
   } else if (!job_id.empty()) {

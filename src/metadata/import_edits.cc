@@ -12,10 +12,6 @@
 namespace sivf {
 namespace {
 
-LogIndex GetRankIndex(const proto::Job& job) {
-  return job.rank_index() != 0 ? job.rank_index() : job.job_id();
-}
-
 // Of two imports with the same ID, the one with the greater rank wins.
 std::pair<LogIndex, LogIndex> GetRank(const proto::Job& job) {
   return {GetRankIndex(job), job.job_id()};
@@ -81,6 +77,10 @@ std::optional<int> FindMovedFile(const proto::ImportRecord& record,
 }
 
 }  // namespace
+
+LogIndex GetRankIndex(const proto::Job& job) {
+  return job.rank_index() != 0 ? job.rank_index() : job.job_id();
+}
 
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
     const proto::Manifest& manifest, LogIndex job_id) {
@@ -191,6 +191,7 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   SIVF_RETURN_IF_ERROR(SubmitJob(command, index, manifest));
   proto::Job& job = *manifest.mutable_jobs()->rbegin();
   job.set_is_exclusive(command.job().is_exclusive());
+  job.set_replaces_no_rows(command.job().replaces_no_rows());
   job.set_restore_token(restore_token);
   job.set_rank_index(rank_index);
   if (record.has_value()) *job.mutable_import_record() = *std::move(record);

@@ -21,6 +21,9 @@ namespace sivf {
 // A record file of this many IDs has 8 MB.
 inline constexpr size_t kMaxIdsPerRecordFile = 1'000'000;
 
+// Returns the index after which writes supersede the rows of the import `job`.
+LogIndex GetRankIndex(const proto::Job& job);
+
 // Returns the record of the import `job_id`, or Aborted if it has none.
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
     const proto::Manifest& manifest, LogIndex job_id);

@@ -18,7 +18,8 @@ class BackupJobTest : public testing::Test {
 
   // Leaves rows that a delete bitmap hides, rows that the change history hides,
   // and a tail.
-  BackupJobTest() {
+  explicit BackupJobTest(const LogOptions& log = {})
+      : collection_({.log = log}) {
     collection_.UpsertRows(0, 3000);
     EXPECT_OK(collection_.Compact());
     EXPECT_OK(collection_.WaitForJob(
@@ -66,7 +67,7 @@ class BackupJobTest : public testing::Test {
     return count;
   }
 
-  MaintainedCollection collection_{{}};
+  MaintainedCollection collection_;
   SimulatedNodes& nodes_ = collection_.GetNodes();
 };
 
@@ -98,7 +99,12 @@ TEST(BackupDrainTest, RemovalWaitsForABackupThatHasNoOtherHolder) {
   EXPECT_EQ(count_segments_after_drain(2), 0);
 }
 
-TEST_F(BackupJobTest, DrainWaitsIfTheOtherHoldersHaveLostTheirPins) {
+class CheckpointedBackupTest : public BackupJobTest {
+ protected:
+  CheckpointedBackupTest() : BackupJobTest({.file_bytes = 4096}) {}
+};
+
+TEST_F(CheckpointedBackupTest, DrainWaitsIfTheOtherHoldersHaveLostTheirPins) {
   proto::BackupOptions options;
   options.set_idle_timeout_ms(10min / 1ms);
   options.set_part_rows(1000);

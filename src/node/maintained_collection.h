@@ -31,12 +31,14 @@ class MaintainedCollection {
     uint64_t max_extra_list_count = CoordinatorOptions().max_extra_list_count;
     ControllerOptions controller;
     SimulatedNodes::ZoneFunction get_zone;
+    LogOptions log;
   };
 
   explicit MaintainedCollection(const Options& options)
       : nodes_(
             options.seed, options.node_count,
-            {.coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
+            {.log = options.log,
+             .coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
                                  options.max_extra_list_count},
              .controller = options.controller},

@@ -159,7 +159,8 @@ struct SettingsUpdate {
 
 // The preconditions of an import. A violated one yields AlreadyExists.
 struct ImportConditions {
-  // No upsert or delete precedes the job.
+  // No upsert or delete precedes the job's rank. The job fails instead of
+  // replacing a row of another import.
   bool requires_unwritten = false;
   // The collection has no rows. The job fails if an earlier import, or another
   // one with this condition or a `restore_token`, is published first.

@@ -146,6 +146,7 @@ Task<absl::Status> HideTailRows(const Scope& scope, const Segments& imported,
 
 Task<absl::Status> HideSegmentRows(const Transaction& transaction,
                                    const Segments& imported,
+                                   bool replaces_no_rows,
                                    proto::CommitTransactions& edit) {
   Segments targets = transaction.GetSegments();
   std::erase_if(targets, [&](const proto::SegmentInfo& segment) {
@@ -153,7 +154,9 @@ Task<absl::Status> HideSegmentRows(const Transaction& transaction,
   });
   SIVF_CO_ASSIGN_OR_RETURN(
       targets, co_await ReplaceBitmaps(transaction.GetScope(),
-                                       {std::move(targets), imported}));
+                                       {.targets = std::move(targets),
+                                        .overriding_segments = imported,
+                                        .replaces_no_rows = replaces_no_rows}));
   for (const proto::SegmentInfo& segment : targets) {
     if (IsFullyDeleted(segment)) {
       edit.add_removed_segment_ids(segment.segment_id());
@@ -178,8 +181,11 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
                            co_await ApplyImportRecord(transaction->GetScope(),
                                                       std::move(built), model));
   const Segments& imported = built.segments;
+  SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
+  const bool replaces_no_rows =
+      FindJob(*job.term.GetManifest(), job.job_id)->replaces_no_rows();
   SIVF_CO_RETURN_IF_ERROR(
-      co_await HideSegmentRows(*transaction, imported, edit));
+      co_await HideSegmentRows(*transaction, imported, replaces_no_rows, edit));
   SIVF_CO_RETURN_IF_ERROR(
       co_await HideTailRows(transaction->GetScope(), imported, edit));
   const auto manifest = job.term.GetManifest();

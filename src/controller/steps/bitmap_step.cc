@@ -23,6 +23,7 @@ proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
   request.set_max_bytes_per_second(plan.max_bytes_per_second);
   request.set_import_job_id(plan.import_job_id);
   request.set_skipped_record_file_count(plan.skipped_record_file_count);
+  request.set_replaces_no_rows(plan.replaces_no_rows);
   return request;
 }
 

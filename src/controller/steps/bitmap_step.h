@@ -24,6 +24,7 @@ struct BitmapPlan {
   // As in BuildBitmapsRequest.
   LogIndex import_job_id = 0;
   uint32_t skipped_record_file_count = 0;
+  bool replaces_no_rows = false;
 };
 
 // Makes one attempt to write each bitmap on one holder of its segment. Yields

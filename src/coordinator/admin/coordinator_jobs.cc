@@ -129,6 +129,9 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   submit.mutable_job()->mutable_import_record();
   submit.mutable_job()->set_is_exclusive(is_exclusive);
   submit.mutable_job()->set_restore_token(conditions.restore_token);
+  submit.mutable_job()->set_replaces_no_rows(
+      conditions.requires_unwritten &&
+      CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
   std::optional<CollectionId> rank_collection_id;
   if (!conditions.rank_job_id.empty()) {
     SIVF_CO_ASSIGN_OR_RETURN(
@@ -153,6 +156,10 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   // above the job. Its ID is disclosed only once they have passed.
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(job_id, deadline));
+  const proto::Job* stored =
+      FindJob(*job.collection->GetLatestSnapshot().manifest, job.job_id);
+  const LogIndex rank_index =
+      stored == nullptr ? job.job_id : GetRankIndex(*stored);
   absl::Status status;
   if (rank_collection_id.has_value() &&
       *rank_collection_id != job.collection->GetId()) {
@@ -162,7 +169,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     const absl::StatusOr<Snapshot> snapshot =
         co_await job.collection->GetFreshSnapshot(deadline);
     status = snapshot.status();
-    if (snapshot.ok() && snapshot->first_write_index < job.job_id) {
+    if (snapshot.ok() && snapshot->first_write_index < rank_index) {
       status = absl::AlreadyExistsError(absl::StrFormat(
           "collection %s exists with upserts or deletes that followed the "
           "start of this import, which could undo them; create the collection "
@@ -181,6 +188,11 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     }
   }
   if (status.ok()) co_return job_id;
+  // The retry of a restore needs the record that this job has taken over.
+  if (!conditions.restore_token.empty() && rank_index != job.job_id &&
+      !absl::IsAlreadyExists(status)) {
+    co_return status;
+  }
   // Unlike a cancellation, this code leaves no record for another attempt.
   proto::Command refusal;
   proto::FinishJob& finish = *refusal.mutable_finish_job();

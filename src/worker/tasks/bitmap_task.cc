@@ -94,6 +94,7 @@ class BitmapBuilder {
     uint32_t first_overriding_segment = 0;
     DeleteBitmap dead_rows{0};
     absl::Status status;  // Of reading its IDs.
+    size_t initial_dead_count = 0;
   };
 
   // RunConcurrently starts the calls in order, so the response is ordered.
@@ -124,6 +125,7 @@ class BitmapBuilder {
       co_return task_.ReportCorruption(target.live, dead_rows.status());
     }
     target.dead_rows = *std::move(dead_rows);
+    target.initial_dead_count = target.dead_rows.GetDeletedCount();
     co_return absl::OkStatus();
   }
 
@@ -243,6 +245,13 @@ class BitmapBuilder {
                                  proto::SegmentInfo& result) {
     if (!target.status.ok()) {
       co_return task_.ReportCorruption(target.live, target.status);
+    }
+    if (request_.replaces_no_rows() &&
+        target.dead_rows.GetDeletedCount() > target.initial_dead_count) {
+      co_return absl::InvalidArgumentError(
+          "the collection was absent when this import began, and another "
+          "import has since published some of its IDs; repeat the import to "
+          "replace those rows");
     }
     const auto& old_bitmap = target.live.bitmap;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
