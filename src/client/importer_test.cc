@@ -110,10 +110,12 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
   }
   EXPECT_CALL(service_, DescribeCollection)
       .WillOnce(Yield(absl::NotFoundError("")));
-  EXPECT_CALL(service_,
-              CreateCollection(
-                  "c", testing::Property(
-                           &proto::CollectionSettings::segment_rows, 1500)))
+  EXPECT_CALL(service_, OpenCreationSession("c")).WillOnce(Yield("s"));
+  EXPECT_CALL(service_, CreateSessionCollection(
+                            "c",
+                            testing::Property(
+                                &proto::CollectionSettings::segment_rows, 1500),
+                            "s"))
       .WillOnce(Yield(collection_));
   EXPECT_CALL(service_, StartConditionalImport(
                             "c", ImportConditions{.requires_unwritten = true}))
