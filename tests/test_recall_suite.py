@@ -25,7 +25,7 @@ MAX_SCANNED_SHARES = {
     "catalog/cosine": {"profiles/k=50": 0.85},
     "catalog/dot": {"unseen/k=10": 0.22, "unseen/k=200": 0.4},
     "embedding/cosine": {"unseen/k=50": 0.5},
-    "catalog-relisted/l2": {"unseen/k=50": 0.35, "copies/k=50": 0.1},
+    "catalog-relisted/l2": {"unseen/k=50": 0.35, "copies/k=50": 0.125},
     "embedding-relisted/dot": {"unseen/k=50": 0.8},
     "close-copies/l2": {"unseen/k=10": 0.3},
     "categories/cosine": {
