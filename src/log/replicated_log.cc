@@ -69,6 +69,10 @@ class LogServiceImpl final : public LogService {
     return router_;
   }
 
+  void SetOlderCallerCheck(std::function<absl::Status()> check) override {
+    check_older_caller_ = std::move(check);
+  }
+
  private:
   template <typename Request, typename Response>
   void Serve(Method<Request, Response> method) {
@@ -82,6 +86,11 @@ class LogServiceImpl final : public LogService {
   Result<Response> Dispatch(Request request) {
     if constexpr (requires { ValidateMessage(request); }) {
       SIVF_CO_RETURN_IF_ERROR(ValidateMessage(request));
+    }
+    if constexpr (requires { request.has_verified_state(); }) {
+      if (!request.has_verified_state() && check_older_caller_) {
+        SIVF_CO_RETURN_IF_ERROR(check_older_caller_());
+      }
     }
     const auto entry = logs_.find(request.collection_id());
     const std::shared_ptr<LogNode> log =
@@ -102,6 +111,7 @@ class LogServiceImpl final : public LogService {
   const NodeContext context_;
   const GetLiveNodeIds get_live_node_ids_;
   const LogOptions options_;
+  std::function<absl::Status()> check_older_caller_;
   RelayRouter router_;
   // A log's tasks own it until it is dropped.
   std::map<CollectionId, std::weak_ptr<LogNode>> logs_;

@@ -5,6 +5,7 @@
 #include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "base/logging.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -59,6 +60,8 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
           AddNewLogCheck(log_options, directory.GetCatalog()))) {
+  log_service_->SetOlderCallerCheck(
+      [this] { return CheckUpgradeIsOpen(directory_); });
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);

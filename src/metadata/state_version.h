@@ -43,4 +43,20 @@ inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory,
   return absl::OkStatus();
 }
 
+// Returns Unavailable if every node of an older release is removed. The logs
+// may then have commands that such a node would apply differently.
+inline absl::Status CheckUpgradeIsOpen(const ClusterDirectory& directory) {
+  if (const auto view = directory.GetView()) {
+    for (const auto& [node_id, member] : view->members) {
+      if (member.registration.state_version() < kStateVersion &&
+          member.state != proto::NodeIntent::REMOVED) {
+        return absl::OkStatus();
+      }
+    }
+  }
+  return absl::UnavailableError(
+      "the cluster's upgrade has ended, so a removed node of an older release "
+      "must be upgraded first");
+}
+
 }  // namespace sivf

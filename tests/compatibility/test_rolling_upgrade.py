@@ -133,6 +133,30 @@ def test_swapped_part_fails_its_import_beside_the_previous_release(start_cluster
     assert collection.describe()["row_count"] == 0
 
 
+@pytest.mark.parametrize("release", [FIRST_RELEASE, PREVIOUS_RELEASE])
+def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_cluster, release):
+    cluster = start_cluster(node_count=4)
+    collection = cluster.get_collection("items")
+    client, state_path = collection.client, "/v1/cluster/node_state"
+    with run_older_node(cluster, "n3", release, "--roles", "worker") as process:
+        collection.create(DIMENSION)
+        old_collection = cluster.get_collection("items", "n3")
+        old_collection.describe()
+        removal = {"node_id": "n3", "state": "removed"}
+        assert client.call("POST", state_path, removal)["state"] == "removed"
+        process.send_signal(signal.SIGSTOP)
+        for node_id in cluster.node_ids[:3]:
+            # Gets 503 until that node has seen the end of the upgrade.
+            cluster.get_collection("items", node_id).post("imports", require_empty=True)
+        process.send_signal(signal.SIGCONT)
+        wait_until(lambda: is_live(cluster, "n3"), "n3 registers again")
+        assert old_collection.send("search", vector=[1] * DIMENSION).status in (503, 504)
+        activation = {"node_id": "n3", "state": "active"}
+        assert_error(client.send("POST", state_path, activation), 503, "UNAVAILABLE", "upgraded")
+    cluster.start()
+    client.call("POST", state_path, activation)
+
+
 def test_change_history_is_limited_while_a_node_of_the_first_release_is_down(start_cluster):
     cluster = start_cluster()
     collection = cluster.get_collection("items")

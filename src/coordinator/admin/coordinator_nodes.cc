@@ -8,6 +8,7 @@
 #include "coordinator/admin/node_assignments.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -128,6 +129,10 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
   const auto member = view->members.find(intent.node_id());
   if (member == view->members.end()) {
     co_return MakeUnknownNodeError(intent.node_id());
+  }
+  if (member->second.registration.state_version() < kStateVersion &&
+      intent.state() != proto::NodeIntent::REMOVED) {
+    SIVF_CO_RETURN_IF_ERROR(CheckUpgradeIsOpen(directory_));
   }
   Catalog& catalog = directory_.GetCatalog();
   if (intent.state() == proto::NodeIntent::ACTIVE) {
