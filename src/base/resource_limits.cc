@@ -70,9 +70,13 @@ CgroupLimits ReadCgroupLimits(const Path& root) {
 }
 
 size_t GetAvailableCoreCount() {
-  cpu_set_t cores;
-  SIVF_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  return std::min<uint64_t>(CPU_COUNT(&cores), ReadCgroupLimits().core_count);
+  // The call fails unless the set has a bit for each possible CPU. One
+  // cpu_set_t has 1,024 bits, and Linux supports 8,192 CPUs.
+  std::vector<cpu_set_t> cores(64);
+  const size_t byte_count = cores.size() * sizeof(cpu_set_t);
+  SIVF_CHECK(sched_getaffinity(0, byte_count, cores.data()) == 0);
+  return std::min<uint64_t>(CPU_COUNT_S(byte_count, cores.data()),
+                            ReadCgroupLimits().core_count);
 }
 
 uint64_t GetAvailableMemoryBytes() {

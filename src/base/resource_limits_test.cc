@@ -1,8 +1,17 @@
 #include "base/resource_limits.h"
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+#include <array>
+#include <cerrno>
+#include <cstddef>
 #include <fstream>
 #include <map>
 #include <string>
+#include <thread>
 
 #include "base/temporary_directory.h"
 #include "base/test_support.h"
@@ -60,6 +69,27 @@ TEST(CgroupLimitsTest, IsUnlimitedWithoutAQuotaOrCgroups) {
               FieldsAre(kUnlimited, kUnlimited));
   EXPECT_THAT(ReadCgroupLimits(TemporaryDirectory().GetPath()),
               FieldsAre(kUnlimited, kUnlimited));
+}
+
+TEST(ResourceLimitsTest, CountsCoresOnAKernelWith2048PossibleCpus) {
+  const size_t expected_count = GetAvailableCoreCount();
+  // Such a kernel refuses a set of less than 256 bytes. The filter imitates
+  // that for one thread.
+  auto instructions = std::to_array<sock_filter>(
+      {BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, nr)),
+       BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_sched_getaffinity, 0, 3),
+       BPF_STMT(BPF_LD | BPF_ABS, offsetof(seccomp_data, args[1])),
+       BPF_JUMP(BPF_JMP | BPF_JGE, 256, 1, 0),
+       BPF_STMT(BPF_RET, SECCOMP_RET_ERRNO | EINVAL),
+       BPF_STMT(BPF_RET, SECCOMP_RET_ALLOW)});
+  const sock_fprog program{instructions.size(), instructions.data()};
+  std::jthread([&] {
+    if (prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+        prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program) != 0) {
+      GTEST_SKIP() << "seccomp filters are unsupported";
+    }
+    EXPECT_EQ(GetAvailableCoreCount(), expected_count);
+  }).join();
 }
 
 }  // namespace
