@@ -8,6 +8,12 @@ of `NOT_FOUND`. In some runs a `PUT` got 504 or leases expired.
 **Cause.** Each request for an unknown name makes one linearizable read of etcd before any admission. Without TLS each concurrent read opens a
 connection, and each is hedged every 250 ms.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** A node has at most four reads of single names in progress. Further requests share the reads of the whole catalog, of which one runs at a
+time. Each request awaits a read that started after its arrival, so a 404 stays linearizable. The same mistake was in the completion of a drop, which
+every request for the name attempted at once; now one does at a time.
 
-**Test.** `tests/known_bugs/api/searches_of_dropped_collection_overload_etcd.py`, expected to fail.
+**Result.** The node held 28 descriptors, no lease expired, and each search got a result or `NOT_FOUND`.
+
+**Cost.** Under such traffic, each node reads the whole catalog continuously.
+
+**Tests.** `CostlyRequestTest.SearchesOfMissingCollectionsShareStoreRequests`.

@@ -12,6 +12,9 @@ namespace {
 
 // How long the node that began a drop has to finish it.
 constexpr Duration kDropTimeout = 5s;
+
+// Further requests for unknown names share reads of the whole catalog.
+constexpr size_t kMaxNameReadCount = 4;
 constexpr Duration kLivenessProofInterval = 2s;
 
 LogOptions AddNewLogCheck(LogOptions options, Catalog& catalog) {
@@ -108,20 +111,49 @@ CollectionRegistry::ResolveName(std::string name, MonotonicTime deadline) {
       if (!collection->GetLatestSnapshot().manifest->is_dropped()) {
         co_return collection;
       }
-      SIVF_CO_RETURN_IF_ERROR(co_await DropCollection(collection, deadline));
+      SIVF_CO_RETURN_IF_ERROR(co_await FinishDrop(collection, deadline));
     } else if (is_view_fresh) {
       co_return absl::NotFoundError(
           absl::StrFormat("collection '%s' does not exist", name));
     }
     Catalog& catalog = directory_.GetCatalog();
     SIVF_CO_RETURN_IF_ERROR(
-        ConvertReadError(co_await (directory_.GetView() == nullptr
-                                       ? directory_.RefreshView(deadline)
-                                       : catalog.RefreshName(name, deadline))));
+        ConvertReadError(co_await RefreshName(name, deadline)));
     if (FindByName(name) == nullptr) {
       SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
     }
   }
+}
+
+Task<absl::Status> CollectionRegistry::RefreshName(const std::string& name,
+                                                   MonotonicTime deadline) {
+  if (directory_.GetView() == nullptr ||
+      name_read_count_ >= kMaxNameReadCount) {
+    co_return co_await directory_.RefreshView(deadline);
+  }
+  ++name_read_count_;
+  const absl::Status status =
+      co_await directory_.GetCatalog().RefreshName(name, deadline);
+  --name_read_count_;
+  co_return status;
+}
+
+Task<absl::Status> CollectionRegistry::FinishDrop(
+    std::shared_ptr<Collection> collection, MonotonicTime deadline) {
+  const CollectionId id = collection->GetId();
+  while (!collection->IsClosed()) {
+    if (finishing_drop_ids_.insert(id).second) {
+      const absl::Status status = co_await DropCollection(collection, deadline);
+      finishing_drop_ids_.erase(id);
+      drop_finished_.NotifyAll();
+      co_return status;
+    }
+    if (!co_await drop_finished_.WaitUntil(deadline)) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "collection '%s' is still being dropped", collection->GetName()));
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> CollectionRegistry::RefreshCatalog(MonotonicTime deadline) {
@@ -182,6 +214,7 @@ void CollectionRegistry::ApplyCatalog() {
     LogInfo("dropping collection '%s'", open.mapped()->GetName());
     creation_times_.erase(id);
     open.mapped()->Close();
+    drop_finished_.NotifyAll();
     // Until the catalog file has the drop, the log is its only record here.
     Spawn(loop_, directory_.GetCatalog().WaitUntilFileIsSaved(),
           [collection = open.mapped()] { collection->GetLog().Drop(); });

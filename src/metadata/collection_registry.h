@@ -81,6 +81,16 @@ class CollectionRegistry {
 
   std::shared_ptr<Collection> FindByName(const std::string& name) const;
 
+  // Has the contract of Catalog::RefreshName. Any number of concurrent calls
+  // cause a bounded number of concurrent reads of etcd.
+  Task<absl::Status> RefreshName(const std::string& name,
+                                 MonotonicTime deadline);
+
+  // DropCollection for requests that find `collection` dropped in its log, one
+  // at a time.
+  Task<absl::Status> FinishDrop(std::shared_ptr<Collection> collection,
+                                MonotonicTime deadline);
+
   // Completes a DropCollection that another node began and did not finish.
   Task<> ResumeDrop(std::shared_ptr<Collection> collection);
 
@@ -94,6 +104,9 @@ class CollectionRegistry {
   // Have files here, and are neither open nor known to be dropped.
   std::set<CollectionId> unopened_ids_;
   std::vector<Listener> listeners_;
+  size_t name_read_count_ = 0;  // In progress.
+  std::set<CollectionId> finishing_drop_ids_;
+  Notifier drop_finished_{loop_};
 };
 
 }  // namespace sivf
