@@ -23,6 +23,11 @@ constexpr Duration kYieldTimePerFilterByte = 4ns;
 constexpr Duration kContentionWindow = 1s;
 constexpr int kYieldTimeDivisor = 16;
 
+// However many workers lag behind, a response is used after this delay, or this
+// fraction of the read's timeout if that is shorter.
+constexpr Duration kSilentWorkerDelay = 50ms;
+constexpr int kSilentWorkerTimeDivisor = 8;
+
 void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
                   size_t index, FanoutMetrics& metrics) {
   const std::optional<size_t> parent_index = attempts[index].parent_index;
@@ -101,7 +106,16 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
   const std::vector<SegmentFanout::Attempt>& attempts = fanout.GetAttempts();
   const auto inbox = std::make_shared<Inbox>(loop_);
   SegmentReadOutcome outcome;
-  MonotonicTime straggler_time = MonotonicTime::max();
+  const auto get_straggler_time = [&](MonotonicTime now) {
+    if (!stragglers.handle_partial_outcome) return MonotonicTime::max();
+    const auto delay = std::chrono::duration_cast<Duration>(
+        stragglers.delay_factor * (now - start_time));
+    if (fanout.IsNearlyComplete()) return now + delay;
+    return now + std::min(std::max(delay, kSilentWorkerDelay),
+                          (deadline - start_time) / kSilentWorkerTimeDivisor);
+  };
+  // A query may need none of the targets.
+  MonotonicTime straggler_time = get_straggler_time(start_time);
   const auto get_overdue_time = [&](MonotonicTime now) {
     return stragglers.handle_overdue_outcome ? now + ((deadline - now) / 2)
                                              : MonotonicTime::max();
@@ -157,12 +171,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
       if (response.ok()) {
         outcome.requests[index].response = *std::move(response);
         overdue_time = std::min(overdue_time, get_overdue_time(now));
-        if (stragglers.handle_partial_outcome && fanout.IsNearlyComplete()) {
-          straggler_time =
-              std::min(straggler_time,
-                       now + std::chrono::duration_cast<Duration>(
-                                 stragglers.delay_factor * (now - start_time)));
-        }
+        straggler_time = std::min(straggler_time, get_straggler_time(now));
         continue;
       }
       outcome.last_error =

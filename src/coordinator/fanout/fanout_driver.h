@@ -67,7 +67,7 @@ class FanoutDriver {
   // Lets a caller use the responses so far while a few workers lag behind.
   struct StragglerHandler {
     // Once a read is nearly complete, the others get this fraction of its
-    // duration so far to answer too.
+    // duration so far to answer too. Before that, they get about 50 ms or more.
     double delay_factor;
     // Called after that delay, and likewise after each later response.
     std::function<void(const SegmentReadOutcome&)> handle_partial_outcome;
