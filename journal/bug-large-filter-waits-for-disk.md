@@ -7,6 +7,9 @@ s. With 200 values it took under 10 ms.
 
 **Cause.** A large filter is compiled on `disk_executor` without a deadline, and each collection's log sync occupies one of its 16 threads.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The filter is compiled on the query threads, and the search waits for it only until its deadline. The compilation owns its inputs, and is
+dropped if it has expired in the queue. The search then took under 10 ms during the stall.
 
-**Test.** `tests/known_bugs/search/filtered_search_hangs_on_stalled_disk.py`, expected to fail.
+**Not changed.** Large writes are still encoded and applied on the disk threads. A search that awaits such an entry is refused at its deadline.
+
+**Tests.** `CostlyRequestTest.LargeFilterNeedsNoDiskAndEndsByItsDeadline`.

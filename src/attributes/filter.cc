@@ -140,4 +140,12 @@ bool MatchesFilter(const proto::Filter& filter, std::string_view record) {
                         }) != 0;
 }
 
+size_t CountClauses(const proto::Filter& filter) {
+  size_t count = 1;
+  for (const proto::Filter& operand : filter.operands()) {
+    count += CountClauses(operand);
+  }
+  return count;
+}
+
 }  // namespace sivf

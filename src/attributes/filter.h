@@ -66,4 +66,7 @@ Mask EvaluateFilter(const Clause& clause, const Mask& rows,
 
 bool MatchesFilter(const proto::Filter& filter, std::string_view record);
 
+// Includes `filter` itself, and the operators AND, OR and NOT.
+size_t CountClauses(const proto::Filter& filter);
+
 }  // namespace sivf

@@ -11,7 +11,8 @@ namespace sivf {
 
 // The single thread on which a node's protocol logic runs, and its only source
 // of time and randomness, so that a simulation can replay the logic from a
-// seed. Post is thread-safe; call the other methods on the loop's thread only.
+// seed. Post and GetTime are thread-safe; call the other methods on the loop's
+// thread only.
 class EventLoop {
  public:
   using TimerId = uint64_t;

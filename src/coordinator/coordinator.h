@@ -9,6 +9,8 @@
 
 #include "base/memory_budget.h"
 #include "cluster/cluster_directory.h"
+#include "coordinator/admission/tail_budget.h"
+#include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/fanout/fanout_driver.h"
 #include "coordinator/recall/recall_sampler.h"
 #include "coordinator/search/search_batcher.h"
@@ -39,6 +41,8 @@ struct CoordinatorOptions {
   // That of the upserts in progress, of all collections. With the last one it
   // leaves room for small writes within LogOptions::max_pending_bytes.
   uint64_t max_upsert_bytes = uint64_t{160} << 20;
+  // The limit of the TailBudget.
+  uint64_t max_tail_bytes = uint64_t{2} << 30;
   // A further condition of readiness; see LocalEtcdMonitor.
   std::function<absl::Status()> check_local_etcd = absl::OkStatus;
   // Unless empty, a further condition of CheckRestartSafety.
@@ -216,6 +220,8 @@ class Coordinator final : public Service {
   bool has_been_ready_ = false;
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;
+  const TailBudget tail_budget_;
+  TailPassQueue tail_passes_{context_.loop, context_.query_executor};
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   TailFanout tail_fanout_;

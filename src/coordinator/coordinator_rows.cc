@@ -57,7 +57,8 @@ Service::Result<T> ConfirmRefusal(Collection& collection,
 
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
-    const NodeContext& context, Collection& collection, proto::Command& command,
+    const NodeContext& context, const TailBudget& tail_budget,
+    Collection& collection, proto::Command& command,
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
     MonotonicTime deadline) {
   if (identity.has_value()) {
@@ -70,6 +71,9 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     command.mutable_write_rows()->set_session_id(session->index);
     command.mutable_write_rows()->set_sequence_number(
         identity->sequence_number);
+  }
+  if (!vectors.values.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(tail_budget.CheckUpsert(collection));
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);
@@ -128,31 +132,54 @@ size_t CountFilterValues(const FilterExpression& expression) {
   return count;
 }
 
-absl::StatusOr<std::string> EncodeFilter(const AttributeSchema& schema,
-                                         const FilterExpression& expression) {
+// Returns `options` with the compiled `expression`.
+absl::StatusOr<SearchOptions> AddFilter(SearchOptions options,
+                                        const AttributeSchema& schema,
+                                        const FilterExpression& expression) {
   SIVF_ASSIGN_OR_RETURN(const proto::Filter filter,
                         CompileFilter(schema, expression));
-  return SerializeMessage(filter);
+  SIVF_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
+  options.filter_clause_count = CountClauses(filter);
+  return options;
+}
+
+// The same by `deadline`. The compilation may outlast this task, so it shares
+// the ownership of its inputs.
+Service::Result<SearchOptions> AddFilterByDeadline(
+    const NodeContext& context, SearchOptions options,
+    std::shared_ptr<const proto::Manifest> manifest,
+    std::shared_ptr<const FilterExpression> expression,
+    MonotonicTime deadline) {
+  if (CountFilterValues(*expression) <= kMaxInlineFilterValueCount) {
+    co_return AddFilter(options, manifest->settings().attributes(),
+                        *expression);
+  }
+  const absl::Status timeout_error =
+      absl::DeadlineExceededError("the filter was not compiled in timeout_ms");
+  EventLoop& loop = context.loop;
+  const auto compile = [=, &loop]() -> absl::StatusOr<SearchOptions> {
+    if (loop.GetTime() >= deadline) return timeout_error;
+    return AddFilter(options, manifest->settings().attributes(), *expression);
+  };
+  const auto result =
+      StartTask(loop, RunOn(loop, context.query_executor, compile));
+  co_return co_await result.WaitUntil(deadline, timeout_error);
 }
 
 Task<SearchBatcher::Results> CheckAndSearch(
     const NodeContext& context, SearchBatcher& batcher, RecallSampler& sampler,
     std::shared_ptr<Collection> collection, const SearchRequest& request,
+    const std::shared_ptr<const FilterExpression>& filter,
     MonotonicTime deadline) {
   const proto::CollectionSettings& settings = GetSettings(*collection);
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
   const MatrixView queries{request.queries.values, settings.dimension()};
   SearchOptions options = request.options;
-  if (request.filter.has_value()) {
-    const auto manifest = collection->GetLatestSnapshot().manifest;
-    const auto encode = [&] {
-      return EncodeFilter(manifest->settings().attributes(), *request.filter);
-    };
+  if (filter != nullptr) {
     SIVF_CO_ASSIGN_OR_RETURN(
-        options.compiled_filter,
-        CountFilterValues(*request.filter) > kMaxInlineFilterValueCount
-            ? co_await RunOn(context.loop, context.disk_executor, encode)
-            : encode());
+        options, co_await AddFilterByDeadline(
+                     context, options, collection->GetLatestSnapshot().manifest,
+                     filter, deadline));
   }
   SearchBatcher::Results results = co_await batcher.Search(
       collection, queries, options, deadline, request.has_successor);
@@ -182,9 +209,10 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
       [&](const CollectionPointer& collection) {
         return ConfirmRefusal(
             *collection, deadline,
-            RunWithinBudget(upsert_budget_, CountUpsertBytes(vectors),
-                            ProposeWrite(context_, *collection, command,
-                                         vectors, identity, deadline)));
+            RunWithinBudget(
+                upsert_budget_, CountUpsertBytes(vectors),
+                ProposeWrite(context_, tail_budget_, *collection, command,
+                             vectors, identity, deadline)));
       },
       CallKind::kWrite);
   const Duration elapsed = context_.loop.GetTime() - start_time;
@@ -206,9 +234,10 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
   auto result = co_await CallWithCollection(
       name, deadline,
       [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(*collection, deadline,
-                              ProposeWrite(context_, *collection, command,
-                                           no_vectors, identity, deadline));
+        return ConfirmRefusal(
+            *collection, deadline,
+            ProposeWrite(context_, tail_budget_, *collection, command,
+                         no_vectors, identity, deadline));
       },
       CallKind::kWrite);
   const Duration elapsed = context_.loop.GetTime() - start_time;
@@ -226,10 +255,10 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
       name, deadline, [&](const CollectionPointer& collection) {
         return RunWithinBudget(
             get_budget_, ids.size() * GetMaxRowBytes(GetSettings(*collection)),
-            ReadFreshSnapshot(fanout_, *collection, deadline,
-                              [&](const ReadScope& scope) {
-                                return LookUpRows(search_context_, scope, ids);
-                              }));
+            ReadFreshSnapshot(
+                fanout_, *collection, deadline, [&](const ReadScope& scope) {
+                  return LookUpRows(search_context_, tail_passes_, scope, ids);
+                }));
       });
   const Duration elapsed = context_.loop.GetTime() - start_time;
   metrics_.gets.Record(result.status(), ids.size(), elapsed);
@@ -239,13 +268,18 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
 
 Service::Result<std::vector<SearchResult>> Coordinator::Search(
     std::string name, SearchRequest request) {
-  const MonotonicTime deadline = request.arrival_time + request.options.timeout;
+  const MonotonicTime deadline = request.GetDeadline();
+  std::shared_ptr<const FilterExpression> filter;
+  if (request.filter.has_value()) {
+    filter = std::make_shared<FilterExpression>(
+        *std::exchange(request.filter, std::nullopt));
+  }
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ConfirmRefusal(
             *collection, deadline,
             CheckAndSearch(context_, batcher_, recall_sampler_, collection,
-                           request, deadline));
+                           request, filter, deadline));
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(result.status(), request.queries.sizes.size(),

@@ -48,6 +48,7 @@ absl::Status MakeMalformedResponseError() {
 }  // namespace
 
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
+                                          TailPassQueue& tail_passes,
                                           const ReadScope& scope,
                                           const std::vector<RowId>& ids) {
   struct RowBytes {
@@ -56,7 +57,7 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
   };
   absl::flat_hash_map<RowId, RowBytes> requested_rows;
   std::vector<RowId> segment_row_ids;
-  co_await RunOn(context.loop, context.executor, [&] {
+  const auto read_tail = [&] {
     for (const RowId id : ids) requested_rows[id];
     scope.snapshot.tail.VisitRowsWithAttributes(
         [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
@@ -69,7 +70,11 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
       if (row.vector.empty()) segment_row_ids.push_back(id);
     }
     std::ranges::sort(segment_row_ids);
-  });
+  };
+  SIVF_CO_RETURN_IF_ERROR(co_await tail_passes.RunPass(
+      scope.snapshot.collection_id,
+      scope.snapshot.tail.GetStoredRowCount() + ids.size(), scope.deadline,
+      read_tail));
 
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   SIVF_CO_ASSIGN_OR_RETURN(

@@ -6,6 +6,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
+#include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/search/search_context.h"
 #include "service/service.h"
 
@@ -13,6 +14,7 @@ namespace sivf {
 
 // Yields the live rows among `ids`, in that order.
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
+                                          TailPassQueue& tail_passes,
                                           const ReadScope& scope,
                                           const std::vector<RowId>& ids);
 

@@ -134,6 +134,13 @@ Collection::GetRetainedManifests() {
   return manifests;
 }
 
+uint64_t Collection::EstimateTailBytes() {
+  ExpireSnapshots();
+  return GetLatestSnapshot().tail.GetStoredByteCount() +
+         snapshots_.back().released_tail_bytes -
+         snapshots_.front().released_tail_bytes;
+}
+
 Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
   return manifest_changed_.WaitUntil(deadline);
 }
@@ -171,6 +178,8 @@ void Collection::Close() {
 
 Task<absl::Status> Collection::ApplyEntry(LogIndex index,
                                           const std::string& payload) {
+  // A checkpoint may have replaced `state_`.
+  state_->SetMaxRemovedTailBytes(max_removed_tail_bytes_);
   if (payload.size() > kMaxInlinePayloadBytes) {
     co_return co_await ApplyOffLoop([&](CollectionState& state) {
       return ApplyParsedCommand(state, index,
@@ -257,7 +266,14 @@ void Collection::PublishSnapshot() {
     UpdateSnapshotPins(snapshot, pins_);
     manifest_changed_.NotifyAll();
   }
-  snapshots_.push_back({std::move(snapshot), loop_.GetTime()});
+  const TailSnapshot& previous = GetLatestSnapshot().tail;
+  const uint64_t released_tail_bytes =
+      snapshots_.back().released_tail_bytes +
+      (previous.GetStoredByteCount() *
+       previous.CountUnsharedRows(snapshot.tail) /
+       std::max<size_t>(previous.GetStoredRowCount(), 1));
+  snapshots_.push_back(
+      {std::move(snapshot), loop_.GetTime(), released_tail_bytes});
   ExpireSnapshots();
 }
 

@@ -68,6 +68,15 @@ class Collection final : public std::enable_shared_from_this<Collection>,
 
   const SnapshotPins& GetPins() const { return pins_; }
 
+  // Returns about how much memory the tail occupies, with the replaced rows and
+  // the earlier tails that the retained snapshots hold.
+  uint64_t EstimateTailBytes();
+
+  // See CollectionState::SetMaxRemovedTailBytes.
+  void SetMaxRemovedTailBytes(uint64_t byte_count) {
+    max_removed_tail_bytes_ = byte_count;
+  }
+
   // Returns the manifests of the pinned and leased snapshots, then those of the
   // retained ones, oldest first. Removes expired leases first, so a worker
   // calls it periodically.
@@ -96,6 +105,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   struct RetainedSnapshot {
     Snapshot snapshot;
     MonotonicTime apply_time;
+    // The total size of the rows that have left the tail up to this snapshot.
+    uint64_t released_tail_bytes = 0;
   };
 
   Task<absl::Status> ApplyEntry(LogIndex index,
@@ -125,6 +136,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   SnapshotLeases leases_;
   Notifier manifest_changed_;
   MonotonicTime last_live_time_ = MonotonicTime::min();
+  uint64_t max_removed_tail_bytes_ = UINT64_MAX;
   bool is_closed_ = false;
   bool has_fenced_earlier_process_ = false;
   std::shared_ptr<ReplicatedLog> log_;

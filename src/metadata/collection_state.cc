@@ -332,7 +332,13 @@ bool CollectionState::NeedsTailCompaction(size_t change_count) const {
   const TailSnapshot rows = tail_->GetSnapshot(index_);
   const size_t live_count =
       rows.GetRowCount() - std::min(change_count, rows.GetRowCount());
-  return rows.GetStoredRowCount() - live_count >
+  const size_t removed_count = rows.GetStoredRowCount() - live_count;
+  if (removed_count > live_count / 2 &&
+      rows.GetStoredByteCount() / rows.GetStoredRowCount() * removed_count >
+          max_removed_tail_bytes_) {
+    return true;
+  }
+  return removed_count >
          kMinCompactedRowCount +
              std::min(kMaxRemovedRowsPerLiveRow * live_count,
                       GetMaxTailRowCount(tail_->GetAttributeByteCount()) / 2);

@@ -36,6 +36,12 @@ class CollectionState {
 
   Snapshot GetSnapshot() const;
 
+  // Compacts the tail earlier: once its removed rows exceed both `byte_count`
+  // and half of the live rows. No outcome depends on it, so nodes may differ.
+  void SetMaxRemovedTailBytes(uint64_t byte_count) {
+    max_removed_tail_bytes_ = byte_count;
+  }
+
   // Returns a function that serializes the present state, on any thread. It
   // fails only for a state that grew before a controller set its limits.
   CheckpointSerializer CaptureCheckpoint() const;
@@ -73,6 +79,7 @@ class CollectionState {
   LogIndex index_ = 0;
   LogIndex first_write_index_ = UINT64_MAX;  // See Snapshot.
   std::shared_ptr<const proto::Manifest> manifest_;
+  uint64_t max_removed_tail_bytes_ = UINT64_MAX;
   std::unique_ptr<Tail> tail_;
   ChangeHistory changes_;
   HistoryRetention retention_;  // Of `manifest_`.

@@ -20,6 +20,10 @@ void FitBudgetsToMemory(uint64_t memory_bytes, NodeOptions& node,
   scale_budget(node.coordinator.max_upsert_bytes, kMaxBodyBytes / 2);
   scale_budget(node.log.max_retained_bytes, 2 * kMaxBodyBytes);
   scale_budget(node.coordinator.max_extra_list_count, kMaxListCount);
+  // A checkpoint holds up to three further copies of a tail. Half of the
+  // minimum exceeds a tail whose flush is due.
+  node.coordinator.max_tail_bytes =
+      std::max(memory_bytes / 4, uint64_t{192} << 20);
   node.worker.max_concurrent_builds =
       std::clamp<uint64_t>(memory_bytes / kMemoryBytesPerBuild, 1,
                            node.worker.max_concurrent_builds);

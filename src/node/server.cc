@@ -24,6 +24,7 @@
 #include "cluster/etcd_store.h"
 #include "cluster/local_etcd_monitor.h"
 #include "kernels/instruction_set.h"
+#include "node/memory_monitor.h"
 #include "node/node_security.h"
 #include "node/process_identity.h"
 #include "node/reserving_file_system.h"
@@ -259,6 +260,7 @@ absl::Status RunServer(ServerOptions options) {
   }
   std::thread(MaintainDirectoryClaim, std::move(directory_claim)).detach();
   std::thread(MaintainDiskReserves, &file_system).detach();
+  StartMemoryMonitor(memory_bytes);
   LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,

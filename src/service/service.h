@@ -67,9 +67,12 @@ struct SearchOptions {
   // A serialized proto::Filter, or empty. The service sets it from the
   // request's `filter`.
   std::string compiled_filter;
+  size_t filter_clause_count = 0;  // Of `compiled_filter`.
 };
 
 struct SearchRequest {
+  MonotonicTime GetDeadline() const { return arrival_time + options.timeout; }
+
   RequestVectors queries;
   SearchOptions options;
   MonotonicTime arrival_time;  // The timeout counts from here.

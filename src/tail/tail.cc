@@ -20,6 +20,13 @@ constexpr size_t kMaxChunkRows = 8192;
 // The ID table shrinks when it has this many slots per live row.
 constexpr size_t kMaxSlotsPerRow = 8;
 
+// A component has a float and a byte of screen codes.
+size_t EstimateRowBytes(size_t dimension, std::string_view attribute_record) {
+  constexpr size_t kOverheadBytes = 64;
+  return (dimension * (sizeof(float) + 1)) + kOverheadBytes +
+         attribute_record.size();
+}
+
 // Evaluates a filter at most once per row of a chunk, for all queries of a
 // scan.
 class ChunkMatcher {
@@ -158,6 +165,32 @@ TailSnapshot TailSnapshot::SelectRows(LogIndex index_begin,
   return selection;
 }
 
+std::vector<TailSnapshot> TailSnapshot::SplitRows(size_t max_row_count) const {
+  if (stored_row_count_ <= max_row_count) return {*this};
+  std::vector<TailSnapshot> slices;
+  std::shared_ptr<ChunkList> slice_chunks;
+  size_t chunk_index = 0;
+  VisitChunks([&](const TailChunk& /*chunk*/, size_t begin, size_t end) {
+    while (begin < end) {
+      if (slices.empty() || slices.back().stored_row_count_ == max_row_count) {
+        slice_chunks = std::make_shared<ChunkList>();
+        TailSnapshot& slice = slices.emplace_back(*this);
+        slice.chunks_ = slice_chunks;
+        slice.first_chunk_begin_ = begin;
+        slice.stored_row_count_ = 0;
+      }
+      size_t& slice_row_count = slices.back().stored_row_count_;
+      const size_t row_count =
+          std::min(end - begin, max_row_count - slice_row_count);
+      slice_chunks->push_back((*chunks_)[chunk_index]);
+      slice_row_count += row_count;
+      begin += row_count;
+    }
+    ++chunk_index;
+  });
+  return slices;
+}
+
 Tail::Tail(Metric metric, size_t dimension) : dimension_(dimension) {
   contents_.metric_ = metric;
 }
@@ -172,6 +205,8 @@ void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
   if (live_row != nullptr) live_row->MarkRemoved(index);
   live_row = &contents_.chunks_->back()->AppendRow(id, vector, index);
   ++contents_.stored_row_count_;
+  contents_.stored_byte_count_ +=
+      EstimateRowBytes(dimension_, attribute_record);
   UncountAttributes(id);
   if (attribute_record.empty()) return;
   contents_.chunks_->back()->SetLastAttributeRecord(attribute_record);
@@ -209,6 +244,8 @@ void Tail::DropRows(LogIndex max_insert_index) {
         UncountAttributes(row.id);
       }
       ++dropped_row_count;
+      contents_.stored_byte_count_ -=
+          EstimateRowBytes(dimension_, chunk.GetAttributeRecord(begin));
     }
     if (kept_chunks.empty()) first_chunk_begin = begin;
     if (begin < end) kept_chunks.push_back((*contents_.chunks_)[chunk_index]);

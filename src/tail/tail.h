@@ -54,6 +54,9 @@ class TailSnapshot {
   // not dropped ones, of which less than one chunk (4 MiB) can remain.
   size_t GetStoredRowCount() const { return stored_row_count_; }
 
+  // Returns about how much memory the stored rows occupy, in constant time.
+  size_t GetStoredByteCount() const { return stored_byte_count_; }
+
   // Returns the number of stored rows in the chunks that `later`, a snapshot of
   // the same collection, does not share.
   size_t CountUnsharedRows(const TailSnapshot& later) const;
@@ -63,8 +66,13 @@ class TailSnapshot {
   LogIndex GetInsertIndex(size_t position) const;
 
   // Returns the rows that the log indexes [`index_begin`, `index_end`)
-  // inserted. GetRowCount of the result is only an upper bound.
+  // inserted. GetRowCount and GetStoredByteCount of the result are only upper
+  // bounds.
   TailSnapshot SelectRows(LogIndex index_begin, LogIndex index_end) const;
+
+  // Returns consecutive selections of at most `max_row_count` > 0 stored rows
+  // each, which cover this snapshot.
+  std::vector<TailSnapshot> SplitRows(size_t max_row_count) const;
 
  private:
   friend class Tail;
@@ -81,6 +89,7 @@ class TailSnapshot {
   std::shared_ptr<const ChunkList> chunks_;
   size_t first_chunk_begin_ = 0;  // The rows before it are dropped.
   size_t stored_row_count_ = 0;
+  size_t stored_byte_count_ = 0;
   size_t live_row_count_ = 0;
 };
 

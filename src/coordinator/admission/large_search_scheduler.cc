@@ -13,6 +13,8 @@ using Seconds = std::chrono::duration<double>;
 
 // The largest legal request leaves room for those of other collections.
 constexpr uint64_t kHardLimitBytes = 12 * kMaxSearchBytes;
+constexpr uint64_t kHardLimitAttributeBytes =
+    (kMaxHitsWithAttributes * kMaxAttributeRecordBytes) + kMaxSearchBytes;
 
 // So many searches overlap their serial phases, if together they take at most
 // this multiple of the target latency.
@@ -86,6 +88,15 @@ void LargeSearchScheduler::RemoveSearch(SearchId id, bool is_complete,
   if (flow.running_count == 0 && flow.waiting_ids.empty()) {
     size_class.flows.erase(search.collection_id);
   }
+  if (entry.start_time.has_value() && search.cost.attribute_byte_count > 0) {
+    attribute_bytes_.RemoveUsage(search.collection_id,
+                                 search.cost.attribute_byte_count);
+    // Searches of any class may wait for that memory. The shortest start first.
+    for (auto& [class_index, waiting_class] : size_classes_) {
+      waiting_class.AdvanceTime(now);
+      while (TryStartSearch(waiting_class, now)) continue;
+    }
+  }
   while (TryStartSearch(size_class, now)) continue;
 }
 
@@ -120,6 +131,12 @@ void LargeSearchScheduler::SizeClass::RecordDuration(const Entry& entry,
 bool LargeSearchScheduler::MayStart(const SizeClass& size_class,
                                     const Flow& flow,
                                     const Search& search) const {
+  if (search.cost.attribute_byte_count > 0 &&
+      !attribute_bytes_.HasRoom(search.collection_id,
+                                search.cost.attribute_byte_count,
+                                kMaxSearchBytes, kHardLimitAttributeBytes)) {
+    return false;
+  }
   if (flow.running_count == 0 &&
       size_class.running_flow_count < kIndependentFlowCount) {
     return true;
@@ -172,6 +189,10 @@ bool LargeSearchScheduler::TryStartSearch(SizeClass& size_class,
     ++size_class.running_count;
     size_class.running_work += entry.search.cost.work;
     size_class.last_started_id = collection_id;
+    if (entry.search.cost.attribute_byte_count > 0) {
+      attribute_bytes_.AddUsage(collection_id,
+                                entry.search.cost.attribute_byte_count);
+    }
     entry.start_time = now;
     entry.start_work_integral = size_class.work_integral;
     started_ids_.push_back(id);

@@ -93,6 +93,7 @@ class LargeSearchScheduler {
   std::map<SearchId, Entry> entries_;
   std::map<int, SizeClass> size_classes_;
   FairQuota bytes_;
+  FairQuota attribute_bytes_;  // Of the running searches.
   std::vector<SearchId> started_ids_;
 };
 

@@ -4,6 +4,7 @@
 #include <bit>
 #include <chrono>
 
+#include "coordinator/fanout/query_chunks.h"
 #include "coordinator/fanout/scan_cost.h"
 #include "coordinator/search/query_routing.h"
 
@@ -26,6 +27,9 @@ constexpr Picoseconds kQueryTime = 10us;
 constexpr Picoseconds kHitTime = 300ns;
 constexpr Picoseconds kFilterByteTimePerNode = 2ns;
 
+// The time of a scan includes a filter with this many clauses.
+constexpr size_t kIncludedClauseCount = 8;
+
 // A moving average spans about this many queries.
 constexpr double kAveragedQueryCount = 32;
 // Bounds the entries that dropped collections leave.
@@ -39,7 +43,10 @@ double GetTypicalRowCount(const SearchShape& shape) {
 }  // namespace
 
 int SearchCost::GetSizeClass() const {
-  if (work <= kMaxSmallWork && byte_count <= kMaxSmallBytes) return 0;
+  if (work <= kMaxSmallWork &&
+      byte_count + attribute_byte_count <= kMaxSmallBytes) {
+    return 0;
+  }
   return 1 + (std::bit_width(static_cast<uint64_t>(work / kMaxSmallWork)) / 2);
 }
 
@@ -59,8 +66,17 @@ SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
       (hit_count *
        (kHitTime + EstimateRowScanTime(/*is_exact=*/true, shape.dimension)));
   const size_t filter_bytes = options.compiled_filter.size();
+  const size_t extra_clause_count =
+      std::max(options.filter_clause_count, kIncludedClauseCount) -
+      kIncludedClauseCount;
+  // The queries of a chunk share the evaluations of the tail's rows.
+  const size_t chunk_count =
+      (shape.query_count + kChunkQueryCount - 1) / kChunkQueryCount;
+  const Picoseconds clause_time =
+      (chunk_count * shape.tail_row_count * kTailClauseTime) +
+      (row_count * (shape.query_count * kSegmentClauseTime));
   const Picoseconds cpu_time =
-      (shape.query_count * query_time) +
+      (shape.query_count * query_time) + (extra_clause_count * clause_time) +
       (filter_bytes * (shape.worker_count + 1) * kFilterByteTimePerNode);
   const size_t core_count =
       std::max<size_t>(shape.worker_count, 1) * shape.threads_per_worker;
@@ -72,7 +88,11 @@ SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
   return {.work = std::max<Duration>(
               1us, std::chrono::ceil<Duration>(cpu_time / core_count)),
           .byte_count = 1 + (shape.query_count * query_bytes) +
-                        (kFilterCopyCount * filter_bytes)};
+                        (kFilterCopyCount * filter_bytes),
+          .attribute_byte_count = options.includes_attributes
+                                      ? shape.query_count * hit_count *
+                                            shape.max_attribute_record_bytes
+                                      : 0};
 }
 
 void SearchCostEstimator::RecordResults(const SearchShape& shape,

@@ -24,6 +24,8 @@ struct SearchCost {
 
   Duration work{};  // The estimated duration on all cores of an idle cluster.
   uint64_t byte_count = 1;  // On the coordinator. Positive.
+  // The most that the hits' attribute records add once the search has started.
+  uint64_t attribute_byte_count = 0;
 };
 
 // The properties of a request and its collection that determine its cost.
@@ -38,6 +40,7 @@ struct SearchShape {
   uint64_t tail_row_count = 0;
   size_t worker_count = 0;
   size_t threads_per_worker = 1;
+  size_t max_attribute_record_bytes = 0;
 };
 
 // Estimates costs, and corrects them by the rows that similar searches have

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "coordinator/admission/large_search_scheduler.h"
+
 namespace sivf {
 namespace {
 
@@ -50,6 +52,38 @@ TEST(SearchCostTest, FollowsTheScannedRowsOfSimilarSearchesOnly) {
               row_count > 10'000);
     EXPECT_EQ(estimator.EstimateCost(MakeShape(unfiltered)).GetSizeClass(), 0);
   }
+}
+
+TEST(SearchCostTest, ChargesManyClausesPerTailRow) {
+  const auto estimate_cost = [](size_t clause_count) {
+    const SearchOptions options{.compiled_filter = "x",
+                                .filter_clause_count = clause_count};
+    SearchShape shape = MakeShape(options);
+    shape.tail_row_count = 19'000;
+    return SearchCostEstimator().EstimateCost(shape);
+  };
+  EXPECT_EQ(estimate_cost(4).GetSizeClass(), 0);
+  EXPECT_GT(estimate_cost(1000).work, 50ms);
+}
+
+TEST(SearchCostTest, BatchesWithLargeAttributesRunOneAtATimePerCollection) {
+  const SearchOptions options{.k = 100, .includes_attributes = true};
+  SearchShape shape = MakeShape(options, kMaxQueriesPerRequest);
+  shape.max_attribute_record_bytes = kMaxAttributeRecordBytes;
+  const SearchCost cost = SearchCostEstimator().EstimateCost(shape);
+  LargeSearchScheduler scheduler(/*target_latency=*/1h);
+  const MonotonicTime now{1h};
+  for (const uint64_t id : {1, 2, 3}) {
+    const CollectionId collection_id = id == 3 ? 2 : 1;
+    ASSERT_TRUE(scheduler.AddSearch(
+        id,
+        {collection_id, id == 3 ? SearchCost{1ms, 1, 1'000'000} : cost, 1h,
+         now + 1h},
+        now));
+  }
+  EXPECT_EQ(scheduler.TakeStartedSearches(), (std::vector<uint64_t>{1, 3}));
+  scheduler.RemoveSearch(1, /*is_complete=*/true, now + 1s);
+  EXPECT_EQ(scheduler.TakeStartedSearches(), std::vector<uint64_t>{2});
 }
 
 }  // namespace

@@ -18,7 +18,13 @@ Task<bool> RunRemainingChunks(EventLoop& loop, Executor& executor,
     if (loop.GetTime() >= deadline) co_return false;
     const size_t count = std::min(kChunkQueryCount, query_count - next_query);
     const size_t begin = std::exchange(next_query, next_query + count);
-    co_await RunOn(loop, executor, [&] { body(begin, count); });
+    const auto run_chunk = [&] {
+      // The deadline may have passed in the executor's queue.
+      if (loop.GetTime() >= deadline) return false;
+      body(begin, count);
+      return true;
+    };
+    if (!co_await RunOn(loop, executor, run_chunk)) co_return false;
   }
   co_return true;
 }

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "coordinator/fanout/scan_cost.h"
 
 namespace sivf {
 namespace {
@@ -92,10 +93,13 @@ Task<absl::StatusOr<TailFanout::QueryCandidates>> TailFanout::ScanBacklog(
     const Snapshot& snapshot, const SearchOptions& options,
     std::span<QueryPlan* const> plans, MonotonicTime deadline) {
   // The parts would run on the query threads.
-  if (options.is_background) co_return QueryCandidates();
-  const std::vector<NodeId> peers = SelectPeers(snapshot);
-  const size_t max_candidate_count = peers.size() * plans.size() * options.k;
-  if (max_candidate_count == 0 || max_candidate_count > kMaxCandidateCount) {
+  if (options.is_background || plans.empty()) co_return QueryCandidates();
+  std::vector<NodeId> peers = SelectPeers(snapshot);
+  if (peers.size() * plans.size() * options.k > kMaxCandidateCount) {
+    peers.clear();
+  }
+  if (peers.empty() && snapshot.tail.GetStoredRowCount() <=
+                           GetTailSliceRowCount(options.filter_clause_count)) {
     co_return QueryCandidates();
   }
   EventLoop& loop = node_.loop;

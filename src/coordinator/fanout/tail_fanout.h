@@ -27,8 +27,8 @@ class TailFanout {
         scanner_(node, registry) {}
 
   // Yields for each plan the tail rows that can be in its result, or an empty
-  // vector if dividing the scan would not shorten it. This node scans the parts
-  // of failed and slow workers.
+  // vector if the scan needs neither other workers nor several time slices.
+  // This node scans the parts of failed and slow workers.
   Task<absl::StatusOr<QueryCandidates>> ScanBacklog(
       const Snapshot& snapshot, const SearchOptions& options,
       std::span<QueryPlan* const> plans, MonotonicTime deadline);

@@ -3,8 +3,10 @@
 #include <utility>
 #include <vector>
 
+#include "attributes/filter.h"
 #include "base/bytes.h"
 #include "coordinator/fanout/query_chunks.h"
+#include "coordinator/fanout/scan_cost.h"
 #include "metadata/manifest.h"
 #include "service/service.h"
 
@@ -86,18 +88,26 @@ Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ScanPart(
     results.emplace_back(request.k(), max_key);
     response.add_candidates();
   }
+  const std::vector<TailSnapshot> slices = part.SplitRows(GetTailSliceRowCount(
+      request.filter().empty() ? 0 : CountClauses(filter)));
+  size_t slice_index = 0;
   const auto scan_queries = [&](size_t begin, size_t count) {
-    part.Scan(queries.GetRows(begin, count),
-              std::span(results).subspan(begin, count),
-              request.filter().empty() ? nullptr : &filter);
+    slices[slice_index].Scan(queries.GetRows(begin, count),
+                             std::span(results).subspan(begin, count),
+                             request.filter().empty() ? nullptr : &filter);
+    if (slice_index + 1 < slices.size()) return;
     for (size_t query = begin; query < begin + count; ++query) {
       *response.mutable_candidates(static_cast<int>(query)) =
           EncodeTailCandidates(std::move(results[query]).TakeSorted());
     }
   };
   ++active_scan_count_;
-  const bool is_complete = co_await RunQueryChunks(
-      node_.loop, node_.query_executor, results.size(), deadline, scan_queries);
+  bool is_complete = true;
+  for (; is_complete && slice_index < slices.size(); ++slice_index) {
+    is_complete =
+        co_await RunQueryChunks(node_.loop, node_.query_executor,
+                                results.size(), deadline, scan_queries);
+  }
   --active_scan_count_;
   if (is_complete) co_return response;
   co_return absl::DeadlineExceededError(

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attributes/schema.h"
 #include "coordinator/fanout/query_chunks.h"
 #include "coordinator/search/query_routing.h"
 #include "metadata/manifest.h"
@@ -70,7 +71,8 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   batch.expects_request = has_successor;
   PostScheduling(queue);
   if (size_class == 0 &&
-      !small_searches_.TryAdmit(collection_id, cost.byte_count)) {
+      !small_searches_.TryAdmit(collection_id,
+                                cost.byte_count + cost.attribute_byte_count)) {
     co_return MakeOverloadError();
   }
 
@@ -84,7 +86,8 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
          if (large_id.has_value()) {
            RemoveLargeSearch(*large_id, AreComplete(results));
          } else {
-           small_searches_.Release(collection_id, cost.byte_count,
+           small_searches_.Release(collection_id,
+                                   cost.byte_count + cost.attribute_byte_count,
                                    now - arrival_time, now);
          }
          promise.Resolve(std::move(results));
@@ -120,7 +123,9 @@ SearchShape SearchBatcher::GetShape(const Collection& collection,
           .segment_row_count = layout->GetRowCount(),
           .tail_row_count = snapshot.tail.GetRowCount(),
           .worker_count = layout->GetWorkerCount(),
-          .threads_per_worker = context_.executor.GetConcurrency()};
+          .threads_per_worker = context_.executor.GetConcurrency(),
+          .max_attribute_record_bytes = GetMaxAttributeRecordBytes(
+              snapshot.manifest->settings().attributes())};
 }
 
 Task<std::optional<SearchBatcher::SearchId>> SearchBatcher::AdmitLargeSearch(
