@@ -7,7 +7,13 @@ large gets.
 
 **Cause.** Large bodies and results are decoded and encoded in one small FIFO thread pool, without deadlines.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Searches have their own threads for large bodies, over JSON and gRPC. A timer refuses a search with 504 if the encoding of its result has not
+started by its deadline; an atomic flag decides between the timer and the thread. With `timeout_ms` 200, the slowest response then took 450 ms beside
+the upserts, against 379 ms for k = 10, and 118 ms beside the gets, on a loaded machine.
 
-**Tests.** `tests/known_bugs/api/search_exceeds_timeout_behind_large_bodies.py`, `tests/known_bugs/search/search_response_waits_behind_large_gets.py`,
-expected to fail.
+**Cost.** Two or more further threads.
+
+**Not covered.** An encoding that has started is completed. The timeout is part of the body, so a large search that waits behind other large searches
+learns of it only once it is decoded.
+
+**Tests.** `LargeBodiesTest`.

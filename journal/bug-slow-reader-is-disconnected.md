@@ -7,6 +7,10 @@
 **Cause.** Progress is counted when a write to the socket returns. The kernel's send buffer holds 4 MB, and becomes writable only after a large part
 has drained, which takes longer than the 30 s timeout.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Each periodic check of an HTTP/1.1 or HTTP/2 connection counts a change of the socket's unacknowledged bytes as progress. The reader then
+received all 25 MB. `TCP_NOTSENT_LOWAT` was considered instead; it would disconnect clients that pause before a response which fits into the kernel's
+buffer today.
 
-**Test.** `tests/known_bugs/api/reader_above_minimum_rate_is_disconnected.py`, expected to fail.
+**Cost.** One `ioctl` per check. Reads that the client's own receive buffer hides remain invisible to the server.
+
+**Tests.** `ConnectionDeadlineTest`.

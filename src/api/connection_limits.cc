@@ -1,5 +1,6 @@
 #include "api/connection_limits.h"
 
+#include <algorithm>
 #include <chrono>
 #include <string_view>
 #include <utility>
@@ -88,16 +89,25 @@ void ConnectionDeadline::StartHandshakeTimeout() {
 
 void ConnectionDeadline::StartIdleTimeout() {
   deadline_ = Clock::now() + limits_.idle_timeout;
+  is_transferring_ = false;
 }
 
 void ConnectionDeadline::StartTransferTimeout() {
   deadline_ = Clock::now() + limits_.transfer_timeout;
+  is_transferring_ = true;
   progress_bytes_ = 0;
 }
 
 void ConnectionDeadline::RecordProgress(size_t byte_count) {
   progress_bytes_ += byte_count;
   if (progress_bytes_ >= kProgressBytes) StartTransferTimeout();
+}
+
+void ConnectionDeadline::RecordSendQueueSize(size_t byte_count) {
+  const size_t previous = std::exchange(send_queue_bytes_, byte_count);
+  if (!is_transferring_) return;
+  RecordProgress(std::max(previous, byte_count) -
+                 std::min(previous, byte_count));
 }
 
 }  // namespace sivf

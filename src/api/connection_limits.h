@@ -89,7 +89,10 @@ class ConnectionDeadline {
   Duration GetCheckInterval() const { return limits_.transfer_timeout / 8; }
   bool HasExpired() const;
 
-  void Disable() { deadline_ = MonotonicTime::max(); }
+  void Disable() {
+    deadline_ = MonotonicTime::max();
+    is_transferring_ = false;
+  }
   void StartHandshakeTimeout();
   void StartIdleTimeout();
   void StartTransferTimeout();
@@ -97,10 +100,17 @@ class ConnectionDeadline {
   // Renews the transfer timeout after every 64 KiB.
   void RecordProgress(size_t byte_count);
 
+  // Counts a change of the socket's unacknowledged bytes as progress, because a
+  // write may return only after the client has read megabytes. Call it before
+  // each check. It has no effect outside of the transfer timeout.
+  void RecordSendQueueSize(size_t byte_count);
+
  private:
   const HttpLimits& limits_;
   MonotonicTime deadline_ = MonotonicTime::max();
   size_t progress_bytes_ = 0;
+  size_t send_queue_bytes_ = 0;
+  bool is_transferring_ = false;
 };
 
 }  // namespace sivf

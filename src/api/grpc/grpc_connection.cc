@@ -139,8 +139,9 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
         small_requests.push_back(DecodeRequest(request));
         continue;
       }
-      context_.large_body_executor->Submit([this,
-                                            request = std::move(request)] {
+      Executor& decoding_executor = GetLargeBodyExecutor(
+          context_, IsSearchMessage(*request.method, request.message));
+      decoding_executor.Submit([this, request = std::move(request)] {
         context_.loop.Post([this, decoded = DecodeRequest(request)]() mutable {
           ExecuteRequest(decoded);
         });
@@ -155,9 +156,10 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   void DispatchJsonRequest(GrpcRequest request) {
     const GrpcRequestHandle handle = request.handle;
     const MonotonicTime arrival_time = request.context.arrival_time;
+    const bool is_search = IsSearchTarget(request.json_headers->target);
     DispatchApiRequest(
         context_, executor_, arrival_time,
-        handle.message_bytes > kMaxSmallBodyBytes,
+        handle.message_bytes > kMaxSmallBodyBytes, is_search,
         [this, request = std::move(request)] {
           return DecodeJsonRequest(*request.json_headers, request.message,
                                    request.context.arrival_time,
@@ -197,19 +199,22 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
   }
 
   void EncodeLargeReply(ExecutedRequest request) {
-    auto reservation =
-        ReserveResponse(context_, request.next_step.refusable_bytes);
-    if (!reservation.ok()) {
-      return PostResponse(
-          request.handle,
-          request.next_step.encode_refusal(reservation.status()), {});
-    }
-    context_.large_body_executor->Submit(
-        [this, request = std::move(request),
-         reservation = *std::move(reservation)]() mutable {
+    const size_t refusable_bytes = request.next_step.refusable_bytes;
+    const auto search_deadline = request.next_step.search_deadline;
+    auto refuse = [this, handle = request.handle,
+                   encode_refusal = std::exchange(
+                       request.next_step.encode_refusal, nullptr)](
+                      const absl::Status& error) mutable {
+      PostResponse(handle, encode_refusal(error), {});
+    };
+    ScheduleLargeEncoding(
+        context_, refusable_bytes, search_deadline,
+        [this, request = std::move(request)](
+            MemoryBudget::Reservation reservation) mutable {
           PostResponse(request.handle, EncodeResponse(request),
                        std::move(reservation));
-        });
+        },
+        std::move(refuse));
   }
 
   // Holds `reservation` until this connection counts the response.
@@ -251,6 +256,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection> {
     session_.FinishExpiredCalls(Clock::now());
     if (!stream_.IsOpen() && session_.GetPendingRequestCount() == 0) return;
     StartTimer();
+    deadline_.RecordSendQueueSize(stream_.GetUnacknowledgedByteCount());
     if (deadline_.HasExpired()) {
       if (is_waiting_for_client_) return Close();
       session_.Terminate();

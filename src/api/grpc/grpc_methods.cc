@@ -1,6 +1,7 @@
 #include "api/grpc/grpc_methods.h"
 
 #include <google/protobuf/arena.h>
+#include <google/protobuf/io/coded_stream.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +11,7 @@
 #include "api/grpc/grpc_encoding.h"
 #include "api/http/routes.h"
 #include "api/result_size.h"
+#include "api/search_deadline.h"
 #include "base/quoted_text.h"
 #include "grpc/bounded_parsing.h"
 #include "grpc/grpc_wire.h"
@@ -143,8 +145,11 @@ BoundGrpcCall MakeSearchCall(const auto& message, auto encoder,
                              const GrpcContext& context) {
   SIVF_ASSIGN_OR_RETURN(SearchRequest request, DecodeMessage(message));
   request.arrival_time = context.arrival_time;
-  return MakeCollectionCall(message, encoder, &Service::Search,
-                            std::move(request));
+  const MonotonicTime deadline = request.GetDeadline();
+  SIVF_ASSIGN_OR_RETURN(GrpcServiceCall call,
+                        MakeCollectionCall(message, encoder, &Service::Search,
+                                           std::move(request)));
+  return GrpcServiceCall(AddSearchDeadline(std::move(call), deadline));
 }
 
 BoundGrpcCall BindCreateCollection(const v1::CreateCollectionRequest& message,
@@ -293,6 +298,22 @@ absl::StatusOr<const GrpcMethod*> FindGrpcMethod(std::string_view path) {
   }
   return absl::UnimplementedError(
       absl::StrFormat("the gRPC API has no method %s", QuoteText(path)));
+}
+
+bool IsSearchMessage(const GrpcMethod& method, std::string_view message) {
+  if (!method.is_streaming) return method.name.starts_with("Search");
+  // A StreamRequest has at most its ID before the operation.
+  constexpr int kWireTypeBitCount = 3;
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(message.data()),
+      static_cast<int>(message.size()));
+  uint32_t field_number = input.ReadTag() >> kWireTypeBitCount;
+  if (uint64_t request_id = 0;
+      field_number == v1::StreamRequest::kRequestIdFieldNumber &&
+      input.ReadVarint64(&request_id)) {
+    field_number = input.ReadTag() >> kWireTypeBitCount;
+  }
+  return field_number == v1::StreamRequest::kSearchFieldNumber;
 }
 
 }  // namespace sivf

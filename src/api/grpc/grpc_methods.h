@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -27,6 +28,7 @@ struct GrpcReply {
   size_t refusable_bytes = 0;  // See EstimateRefusableBytes.
   // Replaces `encode`. Set only if `is_large`.
   absl::AnyInvocable<GrpcResponse(const absl::Status&)> encode_refusal;
+  std::optional<MonotonicTime> search_deadline;  // Absent for other calls.
 };
 
 using GrpcReplyCallback = absl::AnyInvocable<void(GrpcReply)>;
@@ -53,5 +55,9 @@ struct GrpcMethod {
 
 // Returns the method with the HTTP/2 path `path`, or Unimplemented.
 absl::StatusOr<const GrpcMethod*> FindGrpcMethod(std::string_view path);
+
+// Returns whether a request `message` of `method` is a search, in constant
+// time.
+bool IsSearchMessage(const GrpcMethod& method, std::string_view message);
 
 }  // namespace sivf

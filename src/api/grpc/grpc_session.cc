@@ -224,9 +224,17 @@ absl::Status GrpcSession::CheckHeaderSize(const RequestHeaders& headers) {
 void GrpcSession::StartJsonCall(Http2StreamId stream_id,
                                 const RequestHeaders& headers) {
   absl::Status status = CheckHeaderSize(headers);
-  const bool has_key = headers.fields.CheckKey(keys_).ok();
-  if (has_key && status.ok()) status = admit_();
-  if (!has_key) {
+  bool is_keyless = !headers.fields.CheckKey(keys_).ok();
+  if (!is_keyless && status.ok()) {
+    status = admit_();
+    // A refused probe would restart a busy node. It has a keyless request's
+    // limits.
+    if (!status.ok() && IsProbeTarget(headers.fields.target)) {
+      status = absl::OkStatus();
+      is_keyless = true;
+    }
+  }
+  if (is_keyless) {
     if (keyless_stream_ids_.size() >= kMaxKeylessStreamCount) {
       return http2_.RefuseStream(stream_id);
     }

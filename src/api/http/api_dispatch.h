@@ -9,6 +9,7 @@
 #include "api/connection_limits.h"
 #include "api/http/http_connection.h"
 #include "api/http/routes.h"
+#include "api/large_bodies.h"
 
 namespace sivf {
 
@@ -18,7 +19,7 @@ template <typename Decode, typename Send>
 void DispatchApiRequest(HttpServerContext& context,
                         const TcpSocket::executor_type& executor,
                         MonotonicTime arrival_time, bool has_large_body,
-                        Decode decode, Send send) {
+                        bool is_search, Decode decode, Send send) {
   const auto encode = [arrival_time](Reply& reply) {
     return reply.encode(std::chrono::steady_clock::now() - arrival_time);
   };
@@ -32,21 +33,19 @@ void DispatchApiRequest(HttpServerContext& context,
                         });
       return;
     }
-    auto reservation = ReserveResponse(context, reply.refusable_bytes);
-    if (!reservation.ok()) {
-      boost::asio::post(executor, [send, error = reservation.status()] {
-        send(MakeErrorResponse(error));
-      });
-      return;
-    }
-    context.large_body_executor->Submit(
-        [executor, encode, send, reply = std::move(reply),
-         reservation = *std::move(reservation)]() mutable {
+    ScheduleLargeEncoding(
+        context, reply.refusable_bytes, reply.search_deadline,
+        [executor, encode, send, reply = Reply{std::move(reply.encode)}](
+            MemoryBudget::Reservation reservation) mutable {
           boost::asio::post(executor,
                             [send, response = encode(reply),
                              reservation = std::move(reservation)]() mutable {
                               send(std::move(response));
                             });
+        },
+        [executor, send](const absl::Status& error) {
+          boost::asio::post(executor,
+                            [send, error] { send(MakeErrorResponse(error)); });
         });
   };
   auto decode_and_call = [&context, handle_reply,
@@ -57,7 +56,7 @@ void DispatchApiRequest(HttpServerContext& context,
   };
   ++context.call_count;
   if (!has_large_body) return decode_and_call();
-  context.large_body_executor->Submit(std::move(decode_and_call));
+  GetLargeBodyExecutor(context, is_search).Submit(std::move(decode_and_call));
 }
 
 }  // namespace sivf

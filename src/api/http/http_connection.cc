@@ -106,6 +106,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ScheduleDeadlineCheck() {
     timer_.expires_after(deadline_.GetCheckInterval());
     timer_.async_wait([this, self = shared_from_this()](ErrorCode /*error*/) {
+      deadline_.RecordSendQueueSize(stream_.GetUnacknowledgedByteCount());
       if (!stream_.IsOpen() || deadline_.HasExpired()) return Close();
       ScheduleDeadlineCheck();
     });
@@ -187,7 +188,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   absl::Status CheckHeader() {
     SIVF_RETURN_IF_ERROR(parser_->CheckTransferEncoding());
     key_status_ = parser_->GetHeaders().CheckKey(context_.security.keys);
-    if (key_status_.ok()) return account_.Admit();
+    if (key_status_.ok()) {
+      absl::Status admission = account_.Admit();
+      if (admission.ok() || !IsProbeTarget(parser_->GetHeaders().target)) {
+        return admission;
+      }
+      // A refused probe would restart a busy node. It has a keyless request's
+      // limits.
+      key_status_ = admission;
+    }
     parser_->DiscardBody();  // No public route has one.
     return absl::OkStatus();
   }
@@ -216,6 +225,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_ = parser_->GetHeaders().method == "HEAD";
     DispatchApiRequest(
         context_, executor_, arrival_time_, account_.HasLargeBody(),
+        IsSearchTarget(parser_->GetHeaders().target),
         [this] { return DecodeRequest(); },
         [this](ApiResponse response) { SendResponse(std::move(response)); });
   }

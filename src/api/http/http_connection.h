@@ -19,6 +19,8 @@ struct HttpServerContext {
   Service& service;
   // Decodes and encodes large bodies, which would delay other connections.
   Executor* large_body_executor = nullptr;
+  // The same for searches, whose timeouts are much shorter.
+  Executor* large_search_executor = nullptr;
   HttpLimits limits;
   ApiSecurity security;
   ConnectionTable connections{limits.max_connection_count};

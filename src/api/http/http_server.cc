@@ -23,11 +23,13 @@ class BeastHttpServer final : public HttpServer {
                  .security = security},
         socket_pool_("http", thread_count, context_.call_count),
         large_body_pool_("http-large",
-                         std::max(thread_count, kMinLargeBodyThreadCount)) {
+                         std::max(thread_count, kMinLargeBodyThreadCount)),
+        large_search_pool_("http-search", large_body_pool_.GetConcurrency()) {
+    context_.large_search_executor = &large_search_pool_;
     context_.large_body_executor = &large_body_pool_;
   }
 
-  // The socket threads submit to `large_body_pool_`, which is destroyed first.
+  // The socket threads submit to the other pools, which are destroyed first.
   ~BeastHttpServer() override { socket_pool_.Stop(); }
 
   uint16_t GetPort() const override { return port_; }
@@ -47,6 +49,7 @@ class BeastHttpServer final : public HttpServer {
   HttpServerContext context_;
   SocketThreadPool socket_pool_;
   ThreadPool large_body_pool_;
+  ThreadPool large_search_pool_;
   uint16_t port_ = 0;
 };
 

@@ -329,8 +329,27 @@ TEST(HttpServerTest, RefusesConnectionsAboveTheLimitWhileNoneIsIdle) {
   ASSERT_EQ(first.Exchange(MakeDeleteHeader(20, "Expect: 100-continue\r\n"))
                 .result_int(),
             100);
-  EXPECT_EQ(RawConnection(node).Exchange(kLivenessRequest).result_int(), 429);
+  EXPECT_EQ(RawConnection(node)
+                .Exchange("GET /v1/collections HTTP/1.1\r\n\r\n")
+                .result_int(),
+            429);
   EXPECT_EQ(first.Exchange(MakeDeleteBody(20)).result_int(), 200);
+}
+
+TEST(HttpServerTest, AnswersProbeAboveTheConnectionLimit) {
+  constexpr size_t kConnectionLimit = 4;
+  const MockNode node({.max_connection_count = kConnectionLimit});
+  std::list<RawConnection> busy;
+  while (busy.size() < kConnectionLimit) {
+    ASSERT_EQ(busy.emplace_back(node)
+                  .Exchange(MakeDeleteHeader(20, "Expect: 100-continue\r\n"))
+                  .result_int(),
+              100);
+  }
+  RawConnection probe(node);
+  EXPECT_EQ(probe.Exchange(kLivenessRequest).result_int(), 200);
+  EXPECT_EQ(probe.Exchange("GET /v1/collections HTTP/1.1\r\n\r\n").result_int(),
+            429);
 }
 
 TEST(HttpServerTest, NewConnectionReplacesTheLongestIdleOne) {

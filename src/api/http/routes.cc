@@ -229,6 +229,17 @@ ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
        .headers = absl::StrFormat("Allow: %s\r\n", allowed_methods)});
 }
 
+bool IsSearchTarget(std::string_view target) {
+  const std::string_view path = ConsumeUntil(target, '?');
+  return path.ends_with("/search") || path.ends_with("/search_batch");
+}
+
+bool IsProbeTarget(std::string_view target) {
+  target = RemoveOrigin(target);
+  const std::string_view path = ConsumeUntil(target, '?');
+  return path == "/livez" || path == "/readyz";
+}
+
 ApiResponse MakeErrorResponse(const absl::Status& error) {
   ApiResponse response{.status_code = GetHttpStatusCode(error.code()),
                        .body = EncodeError(error)};

@@ -6,6 +6,7 @@
 
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -40,7 +41,8 @@ struct Reply {
   absl::AnyInvocable<ApiResponse(Duration)> encode;
   // Whether encoding takes long enough to delay other requests.
   bool is_large = false;
-  size_t refusable_bytes = 0;  // See EstimateRefusableBytes.
+  size_t refusable_bytes = 0;                    // See EstimateRefusableBytes.
+  std::optional<MonotonicTime> search_deadline;  // Absent for other calls.
 };
 
 using ReplyCallback = absl::AnyInvocable<void(Reply)>;
@@ -53,6 +55,10 @@ using ServiceCall =
 // invalid request, or one that `keys` do not permit, replies with the error and
 // does not use the service.
 ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys);
+
+// Both take an ApiRequest::target. The probes are /livez and /readyz.
+bool IsSearchTarget(std::string_view target);
+bool IsProbeTarget(std::string_view target);
 
 // Returns the response for `error`, with the status code of its error code.
 ApiResponse MakeErrorResponse(const absl::Status& error);

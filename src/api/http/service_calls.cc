@@ -12,6 +12,7 @@
 #include "api/http/response_encoding.h"
 #include "api/http/static_files.h"
 #include "api/result_size.h"
+#include "api/search_deadline.h"
 #include "service/expired_job.h"
 
 namespace sivf {
@@ -128,12 +129,14 @@ BoundCall BindQueries(CallArguments arguments, bool is_batch, Encode encode) {
   SIVF_ASSIGN_OR_RETURN(SearchRequest request,
                         DecodeSearchRequest(arguments.body, is_batch));
   request.arrival_time = arguments.arrival_time;
-  return MakeCall(
+  const MonotonicTime deadline = request.GetDeadline();
+  ServiceCall call = MakeCall(
       [name = std::move(arguments.name),
        request = std::move(request)](Service& service) mutable {
         return service.Search(std::move(name), std::move(request));
       },
       encode);
+  return ServiceCall(AddSearchDeadline(std::move(call), deadline));
 }
 
 BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
