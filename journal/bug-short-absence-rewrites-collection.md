@@ -6,6 +6,9 @@
 
 **Cause.** The shard count follows the number of live workers, instead of counting an absent worker until it is lost.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Shuffles and full compactions plan for every active worker that is not lost. A background shuffle starts only if it is necessary both with
+and without the absent workers, because a controller that has just restarted takes a long-lost node for briefly absent.
 
-**Test.** `tests/known_bugs/storage/short_absence_rewrites_collection.py`, expected to fail.
+**Cost.** A shuffle that only the absent worker makes necessary waits until it returns.
+
+**Test.** `LayoutTest.ShortAbsenceOfAWorkerStartsNoShuffle`.

@@ -105,11 +105,15 @@ Task<absl::Status> TrainingScheduler::operator()(Term& term) {
 Task<absl::Status> SegmentMerger::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   const MonotonicTime now = term.GetLoop().GetTime();
-  const size_t worker_count = term.GetNodes().GetLiveWorkers().size();
+  const auto is_unsuitable_for = [&](size_t worker_count) {
+    return NeedsShuffle(*manifest, worker_count, GetTail(term).GetRowCount());
+  };
+  // The shuffle must be necessary whether or not the absent workers return.
   const bool needs_shuffle =
       manifest->settings().auto_compaction() &&
       FindNextJob(*manifest) == nullptr &&
-      NeedsShuffle(*manifest, worker_count, GetTail(term).GetRowCount());
+      is_unsuitable_for(term.GetNodes().CountExpectedWorkers()) &&
+      is_unsuitable_for(term.GetNodes().GetLiveWorkers().size());
   if (!needs_shuffle || !shuffle_time_.has_value()) {
     shuffle_time_ = now + kShuffleDelay;
   } else if (now >= *shuffle_time_) {

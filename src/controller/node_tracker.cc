@@ -77,6 +77,15 @@ NodeIds NodeTracker::GetLiveLogHosts() const {
   return node_ids;
 }
 
+size_t NodeTracker::CountExpectedWorkers() const {
+  const NodeIds lost_ids = GetLostNodes();
+  return std::ranges::count_if(directory_.GetView()->members,
+                               [&](const auto& entry) {
+                                 return entry.second.AcceptsSegments() &&
+                                        !ContainsNode(lost_ids, entry.first);
+                               });
+}
+
 void NodeTracker::RecordFailure(const NodeId& node_id) {
   failure_times_[node_id] = loop_.GetTime();
 }

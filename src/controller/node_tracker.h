@@ -36,6 +36,10 @@ class NodeTracker {
   NodeIds GetLiveWorkers() const;
   NodeIds GetLiveLogHosts() const;
 
+  // Returns the number of workers that the layout is planned for. An absent one
+  // counts until it is lost, so that a short absence moves no data.
+  size_t CountExpectedWorkers() const;
+
   // These return the zones for segments and for log replicas.
   const ZoneMap& GetWorkerZones() const { return GetZones().workers; }
   const ZoneMap& GetLogZones() const { return GetZones().log_hosts; }

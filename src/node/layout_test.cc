@@ -105,6 +105,21 @@ TEST(LayoutTest, KeepsShardsWhoseRowsWaitInTheTail) {
   EXPECT_TRUE(ShardLayout(collection.GetManifest()).GetShards().empty());
 }
 
+TEST(LayoutTest, ShortAbsenceOfAWorkerStartsNoShuffle) {
+  MaintainedCollection collection({.node_count = 3, .auto_compaction = true});
+  // 16 lists suffice for shards on two workers, but not on three.
+  ASSERT_OK(collection.WaitForJob(collection.StartImport(
+      {collection.GenerateRows(0, 6000)}, collection.GenerateRows(0, 16))));
+  collection.GetNodes().RunFor(30s);
+  const SegmentId expected_id = collection.GetManifest().last_segment_id();
+  collection.GetNodes().CrashNode((collection.GetClientIndex() + 1) % 3);
+  collection.GetNodes().RunFor(ControllerOptions().repair_delay - 5s);
+  EXPECT_EQ(collection.GetManifest().last_segment_id(), expected_id);
+
+  EXPECT_TRUE(collection.WaitForManifest(IsSharded, 5min));
+  collection.VerifyRows();
+}
+
 TEST(LayoutTest, RowRangeSettingPreventsTheShuffleUntilItChanges) {
   MaintainedCollection collection({.auto_compaction = true});
   UpdateSettings(collection, {.layout = proto::LAYOUT_ROW_RANGE});

@@ -73,7 +73,7 @@ CalibrationResult MeasureMargin(const Scope& scope,
         co_await SampleRecallTrials(
             scope,
             ChooseCalibrationQueryCount(
-                manifest, scope.term.GetNodes().GetLiveWorkers().size())));
+                manifest, scope.term.GetNodes().CountExpectedWorkers())));
     if (trials.size() >= kMinCalibrationQueryCount / 2) {
       fitted = FitMargin(trials, GetTargetRecall(manifest.settings()),
                          CountUnmarkedRows(manifest));

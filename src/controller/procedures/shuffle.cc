@@ -180,7 +180,7 @@ Task<absl::StatusOr<Segments>> ShuffleSegments(
     proto::CommitTransactions& edit) {
   const Scope& scope = transaction.GetScope();
   const auto manifest = scope.term.GetManifest();
-  const size_t worker_count = scope.term.GetNodes().GetLiveWorkers().size();
+  const size_t worker_count = scope.term.GetNodes().CountExpectedWorkers();
   Segments current;
   Segments others;
   for (const proto::SegmentInfo& segment : segments) {
