@@ -6,6 +6,9 @@
 
 **Cause.** Uploads count toward the same limit as the other jobs (`src/metadata/job_edits.cc`).
 
-**State.** Open. No fix was attempted yet.
+**Fix.** Compactions, trainings and backups each have 8 slots beyond the limit. The command says that it may use one, and does so only once every node
+is upgraded, so old log entries replay unchanged. A lower limit for imports would need no new field, but would refuse what works today.
 
-**Test.** `tests/known_bugs/storage/uploading_imports_block_all_jobs.py`, expected to fail.
+**Cost.** One optional field in `SubmitJob`. The old limit applies during a rolling upgrade.
+
+**Test.** `JobLimitTest.UploadingImportsBlockNoOtherKindOfJob`.

@@ -12,6 +12,7 @@
 #include "controller/procedures/shuffle.h"
 #include "controller/steps/transaction.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -96,6 +97,9 @@ Task<absl::Status> TrainingScheduler::operator()(Term& term) {
   if (!job.has_value()) co_return absl::OkStatus();
   proto::Command command;
   *command.mutable_submit_job()->mutable_job() = *job;
+  command.mutable_submit_job()->set_may_use_reserved_slot(
+      CheckNodesUpgraded(term.GetContext().directory, kVerifiedStateVersion)
+          .ok());
   SIVF_CO_ASSIGN_OR_RETURN(last_job_id_,
                            co_await term.Propose(std::move(command)));
   last_running_time_ = now;

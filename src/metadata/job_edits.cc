@@ -96,13 +96,25 @@ void ExpireOldestFinishedJob(proto::Manifest& manifest) {
   }));
 }
 
+bool HasReservedSlot(const proto::SubmitJob& command,
+                     const proto::Manifest& manifest) {
+  const proto::Job::Kind kind = command.job().kind();
+  const size_t job_count =
+      std::ranges::count_if(manifest.jobs(), [&](const proto::Job& job) {
+        return job.kind() == kind && !IsFinished(job);
+      });
+  return command.may_use_reserved_slot() && kind != proto::Job::IMPORT &&
+         job_count < kReservedJobCount;
+}
+
 }  // namespace
 
 absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
                        proto::Manifest& manifest) {
   const size_t unfinished_count =
       manifest.jobs_size() - std::ranges::count_if(manifest.jobs(), IsFinished);
-  if (unfinished_count >= kMaxUnfinishedJobCount) {
+  if (unfinished_count >= kMaxUnfinishedJobCount &&
+      !HasReservedSlot(command, manifest)) {
     return absl::ResourceExhaustedError(
         absl::StrFormat("the collection has %d unfinished jobs, the maximum",
                         unfinished_count));

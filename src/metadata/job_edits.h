@@ -12,6 +12,10 @@
 namespace sivf {
 
 inline constexpr size_t kMaxUnfinishedJobCount = 64;
+// Beyond that limit, each kind but imports may have this many unfinished jobs,
+// because imports stay open for as long as their clients choose.
+inline constexpr size_t kReservedJobCount = 8;
+inline constexpr size_t kReservingKindCount = 3;
 // Each pins a tail in memory, and replaced segments on disk.
 inline constexpr size_t kMaxUnfinishedBackupCount = 8;
 inline constexpr size_t kMaxFinishedJobCount = 128;

@@ -95,7 +95,9 @@ uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
   // Covers the scalar fields, tags and lengths of a checkpoint and its
   // manifest, of a job, or of a session.
   constexpr uint64_t kScalarBytes = 512;
-  const uint64_t job_count = kMaxUnfinishedJobCount + kMaxFinishedJobCount;
+  const uint64_t job_count = kMaxUnfinishedJobCount +
+                             (kReservingKindCount * kReservedJobCount) +
+                             kMaxFinishedJobCount;
   const uint64_t manifest_bytes =
       limits.max_manifest_bytes() +
       (job_count * (limits.max_job_text_bytes() + kScalarBytes));

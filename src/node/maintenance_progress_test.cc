@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/logging.h"
+#include "metadata/job_edits.h"
 #include "node/maintained_collection.h"
 #include "node/simulated_files.h"
 
@@ -96,6 +97,26 @@ TEST_F(MaintenanceProgressTest, RepairSkipsOnlyASegmentWithoutAnIntactCopy) {
   nodes_.CrashNode(victim);
   nodes_.RunFor(1min);
   EXPECT_EQ(CountSegments(victim), 1);
+}
+
+TEST(JobLimitTest, UploadingImportsBlockNoOtherKindOfJob) {
+  constexpr const char* kName = MaintainedCollection::kName;
+  MaintainedCollection collection({.auto_compaction = true});
+  for (size_t i = 0; i < kMaxUnfinishedJobCount; ++i) {
+    ASSERT_OK(collection.Call(&Service::StartImport, kName));
+  }
+  EXPECT_THAT(collection.Call(&Service::StartImport, kName),
+              IsError(absl::StatusCode::kResourceExhausted, "unfinished jobs"));
+  collection.UpsertRows(0, 10'000);
+  collection.UpsertRows(10'000, 10'000);
+  EXPECT_TRUE(collection.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return !manifest.segments().empty();
+      },
+      1min));
+  EXPECT_OK(collection.Compact());
+  EXPECT_OK(collection.WaitForJob(
+      collection.Call(&Service::StartTraining, kName, 4)));
 }
 
 TEST(RecordPlacementTest, RecordFilesHaveCopiesInTwoZones) {

@@ -429,6 +429,10 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     std::string name, proto::Command command,
     std::optional<WriteIdentity> identity) {
   const MonotonicTime deadline = GetRequestDeadline();
+  if (command.has_submit_job()) {
+    command.mutable_submit_job()->set_may_use_reserved_slot(
+        CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
+  }
   EntryHandle handle;
   SIVF_CO_ASSIGN_OR_RETURN(
       handle.index, co_await CallWithCollection(
