@@ -445,6 +445,27 @@ TEST_F(CollectionStateTest, ImportWithInheritedRankYieldsToImportsSinceThen) {
               testing::ElementsAre(source_id, inheriting_id));
 }
 
+TEST_F(CollectionStateTest, ImportContinuedDuringAPublicationGetsItsIds) {
+  const LogIndex source_id = SubmitImport();
+  const LogIndex published_id = SubmitImport();
+  const LogIndex transaction_id = BeginTransaction("lock_tail: true");
+  ASSERT_OK(Apply(absl::StrFormat(
+      "submit_job { job { kind: IMPORT import_record {} } rank_job_id: %d }",
+      source_id)));
+  const LogIndex continuing_id = index_;
+  ASSERT_OK(Apply(
+      absl::StrFormat("finish_job { job_id: %d error_code: 1 }", source_id)));
+  ASSERT_OK(CommitSegment(
+      transaction_id,
+      absl::StrFormat("job_id: %1$d earlier_imports { job_id: %2$d "
+                      "files { file { owner_id: %1$d } } }",
+                      published_id, source_id)));
+
+  EXPECT_EQ(GetJobState(continuing_id), proto::Job::UPLOADING);
+  EXPECT_EQ(FindJob(GetManifest(), continuing_id)->import_record().files_size(),
+            1);
+}
+
 TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {
   const LogIndex recorded_id = SubmitImport();
   const LogIndex unrecorded_id = SubmitImport();

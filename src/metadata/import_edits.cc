@@ -235,6 +235,13 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
         command.earlier_imports(), job_id, &proto::ExtendImportRecord::job_id);
     if (extension != command.earlier_imports().end()) {
       SIVF_RETURN_IF_ERROR(ExtendImportRecord(*extension, index, manifest));
+    } else if (FindJob(manifest, job_id)->rank_index() != 0 &&
+               !command.earlier_imports().empty()) {
+      // The job may have inherited its record after the controller listed the
+      // earlier imports. All extensions have the same IDs.
+      proto::ExtendImportRecord shared = command.earlier_imports(0);
+      shared.set_job_id(job_id);
+      SIVF_RETURN_IF_ERROR(ExtendImportRecord(shared, index, manifest));
     } else {
       FailImport(job_id, "the IDs of a later import could not be recorded",
                  index, manifest);
