@@ -8,6 +8,12 @@ s. All nodes are ready.
 **Cause.** Only log calls and reads between workers are relayed. The controller's pings and tasks use the direct transport, so it takes the worker for
 absent.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** The controller's calls take the log's relays (`WorkerRoutes`), once every node is upgraded: an older relay would answer `INVALID_ARGUMENT`,
+which fails a job for good. A controller that needs relays for most nodes still resigns, since the searches of its calibrations are not relayed.
 
-**Test.** `tests/known_bugs/history/cut_link_to_controller_stops_jobs.py`, expected to fail.
+A node that no peer could call, for example behind a firewall, stored the parts that it received, so every import through it failed. It now has two
+peers ping it before each part, and stores the part on another worker if neither succeeds.
+
+**Cost.** One relayed ping per part, or up to 2 s on such a node. During a rolling upgrade, a cut link stops jobs as before.
+
+**Tests.** `WorkerRouteTest`.

@@ -84,10 +84,11 @@ class ControllerImpl final : public Controller {
                  CollectionRegistry& registry, TrialFunction run_trials,
                  ControllerOptions options)
       : state_limits_(std::move(options.state_limits)),
-        nodes_(node, directory, options.repair_delay),
+        routes_(node, directory, registry.GetLogService()),
+        nodes_(node, directory, routes_, options.repair_delay),
         context_{node.node_id,
                  node.loop,
-                 node.GetRpc(),
+                 routes_,
                  directory,
                  nodes_,
                  std::move(run_trials),
@@ -152,6 +153,7 @@ class ControllerImpl final : public Controller {
   }
 
   const proto::StateLimits state_limits_;
+  const WorkerRoutes routes_;
   NodeTracker nodes_;
   ControllerContext context_;
   RecallCollector recall_;

@@ -13,11 +13,11 @@ constexpr Duration kFailureExpiry = 5s;
 }  // namespace
 
 NodeTracker::NodeTracker(const NodeContext& node, ClusterDirectory& directory,
-                         Duration repair_delay)
+                         const WorkerRoutes& routes, Duration repair_delay)
     : loop_(node.loop),
       directory_(directory),
       repair_delay_(repair_delay),
-      reachability_(node, directory, [this] { UpdateAbsences(); }) {
+      reachability_(node, directory, routes, [this] { UpdateAbsences(); }) {
   directory_.Subscribe([this] {
     zones_.reset();
     UpdateAbsences();

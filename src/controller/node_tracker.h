@@ -16,7 +16,7 @@ namespace sivf {
 class NodeTracker {
  public:
   NodeTracker(const NodeContext& node, ClusterDirectory& directory,
-              Duration repair_delay);
+              const WorkerRoutes& routes, Duration repair_delay);
 
   // Returns whether the node has a lease, responds to pings and has no stalled
   // disk. Any other node is absent.

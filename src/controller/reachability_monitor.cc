@@ -23,8 +23,12 @@ constexpr Duration kResignationDuration = 30s;
 
 ReachabilityMonitor::ReachabilityMonitor(const NodeContext& node,
                                          ClusterDirectory& directory,
+                                         const WorkerRoutes& routes,
                                          std::function<void()> on_change)
-    : node_(node), directory_(directory), on_change_(std::move(on_change)) {
+    : node_(node),
+      directory_(directory),
+      routes_(routes),
+      on_change_(std::move(on_change)) {
   directory_.Subscribe([this] { StartMissingPings(); });
 }
 
@@ -59,12 +63,12 @@ Task<> ReachabilityMonitor::PingRepeatedly(NodeId node_id) {
       loop, Duration(loop.GenerateRandomBits() % kPingInterval.count()));
   while (ShouldPing(node_id)) {
     const MonotonicTime start_time = loop.GetTime();
-    const absl::StatusOr<proto::Ping> response = co_await node_.GetRpc().Call(
+    const absl::StatusOr<proto::Ping> response = co_await routes_.GetRpc().Call(
         node_id, kPing, {}, start_time + kPingTimeout);
     const bool is_reachable = response.ok() || node_id == node_.node_id;
     SetFailureCount(node_id, is_reachable ? 0 : failure_counts_[node_id] + 1);
     if (response.ok()) SetStalled(node_id, response->is_disk_stalled());
-    if (IsUnreachable(node_id) && IsInMinority()) {
+    if (LacksDirectLink(node_id) && IsInMinority()) {
       Spawn(loop, ResignTemporarily("most nodes are unreachable"));
     } else if (node_id == node_.node_id && IsStalled(node_id) &&
                HasOtherCandidate()) {
@@ -110,10 +114,15 @@ bool ReachabilityMonitor::HasOtherCandidate() const {
       });
 }
 
+bool ReachabilityMonitor::LacksDirectLink(const NodeId& node_id) const {
+  return IsUnreachable(node_id) || routes_.IsRelayed(node_id);
+}
+
+// Relays do not count, because the searches of a calibration take none.
 bool ReachabilityMonitor::IsInMinority() const {
   const size_t unreachable_count = std::ranges::count_if(
       failure_counts_,
-      [](const auto& entry) { return entry.second >= kMaxFailureCount; });
+      [this](const auto& entry) { return LacksDirectLink(entry.first); });
   return 2 * unreachable_count > failure_counts_.size();
 }
 

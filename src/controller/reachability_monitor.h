@@ -6,18 +6,20 @@
 
 #include "base/task.h"
 #include "cluster/cluster_directory.h"
+#include "controller/worker_routes.h"
 
 namespace sivf {
 
 // Detects the failures that leases do not: a partition whose sides both reach
 // the store, and a stalled disk. While this node is the controller, it pings
-// every node that has a lease. It resigns if most of them do not respond, or if
-// its own disk stalls. Use it on the event loop. See journal/job-stalls.md and
-// journal/stalled-disks.md.
+// every node that has a lease. It resigns if most of them do not respond
+// directly, or if its own disk stalls. Use it on the event loop. See
+// journal/job-stalls.md and journal/stalled-disks.md.
 class ReachabilityMonitor {
  public:
   // Calls `on_change` after each change of IsUnreachable or IsStalled.
   ReachabilityMonitor(const NodeContext& node, ClusterDirectory& directory,
+                      const WorkerRoutes& routes,
                       std::function<void()> on_change);
 
   // Returns whether the last few pings of the node have failed.
@@ -33,12 +35,14 @@ class ReachabilityMonitor {
   Task<> PingRepeatedly(NodeId node_id);
   void SetFailureCount(const NodeId& node_id, int failure_count);
   void SetStalled(const NodeId& node_id, bool is_stalled);
+  bool LacksDirectLink(const NodeId& node_id) const;
   bool IsInMinority() const;
   bool HasOtherCandidate() const;
   Task<> ResignTemporarily(const char* reason);
 
   const NodeContext node_;
   ClusterDirectory& directory_;
+  const WorkerRoutes& routes_;
   const std::function<void()> on_change_;
   // The consecutive failed pings of each node that PingRepeatedly runs for.
   std::map<NodeId, int> failure_counts_;

@@ -21,7 +21,7 @@ struct ControllerContext {
 
   NodeId node_id;
   EventLoop& loop;
-  Rpc rpc;
+  const WorkerRoutes& routes;
   ClusterDirectory& directory;
   NodeTracker& nodes;
   TrialFunction run_trials;

@@ -13,9 +13,22 @@ namespace {
 
 constexpr Duration kProbeTimeout = 700ms;
 constexpr Duration kProbeInterval = 1s;
+constexpr Duration kIncomingProbeTimeout = 2s;
 
 // The random nodes through which one probe goes, besides the current relay.
 constexpr size_t kRelayCandidateCount = 2;
+
+// Returns at most kRelayCandidateCount random elements of `node_ids`.
+std::vector<NodeId> SampleNodes(EventLoop& loop, std::vector<NodeId> node_ids) {
+  std::vector<NodeId> sample;
+  while (sample.size() < kRelayCandidateCount && !node_ids.empty()) {
+    std::swap(node_ids[loop.GenerateRandomBits() % node_ids.size()],
+              node_ids.back());
+    sample.push_back(std::move(node_ids.back()));
+    node_ids.pop_back();
+  }
+  return sample;
+}
 
 }  // namespace
 
@@ -56,6 +69,26 @@ std::map<NodeId, NodeId> RelayRouter::GetRelayNodeIds() const {
   std::erase_if(node_ids,
                 [](const auto& route) { return route.second.empty(); });
   return node_ids;
+}
+
+Task<bool> RelayRouter::ProbeIncomingCalls() {
+  std::vector<NodeId> peer_ids = get_live_node_ids_();
+  std::erase(peer_ids, node_.node_id);
+  if (peer_ids.empty()) co_return true;
+  peer_ids = SampleNodes(node_.loop, std::move(peer_ids));
+  Promise<bool> result(node_.loop);
+  // Becomes 0 with the result, so a silent peer does not delay a success.
+  const auto pending_count = std::make_shared<size_t>(peer_ids.size());
+  for (const NodeId& peer_id : peer_ids) {
+    Send(peer_id, node_.node_id, kPing, node_.node_id,
+         node_.loop.GetTime() + kIncomingProbeTimeout,
+         [result, pending_count](const absl::StatusOr<std::string>& response) {
+           if (*pending_count == 0) return;
+           *pending_count = response.ok() ? 0 : *pending_count - 1;
+           if (*pending_count == 0) result.Resolve(response.ok());
+         });
+  }
+  co_return co_await result;
 }
 
 void RelayRouter::Send(const NodeId& relay_node_id, const NodeId& node_id,
@@ -116,11 +149,8 @@ Task<NodeId> RelayRouter::SelectRelay(NodeId node_id, NodeId relay_node_id) {
   std::erase_if(others, [&](const NodeId& other) {
     return other == node_.node_id || other == node_id || other == relay_node_id;
   });
-  for (size_t i = 0; i < kRelayCandidateCount && !others.empty(); ++i) {
-    std::swap(others[node_.loop.GenerateRandomBits() % others.size()],
-              others.back());
-    candidates.push_back(std::move(others.back()));
-    others.pop_back();
+  for (NodeId& other : SampleNodes(node_.loop, std::move(others))) {
+    candidates.push_back(std::move(other));
   }
   std::vector<Promise<bool>> results;
   for (const NodeId& candidate : candidates) {

@@ -35,6 +35,9 @@ class RelayRouter final : public Transport {
   // As LogService::GetRelayNodeIds.
   std::map<NodeId, NodeId> GetRelayNodeIds() const;
 
+  // As LogService::ProbeIncomingCalls.
+  Task<bool> ProbeIncomingCalls();
+
  private:
   // Calls `node_id` through `relay_node_id`, or directly if that is empty.
   void Send(const NodeId& relay_node_id, const NodeId& node_id,

@@ -64,6 +64,10 @@ class LogServiceImpl final : public LogService {
     return router_.GetRelayNodeIds();
   }
 
+  Task<bool> ProbeIncomingCalls() override {
+    return router_.ProbeIncomingCalls();
+  }
+
   Transport& EnableRelaying(const std::vector<MethodInfo>& methods) override {
     for (const MethodInfo method : methods) router_.EnableRelaying(method);
     return router_;

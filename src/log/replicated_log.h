@@ -203,6 +203,10 @@ class LogService {
   // relays its log calls.
   virtual std::map<NodeId, NodeId> GetRelayNodeIds() const = 0;
 
+  // Yields false if there are other live nodes, and none of a few random ones
+  // succeeds in calling this node.
+  virtual Task<bool> ProbeIncomingCalls() = 0;
+
   // Makes this node relay `methods` too, and returns the transport that takes
   // the routes of the log calls.
   virtual Transport& EnableRelaying(const std::vector<MethodInfo>& methods) = 0;

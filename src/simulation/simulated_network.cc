@@ -124,6 +124,10 @@ void SimulatedTransport::Call(const NodeId& node_id, MethodInfo method,
 void SimulatedTransport::DeliverRequest(
     const std::shared_ptr<const Request>& request) {
   SimulatedNetwork& network = request->network;
+  if (request->source != request->target &&
+      network.blocked_call_targets_.contains(request->target)) {
+    return;
+  }
   const auto entry = network.transports_.find(request->target);
   if (entry == network.transports_.end()) {
     // A host refuses the connection unless the host is down as well.

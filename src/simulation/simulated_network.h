@@ -47,6 +47,11 @@ class SimulatedNetwork {
   }
   void UnblockAllLinks() { blocked_links_.clear(); }
 
+  // Loses the requests of other hosts to `target` for good, but no response.
+  void BlockIncomingCalls(const HostName& target) {
+    blocked_call_targets_.insert(target);
+  }
+
   // Returns the size of the largest request or response so far, by method ID.
   const std::map<uint16_t, size_t>& GetMaxMessageByteCounts() const {
     return max_message_byte_counts_;
@@ -65,6 +70,7 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::map<uint16_t, size_t> max_message_byte_counts_;
   std::set<std::pair<HostName, HostName>> blocked_links_;
+  std::set<HostName> blocked_call_targets_;
   std::map<HostName, class SimulatedTransport*> transports_;
 };
 

@@ -77,8 +77,8 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
   *request.mutable_scope() = internal::MakeTaskScope(scope);
   const auto call = std::make_shared<Call>(loop);
   Spawn(loop,
-        scope.term.GetContext().rpc.Call(node_id, method, request,
-                                         loop.GetTime() + timeout),
+        scope.term.GetContext().routes.GetRpc().Call(node_id, method, request,
+                                                     loop.GetTime() + timeout),
         [call](absl::StatusOr<Response> response) {
           call->response = std::move(response);
           call->finished.NotifyAll();

@@ -47,12 +47,14 @@ absl::Status MakeRunningRestoreError(const Collection& collection,
 // Returns `local_node_id` if it is a worker, or else a live worker.
 absl::StatusOr<NodeId> ChooseStagingNode(const ClusterView& view,
                                          const NodeId& local_node_id,
+                                         bool is_local_node_reachable,
                                          uint64_t random_bits) {
   std::vector<NodeId> node_ids;
   for (const auto& [node_id, member] : view.members) {
     if (!member.AcceptsSegments()) continue;
-    if (node_id == local_node_id) return node_id;
-    if (member.is_live) node_ids.push_back(node_id);
+    const bool is_local = node_id == local_node_id;
+    if (is_local && is_local_node_reachable) return node_id;
+    if (!is_local && member.is_live) node_ids.push_back(node_id);
   }
   if (node_ids.empty()) return absl::UnavailableError("no worker is live");
   return node_ids[random_bits % node_ids.size()];
@@ -216,9 +218,12 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   proto::ImportPartInfo& info = *addition.mutable_part();
   info.set_part_index(part.part_index);
   info.set_row_count(part.rows.GetVectors().GetRowCount());
+  // No task could read the part from a node that accepts no calls.
+  const bool is_reachable =
+      co_await registry_.GetLogService().ProbeIncomingCalls();
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_node_id(),
-      ChooseStagingNode(*directory_.GetView(), context_.node_id,
+      ChooseStagingNode(*directory_.GetView(), context_.node_id, is_reachable,
                         context_.loop.GenerateRandomBits()));
 
   proto::StageImportPartRequest request;

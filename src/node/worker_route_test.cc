@@ -1,0 +1,65 @@
+// Jobs finish although the controller or all peers have no link to a worker.
+
+#include "base/logging.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+constexpr const char* kName = MaintainedCollection::kName;
+
+// The parameter is the seed.
+class WorkerRouteTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  WorkerRouteTest() { SetMinimumSeverity(Severity::kError); }
+
+  absl::Status CommitAndAwaitImport(const std::string& job_id) {
+    SIVF_RETURN_IF_ERROR(collection_.Call(&Service::CommitImport, job_id,
+                                          ImportOptions{.part_count = 1}));
+    collection_.ExpectRows(rows_);
+    return collection_.WaitForJob(job_id);
+  }
+
+  MaintainedCollection collection_{{.seed = GetParam(), .node_count = 3}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+  const size_t controller_ = collection_.FindController().value();
+  const size_t worker_ = (controller_ + 2) % 3;
+  const RowBatch rows_ = collection_.GenerateRows(0, 50);
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, WorkerRouteTest,
+                         testing::Range<uint64_t>(1, 5));
+
+TEST_P(WorkerRouteTest, ImportsAPartWithoutALinkToItsHolder) {
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.UploadParts(worker_, {rows_}));
+  nodes_.CutLink(controller_, worker_);
+  nodes_.RunFor(10s);
+  ASSERT_OK(CommitAndAwaitImport(job_id));
+  collection_.VerifyRows();
+}
+
+// The first tasks take the link before the controller knows that it is cut.
+TEST_P(WorkerRouteTest, CompactsOntoAllWorkersWithoutALinkToOne) {
+  ASSERT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                             SettingsUpdate{.replication_factor = 3}));
+  collection_.UpsertRows(rows_);
+  nodes_.CutLink(controller_, worker_);
+  const MonotonicTime start_time = nodes_.GetTime();
+  ASSERT_OK(collection_.Compact());
+  EXPECT_LT(nodes_.GetTime() - start_time, 30s);
+  collection_.VerifyRows();
+}
+
+TEST_P(WorkerRouteTest, NodeThatReceivesNoCallsStoresPartsOnAnother) {
+  // As with a wrong advertised address, its own calls still succeed.
+  nodes_.GetNetwork().BlockIncomingCalls(nodes_.GetHostName(worker_));
+  nodes_.RunFor(20s);
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.UploadParts(worker_, {rows_}));
+  ASSERT_OK(CommitAndAwaitImport(job_id));
+  collection_.VerifyRows();
+}
+
+}  // namespace
+}  // namespace sivf
