@@ -7,6 +7,9 @@
 **Cause.** The client calls `describe` for the metric and the schema, and that call's exact row count needs the segments. No call returns the settings
 alone.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** `GET /id`, which needs only the log, also returns `metric` and `attributes`. The client uses `describe` only with an older release, and an
+error of this step has `outcome_unknown=False`.
 
-**Test.** `tests/known_bugs/clients/large_upsert_fails_while_segment_is_unavailable.py`, expected to fail.
+**Cost.** Two fields in one response.
+
+**Test.** `test_large_upsert_reads_only_settings_that_need_no_segment`.

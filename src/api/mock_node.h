@@ -25,7 +25,8 @@ class MockService : public Service {
   MOCK_METHOD(Result<CollectionDescription>, CreateSessionCollection,
               (std::string, proto::CollectionSettings, std::string),
               (override));
-  MOCK_METHOD(Result<std::string>, GetCollectionId, (std::string), (override));
+  MOCK_METHOD(Result<CollectionIdentity>, GetCollectionId, (std::string),
+              (override));
   MOCK_METHOD(Result<std::string>, StartSessionJob,
               (std::string, proto::Job, WriteIdentity), (override));
   MOCK_METHOD(Result<std::string>, OpenNodeSession, (NodeId), (override));

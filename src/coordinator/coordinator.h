@@ -68,7 +68,7 @@ class Coordinator final : public Service {
   Result<CollectionDescription> CreateSessionCollection(
       std::string name, proto::CollectionSettings settings,
       std::string session_id) override;
-  Result<std::string> GetCollectionId(std::string name) override;
+  Result<CollectionIdentity> GetCollectionId(std::string name) override;
   Result<CollectionDescription> DescribeCollection(std::string name) override;
   Result<CollectionDescription> UpdateCollection(
       std::string name, SettingsUpdate update) override;

@@ -138,6 +138,12 @@ struct MeasuredRecall {
   double miss_factor = 1;  // That of the manifest.
 };
 
+// What a collection's log alone confirms, without any segment.
+struct CollectionIdentity {
+  std::string collection_id;
+  proto::CollectionSettings settings;
+};
+
 struct CollectionDescription {
   std::string name;
   proto::CollectionSettings settings;
@@ -318,7 +324,7 @@ class Service {
       std::string name, proto::CollectionSettings settings,
       std::string session_id) = 0;
   // Yields a value that no other collection, also of the same name, ever has.
-  virtual Result<std::string> GetCollectionId(std::string name) = 0;
+  virtual Result<CollectionIdentity> GetCollectionId(std::string name) = 0;
   virtual Result<CollectionDescription> DescribeCollection(
       std::string name) = 0;
   virtual Result<CollectionDescription> UpdateCollection(

@@ -153,3 +153,12 @@ def test_postponed_retry_does_not_start_after_the_retry_timeout(monkeypatch):
     with pytest.raises(sivf.ConnectionFailedError) as raised:
         operation.send(Postponed())
     assert raised.value.outcome_unknown
+
+
+def test_large_upsert_reads_only_settings_that_need_no_segment():
+    operations = CollectionOperations(Dispatcher(ENDPOINTS), "products")
+    operation = operations.upsert(range(10_001), [[1]] * 10_000 + [[0]])
+    assert next(operation).path == "/v1/collections/products/id"
+    identity = {"collection_id": "1", "metric": "cosine", "attributes": {}}
+    with pytest.raises(sivf.InvalidArgumentError):
+        operation.send(Response(200, json.dumps(identity).encode(), None))

@@ -369,6 +369,14 @@ std::string EncodeSnapshotVersion(LogIndex version) {
   return body;
 }
 
+std::string EncodeCollectionIdentity(const CollectionIdentity& identity) {
+  const json::object settings = ConvertSettings(identity.settings);
+  return json::serialize(
+      json::object{{"collection_id", identity.collection_id},
+                   {"metric", settings.at("metric")},
+                   {"attributes", settings.at("attributes")}});
+}
+
 std::string EncodeCollection(const CollectionDescription& collection) {
   json::object object = {{"name", collection.name}};
   const json::object settings = ConvertSettings(collection.settings);

@@ -34,6 +34,7 @@ std::string EncodeAttributes(std::string_view record);
 std::string EncodePartWithAttributes(const RowBatch& rows, bool has_ids);
 
 std::string EncodeSnapshotVersion(LogIndex version);
+std::string EncodeCollectionIdentity(const CollectionIdentity& identity);
 std::string EncodeCollection(const CollectionDescription& collection);
 std::string EncodeNodeAssignments(const NodeAssignments& assignments);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);

@@ -311,9 +311,7 @@ BoundCall BindGetCollectionId(CallArguments arguments) {
       [name = arguments.name](Service& service) {
         return service.GetCollectionId(name);
       },
-      [](std::string_view id) {
-        return EncodeStringField("collection_id", id);
-      });
+      EncodeCollectionIdentity);
 }
 
 BoundCall BindUpsert(CallArguments arguments) {

@@ -19,15 +19,16 @@ bool IsRefusal(const absl::Status& error) {
 }
 
 // Yields the formatted ID once the log confirms that `collection` exists.
-Service::Result<std::string> ConfirmCollectionId(Collection& collection,
-                                                 MonotonicTime deadline) {
+Service::Result<CollectionIdentity> ConfirmCollectionId(
+    Collection& collection, MonotonicTime deadline) {
   SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
                            co_await collection.GetFreshSnapshot(deadline));
   if (snapshot.manifest->is_dropped()) {
     co_return absl::NotFoundError(
         absl::StrFormat("collection '%s' was dropped", collection.GetName()));
   }
-  co_return absl::StrFormat("%016x", collection.GetId());
+  co_return CollectionIdentity{absl::StrFormat("%016x", collection.GetId()),
+                               snapshot.manifest->settings()};
 }
 
 }  // namespace
@@ -58,7 +59,8 @@ Service::Result<CollectionDescription> Coordinator::DescribeChangedCollection(
       GetMessage(description.status())));
 }
 
-Service::Result<std::string> Coordinator::GetCollectionId(std::string name) {
+Service::Result<CollectionIdentity> Coordinator::GetCollectionId(
+    std::string name) {
   const MonotonicTime deadline = GetRequestDeadline();
   co_return co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {

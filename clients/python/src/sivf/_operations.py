@@ -189,7 +189,7 @@ class CollectionOperations:
         batches = encoding.encode_row_batches(row_ids, matrix, attribute_rows)
         first_batch = next(batches)
         if len(first_batch) < len(row_ids):
-            info = yield from self.describe()
+            info = yield from self._get_row_settings()
             validation.check_vectors(matrix, info["metric"])
             if attribute_rows is not None:
                 validation.check_attributes(attribute_rows, info["attributes"])
@@ -257,7 +257,20 @@ class CollectionOperations:
         body = encoding.encode_fields(fields)
         return self._dispatcher.call("POST", f"{self._path}/{action}", body, server_timeout_s)
 
+    def _get_row_settings(self) -> Operation[Mapping[str, Any]]:
+        """Returns `metric` and `attributes`. Only an older release needs the segments for them."""
+        try:
+            return (yield from self._get_identity()) or (yield from self.describe())
+        except SivfError as error:
+            error.outcome_unknown = False  # No write has been sent.
+            raise
+
     def _get_collection_id(self) -> Operation[str | None]:
+        """Returns None if the node has an older release."""
+        identity = yield from self._get_identity()
+        return None if identity is None else str(identity["collection_id"])
+
+    def _get_identity(self) -> Operation[dict[str, Any] | None]:
         """Returns None if the node has an older release."""
         try:
             response = yield from self._dispatcher.call("GET", f"{self._path}/id")
@@ -265,7 +278,7 @@ class CollectionOperations:
             if UNKNOWN_PATH_MESSAGE in str(error):
                 return None
             raise
-        return str(response["collection_id"])
+        return dict(response)
 
     def _check_collection_id(self, expected_id: str | None) -> Operation[None]:
         """IDs are never reused, so all reads between two equal IDs are of one collection."""
