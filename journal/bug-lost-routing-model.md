@@ -7,7 +7,13 @@ discard", while no node became ready.
 
 **Fix.** It also asks the nodes for each model, and fails with the collection's directory and the remedies if none has it. The segments stay.
 
-**Still open.** The collection does not serve again. Its segments hold the exact vectors, so a training could rebuild it, but loading a
-segment needs its model. That was not attempted.
+**Second fix.** The collection still did not serve again, because loading a segment needs its model. The command now submits a training with
+`replaces_lost_model`, and awaits it. While that job exists, holders open segments without lists and codes for the reads of tasks; searches never see
+those. The job skips the flush, which would need the old model.
 
-**Test.** `OperationsTest.RecoveryFailsIfEveryNodeHasLostTheModel`. **Cost.** None.
+**Still open.** The command fails as before if no segment has a live row. By reading, it also does if the training reproduces the lost fingerprint, as
+with a single row.
+
+**Tests.** `OperationsTest.RecoveryReplacesAModelThatEveryNodeHasLost` and `RecoveryFailsWithoutAModelOrRowsToTrainOne`.
+
+**Cost.** One optional field in `Job`. Lost supplied centroids are replaced by trained ones.

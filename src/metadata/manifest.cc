@@ -80,4 +80,11 @@ bool IsHolder(const proto::SegmentInfo& segment, const NodeId& node_id) {
   return std::ranges::count(segment.node_ids(), node_id) > 0;
 }
 
+const proto::Job* FindModelReplacement(const proto::Manifest& manifest) {
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.replaces_lost_model() && !IsFinished(job)) return &job;
+  }
+  return nullptr;
+}
+
 }  // namespace sivf

@@ -82,4 +82,7 @@ bool IsSegmentLocked(const proto::Manifest& manifest, SegmentId segment_id);
 
 bool IsHolder(const proto::SegmentInfo& segment, const NodeId& node_id);
 
+// Returns the unfinished training that replaces a lost model, or null.
+const proto::Job* FindModelReplacement(const proto::Manifest& manifest);
+
 }  // namespace sivf

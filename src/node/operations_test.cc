@@ -214,16 +214,37 @@ TEST_P(OperationsTest, RecoveryKeepsSegmentsOfASlowHolderWithoutALease) {
   EXPECT_THAT(recovery.discarded_segments, IsEmpty());
 }
 
-TEST_P(OperationsTest, RecoveryFailsIfEveryNodeHasLostTheModel) {
-  for (size_t node = 0; node < kNodeCount; ++node) {
-    nodes_.CrashNode(node);
-    MemoryFileSystem::Image image = nodes_.GetFileSystem(node).SaveImage();
+void RestartWithoutModels(SimulatedNodes& nodes) {
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    nodes.CrashNode(node);
+    MemoryFileSystem::Image image = nodes.GetFileSystem(node).SaveImage();
     std::erase_if(
         image, [](const auto& file) { return file.first.ends_with(".model"); });
-    nodes_.GetFileSystem(node).RestoreImage(image);
+    nodes.GetFileSystem(node).RestoreImage(image);
   }
-  for (size_t node = 0; node < kNodeCount; ++node) nodes_.StartNode(node);
-  nodes_.RunFor(10s);
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node)
+    nodes.StartNode(node);
+  nodes.RunFor(10s);
+}
+
+TEST_P(OperationsTest, RecoveryReplacesAModelThatEveryNodeHasLost) {
+  // The import marks rows in bitmaps, and the writes stay in the log.
+  ASSERT_OK(collection_.WaitForJob(
+      collection_.StartImport({collection_.GenerateRows(0, 5)})));
+  collection_.DeleteRows(10, 5);
+  collection_.UpsertRows(kRowCount - 5, 10);
+  RestartWithoutModels(nodes_);
+
+  const CollectionRecovery recovery = Recover(client_);
+  ASSERT_OK(recovery.error);
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+  EXPECT_TRUE(nodes_.WaitUntilReady());
+  collection_.VerifyRows();
+}
+
+TEST_P(OperationsTest, RecoveryFailsWithoutAModelOrRowsToTrainOne) {
+  collection_.DeleteRows(0, kRowCount);
+  RestartWithoutModels(nodes_);
 
   const CollectionRecovery recovery = Recover(client_);
   EXPECT_THAT(recovery.error,

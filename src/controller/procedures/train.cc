@@ -99,10 +99,14 @@ class Generation {
 Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count) {
   const bool is_first_model =
       job.term.GetManifest()->current_fingerprint().empty();
-  SIVF_CO_ASSIGN_OR_RETURN(const auto flush,
-                           co_await LockForJob(job, {.tail = true}));
-  SIVF_CO_RETURN_IF_ERROR(co_await FlushTail(
-      *flush, {.list_count = list_count, .publishes_job = is_first_model}));
+  // A flush needs the current model. Without one, the rows stay in the tail.
+  if (is_first_model ||
+      FindModelReplacement(*job.term.GetManifest()) == nullptr) {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto flush,
+                             co_await LockForJob(job, {.tail = true}));
+    SIVF_CO_RETURN_IF_ERROR(co_await FlushTail(
+        *flush, {.list_count = list_count, .publishes_job = is_first_model}));
+  }
   if (is_first_model) co_return absl::OkStatus();
 
   SIVF_CO_ASSIGN_OR_RETURN(auto first_round,

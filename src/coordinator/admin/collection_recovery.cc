@@ -11,6 +11,7 @@
 #include "cluster/catalog.h"
 #include "cluster/zone_map.h"
 #include "log/node_ping.h"
+#include "metadata/manifest.h"
 #include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
@@ -21,6 +22,8 @@ namespace {
 constexpr Duration kLogTimeout = 60s;
 // A holder reads the files that it has not loaded.
 constexpr Duration kHolderTimeout = 5min;
+// A longer training continues after the response.
+constexpr Duration kTrainingTimeout = 3min;
 
 using FileNonces = std::set<uint64_t>;
 using FileRequests = std::map<NodeId, proto::FindIntactFilesRequest>;
@@ -161,6 +164,49 @@ Task<absl::Status> CheckModels(const NodeContext& context,
   co_return absl::OkStatus();
 }
 
+// Trains a model on the rows of the segments, and rebuilds them with it.
+Task<absl::Status> RunReplacingTraining(EventLoop& loop,
+                                        Collection& collection) {
+  const MonotonicTime deadline = loop.GetTime() + kTrainingTimeout;
+  const auto is_running = [&] {
+    return FindModelReplacement(*collection.GetLatestSnapshot().manifest) !=
+           nullptr;
+  };
+  if (!is_running()) {
+    LogWarning("collection %s: replacing a lost model", collection.GetName());
+    proto::Command command;
+    proto::SubmitJob& submit = *command.mutable_submit_job();
+    submit.set_may_use_reserved_slot(true);
+    submit.mutable_job()->set_kind(proto::Job::TRAIN);
+    submit.mutable_job()->set_replaces_lost_model(true);
+    SIVF_CO_RETURN_IF_ERROR(
+        (co_await collection.Propose(command, deadline)).status());
+  }
+  while (is_running()) {
+    if (collection.IsClosed() || loop.GetTime() >= deadline) {
+      co_return absl::UnavailableError(
+          "the training that replaces a lost routing model has not finished; "
+          "repeat the command");
+    }
+    co_await collection.WaitForManifestChange(deadline);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> ReplaceLostModels(const NodeContext& context,
+                                     const ClusterDirectory& directory,
+                                     Collection& collection) {
+  const absl::Status status =
+      co_await CheckModels(context, directory, collection);
+  if (!absl::IsDataLoss(status) ||
+      !CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
+    co_return status;
+  }
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RunReplacingTraining(context.loop, collection));
+  co_return co_await CheckModels(context, directory, collection);
+}
+
 // Returns the recorded losses other than those of `recovery`.
 std::vector<EarlierLoss> ListEarlierLosses(Collection& collection,
                                            const CollectionRecovery& recovery) {
@@ -217,7 +263,7 @@ Task<CollectionRecovery> DiscardLostData(
   recovery.error =
       co_await DiscardLostSegments(context, directory, *collection, recovery);
   if (!recovery.error.ok()) co_return recovery;
-  recovery.error = co_await CheckModels(context, directory, *collection);
+  recovery.error = co_await ReplaceLostModels(context, directory, *collection);
   co_return recovery;
 }
 

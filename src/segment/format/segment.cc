@@ -57,6 +57,12 @@ absl::Status MakeCorruptIndexError() {
   return absl::DataLossError("segment ID index fails its checksum");
 }
 
+absl::Status VerifyDimension(const SegmentHeader& header, size_t dimension) {
+  if (header.dimension == dimension) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "segment has dimension %d, expected %d", header.dimension, dimension));
+}
+
 absl::Status VerifyModel(const SegmentHeader& header,
                          const RoutingModel& model) {
   const std::string_view fingerprint = ViewAsBytes(header.fingerprint);
@@ -65,11 +71,7 @@ absl::Status VerifyModel(const SegmentHeader& header,
         absl::StrFormat("segment has fingerprint %s, expected %s", fingerprint,
                         model.GetFingerprint()));
   }
-  if (header.dimension != model.GetDimension()) {
-    return absl::DataLossError(
-        absl::StrFormat("segment has dimension %d, expected %d",
-                        header.dimension, model.GetDimension()));
-  }
+  SIVF_RETURN_IF_ERROR(VerifyDimension(header, model.GetDimension()));
   if (header.GetAxisCount() != 0 &&
       !model.GetCodeBasis().SupportsAxisCount(header.GetAxisCount())) {
     return absl::DataLossError(absl::StrFormat(
@@ -93,9 +95,9 @@ bool AreListsValid(std::span<const ListEntry> lists, size_t list_count,
 
 }  // namespace
 
-Segment::Segment(std::shared_ptr<const RoutingModel> model,
+Segment::Segment(size_t dimension, std::shared_ptr<const RoutingModel> model,
                  std::unique_ptr<MappedFile> mapping)
-    : dimension_(model->GetDimension()),
+    : dimension_(dimension),
       model_(std::move(model)),
       mapping_(std::move(mapping)) {}
 
@@ -107,19 +109,27 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
       const SectionTable table,
       SectionTable::Parse(file, mapping->GetBytes(), checksum_seed));
   SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
-  std::shared_ptr<Segment> segment(
-      new Segment(std::move(model), std::move(mapping)));
-  segment->checksum_seed_ = table.GetChecksumSeed();
-  segment->row_count_ = table.GetHeader().row_count;
+  std::shared_ptr<Segment> segment(new Segment(
+      table.GetHeader().dimension, std::move(model), std::move(mapping)));
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
-  SIVF_RETURN_IF_ERROR(segment->LoadRows(table));
-  if (!segment->HasChecksumSeed()) {
-    SIVF_RETURN_IF_ERROR(segment->ComputeRowChecksums(
-        file, segment->records_ - segment->GetFileBytes().data()));
-  }
+  SIVF_RETURN_IF_ERROR(segment->LoadRows(file, table));
   SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
   SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
+  return segment;
+}
+
+absl::StatusOr<std::shared_ptr<const Segment>> Segment::OpenWithoutModel(
+    const File& file, size_t dimension, uint32_t checksum_seed) {
+  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<MappedFile> mapping, file.Map());
+  SIVF_ASSIGN_OR_RETURN(
+      const SectionTable table,
+      SectionTable::Parse(file, mapping->GetBytes(), checksum_seed));
+  SIVF_RETURN_IF_ERROR(VerifyDimension(table.GetHeader(), dimension));
+  std::shared_ptr<Segment> segment(
+      new Segment(dimension, /*model=*/nullptr, std::move(mapping)));
+  SIVF_RETURN_IF_ERROR(segment->LoadRows(file, table));
+  SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   return segment;
 }
 
@@ -145,7 +155,9 @@ absl::Status Segment::LoadLists(const SectionTable& table) {
   return absl::OkStatus();
 }
 
-absl::Status Segment::LoadRows(const SectionTable& table) {
+absl::Status Segment::LoadRows(const File& file, const SectionTable& table) {
+  checksum_seed_ = table.GetChecksumSeed();
+  row_count_ = table.GetHeader().row_count;
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view records,
       table.GetUnverifiedSection(SectionKind::kRecords,
@@ -154,7 +166,8 @@ absl::Status Segment::LoadRows(const SectionTable& table) {
   SIVF_ASSIGN_OR_RETURN(row_ids_, MapArray<RowId>(table, SectionKind::kRowIds));
   SIVF_ASSIGN_OR_RETURN(id_index_,
                         MapArray<RowPosition>(table, SectionKind::kIdIndex));
-  return absl::OkStatus();
+  if (HasChecksumSeed()) return absl::OkStatus();
+  return ComputeRowChecksums(file, records_ - GetFileBytes().data());
 }
 
 absl::Status Segment::ComputeRowChecksums(const File& file,

@@ -41,7 +41,14 @@ class Segment {
       const File& file, std::shared_ptr<const RoutingModel> model,
       uint32_t checksum_seed = 0);
 
+  // Opens a segment whose model is lost. It has no lists and no codes, and
+  // supports only reads of IDs, vectors and attributes.
+  static absl::StatusOr<std::shared_ptr<const Segment>> OpenWithoutModel(
+      const File& file, size_t dimension, uint32_t checksum_seed);
+
+  bool HasModel() const { return model_ != nullptr; }
   const RoutingModel& GetModel() const { return *model_; }
+  size_t GetDimension() const { return dimension_; }
   size_t GetRowCount() const { return row_count_; }
 
   // Returns whether the bytes of another file fail the checksums. If not, a row
@@ -120,10 +127,10 @@ class Segment {
   static absl::Status MakeCorruptRowError(RowPosition position);
 
  private:
-  Segment(std::shared_ptr<const RoutingModel> model,
+  Segment(size_t dimension, std::shared_ptr<const RoutingModel> model,
           std::unique_ptr<MappedFile> mapping);
 
-  absl::Status LoadRows(const SectionTable& table);
+  absl::Status LoadRows(const File& file, const SectionTable& table);
   absl::Status ComputeRowChecksums(const File& file, uint64_t records_offset);
   absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);

@@ -211,13 +211,35 @@ Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegment(
       segments_, info.file(), holder_ids, throttle,
       [&](const File& file) { return OpenSegment(file, info, model); });
   SIVF_CO_RETURN_IF_ERROR(segment.status());
-  if (info.has_delete_bitmap()) {
-    const auto bitmap = co_await LoadFile<DeleteBitmap>(
-        bitmaps_, info.delete_bitmap(), holder_ids, throttle,
-        [&](const File& file) { return ParseBitmap(file, info); });
-    SIVF_CO_RETURN_IF_ERROR(bitmap.status());
-  }
+  SIVF_CO_RETURN_IF_ERROR((co_await LoadBitmap(info, throttle)).status());
   co_return GetLoadedSegment(info);
+}
+
+Task<absl::StatusOr<LiveSegment>> FileCache::LoadSegmentWithoutModel(
+    const proto::SegmentInfo& info, size_t dimension, Throttle& throttle) {
+  const std::vector<NodeId> holder_ids(info.node_ids().begin(),
+                                       info.node_ids().end());
+  const auto open_segment = [&](const File& file) {
+    return Segment::OpenWithoutModel(file, dimension,
+                                     GetChecksumSeed(info.file()));
+  };
+  LiveSegment live{.info = &info};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      live.segment,
+      co_await LoadFile<Segment>(segments_without_model_, info.file(),
+                                 holder_ids, throttle, open_segment));
+  SIVF_CO_ASSIGN_OR_RETURN(live.bitmap, co_await LoadBitmap(info, throttle));
+  co_return live;
+}
+
+Task<FileCache::LoadResult<DeleteBitmap>> FileCache::LoadBitmap(
+    const proto::SegmentInfo& info, Throttle& throttle) {
+  if (!info.has_delete_bitmap()) co_return nullptr;
+  const std::vector<NodeId> holder_ids(info.node_ids().begin(),
+                                       info.node_ids().end());
+  co_return co_await LoadFile<DeleteBitmap>(
+      bitmaps_, info.delete_bitmap(), holder_ids, throttle,
+      [&](const File& file) { return ParseBitmap(file, info); });
 }
 
 void FileCache::ReportCorruption(const proto::FileReference& file,
@@ -248,8 +270,9 @@ void FileCache::MarkCorrupt(FileKey key, const absl::Status& error) {
 
 Task<absl::Status> FileCache::RemoveFile(FileKey key) {
   corrupt_files_.erase(key);
-  auto contents = std::tuple(models_.extract(key), segments_.extract(key),
-                             bitmaps_.extract(key));
+  auto contents =
+      std::tuple(models_.extract(key), segments_.extract(key),
+                 segments_without_model_.extract(key), bitmaps_.extract(key));
   // Unmapping a segment takes milliseconds.
   co_await store_.RunOnDisk([&] { contents = {}; });
   co_return co_await store_.RemoveFile(key);

@@ -57,6 +57,11 @@ class FileCache {
                                                 const proto::Manifest& manifest,
                                                 Throttle& throttle);
 
+  // Loads the rows and the bitmap for a training that replaces a lost model.
+  // The segment does not count as loaded. Retains `info`.
+  Task<absl::StatusOr<LiveSegment>> LoadSegmentWithoutModel(
+      const proto::SegmentInfo& info, size_t dimension, Throttle& throttle);
+
   // Makes the next load verify the whole file. Until then a segment is not
   // served, unless `error` is NotFound: its mapping is then intact, and may be
   // the last copy. A model or bitmap is served from its verified copy in
@@ -85,6 +90,10 @@ class FileCache {
 
   void MarkCorrupt(FileKey key, const absl::Status& error);
 
+  // Yields null if `info` names no bitmap.
+  Task<LoadResult<DeleteBitmap>> LoadBitmap(const proto::SegmentInfo& info,
+                                            Throttle& throttle);
+
   // Replaces the copy on disk. Requires the file's lock.
   template <typename T>
   Task<absl::Status> RestoreFile(LoadedFiles<T>& loaded_files,
@@ -104,6 +113,7 @@ class FileCache {
   FileTransfer& transfer_;
   LoadedFiles<RoutingModel> models_;
   LoadedFiles<Segment> segments_;
+  LoadedFiles<Segment> segments_without_model_;
   LoadedFiles<DeleteBitmap> bitmaps_;
   // Files whose copy on disk is corrupt or missing.
   std::map<FileKey, absl::Status> corrupt_files_;

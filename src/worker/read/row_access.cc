@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "metadata/manifest.h"
 #include "worker/peer_methods.h"
 #include "worker/tasks/wire_rows.h"
 
@@ -54,8 +55,15 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     SIVF_CO_ASSIGN_OR_RETURN(
         info, GetPublishedSegment(*snapshot.manifest, request.segment_id()));
   }
-  SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live,
-                           context.cache.GetLoadedSegment(*info));
+  absl::StatusOr<LiveSegment> loaded = context.cache.GetLoadedSegment(*info);
+  if (!loaded.ok() && !request.has_lists() &&
+      IsHolder(*info, context.node.node_id) &&
+      FindModelReplacement(*snapshot.manifest) != nullptr) {
+    Throttle throttle = task.MakeThrottle();
+    loaded = co_await context.cache.LoadSegmentWithoutModel(
+        *info, task.settings.dimension(), throttle);
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live, std::move(loaded));
   proto::RowSelection selection = request.selection();
   if (request.has_lists()) {
     selection.set_begin(live.segment->GetListBegin(request.lists().begin()));

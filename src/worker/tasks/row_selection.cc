@@ -60,6 +60,16 @@ RowChunk MakeEmptyChunk(const Selection& selection, size_t dimension) {
   return chunk;
 }
 
+ListId FindList(const Segment& segment, uint64_t position) {
+  const auto list_ids = std::views::iota(
+      ListId{0}, static_cast<ListId>(segment.GetModel().GetListCount()));
+  const auto ends_earlier = [&](ListId id) {
+    return segment.GetListBegin(id + 1) <= position;
+  };
+  return std::ranges::partition_point(list_ids, ends_earlier) -
+         list_ids.begin();
+}
+
 }  // namespace
 
 uint64_t GetMaxStratumCount(Selection::Columns columns, size_t dimension) {
@@ -84,7 +94,7 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
                                            const ChangeSnapshot& changes,
                                            const Selection& selection) {
   const Segment& segment = *live.segment;
-  const size_t dimension = segment.GetModel().GetDimension();
+  const size_t dimension = segment.GetDimension();
   SIVF_RETURN_IF_ERROR(
       ValidateSelection(selection, segment.GetRowCount(), dimension));
   RowChunk chunk = MakeEmptyChunk(selection, dimension);
@@ -93,15 +103,8 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
     segment.PrefetchRows(selection.begin(), selection.end());
   }
   // The list range of `live.info` may come from a request, so it is not used.
-  const auto list_ids = std::views::iota(
-      ListId{0}, static_cast<ListId>(segment.GetModel().GetListCount()));
   ListId list_id =
-      std::ranges::partition_point(list_ids,
-                                   [&](ListId id) {
-                                     return segment.GetListBegin(id + 1) <=
-                                            selection.begin();
-                                   }) -
-      list_ids.begin();
+      segment.HasModel() ? FindList(segment, selection.begin()) : 0;
   SIVF_RETURN_IF_ERROR(
       VisitPositions(selection, [&](RowPosition position) -> absl::Status {
         SIVF_ASSIGN_OR_RETURN(const RowId id, segment.GetRowId(position));
@@ -115,6 +118,7 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
         if (selection.columns() != Selection::ALL) return absl::OkStatus();
         chunk.rows.AppendRow(id, vector,
                              segment.GetAttributes().GetRecord(position));
+        if (!segment.HasModel()) return absl::OkStatus();
         while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
         chunk.list_ids.push_back(list_id);
         return absl::OkStatus();
