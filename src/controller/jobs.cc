@@ -1,7 +1,10 @@
 #include "controller/jobs.h"
 
+#include <google/protobuf/stubs/common.h>
+
 #include <utility>
 
+#include "absl/strings/escaping.h"
 #include "base/logging.h"
 #include "controller/policy/training_policy.h"
 #include "controller/procedures/calibrate.h"
@@ -86,6 +89,12 @@ Task<absl::Status> RunJob(Term& term, const proto::Job& job) {
 
 }  // namespace
 
+std::string EscapeInvalidUtf8(std::string_view text) {
+  std::string copy(text);
+  if (google::protobuf::internal::IsStructurallyValidUTF8(copy)) return copy;
+  return absl::CHexEscape(copy);
+}
+
 Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
   if (!status.ok()) {
     LogWarning("collection %s: job %d failed: %s",
@@ -95,7 +104,7 @@ Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
   proto::FinishJob& finish = *command.mutable_finish_job();
   finish.set_job_id(job_id);
   finish.set_error_code(status.raw_code());
-  finish.set_error_message(std::string(status.message()));
+  finish.set_error_message(EscapeInvalidUtf8(GetMessage(status)));
   co_return (co_await term.Propose(std::move(command))).status();
 }
 
@@ -112,14 +121,15 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   if (!status.ok() && !IsPermanent(status)) {
     if (!term.IsActive() ||
         !RecordFailure(job->job_id(), term.GetLoop().GetTime())) {
-      term.GetJobProgress() =
-          absl::StrFormat("retrying after: %s", GetMessage(status));
+      term.GetJobProgress() = absl::StrFormat(
+          "retrying after: %s", EscapeInvalidUtf8(GetMessage(status)));
       co_return status;
     }
     if (!absl::IsResourceExhausted(status)) {
       status = absl::UnavailableError(status.message());
     }
   }
+  term.GetTimeoutFactor() = 1;
   co_return co_await FinishJob(term, job->job_id(), std::move(status));
 }
 

@@ -8,6 +8,10 @@
 
 namespace sivf {
 
+// Escapes `text` unless it is UTF-8. No node could parse a command with such a
+// string, and errors may quote paths or the bytes of a corrupt file.
+std::string EscapeInvalidUtf8(std::string_view text);
+
 // Ends the job with `status`. A published job succeeds regardless.
 Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status);
 

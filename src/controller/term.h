@@ -77,6 +77,9 @@ class Term {
   // The running job's current step, which is published periodically.
   std::string& GetJobProgress() { return job_progress_; }
 
+  // Multiplies the timeouts of tasks, and grows when they expire.
+  int& GetTimeoutFactor() { return timeout_factor_; }
+
  private:
   ControllerContext& context_;
   const std::shared_ptr<Collection> collection_;
@@ -86,6 +89,7 @@ class Term {
   LogIndex address_index_ = 0;
   TransactionTable transactions_;
   std::string job_progress_;
+  int timeout_factor_ = 1;
 };
 
 // Names the transaction or job that owns the files of a step.

@@ -99,6 +99,19 @@ TEST_F(MaintenanceProgressTest, RepairSkipsOnlyASegmentWithoutAnIntactCopy) {
   EXPECT_EQ(CountSegments(victim), 1);
 }
 
+TEST_F(MaintenanceProgressTest, JobFinishesOnWorkersSlowerThanTheEstimate) {
+  ImportRows(1);
+  collection_.UpsertRows(100, 5);
+  nodes_.GetExecutorDelays().background = {61s, 61s};
+  ASSERT_OK(collection_.Call(&Service::StartCompaction,
+                             MaintainedCollection::kName, /*is_full=*/false));
+  EXPECT_TRUE(collection_.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return manifest.flushed_index() > 0;
+      },
+      30min));
+}
+
 TEST(JobLimitTest, UploadingImportsBlockNoOtherKindOfJob) {
   constexpr const char* kName = MaintainedCollection::kName;
   MaintainedCollection collection({.auto_compaction = true});

@@ -17,6 +17,7 @@ constexpr double kMultiplicationsPerSecond = 2e9;
 // The cost of copying and encoding a row, in centroids: 2 MB/s.
 constexpr uint64_t kRowCopyCost = 4096;
 constexpr Duration kMaxTaskTimeout = 24h;
+constexpr int kMaxTimeoutFactor = 32;
 
 }  // namespace
 
@@ -65,6 +66,11 @@ Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
                                 kWatchInterval);
   }
   co_return absl::OkStatus();
+}
+
+void ExtendTimeouts(Term& term, int expired_factor) {
+  term.GetTimeoutFactor() = std::clamp(
+      2 * expired_factor, term.GetTimeoutFactor(), kMaxTimeoutFactor);
 }
 
 absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,

@@ -56,6 +56,9 @@ Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
                              Notifier& finished,
                              std::function<bool()> is_finished);
 
+// Gives later tasks more time than one that expired with `expired_factor`.
+void ExtendTimeouts(Term& term, int expired_factor);
+
 // Adds the node to the error's message, and avoids the node for a while.
 absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,
                                const absl::Status& status);
@@ -76,9 +79,11 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
   EventLoop& loop = scope.term.GetLoop();
   *request.mutable_scope() = internal::MakeTaskScope(scope);
   const auto call = std::make_shared<Call>(loop);
+  const int timeout_factor = scope.term.GetTimeoutFactor();
+  const MonotonicTime deadline = loop.GetTime() + (timeout_factor * timeout);
   Spawn(loop,
         scope.term.GetContext().routes.GetRpc().Call(node_id, method, request,
-                                                     loop.GetTime() + timeout),
+                                                     deadline),
         [call](absl::StatusOr<Response> response) {
           call->response = std::move(response);
           call->finished.NotifyAll();
@@ -87,6 +92,9 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
       scope, node_id, call->finished,
       [&call] { return call->response.has_value(); }));
   if (!call->response->ok()) {
+    if (loop.GetTime() >= deadline) {
+      internal::ExtendTimeouts(scope.term, timeout_factor);
+    }
     co_return internal::RecordCallFailure(scope, node_id,
                                           call->response->status());
   }

@@ -16,6 +16,8 @@ constexpr size_t kMaxChunksInFlight = 4;
 
 // How long a paused holder delays the failover to the next one.
 constexpr Duration kChunkTimeout = 5s;
+// For a slow disk or link. The transport fails a call to a silent node sooner.
+constexpr Duration kMaxChunkTimeout = 80s;
 
 absl::Status MakeHolderError(const NodeId& holder_id,
                              const absl::Status& cause) {
@@ -154,6 +156,9 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
   request.set_collection_id(collection_id_);
   *request.mutable_file() = file;
   std::deque<Task<absl::StatusOr<proto::ReadFileResponse>>> calls;
+  const MonotonicTime start_time = node_.loop.GetTime();
+  const Duration timeout =
+      chunk_timeouts_.try_emplace(holder_id, kChunkTimeout).first->second;
   uint64_t written_byte_count = 0;
   uint32_t checksum = 0;
   while (request.offset() < file.byte_count() || !calls.empty()) {
@@ -164,18 +169,25 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
       SIVF_CO_RETURN_IF_ERROR(
           co_await throttle.AdmitBytes(request.byte_count()));
       calls.push_back(peer_rpc_.Call(holder_id, kReadFile, request,
-                                     node_.loop.GetTime() + kChunkTimeout));
+                                     node_.loop.GetTime() + timeout));
       request.set_offset(request.offset() + request.byte_count());
       continue;
     }
     const auto chunk = co_await calls.front();
     calls.pop_front();
+    if (absl::IsDeadlineExceeded(chunk.status())) {
+      chunk_timeouts_[holder_id] = std::min(2 * timeout, kMaxChunkTimeout);
+    }
     if (!chunk.ok()) co_return MakeHolderError(holder_id, chunk.status());
     SIVF_CO_RETURN_IF_ERROR(co_await store_.RunOnDisk([&] {
       checksum = ComputeCrc32c(chunk->contents(), checksum);
       return write_chunk(written_byte_count, chunk->contents());
     }));
     written_byte_count += chunk->contents().size();
+  }
+  if (file.byte_count() >= kFileChunkBytes &&
+      node_.loop.GetTime() - start_time < kChunkTimeout) {
+    chunk_timeouts_.erase(holder_id);
   }
   const absl::Status status = CheckFileChecksum(file, checksum);
   co_return status.ok() ? status : MakeHolderError(holder_id, status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
@@ -66,6 +67,8 @@ class FileTransfer {
   const CollectionId collection_id_;
   FileStore& store_;
   std::set<NodeId> absent_peer_ids_;
+  // By holder. A timeout doubles the entry, and a quick copy resets it.
+  std::map<NodeId, Duration> chunk_timeouts_;
 };
 
 }  // namespace sivf

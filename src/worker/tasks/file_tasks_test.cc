@@ -47,6 +47,18 @@ TEST_F(FileTasksTest, InstallRestoresACorruptCopyOfAnEarlierProcess) {
   EXPECT_TRUE(ReadFile(kReplica) == ReadFile(kBuilder));
 }
 
+TEST_F(FileTasksTest, RepeatedInstallSucceedsAlthoughEachChunkTakesSeconds) {
+  cluster_.GetExecutorDelays().disk = {6s, 6s};
+  auto request = MakeTask<proto::InstallFilesRequest>(transaction_id_);
+  *request.mutable_models() = edit_.added_models();
+  *request.mutable_segments() = edit_.added_segments();
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    cluster_.RunTask(0, StartCall(kReplica, kInstallFiles, request, 1h))
+        .IgnoreError();
+  }
+  EXPECT_TRUE(ReadFile(kReplica) == ReadFile(kBuilder));
+}
+
 TEST_F(FileTasksTest, LoadedSegmentIsNotReportedIntactBeforeItsVerification) {
   // A task loads the segment, and reads none of its corrupt rows.
   auto load = MakeTask<proto::BuildBitmapsRequest>(transaction_id_);
