@@ -6,10 +6,9 @@
 **Symptom.** Seeds 100258 and 201151 time out waiting until corrupt files are repaired or removed, beside an open import. In seed 200185, the log's
 leader is lost for good 0.5 s after it excluded a replica with a full disk, and no election follows.
 
-**Cause.** Not found. Seed 200185 resembles [a log that stops with two running replicas](bug-two-running-replicas-do-not-serve.md).
+**Cause of 100258.** A replay at `0695b4c` waits for one file: a corrupt copy of an import's record on n3, whose holders had become n0 and n1. That is
+[a moved record file that is never removed](bug-moved-record-file-is-never-removed.md), which has a fix and a scripted test.
 
-**State.** Open. No fix was attempted yet. Seeds do not carry over between builds, so the later two were not compared with an older one.
-
-**Test.** There is no expected-failure test. At `0695b4c`, this shows the first seed:
-
-    SIVF_FIRST_SEED=100258 SIVF_SEED_COUNT=1 node_test --gtest_filter='ClusterSimulationTest.Keeps*'
+**The other seeds** pass at `2e913c2` and `edf858e`. The build of their sweep is not recorded, so they could not be replayed. 201151 has the symptom
+of 100258. 200185 stays unexplained, and resembles [a log that stops with two running replicas](bug-two-running-replicas-do-not-serve.md). 4,000 new
+seeds from 300000 passed at `edf858e`.

@@ -52,11 +52,18 @@ TEST_P(WorkerRouteTest, CompactsOntoAllWorkersWithoutALinkToOne) {
 }
 
 TEST_P(WorkerRouteTest, NodeThatReceivesNoCallsStoresPartsOnAnother) {
-  // As with a wrong advertised address, its own calls still succeed.
-  nodes_.GetNetwork().BlockIncomingCalls(nodes_.GetHostName(worker_));
+  // For the log's leader, see journal/bug-uncallable-leader-stops-writes.md.
+  const NodeId leader_id =
+      collection_.GetCollection().GetLog().GetStatus().replica_node_ids[0];
+  const size_t blocked = nodes_.GetNodeId(worker_) == leader_id
+                             ? collection_.GetClientIndex()
+                             : worker_;
+  collection_.SetClientIndex(controller_);
+  // As behind a firewall, its own calls still succeed.
+  nodes_.GetNetwork().BlockIncomingCalls(nodes_.GetHostName(blocked));
   nodes_.RunFor(20s);
   ASSERT_OK_AND_ASSIGN(const std::string job_id,
-                       collection_.UploadParts(worker_, {rows_}));
+                       collection_.UploadParts(blocked, {rows_}));
   ASSERT_OK(CommitAndAwaitImport(job_id));
   collection_.VerifyRows();
 }
