@@ -7,6 +7,10 @@
 **Cause.** The change history that a job retains has a deliberate limit (`src/controller/history_trimming.cc`). Imports spill their history to files;
 trainings do not.
 
-**State.** Open. No fix was attempted yet.
+**Attempt.** Aborting only the transaction, so that the job starts again, makes the script pass, because its deletes end. It was not kept: under a
+lasting write rate, every attempt would meet the same limit, and would delay the later jobs.
+
+**State.** Open, and a fix is possible. It needs both folds of the segments that a training has locked, and a spilled record of the changes for the
+rebuilt ones. A mistake in either would return deleted rows, whereas the present failure publishes nothing.
 
 **Test.** `tests/known_bugs/known/k29_training_fails_under_many_changes.py`, expected to fail.
