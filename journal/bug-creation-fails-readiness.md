@@ -10,6 +10,10 @@ three pods were unready for 6 of 70 s.
 It also failed `test_readiness_follows_the_local_member_but_not_an_outage_of_etcd` once on a loaded machine: the node still awaited the new log's first
 read index, which the test took for the effect of its killed etcd member. That test now requires ready nodes before its fault.
 
-**State.** Open. A fix that gives a new collection a grace period was written, but never compiled or merged.
+**Fix.** `/readyz` skips a collection that appeared after the process's first check, until the node has joined its log, has learned of its own
+exclusion, or has known a leader for 10 s. A new log that never gets a leader, as when etcd fails just after the creation, thus fails no node.
+`?for=restart` skips nothing, because a replica that has not joined counts as a lost disk.
 
-**Test.** `tests/known_bugs/assumptions/collection_creation_fails_all_readiness_probes.py`, expected to fail.
+**Cost.** A running node that is slow to join a new log stays ready for up to 10 s; its requests to that collection wait.
+
+**Test.** `ReadinessTest.NodesStayReadyButRefuseRestartsDuringACreation`.

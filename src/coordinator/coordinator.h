@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 #include <type_traits>
@@ -208,6 +209,10 @@ class Coordinator final : public Service {
   // Returns what this node waits for before it can serve `collection`, if any.
   absl::Status CheckCollectionReadiness(const Collection& collection) const;
 
+  // Whether `collection` is newer than this process, which is joining its log.
+  // All nodes do that at once, so it must not fail their readiness.
+  bool IsBeingCreated(const Collection& collection) const;
+
   Task<> MonitorDiskSpace();
 
   const NodeContext& context_;
@@ -218,6 +223,8 @@ class Coordinator final : public Service {
   const std::function<absl::Status()> check_local_etcd_;
   const std::function<Task<absl::Status>()> check_etcd_members_;
   bool has_been_ready_ = false;
+  // The collections at the first readiness check with a complete catalog.
+  std::optional<std::set<CollectionId>> initial_collection_ids_;
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;
   const TailBudget tail_budget_;

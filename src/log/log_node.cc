@@ -13,6 +13,9 @@ namespace {
 // A reachable replica of a new log recovers within a few syncs.
 constexpr Duration kRecoveryPollInterval = 10ms;
 
+// How long all nodes may need, on slow disks, to join a log that has a leader.
+constexpr Duration kStartDuration = 10s;
+
 constexpr Duration kForcedRecoveryRetryDelay = 500ms;
 
 // A replica that is paused or cut off cannot learn of its exclusion, so a read
@@ -193,8 +196,8 @@ LogStatus LogNode::GetStatus() const {
       GetExcludedNodeId(replica.GetCommittedConfiguration());
   status.last_kept_indexes.assign(configuration.last_kept_indexes().begin(),
                                   configuration.last_kept_indexes().end());
-  status.is_started =
-      replica.GetCommittedConfiguration().position().index() > 0;
+  status.is_started = IsStarted();
+  status.is_starting = is_starting_;
   status.has_applied_read_index = catch_up_status_.ok();
   status.is_caught_up = IsCaughtUp();
   status.has_been_caught_up = has_been_caught_up_;
@@ -274,6 +277,7 @@ Task<> LogNode::Run() {
   context_.SpawnTask(feed_client_.Run());
   context_.SpawnTask(CatchUp());
   context_.SpawnTask(RecordFirstCatchUp());
+  context_.SpawnTask(RecordEndOfStart());
   context_.SpawnTask(ConfirmInstanceIsStored());
   context_.SpawnTask(StopWhenReplaced());
   co_await storage_.Run();
@@ -312,6 +316,20 @@ Task<> LogNode::CatchUp() {
 Task<> LogNode::RecordFirstCatchUp() {
   has_been_caught_up_ = co_await context_.WaitUntil(
       MonotonicTime::max(), [this] { return IsCaughtUp(); });
+}
+
+Task<> LogNode::RecordEndOfStart() {
+  co_await context_.WaitUntil(MonotonicTime::max(),
+                              [this] { return IsStarted(); });
+  co_await context_.WaitUntil(context_.GetTime() + kStartDuration, [this] {
+    return GetExcludedNodeId(context_.replica.GetCommittedConfiguration()) ==
+           context_.node.node_id;
+  });
+  is_starting_ = false;
+}
+
+bool LogNode::IsStarted() const {
+  return context_.replica.GetCommittedConfiguration().position().index() > 0;
 }
 
 // Until then, the earlier instance could win an election together with a

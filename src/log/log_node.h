@@ -71,6 +71,8 @@ class LogNode final : public ReplicatedLog,
   // Applies one read index. A replica then obtains one periodically.
   Task<> CatchUp();
   Task<> RecordFirstCatchUp();
+  Task<> RecordEndOfStart();
+  bool IsStarted() const;
   // Polls the store on a replica until it names no earlier instance.
   Task<> ConfirmInstanceIsStored();
   bool IsMemberNode() const;
@@ -101,6 +103,7 @@ class LogNode final : public ReplicatedLog,
       read_start_time_;  // Of the last read index that CatchUp obtained.
   // A replica's first read index since it last may not have counted.
   std::optional<LogIndex> catch_up_index_;
+  bool is_starting_ = true;
   bool has_been_caught_up_ = false;
   bool is_instance_stored_ = false;
 };

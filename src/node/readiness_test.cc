@@ -57,6 +57,32 @@ TEST_P(ReadinessTest, NewInstanceIsUnreadyUntilTheStoreNamesIt) {
   EXPECT_TRUE(nodes_.WaitUntilReady(10s));
 }
 
+TEST_P(ReadinessTest, NodesStayReadyButRefuseRestartsDuringACreation) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  nodes_.GetExecutorDelays().disk = {50ms, 100ms};
+  Spawn(nodes_.GetContext(0).loop,
+        nodes_.GetService(0).CreateCollection("second", settings),
+        [](const auto& description) { EXPECT_OK(description); });
+  ASSERT_TRUE(nodes_.RunUntil(
+      [&] {
+        return nodes_.GetService(1).DescribeCluster()->collections.size() == 2;
+      },
+      5s));
+  EXPECT_THAT(nodes_.Call(1, &Service::CheckRestartSafety),
+              IsError(StatusCode::kUnavailable, "collection 'second'"));
+  absl::Status status;
+  EXPECT_FALSE(nodes_.RunUntil(
+      [&] {
+        for (size_t i = 0; i < kNodeCount; ++i) {
+          status.Update(nodes_.GetService(i).CheckReadiness());
+        }
+        return !status.ok();
+      },
+      15s))
+      << status;
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <set>
 #include <utility>
 
@@ -114,15 +115,18 @@ void AddZoneWarning(const proto::Manifest& manifest,
 }
 
 // The replacement of an earlier process is a loss of state until then.
-absl::Status CheckInstanceIsStored(CollectionRegistry& registry) {
-  for (const auto& [id, collection] : registry.GetCollections()) {
-    if (collection->GetLog().GetStatus().is_instance_stored) continue;
-    return absl::UnavailableError(absl::StrFormat(
-        "collection '%s': the log's leader has not yet recorded this process "
-        "in etcd",
-        collection->GetName()));
+absl::Status CheckInstanceIsStored(const Collection& collection) {
+  if (collection.GetLog().GetStatus().is_instance_stored) {
+    return absl::OkStatus();
   }
-  return absl::OkStatus();
+  return absl::UnavailableError(
+      "the log's leader has not yet recorded this process in etcd");
+}
+
+absl::Status AddCollectionName(const absl::Status& status,
+                               const Collection& collection) {
+  return AddContext(status,
+                    absl::StrFormat("collection '%s'", collection.GetName()));
 }
 
 }  // namespace
@@ -347,13 +351,17 @@ absl::Status Coordinator::CheckReadiness() {
   }
   SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckAdmission());
   SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckInitialCompleteness());
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    SIVF_RETURN_IF_ERROR(
-        AddContext(CheckCollectionReadiness(*collection),
-                   absl::StrFormat("collection '%s'", collection->GetName())));
+  if (!initial_collection_ids_) {
+    const auto ids = std::views::keys(registry_.GetCollections());
+    initial_collection_ids_.emplace(ids.begin(), ids.end());
   }
-  // Later, an outage of etcd just after a creation would fail all nodes.
-  if (!has_been_ready_) SIVF_RETURN_IF_ERROR(CheckInstanceIsStored(registry_));
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    if (IsBeingCreated(*collection)) continue;
+    absl::Status status = CheckCollectionReadiness(*collection);
+    // Later, an outage of etcd just after a creation would fail all nodes.
+    if (!has_been_ready_) status.Update(CheckInstanceIsStored(*collection));
+    SIVF_RETURN_IF_ERROR(AddCollectionName(status, *collection));
+  }
   SIVF_RETURN_IF_ERROR(check_local_etcd_());
   has_been_ready_ = true;
   return absl::OkStatus();
@@ -371,6 +379,8 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
                           "stopped replica might not recover",
                           collection->GetName()));
     }
+    SIVF_CO_RETURN_IF_ERROR(
+        AddCollectionName(CheckCollectionReadiness(*collection), *collection));
   }
   if (pending_quorum_read_count_ == kMaxPendingQuorumReadCount) {
     co_return absl::UnavailableError(absl::StrFormat(
@@ -386,11 +396,27 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
   }
   --pending_quorum_read_count_;
   SIVF_CO_RETURN_IF_ERROR(members_status);
-  if (entry.ok()) co_return CheckInstanceIsStored(registry_);
-  co_return absl::UnavailableError(
-      absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
-                      "not start again: %s",
-                      GetMessage(entry.status())));
+  if (!entry.ok()) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
+                        "not start again: %s",
+                        GetMessage(entry.status())));
+  }
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        AddCollectionName(CheckInstanceIsStored(*collection), *collection));
+  }
+  co_return absl::OkStatus();
+}
+
+bool Coordinator::IsBeingCreated(const Collection& collection) const {
+  if (!initial_collection_ids_ ||
+      initial_collection_ids_->contains(collection.GetId())) {
+    return false;
+  }
+  const LogStatus log = collection.GetLog().GetStatus();
+  return log.is_starting &&
+         !(log.has_been_caught_up && collection.HasFencedEarlierProcess());
 }
 
 absl::Status Coordinator::CheckCollectionReadiness(
