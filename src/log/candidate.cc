@@ -194,13 +194,17 @@ Task<absl::Status> Candidate::Campaign() {
 
   absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
   SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+  const int instance_count = stored->record.initial_instances_size();
   if (configuration.position().index() == 0) {
     AssignInitialInstances(statuses, stored->record, configuration);
     if (!would_win(statuses))
       co_return MakeQuorumError(configuration, statuses);
   }
-  SIVF_CO_ASSIGN_OR_RETURN(const Epoch epoch,
-                           co_await ClaimEpoch(*std::move(stored), statuses));
+  const bool is_modified =
+      stored->record.initial_instances_size() != instance_count;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Epoch epoch,
+      co_await ClaimEpoch(*std::move(stored), is_modified, statuses));
   proto::LogVoteRequest request;
   request.set_epoch(epoch);
   *request.mutable_last() = last.ToProto();
@@ -244,23 +248,43 @@ Task<> Candidate::TryBootstrap() {
   }
 }
 
-Result<Epoch> Candidate::ClaimEpoch(StoredEpoch stored,
+Result<Epoch> Candidate::ClaimEpoch(StoredEpoch stored, bool is_modified,
                                     const StatusMap& statuses) {
   const Replica& replica = context_.replica;
   if (!NeedsLeader() ||
       !IsRecentEnough(replica.GetLog().GetLast(), replica.GetStatus())) {
     co_return absl::AbortedError("another replica has led a later epoch");
   }
-  Epoch epoch = std::max(stored.record.epoch(), replica.GetPromisedEpoch());
+  Epoch promised_epoch = replica.GetPromisedEpoch();
   for (const auto& [node_id, status] : statuses) {
-    epoch = std::max(epoch, status.promised_epoch());
+    promised_epoch = std::max(promised_epoch, status.promised_epoch());
   }
-  ++epoch;
-  SIVF_CO_RETURN_IF_ERROR(
-      AddContext(co_await WriteStoredEpoch(context_, stored, epoch,
-                                           replica.GetCommittedConfiguration()),
-                 "cannot claim an epoch in etcd"));
-  co_return epoch;
+  proto::LogEpochRecord& record = stored.record;
+  const auto failed_claim = std::exchange(failed_claim_, std::nullopt);
+  if (failed_claim && record.epoch() > promised_epoch) {
+    if (record.epoch() != failed_claim->epoch ||
+        record.candidate_node_id() != context_.node.node_id ||
+        record.claim_id() != (context_.incarnation_id ^ record.epoch())) {
+      // The other candidate needs as long to learn that it has the epoch. A
+      // later claim would depose it.
+      co_await context_.WaitUntil(
+          context_.GetTime() + 2 * failed_claim->duration,
+          [this] { return !NeedsLeader(); });
+      co_return absl::AbortedError(absl::StrFormat("%s has claimed epoch %d",
+                                                   record.candidate_node_id(),
+                                                   record.epoch()));
+    }
+    if (!is_modified) co_return record.epoch();
+  }
+  const Epoch epoch = std::max(record.epoch(), promised_epoch) + 1;
+  record.set_claim_id(context_.incarnation_id ^ epoch);
+  const MonotonicTime start_time = context_.GetTime();
+  const absl::Status status = co_await WriteStoredEpoch(
+      context_, stored, epoch, replica.GetCommittedConfiguration());
+  if (status.ok()) co_return epoch;
+  failed_claim_ = {epoch,
+                   std::min(context_.GetTime() - start_time, kMaxStoreTimeout)};
+  co_return AddContext(status, "cannot claim an epoch in etcd");
 }
 
 Result<StatusMap> Candidate::CollectVotes(

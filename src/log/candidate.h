@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "log/epoch_store.h"
@@ -35,8 +36,11 @@ class Candidate {
   // Marks this replica as recovered if the log has never had an epoch.
   Task<> TryBootstrap();
 
-  // Claims an epoch above all in `statuses` and in `stored`.
-  Result<Epoch> ClaimEpoch(StoredEpoch stored, const StatusMap& statuses);
+  // Claims an epoch above all in `statuses` and in `stored`. Yields that of
+  // `stored` instead if it is this process's claim, whose write seemed to fail,
+  // unless the record `is_modified` since it was read.
+  Result<Epoch> ClaimEpoch(StoredEpoch stored, bool is_modified,
+                           const StatusMap& statuses);
 
   // Yields the votes that elect this node.
   Result<StatusMap> CollectVotes(const Configuration& configuration,
@@ -46,6 +50,12 @@ class Candidate {
   std::shared_ptr<Leader> leader_;
   absl::Status election_status_;
   bool has_seen_stored_epoch_ = false;
+  // The last write of a claim, if it failed. It may have taken effect.
+  struct FailedClaim {
+    Epoch epoch;
+    Duration duration;
+  };
+  std::optional<FailedClaim> failed_claim_;
 };
 
 }  // namespace sivf::replication

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <type_traits>
 #include <utility>
 
 #include "cluster/cluster_keys.h"
@@ -13,13 +14,25 @@ std::string GetRecordKey(const LogContext& context) {
   return MakeLogRecordKey(context.collection_id);
 }
 
+// Awaits `call(deadline)`, and adapts the timeout of later calls to the store.
+template <typename Function>
+std::invoke_result_t<Function, MonotonicTime> CallStore(LogContext& context,
+                                                        Function call) {
+  const MonotonicTime start_time = context.GetTime();
+  auto result = co_await call(start_time + context.store_timeout.GetTimeout());
+  context.store_timeout.RecordCall(result.status(),
+                                   context.GetTime() - start_time);
+  co_return result;
+}
+
 }  // namespace
 
-Result<StoredEpoch> ReadEpochRecord(const LogContext& context) {
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::optional<KeyValue> entry,
-      co_await context.node.store.ReadKey(GetRecordKey(context),
-                                          context.GetTime() + kCallTimeout));
+Result<StoredEpoch> ReadEpochRecord(LogContext& context) {
+  const auto read_key = [&](MonotonicTime deadline) {
+    return context.node.store.ReadKey(GetRecordKey(context), deadline);
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry,
+                           co_await CallStore(context, read_key));
   if (!entry) co_return StoredEpoch{};
   SIVF_CO_ASSIGN_OR_RETURN(const proto::LogEpochRecord record,
                            ParseMessage<proto::LogEpochRecord>(entry->value));
@@ -43,11 +56,12 @@ Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
   record.set_candidate_node_id(context.node.node_id);
   *record.mutable_committed_configuration() = std::move(committed);
   SIVF_CO_ASSIGN_OR_RETURN(std::string value, SerializeMessage(record));
-  const absl::StatusOr<int64_t> new_revision =
-      co_await context.node.store.CompareAndSwap(
-          GetRecordKey(context), stored.revision, std::move(value),
-          /*lease_id=*/0, context.GetTime() + kCallTimeout);
-  co_return new_revision.status();
+  const auto write_key = [&](MonotonicTime deadline) {
+    return context.node.store.CompareAndSwap(GetRecordKey(context),
+                                             stored.revision, value,
+                                             /*lease_id=*/0, deadline);
+  };
+  co_return (co_await CallStore(context, write_key)).status();
 }
 
 }  // namespace sivf::replication

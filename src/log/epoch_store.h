@@ -15,7 +15,7 @@ struct StoredEpoch {
 };
 
 // Reads the record, and changes nothing.
-Result<StoredEpoch> ReadEpochRecord(const LogContext& context);
+Result<StoredEpoch> ReadEpochRecord(LogContext& context);
 
 // Reads the record, and lets the replica learn its committed configuration.
 Result<StoredEpoch> ReadStoredEpoch(LogContext& context);

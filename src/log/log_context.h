@@ -9,6 +9,7 @@
 #include "base/async.h"
 #include "base/disk_budget.h"
 #include "cluster/node_context.h"
+#include "log/adaptive_timeout.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
 #include "log/relay_router.h"
@@ -122,6 +123,7 @@ struct LogContext {
   std::weak_ptr<void> owner;
   Replica replica;
   Notifier changed;
+  AdaptiveTimeout store_timeout{kCallTimeout, kMaxStoreTimeout};
   bool is_loaded = false;
   bool is_dropped = false;
   absl::Status storage_status;       // Of the last access to the log files.

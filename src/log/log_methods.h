@@ -37,6 +37,9 @@ inline constexpr MethodInfo kRelayBulk{12, TrafficClass::kBulk};
 // The timeout of a small call to a node or to the store.
 inline constexpr Duration kCallTimeout = 1s;
 
+// The timeout of calls to a slow store grows to this.
+inline constexpr Duration kMaxStoreTimeout = 4s;
+
 // A vote includes a sync, which a busy disk may take seconds for.
 inline constexpr Duration kVoteTimeout = 3s;
 
