@@ -7,6 +7,8 @@ their upserts get 504.
 
 **Cause.** A vote must be synced within 3 s, and all logs queue on 16 disk threads. Each retry claims a new epoch, which needs a new sync.
 
-**State.** Open. No fix was attempted yet.
+**Fix.** A voter waits up to 5 min for its sync, and neither starts nor supports another election meanwhile. A candidate waits for its own
+sync, as long again, and then for a timeout that starts at 3 s and doubles whenever it expires. The transport still fails the call to a dead or
+paused voter. A voter with a hung disk blocks nothing, since the other two need no support from it.
 
-**Test.** `tests/known_bugs/log/elections_of_many_collections_never_finish.py`, expected to fail.
+**Test.** `LogSlownessTest.ElectsALeaderWhileSyncsWaitInALongQueue`.

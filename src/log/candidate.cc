@@ -292,8 +292,29 @@ Result<StatusMap> Candidate::CollectVotes(
   const auto has_won = [&](const StatusMap& votes) {
     return CanElect(configuration, context_.node.node_id, votes);
   };
+  // A retry needs a new epoch, whose syncs would queue behind these.
+  const Replica& replica = context_.replica;
+  const MonotonicTime start_time = context_.GetTime();
+  Duration sync_duration{};
+  const auto has_timed_out = [&] {
+    return context_.GetTime() >=
+           start_time + 2 * sync_duration + vote_timeout_.GetTimeout();
+  };
+  const auto is_decided = [&](const StatusMap& votes) {
+    if (replica.GetPromisedEpoch() == request.epoch() &&
+        replica.GetSyncedState().promised_epoch() < request.epoch() &&
+        context_.storage_status.ok()) {
+      sync_duration = context_.GetTime() - start_time;
+    }
+    return has_won(votes) || has_timed_out() || context_.is_dropped ||
+           replica.GetPromisedEpoch() > request.epoch();
+  };
   const StatusMap votes = co_await context_.CollectStatuses(
-      GetMembers(configuration), kVote, request, has_won, kVoteTimeout);
+      GetMembers(configuration), kVote, request, is_decided, kMaxVoteTimeout);
+  if (has_won(votes) || has_timed_out()) {
+    vote_timeout_.RecordCall(absl::OkStatus(),
+                             context_.GetTime() - start_time - sync_duration);
+  }
   if (!has_won(votes)) co_return MakeQuorumError(configuration, votes);
 
   // A voter that restarts recovers its promise from the other voters, so all

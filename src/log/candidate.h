@@ -49,6 +49,8 @@ class Candidate {
   LogContext& context_;
   std::shared_ptr<Leader> leader_;
   absl::Status election_status_;
+  // For the other votes, after the sync of this node's.
+  AdaptiveTimeout vote_timeout_{kVoteTimeout, kMaxVoteTimeout};
   bool has_seen_stored_epoch_ = false;
   // The last write of a claim, if it failed. It may have taken effect.
   struct FailedClaim {

@@ -69,14 +69,15 @@ Result<proto::LogReplicaStatus> Follower::HandleVote(
     proto::LogVoteRequest request) {
   const Replica& replica = context_.replica;
   SIVF_CO_RETURN_IF_ERROR(context_.replica.HandleVote(request));
-  context_.replica_contact_time = context_.GetTime();
+  const MonotonicTime start_time = context_.GetTime();
+  context_.replica_contact_time = start_time;
   // This replica starts and supports no other election during a slow sync.
-  context_.leader_expiry_time = context_.GetTime() + kVoteTimeout;
+  context_.leader_expiry_time = start_time + kMaxVoteTimeout;
   context_.changed.NotifyAll();
   const auto is_synced = [&] {
     return replica.GetSyncedState().promised_epoch() >= request.epoch();
   };
-  co_await context_.WaitUntil(context_.GetTime() + kVoteTimeout, [&] {
+  co_await context_.WaitUntil(start_time + kMaxVoteTimeout, [&] {
     return is_synced() || !context_.storage_status.ok();
   });
   context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;

@@ -40,8 +40,10 @@ inline constexpr Duration kCallTimeout = 1s;
 // The timeout of calls to a slow store grows to this.
 inline constexpr Duration kMaxStoreTimeout = 4s;
 
-// A vote includes a sync, which a busy disk may take seconds for.
+// A vote includes a sync, which a busy disk may take seconds for, and much
+// longer behind the syncs of other logs.
 inline constexpr Duration kVoteTimeout = 3s;
+inline constexpr Duration kMaxVoteTimeout = 5min;
 
 // The first chunk of a checkpoint waits for its serialization.
 inline constexpr Duration kChunkTimeout = 3s;

@@ -29,5 +29,12 @@ TEST_P(LogSlownessTest, ElectsALeaderWhileTheStoreIsSlow) {
   }
 }
 
+TEST_P(LogSlownessTest, ElectsALeaderWhileSyncsWaitInALongQueue) {
+  StartCluster(3);
+  cluster_->RunFor(1s);
+  cluster_->GetExecutorDelays().disk = {8s, 12s};
+  ExpectFailover(2min);
+}
+
 }  // namespace
 }  // namespace sivf
