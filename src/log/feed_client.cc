@@ -49,6 +49,7 @@ Task<> FeedClient::Run() {
     }
     const NodeId parent = SelectParent();
     const LogIndex old_index = context_.replica.GetStableIndex();
+    const MonotonicTime start_time = context_.GetTime();
     if ((co_await Fetch(parent, /*is_parent=*/true)).ok()) {
       // A replica polls only if it lags, so it tries its sources in turn.
       if (context_.replica.IsStoring() &&
@@ -59,7 +60,8 @@ Task<> FeedClient::Run() {
       continue;
     }
     failure_times_[parent] = context_.GetTime();
-    if (retry_delay == kMaxRetryDelay) {
+    if (retry_delay == kMaxRetryDelay ||
+        context_.GetTime() - start_time >= 2 * kCallTimeout) {
       // All replicas that this node knows may have been replaced.
       (co_await ReadStoredEpoch(context_)).IgnoreError();
     }
@@ -153,8 +155,14 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   proto::LogFetchRequest request;
   request.set_after_index(context_.replica.GetStableIndex());
   *request.mutable_witness() = read_index_.GetWitness();
-  SIVF_CO_ASSIGN_OR_RETURN(proto::LogFetchResponse response,
-                           co_await context_.Call(node_id, kFetch, request));
+  const MonotonicTime start_time = context_.GetTime();
+  AdaptiveTimeout& timeout =
+      fetch_timeouts_.try_emplace(node_id, kCallTimeout, kMaxTransferTimeout)
+          .first->second;
+  auto result =
+      co_await context_.Call(node_id, kFetch, request, timeout.GetTimeout());
+  timeout.RecordCall(result.status(), context_.GetTime() - start_time);
+  SIVF_CO_ASSIGN_OR_RETURN(proto::LogFetchResponse response, std::move(result));
   if (is_parent) {
     earliest_direct_fetch_time_ =
         context_.GetTime() + (kHedgePausePerByte * response.ByteSizeLong());
@@ -180,15 +188,17 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   co_return status;
 }
 
-Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
+Result<Checkpoint> FeedClient::DownloadCheckpoint(const NodeId& node_id) {
+  const Semaphore::Permit slot = co_await context_.transfer_slots.Acquire();
   proto::LogCheckpointRequest request;
   request.set_after_index(context_.replica.GetStableIndex());
   Checkpoint checkpoint;
   do {
     request.set_offset(checkpoint.data.size());
-    SIVF_CO_ASSIGN_OR_RETURN(const proto::LogCheckpointResponse response,
-                             co_await context_.Call(node_id, kReadCheckpoint,
-                                                    request, kChunkTimeout));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const proto::LogCheckpointResponse response,
+        co_await context_.Call(node_id, kReadCheckpoint, request,
+                               kMaxTransferTimeout));
     if (request.offset() == 0) {
       checkpoint.header = response.header();
       checkpoint.data.reserve(checkpoint.header.byte_count());
@@ -199,6 +209,12 @@ Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
     }
     checkpoint.data += response.chunk();
   } while (checkpoint.data.size() < checkpoint.header.byte_count());
+  co_return checkpoint;
+}
+
+Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
+  SIVF_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
+                           co_await DownloadCheckpoint(node_id));
   absl::Status status =
       co_await RunOn(context_.node.loop, context_.node.disk_executor,
                      [&] { return checkpoint.Verify(); });

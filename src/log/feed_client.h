@@ -35,6 +35,7 @@ class FeedClient {
   void StartDirectFetch();
 
   Task<absl::Status> FetchCheckpoint(const NodeId& node_id);
+  Result<Checkpoint> DownloadCheckpoint(const NodeId& node_id);
 
   LogContext& context_;
   Applier& applier_;
@@ -42,6 +43,7 @@ class FeedClient {
   const ReadIndexClient& read_index_;
   const LogService::GetLiveNodeIds get_live_node_ids_;
 
+  std::map<NodeId, AdaptiveTimeout> fetch_timeouts_;  // By source.
   std::vector<NodeId> sources_;
   MonotonicTime sources_expiry_time_;
   std::map<NodeId, MonotonicTime> failure_times_;  // Of polls of sources.

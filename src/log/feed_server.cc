@@ -9,6 +9,7 @@ namespace sivf::replication {
 namespace {
 
 // How long a checkpoint, and the entries after it, outlive its last transfer.
+// An unfinished transfer adds kMaxTransferTimeout.
 constexpr Duration kCheckpointLifetime = 5s;
 
 }  // namespace
@@ -56,6 +57,10 @@ Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
       !is_capturing_) {
     context_.SpawnTask(CaptureCheckpoint());
   }
+  // A caller that times out during the capture returns for its result.
+  if (request.offset() == 0 && (is_ready() || is_capturing_)) {
+    ++unfinished_transfer_count_;
+  }
   co_await context_.WaitUntil(context_.GetTime() + kChunkTimeout,
                               [&] { return is_ready() || !is_capturing_; });
   if (!is_ready() || request.offset() > checkpoint_->data.size()) {
@@ -70,6 +75,10 @@ Result<proto::LogCheckpointResponse> FeedServer::HandleReadCheckpoint(
   *response.mutable_header() = checkpoint_->header;
   response.set_chunk(checkpoint_->data.substr(
       request.offset(), context_.options.checkpoint_chunk_bytes));
+  if (request.offset() + response.chunk().size() == checkpoint_->data.size() &&
+      unfinished_transfer_count_ > 0) {
+    --unfinished_transfer_count_;
+  }
   co_return response;
 }
 
@@ -96,10 +105,14 @@ Task<> FeedServer::CaptureCheckpoint() {
 }
 
 Task<> FeedServer::ExpireCheckpoint() {
-  while (context_.GetTime() < checkpoint_expiry_time_) {
-    co_await SleepFor(context_.node.loop,
-                      checkpoint_expiry_time_ - context_.GetTime());
+  while (context_.GetTime() < checkpoint_expiry_time_ ||
+         (unfinished_transfer_count_ > 0 && !context_.is_dropped &&
+          context_.GetTime() < checkpoint_expiry_time_ + kMaxTransferTimeout)) {
+    context_.PinEntriesAfter(checkpoint_->header.position().index(),
+                             kLagPinDuration);
+    co_await SleepFor(context_.node.loop, kLagPinDuration / 2);
   }
+  unfinished_transfer_count_ = 0;
   checkpoint_.reset();
 }
 

@@ -30,6 +30,7 @@ class FeedServer {
   Applier& applier_;
   std::optional<Checkpoint> checkpoint_;
   MonotonicTime checkpoint_expiry_time_;
+  size_t unfinished_transfer_count_ = 0;
   bool is_capturing_ = false;
 };
 

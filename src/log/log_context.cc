@@ -10,9 +10,10 @@ namespace sivf::replication {
 LogContext::LogContext(NodeContext node_context, CollectionId id,
                        LogOptions log_options,
                        Configuration initial_configuration,
-                       RelayRouter& relay_router)
+                       RelayRouter& relay_router, Semaphore node_transfer_slots)
     : node(std::move(node_context)),
       router(relay_router),
+      transfer_slots(std::move(node_transfer_slots)),
       collection_id(id),
       options(log_options),
       incarnation_id(node.loop.GenerateRandomBits()),

@@ -8,6 +8,7 @@
 
 #include "base/async.h"
 #include "base/disk_budget.h"
+#include "base/semaphore.h"
 #include "cluster/node_context.h"
 #include "log/adaptive_timeout.h"
 #include "log/log_methods.h"
@@ -40,7 +41,8 @@ inline constexpr Duration kLagPinDuration = 1s;
 // tasks.
 struct LogContext {
   LogContext(NodeContext node_context, CollectionId id, LogOptions log_options,
-             Configuration initial_configuration, RelayRouter& relay_router);
+             Configuration initial_configuration, RelayRouter& relay_router,
+             Semaphore node_transfer_slots);
 
   MonotonicTime GetTime() const { return node.loop.GetTime(); }
 
@@ -117,6 +119,7 @@ struct LogContext {
 
   const NodeContext node;
   RelayRouter& router;
+  Semaphore transfer_slots;  // For checkpoints. Shared by the logs of the node.
   const CollectionId collection_id;
   const LogOptions options;
   const uint64_t incarnation_id;

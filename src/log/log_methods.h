@@ -48,6 +48,14 @@ inline constexpr Duration kMaxVoteTimeout = 5min;
 // The first chunk of a checkpoint waits for its serialization.
 inline constexpr Duration kChunkTimeout = 3s;
 
+// The time that a chunk or a batch may take on a slow or shared link. The
+// transport fails a call to a silent node much sooner.
+inline constexpr Duration kMaxTransferTimeout = 1min;
+
+// The checkpoints that one node fetches at once, so that each has a useful
+// share of its link.
+inline constexpr uint64_t kMaxCheckpointTransferCount = 4;
+
 // How long a call that a query waits for runs before it is sent elsewhere too.
 inline constexpr Duration kHedgeDelay = 10ms;
 

@@ -37,10 +37,12 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                  const std::vector<NodeId>& initial_replica_node_ids,
                  StateMachine& state_machine,
                  LogService::GetLiveNodeIds get_live_node_ids,
-                 LogOptions options, RelayRouter& router)
+                 LogOptions options, RelayRouter& router,
+                 Semaphore transfer_slots)
     : get_live_node_ids_(std::move(get_live_node_ids)),
       context_(node, collection_id, options,
-               MakeInitialConfiguration(initial_replica_node_ids), router),
+               MakeInitialConfiguration(initial_replica_node_ids), router,
+               std::move(transfer_slots)),
       applier_(context_, state_machine,
                {.on_entry =
                     std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),

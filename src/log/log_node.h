@@ -27,7 +27,7 @@ class LogNode final : public ReplicatedLog,
           const std::vector<NodeId>& initial_replica_node_ids,
           StateMachine& state_machine,
           LogService::GetLiveNodeIds get_live_node_ids, LogOptions options,
-          RelayRouter& router);
+          RelayRouter& router, Semaphore transfer_slots);
 
   // Requires that a shared_ptr owns this object.
   void Start();

@@ -36,5 +36,18 @@ TEST_P(LogSlownessTest, ElectsALeaderWhileSyncsWaitInALongQueue) {
   ExpectFailover(2min);
 }
 
+TEST_P(LogSlownessTest, FetchesEntriesAndCheckpointsOverASlowLink) {
+  for (const LogOptions& options : {LogOptions(), kSmallLogOptions}) {
+    StartCluster(4, options);
+    cluster_->CrashNode(3);
+    AppendEntries(leader_, 200);
+    cluster_->RunFor(10s);
+    cluster_->GetNetwork().GetConditions().delay = {3s, 4s};
+    cluster_->StartNode(3);
+    EXPECT_TRUE(cluster_->RunUntil(
+        [&] { return cluster_->GetAppliedIndex(3) >= last_index_; }, 90s));
+  }
+}
+
 }  // namespace
 }  // namespace sivf
