@@ -10,6 +10,7 @@
 
 #include "base/memory_budget.h"
 #include "cluster/cluster_directory.h"
+#include "coordinator/admin/address_check.h"
 #include "coordinator/admission/tail_budget.h"
 #include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/fanout/fanout_driver.h"
@@ -222,6 +223,7 @@ class Coordinator final : public Service {
   const CheckFiles check_files_;
   const std::function<absl::Status()> check_local_etcd_;
   const std::function<Task<absl::Status>()> check_etcd_members_;
+  AddressCheck address_check_{context_, directory_};
   bool has_been_ready_ = false;
   // The collections at the first readiness check with a complete catalog.
   std::optional<std::set<CollectionId>> initial_collection_ids_;

@@ -9,4 +9,9 @@ namespace sivf::replication {
 // a lease, and while it loads its logs.
 Task<bool> PingNode(const NodeContext& context, NodeId node_id);
 
+// Makes `node_id` ping this node at its registered address. Yields Unavailable
+// if that fails.
+Task<absl::Status> CheckReachabilityFrom(const NodeContext& context,
+                                         NodeId node_id);
+
 }  // namespace sivf::replication

@@ -1,5 +1,6 @@
 // What a node reports to a load balancer and to an operator who restarts nodes.
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -81,6 +82,31 @@ TEST_P(ReadinessTest, NodesStayReadyButRefuseRestartsDuringACreation) {
       },
       15s))
       << status;
+}
+
+TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
+  const std::vector<size_t> replicas = GetReplicaIndexes();
+  size_t restarted = 0;
+  while (std::ranges::count(replicas, restarted) > 0) ++restarted;
+  const NodeId node_id = nodes_.GetNodeId(restarted);
+  const auto set_address = [&](size_t machine_index) {
+    for (const size_t peer : replicas) {
+      nodes_.GetContext(peer).transport.SetAddress(
+          node_id, nodes_.GetAddress(machine_index));
+    }
+  };
+  const size_t stopped_machine = nodes_.AddMachine(node_id);
+  nodes_.RestartNode(restarted);
+  EXPECT_FALSE(nodes_.RunUntil(
+      [&] {
+        set_address(stopped_machine);
+        return nodes_.GetService(restarted).CheckReadiness().ok();
+      },
+      20s));
+  EXPECT_THAT(nodes_.GetService(restarted).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "its advertised address"));
+  set_address(restarted);
+  EXPECT_TRUE(nodes_.WaitUntilReady(10s));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));

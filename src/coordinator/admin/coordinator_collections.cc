@@ -363,6 +363,7 @@ absl::Status Coordinator::CheckReadiness() {
     SIVF_RETURN_IF_ERROR(AddCollectionName(status, *collection));
   }
   SIVF_RETURN_IF_ERROR(check_local_etcd_());
+  SIVF_RETURN_IF_ERROR(address_check_.GetStatus());
   has_been_ready_ = true;
   return absl::OkStatus();
 }
