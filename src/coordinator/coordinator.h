@@ -214,6 +214,11 @@ class Coordinator final : public Service {
   // All nodes do that at once, so it must not fail their readiness.
   bool IsBeingCreated(const Collection& collection) const;
 
+  // Yields the result of a CheckEtcd that concurrent callers share. That bounds
+  // the connections to etcd, since CheckRestartSafety needs no API key.
+  Task<absl::Status> JoinEtcdCheck();
+  Task<absl::Status> CheckEtcd();
+
   Task<> MonitorDiskSpace();
 
   const NodeContext& context_;
@@ -239,7 +244,10 @@ class Coordinator final : public Service {
   SearchBatcher batcher_;
   RecallSampler recall_sampler_;
   bool is_measuring_recall_ = false;
-  int pending_quorum_read_count_ = 0;
+  bool is_checking_etcd_ = false;
+  uint64_t etcd_check_count_ = 0;  // The finished calls of CheckEtcd.
+  absl::Status etcd_status_;       // The result of the last one.
+  Notifier etcd_checked_{context_.loop};
   std::set<std::string> renewed_backup_ids_;
   std::optional<uint64_t> available_disk_bytes_;
 };

@@ -109,6 +109,20 @@ TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
   EXPECT_TRUE(nodes_.WaitUntilReady(10s));
 }
 
+TEST_P(ReadinessTest, ConcurrentRestartChecksSucceedAndShareReads) {
+  constexpr size_t kCallCount = 100;
+  const uint64_t initial_count = nodes_.GetStore().GetRequestCount();
+  std::vector<Task<absl::Status>> calls;
+  calls.reserve(kCallCount);
+  for (size_t i = 0; i < kCallCount; ++i) {
+    calls.push_back(nodes_.GetService(0).CheckRestartSafety());
+  }
+  EXPECT_THAT(nodes_.RunTask(
+                  0, WaitForAll(nodes_.GetContext(0).loop, std::move(calls))),
+              testing::Each(absl::OkStatus()));
+  EXPECT_LT(nodes_.GetStore().GetRequestCount() - initial_count, 16);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

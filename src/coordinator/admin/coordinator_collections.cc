@@ -27,8 +27,6 @@ constexpr Duration kDeletionCheckTimeout = 200ms;
 constexpr Duration kNewReplicaTimeout = 2s;
 
 constexpr Duration kQuorumReadTimeout = 3s;
-// Bounds the connections to etcd, since CheckRestartSafety needs no API key.
-constexpr int kMaxPendingQuorumReadCount = 16;
 
 absl::Status MakeNoViewError() {
   return absl::UnavailableError("waiting for the first response from etcd");
@@ -383,31 +381,44 @@ Task<absl::Status> Coordinator::CheckRestartSafety() {
     SIVF_CO_RETURN_IF_ERROR(
         AddCollectionName(CheckCollectionReadiness(*collection), *collection));
   }
-  if (pending_quorum_read_count_ == kMaxPendingQuorumReadCount) {
-    co_return absl::UnavailableError(absl::StrFormat(
-        "%d earlier checks are waiting for etcd", pending_quorum_read_count_));
+  SIVF_CO_RETURN_IF_ERROR(co_await JoinEtcdCheck());
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        AddCollectionName(CheckInstanceIsStored(*collection), *collection));
   }
-  ++pending_quorum_read_count_;
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Coordinator::JoinEtcdCheck() {
+  // A pending check may have read etcd before this call, so only its failure
+  // counts.
+  const uint64_t required_count =
+      etcd_check_count_ + (is_checking_etcd_ ? 2 : 1);
+  do {
+    if (std::exchange(is_checking_etcd_, true)) {
+      co_await etcd_checked_.WaitUntil(MonotonicTime::max());
+    } else {
+      etcd_status_ = co_await CheckEtcd();
+      is_checking_etcd_ = false;
+      ++etcd_check_count_;
+      etcd_checked_.NotifyAll();
+    }
+  } while (etcd_status_.ok() && etcd_check_count_ < required_count);
+  co_return etcd_status_;
+}
+
+Task<absl::Status> Coordinator::CheckEtcd() {
   // The read is linearizable, so its success proves a quorum for any key.
   const auto entry = co_await context_.store.ReadKey(
       "quorum_probe", context_.loop.GetTime() + kQuorumReadTimeout);
-  absl::Status members_status;
-  if (entry.ok() && check_etcd_members_) {
-    members_status = co_await check_etcd_members_();
-  }
-  --pending_quorum_read_count_;
-  SIVF_CO_RETURN_IF_ERROR(members_status);
   if (!entry.ok()) {
     co_return absl::UnavailableError(
         absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
                         "not start again: %s",
                         GetMessage(entry.status())));
   }
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    SIVF_CO_RETURN_IF_ERROR(
-        AddCollectionName(CheckInstanceIsStored(*collection), *collection));
-  }
-  co_return absl::OkStatus();
+  if (!check_etcd_members_) co_return absl::OkStatus();
+  co_return co_await check_etcd_members_();
 }
 
 bool Coordinator::IsBeingCreated(const Collection& collection) const {
