@@ -170,7 +170,19 @@ bool HasRemainingPair(const Configuration& configuration,
     return stored != nullptr && stored->state() == Instance::EXCLUDED &&
            stored->suspension_index() == suspension_index;
   };
-  return HasQuorum(configuration, has_record);
+  if (HasQuorum(configuration, has_record)) return true;
+  // Every commit, election and revocation needs both replicas, so one that is
+  // recovered has seen them all. A leader lets the other recover from it first.
+  const auto has_all_commits = [&](const NodeId& node_id) {
+    return has_record(node_id) &&
+           IsRecoveredVoter(configuration, votes, node_id) &&
+           !votes.at(node_id).is_leader();
+  };
+  return std::ranges::any_of(configuration.replica_node_ids(),
+                             has_all_commits) &&
+         HasQuorum(configuration, [&](const NodeId& node_id) {
+           return votes.contains(node_id);
+         });
 }
 
 bool HasElectionQuorum(const Configuration& configuration,

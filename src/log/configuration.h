@@ -93,7 +93,8 @@ bool HasRecoveredQuorum(const Configuration& configuration,
                         const StatusMap& votes);
 
 // Returns whether one replica is excluded, and both others have voted, hold the
-// same record of that, and have detected no loss on their disks.
+// same record of that, and have detected no loss on their disks. If one of them
+// is recovered and holds the record, the other's disk does not matter.
 bool HasRemainingPair(const Configuration& configuration,
                       const StatusMap& votes);
 

@@ -206,10 +206,23 @@ TEST_P(LogInstancesTest, ReplacementInThePairFencesTheFormerProcess) {
   AppendEntries(replacement, 1);
 }
 
-TEST_P(LogInstancesTest, PairWaitsIfItsLeaderReturnsWithAnEmptyDisk) {
+TEST_P(LogInstancesTest, PairContinuesIfItsLeaderReturnsWithAnEmptyDisk) {
+  for (const CrashMode mode :
+       {CrashMode::kProcessKill, CrashMode::kPowerLoss}) {
+    StartCluster(3);
+    ExcludeOtherFollower();
+    WipeNode(leader_, mode);
+    ExpectFreshRead(leader_);
+    AppendEntries(leader_, 1);
+    EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
+  }
+}
+
+TEST_P(LogInstancesTest, PairWaitsIfBothRestartAndOneHasAnEmptyDisk) {
   StartCluster(3);
   ExcludeOtherFollower();
   WipeNode(leader_);
+  cluster_->RestartNode(follower_, CrashMode::kProcessKill);
   ExpectNoReadOrWrite(follower_);
   cluster_->StartNode(other_follower_);
   ExpectFreshRead(leader_);
