@@ -9,8 +9,13 @@ delays, the node was ready, a log replica and a holder.
 
 **Test.** `ReadinessTest.IdleReplicaWhoseSyncsFailIsUnreadyAndThenReplaced`. **Cost.** None on working disks.
 
-## Still open: syncs that take just under 5 s
+## Syncs that take just under 5 s
 
-`--case slow` delays each sync by 4 s, and expects a replacement. The documented threshold is 5 s, and any threshold has a slower disk just
-below it. The node answers rightly and stores what it acknowledges; compactions take 10 to 15 s instead of 1 to 2 s. A lower threshold
-would move the data of nodes whose disks are merely busy with an import. Comparing a node with its peers over minutes could work, and was not attempted.
+`--case slow` delays each sync by 4 s. The node stayed a replica and a holder, and compactions took 10 to 15 s instead of 1 to 2 s.
+
+**Cause.** The monitor judged each probe alone, and a lower threshold for one probe would move the data of disks that are merely busy.
+
+**Fix.** A disk is also stalled once every probe has taken over 2 s for 20 s. One quicker probe ends that. As before, nothing moves and the nodes
+stay ready if half of them stall. A disk whose syncs take up to 2 s is still kept.
+
+**Test.** `ReadinessTest.DiskIsStalledOnceAllItsSyncsHaveBeenSlowForLong`.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "metadata/worker_methods.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -121,6 +122,26 @@ TEST_P(ReadinessTest, ConcurrentRestartChecksSucceedAndShareReads) {
                   0, WaitForAll(nodes_.GetContext(0).loop, std::move(calls))),
               testing::Each(absl::OkStatus()));
   EXPECT_LT(nodes_.GetStore().GetRequestCount() - initial_count, 16);
+}
+
+TEST_P(ReadinessTest, DiskIsStalledOnceAllItsSyncsHaveBeenSlowForLong) {
+  const auto is_stalled = [&] {
+    const NodeContext& context = nodes_.GetContext(0);
+    return nodes_
+        .RunTask(0, context.GetRpc().Call(nodes_.GetNodeId(1), kPing, {},
+                                          context.loop.GetTime() + 1s))
+        .value()
+        .is_disk_stalled();
+  };
+  nodes_.GetExecutorDelays().disk = {3500ms, 3900ms};
+  nodes_.RunFor(10s);
+  EXPECT_FALSE(is_stalled());
+  nodes_.RunFor(20s);
+  EXPECT_TRUE(is_stalled());
+  EXPECT_OK(nodes_.GetService(1).CheckReadiness());  // All disks are slow.
+  nodes_.GetExecutorDelays().disk = {1ms, 1ms};
+  nodes_.RunFor(10s);
+  EXPECT_FALSE(is_stalled());
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));

@@ -14,6 +14,10 @@ namespace {
 // A count of intervals, unlike a time, is not raised by a pause of this node.
 constexpr Duration kProbeInterval = 1s;
 constexpr int kStallIntervalCount = 5;
+// A disk is also stalled once each sync has exceeded kSlowIntervalCount for
+// kSlowRunIntervalCount. A busy disk has quicker syncs in between.
+constexpr int kSlowIntervalCount = 2;
+constexpr int kSlowRunIntervalCount = 20;
 constexpr int kHangIntervalCount = 60;
 constexpr size_t kSampledNodeCount = 7;
 
@@ -45,6 +49,7 @@ absl::Status DiskMonitor::CheckReadiness() const {
 
 Task<> DiskMonitor::ProbeRepeatedly() {
   EventLoop& loop = node_.loop;
+  int slow_run_interval_count = 0;
   while (true) {
     is_probing_ = true;
     Spawn(loop,
@@ -59,8 +64,16 @@ Task<> DiskMonitor::ProbeRepeatedly() {
       }
       co_await SleepFor(loop, kProbeInterval);
     }
-    if (probe_interval_count_ <= kStallIntervalCount && failure_count_ == 0 &&
-        std::exchange(is_stalled_, false)) {
+    slow_run_interval_count =
+        probe_interval_count_ > kSlowIntervalCount
+            ? slow_run_interval_count + probe_interval_count_
+            : 0;
+    if (slow_run_interval_count >= kSlowRunIntervalCount) {
+      if (!std::exchange(is_stalled_, true)) {
+        LogError("%s", GetMessage(MakeStallError()));
+      }
+    } else if (probe_interval_count_ <= kStallIntervalCount &&
+               failure_count_ == 0 && std::exchange(is_stalled_, false)) {
       LogInfo("the disk is no longer stalled");
     }
   }
@@ -87,9 +100,10 @@ absl::Status DiskMonitor::MakeStallError() const {
         absl::StrFormat("the disk is stalled: %s", GetMessage(last_error_)));
   }
   return absl::UnavailableError(absl::StrFormat(
-      "the disk is stalled: syncing a file in %s takes over %d s",
-      node_.data_directory.string(),
-      kStallIntervalCount * kProbeInterval / 1s));
+      "the disk is stalled: syncing a file in %s takes over %d s, or always "
+      "over %d s",
+      node_.data_directory.string(), kStallIntervalCount * kProbeInterval / 1s,
+      kSlowIntervalCount * kProbeInterval / 1s));
 }
 
 Task<> DiskMonitor::CompareWithOtherNodes() {
