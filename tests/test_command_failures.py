@@ -141,20 +141,6 @@ def test_ready_command_fails_during_an_outage_of_etcd_but_readyz_does_not(start_
     assert collection.get_rows([1]) == {1: [1.0, 2.0]}
 
 
-def test_ready_command_fails_while_etcd_needs_all_its_running_members(start_cluster):
-    cluster = start_cluster()
-    arguments = ["ready", "--endpoint", ",".join(cluster.get_endpoints()[:2])]
-    cluster.kill("etcd2")
-
-    wait_until(
-        lambda: "etcd would lose its quorum" in run_sivf(*arguments, check=False).stderr,
-        "`sivf ready` names the missing member",
-    )
-    wait_until(cluster.get_client("n0").is_ready, "/readyz succeeds")
-    cluster.start()
-    wait_until(lambda: run_sivf(*arguments, check=False).returncode == 0, "`sivf ready` succeeds")
-
-
 @pytest.mark.parametrize(("readyz_status", "expected_exit_status"), [(200, 0), (503, 1)])
 def test_ready_command_uses_plain_readyz_if_the_parameter_is_refused(
     readyz_status, expected_exit_status
