@@ -172,7 +172,10 @@ bool LogStorage::IsCheckpointDue() const {
 // is short of space may never receive.
 bool LogStorage::ShouldReclaimSpace() const {
   const uint64_t estimate = applier_.EstimateCheckpointBytes();
-  if (HasDiskSpace(context_.disk_space, DiskPriority::kGrowth, estimate) ||
+  const uint64_t log_byte_count = files_.GetByteCount();
+  // The margin lets the files shrink before writes are refused.
+  if (HasDiskSpace(context_.disk_space, DiskPriority::kGrowth,
+                   estimate + (log_byte_count / 2)) ||
       !HasDiskSpace(context_.disk_space, DiskPriority::kControl, estimate) ||
       context_.GetTime() < next_reclamation_time_ || is_checkpoint_in_use_ ||
       needs_new_checkpoint_ || !context_.storage_status.ok() ||
@@ -180,7 +183,6 @@ bool LogStorage::ShouldReclaimSpace() const {
     return false;
   }
   const LogIndex index = applier_.GetBoundaryIndex();
-  const uint64_t log_byte_count = files_.GetByteCount();
   return (index > checkpoint_index_ ||
           index >= context_.replica.GetSyncedIndex()) &&
          log_byte_count >
