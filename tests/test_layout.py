@@ -69,13 +69,18 @@ def test_hot_shard_gains_copies_and_no_result_changes(start_cluster):
     add_segment_to_nearest_shard(1 << 20)
     # A second list could belong to another shard, which might gain the copy instead.
     expected_hits = collection.search(queries[0], k=10, nprobe=1)["hits"]
+    expected_two_list_hits = collection.search(queries[0], k=100, nprobe=2)["hits"]
 
     def check_hits() -> None:
         for result in collection.search_batch(queries, k=10, nprobe=1):
             assert result["hits"] == expected_hits
+        # Too few queries to make the second list's shard hot.
+        for result in collection.search_batch(queries[:2], k=100, nprobe=2):
+            assert result["hits"] == expected_two_list_hits
 
     with repeat_concurrently(check_hits):
         wait_until(has_last_segment_extra_copy, "the nearest list's shard has an extra copy")
+    check_hits()
     segments = collection.describe()["segments"]
     assert sum(len(segment["node_ids"]) > 2 for segment in segments) < len(segments) / 3
 

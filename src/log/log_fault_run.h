@@ -193,7 +193,6 @@ class FaultRun {
       if (!cluster_.IsRunning(node)) cluster_.StartNode(node);
       cluster_.RefreshAddresses(node);
     }
-    has_stale_addresses_ = false;
   }
 
   SimulatedCluster::CrashMode PickCrashMode() {
@@ -289,8 +288,6 @@ class FaultRun {
 
   // Returns whether every earlier loss of durable state is repaired.
   bool IsRepaired() {
-    // A leader may still make a former process a replica, and so lose its disk.
-    if (has_stale_addresses_) return false;
     const proto::LogEpochRecord record = cluster_.GetStoredRecord();
     const replication::Configuration& committed =
         record.committed_configuration();
@@ -366,9 +363,7 @@ class FaultRun {
     Trace("by", new_node);
     cluster_.TakeOverNode(new_node);
     for (const size_t node : GetCurrentNodes()) {
-      const bool is_informed = random_.GenerateBool(0.7);
-      if (is_informed) cluster_.RefreshAddresses(node);
-      has_stale_addresses_ |= !is_informed;
+      if (random_.GenerateBool(0.7)) cluster_.RefreshAddresses(node);
     }
     return new_node;
   }
@@ -444,7 +439,6 @@ class FaultRun {
   Random& random_;
   const MonotonicTime start_time_ = cluster_.GetTime();
   bool is_requesting_ = true;
-  bool has_stale_addresses_ = false;
   size_t payload_count_ = 0;
   std::set<std::string> proposed_payloads_;
   std::set<std::string> refused_payloads_;

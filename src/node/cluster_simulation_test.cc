@@ -3,6 +3,7 @@
 // seed and prints its faults and the nodes' messages.
 
 #include <optional>
+#include <utility>
 
 #include "base/logging.h"
 #include "node/simulated_clients.h"
@@ -15,7 +16,8 @@
 namespace sivf {
 namespace {
 
-constexpr uint64_t kDefaultSeedCount = 800;
+constexpr uint64_t kDefaultSeedCount = 1000;
+constexpr uint64_t kLostNodeSeedCount = 100;
 constexpr int kFaultCount = 10;
 
 // A few dozen writes cause checkpoints and trimming.
@@ -67,7 +69,11 @@ struct RunPlan {
 class ClusterFaultRun {
  public:
   ClusterFaultRun(uint64_t seed, SimulationCoverage& coverage)
-      : plan_(seed), nodes_(seed, plan_.node_count, plan_.options, coverage) {}
+      : ClusterFaultRun(seed, RunPlan(seed), coverage) {}
+
+  ClusterFaultRun(uint64_t seed, RunPlan plan, SimulationCoverage& coverage)
+      : plan_(std::move(plan)),
+        nodes_(seed, plan_.node_count, plan_.options, coverage) {}
 
   // Destroys the clients' tasks before the clients.
   ~ClusterFaultRun() { nodes_.GetLoop().Terminate(); }
@@ -191,6 +197,19 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
                  "checkpoints",
                  "checkpoints larger than a message",
                  "automatic flushes"});
+}
+
+TEST_P(ClusterSimulationTest, LosesNoWriteWhenNodesRestartBesideALostOne) {
+  SimulationCoverage coverage;
+  const bool is_full_run = RunSeeds(
+      kLostNodeSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
+        RunPlan plan(seed);
+        plan.recreates_collection = false;
+        plan.fault_weights["restart_beside_lost_node"] = 12;
+        ClusterFaultRun(seed, plan, coverage).Run();
+      });
+  CheckCoverage(coverage, is_full_run, {"restarts beside a lost replica"});
 }
 
 TEST_P(ClusterSimulationTest, ReplaysSeedIdentically) {

@@ -77,6 +77,35 @@ TEST(SearchBatcherTest, LimitsTheProbedListsOfAdmittedRequests) {
   EXPECT_EQ(refused_indexes, std::vector{kAdmittedCount});
 }
 
+TEST(SearchBatcherTest, RefusesSmallSearchesBeyondTheirLimit) {
+  constexpr size_t kAdmittedCount = 4096;
+  MaintainedCollection collection({});
+  collection.UpsertRows(0, 10);
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t client = collection.GetClientIndex();
+  EventLoop& loop = nodes.GetContext(client).loop;
+  const RowBatch query = collection.GenerateRows(0, 1);
+
+  // Admitted searches then wait for a read index.
+  nodes.IsolateNode(client);
+  std::vector<size_t> refused_indexes;
+  for (size_t i = 0; i <= kAdmittedCount; ++i) {
+    Spawn(loop,
+          nodes.GetService(client).Search(
+              MaintainedCollection::kName,
+              {.queries = MakeRequestVectors(query.GetVectors()),
+               .options = {.k = 1},
+               .arrival_time = loop.GetTime()}),
+          [&, i](const auto& results) {
+            if (absl::IsResourceExhausted(results.status())) {
+              refused_indexes.push_back(i);
+            }
+          });
+  }
+  nodes.RunFor(2s);
+  EXPECT_EQ(refused_indexes, std::vector{kAdmittedCount});
+}
+
 TEST(SearchBatcherTest, QueuesConcurrentLargeSearchesAndAnswersAll) {
   MaintainedCollection collection({});
   collection.UpsertRows(0, 4000);

@@ -28,7 +28,7 @@ class SimulatedDamage {
   }
 
   // While a log replica is lost, the restart of another one leaves no recovered
-  // majority. The log then waits for an operator, as specified.
+  // majority, so the data never moves. RestartBesideLostNode covers that state.
   void PrepareProcessExit() {
     if (is_log_replica_lost_) AwaitRepair();
   }
@@ -129,6 +129,24 @@ class SimulatedDamage {
                                              nodes_.GetMachineNodeId(machine));
     nodes_.TakeOutOfService(machine);
     nodes_.GetFileSystem(machine).Wipe();
+  }
+
+  // Restarts one or all other nodes while a node is lost. The log may then wait
+  // for that node, so it returns on an empty disk before its data has moved.
+  void RestartBesideLostNode() {
+    LoseNode();
+    if (!lost_machine_.has_value()) return;
+    nodes_.RunFor(random_.GenerateDuration({0s, 5s}));
+    for (const size_t machine : random_.GenerateBool()
+                                    ? nodes_.GetMachines()
+                                    : std::vector{nodes_.ChooseMachine()}) {
+      nodes_.ReportFault("restart", machine);
+      nodes_.RestartNode(machine, nodes_.ChooseCrashMode());
+    }
+    nodes_.CountCoverage("restarts beside a lost replica",
+                         is_log_replica_lost_);
+    nodes_.RunFor(random_.GenerateDuration({0s, 10s}));
+    StartLostNode();
   }
 
   // Starts a second process of a node on another machine, with an empty or a
@@ -292,6 +310,10 @@ class SimulatedDamage {
                                   });
     });
     nodes_.CountCoverage("replaced nodes");
+    StartLostNode();
+  }
+
+  void StartLostNode() {
     is_log_replica_lost_ = false;
     nodes_.PutInService(*std::exchange(lost_machine_, std::nullopt));
   }

@@ -76,6 +76,8 @@ class SimulatedFaults {
         {"corrupt_files", 2, [this] { damage_.CorruptFiles(); }},
         {"remove_files", 1, [this] { damage_.RemoveFiles(); }},
         {"lose_node", 2, [this] { damage_.LoseNode(); }},
+        {"restart_beside_lost_node", 0,
+         [this] { damage_.RestartBesideLostNode(); }},
         {"duplicate_process", 2, [this] { damage_.DuplicateProcess(); }},
         {"lose_catalog", 1, [this] { damage_.LoseCatalog(); }},
         {"heal", 6, [this] { HealFaults(); }}};

@@ -1,0 +1,96 @@
+# Review of the weakened checks
+
+Earlier commits loosened several checks without an independent review. An independent model-run review ran the old form of each on `0af7c4c` or later.
+
+| Check | Verdict |
+|---|---|
+| `DEADLINE` | The old check was wrong under loss on the client's link. The replacement is as strict, except there for calls without a result. |
+| Log simulation | Restored |
+| Cluster simulation: seeds | Restored |
+| Cluster simulation: restarts beside a lost replica; disk damage during recreations | They hide an [open bug](bug-two-running-replicas-do-not-serve.md). The restarts are now checked for lost writes. |
+| Two scripted log tests | They hide the same bug. |
+| `TailMemoryTest` | Growth is restored. 4 MiB is not met, and is expected to fail. |
+| Hot-shard tests | The old checks were wrong. The comparison that one lost is restored. |
+| Drift test | Restored for `l2`. For `cosine` and `dot`, it hides a regression, and is expected to fail. |
+| `CalibrationTest` | Confirmed |
+| The 429 tests | The old checks were wrong. The case that they lost has a new test. |
+| The restore-settings test | Confirmed |
+
+## `DEADLINE`
+
+The exception for a gap of `/livez` was already in the check before `c2f041e`. Without monitor files, as in all of `scripts/test`, the two checks are equal.
+
+In the [namespace runs](namespace-run.md), the old check flagged 58 results whose node had answered within `timeout_ms`. The promise is that a node *sends* its
+result in time, so it was wrong. With `respond-late`, both flagged the same 60 late results.
+
+Of 5 unanswered calls in that run, the present check flagged 1. Correct nodes also had 1 to 6 such calls per run, so flagging all is no test either.
+The record cannot tell a late response that was lost from a prompt one that was lost. The driver therefore prints both counts.
+
+## Log simulation
+
+Without the wait for addresses, seeds 0 to 19,999 pass, so the wait is removed. They include 6,619 and 7,604, but later changes have probably altered those
+executions, so this does not show a fix. A former process that becomes a replica, beside a damaged disk, is still two losses, and a new seed may stall on it.
+A directed schedule for that state gave no stall in 810 seeds. It then aborted, with and without the wait, on a check of the harness for a node that was
+not running; we discarded it without finding the cause.
+
+## Cluster simulation
+
+The stalls below predate `0fd13be`, which fixes one case of their bug.
+
+Seeds 800 to 999 pass, and are back.
+
+With restarts beside a lost replica, 7 of 10 shards of 20 seeds stalled until the timeout (seeds 2, 53, 64, 115, 134, 149 and 169). The old check was right: two
+replicas run, and the collection stops. `k19_two_running_replicas_do_not_serve.py` is its strict form, expected to fail. Avoiding the restarts also left their safety
+unchecked. `LosesNoWriteWhenNodesRestartBesideALostOne` now performs them, returns the lost node on an empty disk, and applies all other checks. It has its own seeds,
+so the existing executions are unchanged. 600 seeds pass.
+
+With disk damage during recreations, 2 of 10 shards of 20 seeds stalled (37 and 46), both on the recreated collection; none showed a wrong answer. The case `unjoined_replica` of that
+script is the strict form. **This restriction stays.** We tried to lift it with a client that drops a stopped collection after 20 s, and 4 of 10 shards of 40 seeds still stalled:
+a drop is an entry of the collection's log, so a collection without a quorum cannot be dropped either.
+
+## Scripted log tests
+
+With a power loss, `RecoversFromLeaderThatStoreConfirms` and `RestartedFollowerJoinsNoQuorumUntilConfirmed` fail on all five seeds. The replacements are not as strict.
+The old behavior was unsafe as long as a rebooted follower [cannot be told from a replacement](process-identity.md#what-is-impossible), but the result is an outage with two running
+replicas. The case `follower_reboot` is the strict form. `RebootedFollowerWaitsUnlessTheThirdIsExcluded` checks that the wait loses nothing.
+
+## `TailMemoryTest`
+
+| Rows | 2,000 | 200,000 | 2,000,000 | 20,000,000 |
+|---|---|---|---|---|
+| Peak bytes | 7,184,120 | 7,213,848 | 7,254,104 | 7,337,848 |
+
+The tested growth is 0.56%, so the limit is 1% again. 4 MiB cannot hold since `11beb67`: 256 queries reserve 12 `k` + 64 deferred rows of 32 bytes each, over 5 MiB.
+The documented bound, proportional to queries × `k`, holds. The limit is now 8 MiB instead of 16.
+
+## Hot shards
+
+With two lists, the process test failed 1 of 8 runs: the second list's shard gained the copy, which the documented rule allows. The simulated test failed 1 of 10 seeds with two lists, where no shard
+gained a copy, and none with one. A load that is divided between two shards need not reach the rule's thresholds.
+
+But `82b4fc1` also reduced the compared hits from 100 of two lists to 10 of one. The process test compares both again, with too few queries of two lists to move the load.
+
+## Drift
+
+| Scanned share | `l2` | `cosine` | `dot` | `cosine`, supplied centroids |
+|---|---|---|---|---|
+| `246996a`, one run | 0.66 | 0.50 | 0.58 | 0.47 |
+| `0695b4c`, one run | 0.64 | 0.89 | 0.84 | 0.88 |
+| `0af7c4c`, five runs | 0.59 to 0.64 | 0.87 to 0.88 | 0.84 to 0.85 | 0.92 to 0.93 |
+
+The limit of 1 let a regression pass: queries like a few drifted rows now scan up to twice the rows. Recall was at least 0.987, so it costs time, not answers. No fix was tried,
+since scanning less risks recall.
+
+## `CalibrationTest`
+
+Seeds 1 to 16 give 0.9726 to 0.9848, with a mean of 0.979 and a standard deviation of 0.003. One seed would exceed 0.985 after about one in 30 unrelated changes of the random sequence, so the old
+check was wrong. The mean of four has the same limit and half the noise, so it detects an expected recall above 0.985 more often. The lower bound applies to four seeds instead of one.
+
+## 429
+
+The old tests required that one batch makes a node refuse a small search. docs/overload.md promises the opposite, and the HTTP test now asserts that. Status, code and `Retry-After` are checked as before.
+However, we found no remaining test in which a whole node refuses small searches. `RefusesSmallSearchesBeyondTheirLimit` adds that.
+
+## Restore settings
+
+The test's target lacked the backup's `target_recall`, and a restore must refuse such a target. Only the setup changed. `test_restore_refuses_a_target_with_patched_settings` checks that refusal.
