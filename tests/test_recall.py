@@ -86,7 +86,7 @@ def test_recall_endpoint_reports_what_unseen_items_get_among_near_duplicates(col
 
 
 def test_target_recall_sets_the_recall_and_the_scanned_rows(collection):
-    rows = np.random.default_rng(1).standard_normal((ROW_COUNT + QUERY_COUNT, 16), np.float32)
+    rows = np.random.default_rng(1).standard_normal((ROW_COUNT + 3 * QUERY_COUNT, 16), np.float32)
     rows, queries = np.split(rows, [ROW_COUNT])
     import_vectors(collection, rows)
 
@@ -95,6 +95,7 @@ def test_target_recall_sets_the_recall_and_the_scanned_rows(collection):
         collection.client.call("PATCH", collection.path, {"target_recall": target_recall})
         collection.post("compact")  # Waits for the calibration.
         recall, scanned_share = datasets.measure_recall(collection, "l2", rows, queries)
+        print(f"{target_recall=}, {recall=}, {scanned_share=}")
         assert target_recall <= recall <= target_recall + 0.6 * (1 - target_recall)
         scanned_shares.append(scanned_share)
 

@@ -106,7 +106,7 @@ def test_recall_holds_during_an_upgrade_and_small_k_is_calibrated_after_it(
     centers = random.standard_normal((12, 12), np.float32)
     groups = random.integers(len(centers), size=3 * ROW_COUNT)
     rows = centers[groups] + random.standard_normal((len(groups), 12), np.float32)
-    queries = centers[0] + random.standard_normal((500, 12), np.float32)
+    queries = centers[0] + random.standard_normal((QUERY_COUNT, 12), np.float32)
     import_groups(products, "l2", rows, groups)
     products.delete(np.flatnonzero(groups == 0).tolist())
 

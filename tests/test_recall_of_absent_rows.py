@@ -20,7 +20,7 @@ def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
     centers = random.standard_normal((CATEGORY_COUNT, DIMENSION), np.float32)
     categories = random.integers(CATEGORY_COUNT, size=ROW_COUNT)
     rows = centers[categories] + random.standard_normal((ROW_COUNT, DIMENSION), np.float32)
-    queries = centers[0] + random.standard_normal((QUERY_COUNT, DIMENSION), np.float32)
+    queries = centers[0] + random.standard_normal((5 * QUERY_COUNT, DIMENSION), np.float32)
     collection.create(DIMENSION, attributes={"category": "integer"}, auto_compaction=False)
     attributes = [{"category": category} for category in categories.tolist()]
     MirroredCollection(collection).import_rows(range(ROW_COUNT), rows, attributes)
@@ -34,9 +34,12 @@ def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
         collection.post("compact", full=True)
 
     brute_force = BruteForce("l2", rows)
-    for k in (1, 10, 50):
-        meter = RecallMeter(collection, brute_force, queries, k, categories != 0, **options)
+    # The recall of one query varies the most at k = 1.
+    for k, query_count in ((1, len(queries)), (10, 2 * QUERY_COUNT), (50, QUERY_COUNT)):
+        sample = queries[:query_count]
+        meter = RecallMeter(collection, brute_force, sample, k, categories != 0, **options)
         measurement = meter.measure_recall()
+        print(f"{removal}, k={k}: {measurement}")
         assert measurement.recall >= 0.95, f"k={k}"
         assert measurement.scanned_share < 0.6, f"k={k}"
 
