@@ -24,3 +24,6 @@ receives the same messages as in the first run, and the other side the same as i
 | A recovery needs a response from the lost nodes | Recovery after their loss |
 
 **Test.** `tests/known_bugs/known/k05_old_quorum_acknowledges_after_recover.py --case isolated`, expected to fail.
+
+**Correction.** An independent model-run test found that the command skipped its check if a cut-off node was the first endpoint, since that node considers
+itself live. It now checks the view of every endpoint (`test_recovery_is_refused_while_a_node_without_a_lease_serves`).

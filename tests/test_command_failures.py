@@ -170,7 +170,10 @@ def test_ready_command_uses_plain_readyz_if_the_parameter_is_refused(
 
 
 @pytest.mark.parametrize("is_lost_node_serving", [True, False])
-def test_recovery_is_refused_while_a_node_without_a_lease_serves(is_lost_node_serving):
+@pytest.mark.parametrize("is_lost_node_first", [False, True])
+def test_recovery_is_refused_while_a_node_without_a_lease_serves(
+    is_lost_node_serving, is_lost_node_first
+):
     posted_paths = []
 
     class PartitionedNodeHandler(BaseHTTPRequestHandler):
@@ -189,7 +192,7 @@ def test_recovery_is_refused_while_a_node_without_a_lease_serves(is_lost_node_se
             self.send_body(
                 {
                     "node_id": "n1" if is_lost else "n0",
-                    "nodes": [{"node_id": "n1", "endpoint": endpoint, "live": False}],
+                    "nodes": [{"node_id": "n1", "endpoint": endpoint, "live": is_lost}],
                     "collections": [{"name": "items", "ready": is_lost and is_lost_node_serving}],
                 }
             )
@@ -206,7 +209,9 @@ def test_recovery_is_refused_while_a_node_without_a_lease_serves(is_lost_node_se
         for server in (live_server, lost_server):
             threading.Thread(target=server.serve_forever, daemon=True).start()
         try:
-            options = ["--endpoint", f"http://127.0.0.1:{live_server.server_port}"]
+            servers = [lost_server, live_server] if is_lost_node_first else [live_server]
+            endpoints = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+            options = ["--endpoint", ",".join(endpoints)]
             result = run_sivf("node", "recover", "--accept-data-loss", *options, check=False)
         finally:
             live_server.shutdown()

@@ -77,6 +77,33 @@ Task<absl::Status> CheckNodeServesNone(AsioEventLoop& loop,
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> RunChecks(AsioEventLoop& loop,
+                             std::vector<Task<absl::Status>> checks) {
+  const auto statuses = co_await WaitForAll(loop, std::move(checks));
+  for (const absl::Status& status : statuses) SIVF_CO_RETURN_IF_ERROR(status);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> CheckLostNodesOfView(AsioEventLoop& loop,
+                                        const ClientCredentials& credentials,
+                                        const std::string& endpoint) {
+  const json::value viewer = json::object{{"endpoint", endpoint}};
+  const auto cluster = co_await FetchOwnView(loop, credentials, viewer);
+  if (!cluster.ok()) co_return absl::OkStatus();
+  std::set<std::string> unready_names;
+  for (const json::value& collection : GetArrayField(*cluster, "collections")) {
+    if (GetBoolField(collection, "ready")) continue;
+    unready_names.insert(GetStringField(collection, "name"));
+  }
+  std::vector<Task<absl::Status>> checks;
+  for (const json::value& node : GetArrayField(*cluster, "nodes")) {
+    if (GetBoolField(node, "live")) continue;
+    checks.push_back(
+        CheckNodeServesNone(loop, credentials, node, unready_names));
+  }
+  co_return co_await RunChecks(loop, std::move(checks));
+}
+
 Task<absl::Status> AddOwnView(AsioEventLoop& loop,
                               const ClientCredentials& credentials,
                               json::value& node) {
@@ -149,24 +176,13 @@ Task<absl::StatusOr<json::value>> FetchClusterStatus(
 
 Task<absl::Status> CheckLostNodesAreStopped(AsioEventLoop& loop,
                                             ClusterEndpoints endpoints) {
-  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
-                           ClusterClient::Create(loop, endpoints));
-  const auto cluster = co_await FetchAnyView(loop, *client);
-  if (!cluster.ok()) co_return absl::OkStatus();
-  std::set<std::string> unready_names;
-  for (const json::value& collection : GetArrayField(*cluster, "collections")) {
-    if (GetBoolField(collection, "ready")) continue;
-    unready_names.insert(GetStringField(collection, "name"));
-  }
+  // The recovery may fail over to any endpoint, on either side of a partition.
   std::vector<Task<absl::Status>> checks;
-  for (const json::value& node : GetArrayField(*cluster, "nodes")) {
-    if (GetBoolField(node, "live")) continue;
-    checks.push_back(
-        CheckNodeServesNone(loop, endpoints.credentials, node, unready_names));
+  checks.reserve(endpoints.urls.size());
+  for (const std::string& url : endpoints.urls) {
+    checks.push_back(CheckLostNodesOfView(loop, endpoints.credentials, url));
   }
-  const auto statuses = co_await WaitForAll(loop, std::move(checks));
-  for (const absl::Status& status : statuses) SIVF_CO_RETURN_IF_ERROR(status);
-  co_return absl::OkStatus();
+  co_return co_await RunChecks(loop, std::move(checks));
 }
 
 }  // namespace sivf

@@ -22,7 +22,7 @@ Task<absl::StatusOr<boost::json::value>> FetchClusterStatus(
     AsioEventLoop& loop, ClusterEndpoints endpoints);
 
 // Yields FailedPrecondition if a node without a lease still serves a collection
-// for which the node at `endpoints` is not ready. Ignores unreachable nodes.
+// for which any node at `endpoints` is not ready. Ignores unreachable nodes.
 Task<absl::Status> CheckLostNodesAreStopped(AsioEventLoop& loop,
                                             ClusterEndpoints endpoints);
 
