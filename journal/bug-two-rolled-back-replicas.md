@@ -23,3 +23,6 @@ lives. It would not even help if whole machines are restored, since their etcd m
 **Cost.** While a replica is excluded, one entry and one write to etcd per 3 s for each log that receives writes.
 
 **Test.** `tests/known_bugs/known/k16_two_rolled_back_replicas_lose_writes.py`, expected to fail.
+
+**Independent check.** A model-run review found the argument sound only for three nodes whose etcd is unreachable or rolled back too. With an intact etcd, the leader
+could record each write there while only two replicas have it, at a cost in latency. That fix was not attempted. A fourth node also has evidence, which only it uses.
