@@ -12,8 +12,14 @@ an older release is not removed. A request to activate or drain the removed node
 
 **Rejected.** A mark in the manifest, set by the first command of version 2, needs a list of all such fields, and lags on a replica that is replaying.
 
-**Remaining.** An old node that joins under a new ID, or that receives its own activation, opens the upgrade again. Neither was tested.
+**Corrections.** An independent model-run test of this fix found two faults. A removed old controller kept its role although it could read no log, so no job
+ran; upgraded nodes now replace it (`ReplacesARemovedControllerOfAnOlderRelease`). That alone failed: a training then waited to install its model on that node.
+Trainings now skip removed nodes, and a removed node reads the log until it has been down, so that its drain proceeds as before. And the refusal of the activation was a 503, so `sivf node activate` failed
+over to the old node, which accepted; it is now a 400.
 
-**Cost.** The last old node answers 503 from its removal on, even if it never stopped.
+**Remaining.** An old node that joins under a new ID, or that receives its own activation, opens the upgrade again and can diverge
+(`tests/known_bugs/storage/reactivated_old_node_serves_diverged_state.py --new-id`, expected to fail). A fix must store the end of the upgrade durably, which was not attempted.
+
+**Cost.** A removed old node that never stopped also answers 503 once the log replicas have restarted.
 
 **Test.** `test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade` in `tests/compatibility/test_rolling_upgrade.py`.

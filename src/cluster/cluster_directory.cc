@@ -216,6 +216,17 @@ class StoreBackedDirectory final : public ClusterDirectory {
     }
   }
 
+  // A removed node of an older release may be refused the logs, and never
+  // resigns for that reason.
+  bool NeedsNewController() const {
+    const auto member = view_->members.find(view_->controller_node_id);
+    if (member == view_->members.end())
+      return view_->controller_node_id.empty();
+    return member->second.state == proto::NodeIntent::REMOVED &&
+           member->second.registration.state_version() <
+               registration_.state_version();
+  }
+
   // Returns the next write that the store needs from this node, if any.
   std::optional<Write> FindMissingWrite() const {
     if (!claim_.IsClaimed() || is_stopped_) return std::nullopt;
@@ -229,7 +240,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
           {MakeClusterKey(KeyKind::kLiveness, node_id), holder, lease_id_});
       const NodeId& controller = view_->controller_node_id;
       if (registration_.is_controller() &&
-          (controller == node_id || (controller.empty() && is_candidate_))) {
+          (controller == node_id || (NeedsNewController() && is_candidate_))) {
         // A holder without a node ID starts an election.
         writes.push_back(
             {MakeClusterKey(KeyKind::kController, ""),

@@ -30,6 +30,11 @@ bool NodeTracker::IsLive(const NodeId& node_id) const {
          !reachability_.IsStalled(node_id);
 }
 
+bool NodeTracker::IsRemoved(const NodeId& node_id) const {
+  return directory_.GetView()->members.at(node_id).state ==
+         proto::NodeIntent::REMOVED;
+}
+
 NodeIds NodeTracker::GetAbsentNodes(Duration min_duration) const {
   NodeIds node_ids;
   for (const auto& [node_id, start_time] : absence_start_times_) {

@@ -22,6 +22,9 @@ class NodeTracker {
   // disk. Any other node is absent.
   bool IsLive(const NodeId& node_id) const;
 
+  // Requires that `node_id` is a member.
+  bool IsRemoved(const NodeId& node_id) const;
+
   // Returns the nodes that have been absent for at least `min_duration`.
   NodeIds GetAbsentNodes(Duration min_duration) const;
 

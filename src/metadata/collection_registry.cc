@@ -63,8 +63,16 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
           AddNewLogCheck(log_options, directory.GetCatalog()))) {
-  log_service_->SetOlderCallerCheck(
-      [this] { return CheckUpgradeIsOpen(directory_); });
+  log_service_->SetOlderCallerCheck([this] {
+    return has_older_node_remained_ ? absl::OkStatus()
+                                    : CheckUpgradeIsOpen(directory_);
+  });
+  directory_.Subscribe([this] {
+    has_older_node_remained_ =
+        CheckUpgradeIsOpen(directory_).ok() ||
+        (has_older_node_remained_ &&
+         !CheckNodesUpgraded(directory_, kStateVersion).ok());
+  });
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);

@@ -144,6 +144,7 @@ def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_
         old_collection.describe()
         removal = {"node_id": "n3", "state": "removed"}
         assert client.call("POST", state_path, removal)["state"] == "removed"
+        old_collection.describe()
         process.send_signal(signal.SIGSTOP)
         for node_id in cluster.node_ids[:3]:
             # Gets 503 until that node has seen the end of the upgrade.
@@ -151,8 +152,12 @@ def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_
         process.send_signal(signal.SIGCONT)
         wait_until(lambda: is_live(cluster, "n3"), "n3 registers again")
         assert old_collection.send("search", vector=[1] * DIMENSION).status in (503, 504)
+        collection.upsert(range(10), generate_vectors(10, DIMENSION, seed=1))
+        collection.compact()
         activation = {"node_id": "n3", "state": "active"}
-        assert_error(client.send("POST", state_path, activation), 503, "UNAVAILABLE", "upgraded")
+        # After a retryable error, a client would fail over to the older node, which accepts.
+        response = client.send("POST", state_path, activation)
+        assert_error(response, 400, "INVALID_ARGUMENT", "upgraded")
     cluster.start()
     client.call("POST", state_path, activation)
 

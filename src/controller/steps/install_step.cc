@@ -89,7 +89,11 @@ Task<absl::Status> InstallModel(const Scope& scope,
   proto::InstallFilesRequest request;
   *request.add_models() = model;
   std::vector<InstallTask> tasks;
-  const NodeIds node_ids = scope.term.GetNodes().GetLiveNodes();
+  const NodeTracker& nodes = scope.term.GetNodes();
+  NodeIds node_ids = nodes.GetLiveNodes();
+  // A removed node may be refused the log, and would then never respond.
+  std::erase_if(node_ids,
+                [&](const NodeId& id) { return nodes.IsRemoved(id); });
   for (const NodeId& node_id : node_ids) {
     tasks.push_back(InstallOnNode(scope, node_id, request));
   }

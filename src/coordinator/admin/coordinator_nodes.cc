@@ -132,7 +132,10 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
   }
   if (member->second.registration.state_version() < kStateVersion &&
       intent.state() != proto::NodeIntent::REMOVED) {
-    SIVF_CO_RETURN_IF_ERROR(CheckUpgradeIsOpen(directory_));
+    // A retry could reach the older node itself, which would accept.
+    if (const auto status = CheckUpgradeIsOpen(directory_); !status.ok()) {
+      co_return absl::InvalidArgumentError(status.message());
+    }
   }
   Catalog& catalog = directory_.GetCatalog();
   if (intent.state() == proto::NodeIntent::ACTIVE) {
