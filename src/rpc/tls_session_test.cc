@@ -30,6 +30,7 @@ TEST(TlsSessionTest, AbsoluteHostNameMatchesWithAndWithoutTheFinalDot) {
   EXPECT_OK(verify_certificate("host.sivf.test.."));
   EXPECT_OK(verify_certificate("host.sivf.test"));
   EXPECT_FALSE(verify_certificate("other.sivf.test.").ok());
+  EXPECT_FALSE(verify_certificate("other.sivf.test..").ok());
 }
 
 // HTTP libraries remove the final dot of a URL's host before they verify it.

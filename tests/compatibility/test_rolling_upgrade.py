@@ -153,7 +153,7 @@ def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_
         wait_until(lambda: is_live(cluster, "n3"), "n3 registers again")
         assert old_collection.send("search", vector=[1] * DIMENSION).status in (503, 504)
         collection.upsert(range(10), generate_vectors(10, DIMENSION, seed=1))
-        collection.compact()
+        collection.post("compact")
         activation = {"node_id": "n3", "state": "active"}
         # After a retryable error, a client would fail over to the older node, which accepts.
         response = client.send("POST", state_path, activation)
