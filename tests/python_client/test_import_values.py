@@ -230,7 +230,7 @@ def test_id_column_is_selected_with_or_without_the_number_sign(header, id_column
     assert rows.ids.tolist() == [70]
 
 
-@pytest.mark.parametrize("header", ["# id x", "id x", "x ID", '"id" "x"'])
+@pytest.mark.parametrize("header", ["# id x", "id x", "x ID", '"id" "x"', "'id' 'x'"])
 def test_header_with_spaces_as_delimiters_is_refused(header):
     with pytest.raises(sivf.InvalidArgumentError, match="expected the delimiter ','"):
         open_text_shards(".csv", f"{header}\n70 5\n")
@@ -246,6 +246,13 @@ def test_whole_decimal_that_float_would_round_is_refused(value):
     pq.write_table(pa.table({"x": column, "embedding": [[1.0]]}), "v.parquet")
     with pytest.raises(sivf.InvalidArgumentError, match="would round"):
         read_column(open_dataset("v.parquet"))
+
+
+@pytest.mark.parametrize(("value", "text"), [(7, "007"), (7.0, "7"), ("", "")])
+def test_row_order_check_accepts_other_forms_of_an_id(value, text):
+    pq.write_table(pa.table({"id": [value], "embedding": [[1.0]]}), "v.parquet")
+    Path("m.csv").write_text(f"id,x\n{text},5\n")
+    assert read_column(open_dataset("v.parquet", "m.csv", first_id=0)) == ["5"]
 
 
 @pytest.mark.parametrize("codes", [["A1", "B2", "C3"], [7, 8, 9]])

@@ -238,7 +238,9 @@ class Dataset:
 
 
 def _convert_to_texts(table: pa.Table, column: str, _first_row: int) -> NDArray[Any]:
-    return np.array(list(map(str, list_values(table[column]))), object)
+    """Equates the forms in which file formats store one ID: 7, 007 and 7.0, or empty and null."""
+    texts = ("" if value is None else str(value) for value in list_values(table[column]))
+    return np.array([re.sub(r"^0*(\d+)(\.0*)?$", r"\1", text) for text in texts], object)
 
 
 def _read_ids(

@@ -95,7 +95,7 @@ class CsvFile(TextFile):
         header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
         # The default delimiter of numpy.savetxt is a space.
         words = header.removeprefix("#").lower().split()
-        has_spaces = len(words) > 1 and not {"id", '"id"'}.isdisjoint(words)
+        has_spaces = len(words) > 1 and not {"id", '"id"', "'id'"}.isdisjoint(words)
         other_delimiters = ",;\t| " if has_spaces else ",;\t|"
         if delimiter not in header and set(header) & set(other_delimiters):
             raise InvalidArgumentError(
