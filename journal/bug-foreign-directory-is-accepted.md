@@ -8,6 +8,4 @@ drop in the clone deletes the original's collection: through two foreign nodes, 
 **Cause.** Log entries match by epoch and index alone, and a checkpoint replaces stable entries unchecked. Only a starting node's catalog is reviewed,
 and an empty etcd accepts any. A cluster ID would not help, since clones share it.
 
-**State.** Open. No fix was attempted yet.
-
-**Test.** `tests/known_bugs/known/k04_foreign_directory_is_accepted.py`, expected to fail.
+**Fixes and tests.** See the entries for [the log](bug-diverged-log-is-accepted.md) and [the catalog](bug-foreign-catalog-drops-collection.md).
