@@ -105,6 +105,20 @@ float InterpolateCalibratedMargin(const ProbeGoal& goal, double row_count) {
          (distance * distance * distance * std::abs(first - second));
 }
 
+// Returns the greatest calibrated margin from k to `spanned_row_count` rows. If
+// a filter correlates with the query, the hits lie among fewer rows than its
+// selectivity implies.
+float GetMaxCalibratedMargin(const ProbeGoal& goal, double spanned_row_count) {
+  float margin = std::max(InterpolateCalibratedMargin(goal, goal.k),
+                          InterpolateCalibratedMargin(goal, spanned_row_count));
+  for (const uint32_t k : kReplayedKs) {
+    if (k > goal.k && k < spanned_row_count) {
+      margin = std::max(margin, InterpolateCalibratedMargin(goal, k));
+    }
+  }
+  return margin;
+}
+
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
 double GetProbeFactor(const ProbeGoal& goal) {
@@ -198,7 +212,7 @@ class ProbeRule {
       list_count_ = std::max(list_count_, models[model].list_count);
       row_count_ += models[model].row_count;
     }
-    calibrated_margin_ = InterpolateCalibratedMargin(goal, CountSpannedRows());
+    calibrated_margin_ = GetMaxCalibratedMargin(goal, CountSpannedRows());
   }
 
   ProbeDecision Decide() const {

@@ -175,6 +175,21 @@ TEST(ProbeRuleTest, AppliesAReplayedMarginOnlyNearItsK) {
   EXPECT_THAT(lists.Decide(goal, progress).ranks, testing::SizeIs(240));
 }
 
+TEST(ProbeRuleTest, FilterKeepsTheMarginsBetweenKAndTheSpannedRows) {
+  const TestLists lists;
+  const ProbeProgress progress = MakeProgress(
+      16, 0.5 * lists.Rank(kListCount).distances[0], /*match_count=*/160);
+  for (const size_t k_index : {0, 2}) {
+    std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
+    margins[k_index] = kExhaustiveMargin;
+    const ProbeGoal goal{.k = 1,
+                         .has_filter = true,
+                         .allowed_miss_share = 0.05,
+                         .replayed_margins = margins};
+    EXPECT_THAT(lists.Decide(goal, progress).ranks, testing::SizeIs(240));
+  }
+}
+
 TEST(ProbeRuleTest, DistrustsALowMarginIfAQueryNeedsFarMoreListsThanTheMean) {
   const TestLists lists;
   ProbeGoal goal = kGoal;
