@@ -32,7 +32,7 @@ Recall and scanned share of 1,000 queries, in one run each, when there were six 
 **What failed.** An earlier attempt ran real searches for each `k`, and made calibration too slow under ASan. A truth of 1,050 rows for every query
 doubled the CPU time of two simulations that calibrate often (57 s against 27 s). With a deep truth for a part of the queries, and none in few dimensions, they take 1.3 times as long.
 
-**What remains.** Long rows cost far more lists than hold them; always scanning just their lists was not tried. One row that is much longer than all others
-hides later, shorter promotions from the trigger. Until the last node is upgraded, a small `k` has the old recall.
+**What remains.** Long rows cost far more lists than hold them; always scanning just their lists was not tried. One row that was much longer than all others
+hid later, shorter promotions from the trigger ([fixed since](bug-long-row-hides-promotions.md)). Until the last node is upgraded, a small `k` has the old recall.
 
 **Tests.** `tests/test_recall_at_any_k.py` (0.72 to 0.82 without the fix), and `CalibrationPolicyTest.RecalibratesWhenASegmentAddsLongRows`.

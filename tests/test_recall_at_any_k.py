@@ -55,13 +55,29 @@ def test_small_k_finds_other_views_of_an_item(collection):
         )
 
 
-@pytest.mark.parametrize("is_promoted_later", [False, True])
-def test_dot_search_finds_few_long_rows(collection, is_promoted_later):
+def generate_unit_vectors() -> list[np.ndarray]:
+    """Returns rows and queries."""
     random = np.random.default_rng(1)
     vectors = random.standard_normal((100, 32))[random.integers(100, size=ROW_COUNT + QUERY_COUNT)]
     vectors = (vectors + 0.7 * random.standard_normal(vectors.shape)) / np.sqrt(1 + np.arange(32))
     vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
-    unit_rows, queries = np.split(vectors.astype(np.float32), [ROW_COUNT])
+    return np.split(vectors.astype(np.float32), [ROW_COUNT])
+
+
+def test_dot_search_finds_rows_promoted_below_the_longest_one(collection):
+    rows, queries = generate_unit_vectors()
+    rows[-1] *= 3.2
+    collection.create(rows.shape[1], metric="dot", auto_compaction=False)
+    import_vectors(collection, rows)
+    rows[:20] *= 3
+    datasets.insert_and_compact(collection, 0, rows[:20])
+
+    assert_reaches_target(RecallMeter(collection, BruteForce("dot", rows), queries, 10))
+
+
+@pytest.mark.parametrize("is_promoted_later", [False, True])
+def test_dot_search_finds_few_long_rows(collection, is_promoted_later):
+    unit_rows, queries = generate_unit_vectors()
     rows = np.concatenate([4 * unit_rows[:10], unit_rows[10:]])
     collection.create(rows.shape[1], metric="dot", auto_compaction=False)
     import_vectors(collection, unit_rows if is_promoted_later else rows)

@@ -51,6 +51,8 @@ constexpr double kMaxUnreservedTinyMiss = 0.01;
 // A row that is 5% longer than the others weighs as much as 265,000 of them.
 constexpr double kNormExponent = 256;
 constexpr double kLongRowGrowthFactor = 1.25;
+constexpr double kNormBinsPerDoubling = 8;
+constexpr size_t kMaxNormBinCount = 24;
 
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
@@ -205,6 +207,37 @@ double ComputeSoftMaxNorm(std::span<const double> norms) {
 bool HasGainedLongRows(double calibrated_norm, double current_norm) {
   return current_norm >
          calibrated_norm * std::pow(kLongRowGrowthFactor, 1 / kNormExponent);
+}
+
+NormHistogram ComputeNormHistogram(std::span<const double> norms) {
+  NormHistogram histogram;
+  for (const double norm : norms) {
+    if (!std::isnormal(norm)) continue;
+    // Rounding puts unit vectors in the center of a bin.
+    ++histogram[static_cast<int32_t>(
+        std::lround(kNormBinsPerDoubling * std::log2(norm)))];
+  }
+  while (histogram.size() > kMaxNormBinCount) {
+    const uint64_t row_count = histogram.begin()->second;
+    histogram.erase(histogram.begin())->second += row_count;
+  }
+  return histogram;
+}
+
+bool HasGainedLongRows(const NormHistogram& calibrated,
+                       const NormHistogram& current) {
+  std::map<int32_t, double, std::greater<>> excess_counts(current.begin(),
+                                                          current.end());
+  for (const auto& [index, row_count] : calibrated) {
+    excess_counts[index] -=
+        kLongRowGrowthFactor * static_cast<double>(row_count);
+  }
+  double excess_sum = 0;
+  for (const auto& [index, excess_count] : excess_counts) {
+    excess_sum += excess_count;
+    if (excess_sum > 0) return true;
+  }
+  return false;
 }
 
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,

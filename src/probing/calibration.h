@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -52,6 +53,18 @@ double ComputeSoftMaxNorm(std::span<const double> norms);
 // Compares results of ComputeSoftMaxNorm. Under kDot, even a few longer rows
 // are the first hits of many queries, so they invalidate a calibration.
 bool HasGainedLongRows(double calibrated_norm, double current_norm);
+
+// Row counts by a bin index that grows with the logarithm of the norm.
+using NormHistogram = std::map<int32_t, uint64_t>;
+
+// Returns a bounded number of bins, of which the lowest also counts all shorter
+// rows. Omits norms that are 0 or not finite.
+NormHistogram ComputeNormHistogram(std::span<const double> norms);
+
+// Returns whether the number of rows above any norm has grown notably. It is
+// coarser than the soft maximum, but longer rows cannot mask the growth.
+bool HasGainedLongRows(const NormHistogram& calibrated,
+                       const NormHistogram& current);
 
 // What one search found.
 struct RecallTrial {

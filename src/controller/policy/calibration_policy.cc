@@ -10,6 +10,7 @@
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
+#include "metadata/norm_bins.h"
 
 namespace sivf {
 namespace {
@@ -76,6 +77,22 @@ double CombineSoftMaxNorms(const proto::Manifest& manifest) {
   return ComputeSoftMaxNorm(norms);
 }
 
+NormHistogram CombineNormHistograms(const proto::Manifest& manifest) {
+  NormHistogram histogram;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    AddNormBins(segment.norm_bins(), histogram);
+  }
+  return histogram;
+}
+
+bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
+  NormHistogram calibrated;
+  AddNormBins(manifest.calibration().norm_bins(), calibrated);
+  return HasGainedLongRows(manifest.calibration().soft_max_norm(),
+                           CombineSoftMaxNorms(manifest)) ||
+         HasGainedLongRows(calibrated, CombineNormHistograms(manifest));
+}
+
 }  // namespace
 
 const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest) {
@@ -109,6 +126,8 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.set_added_row_count(manifest.added_row_count());
   calibration.set_last_segment_id(manifest.last_segment_id());
   calibration.set_soft_max_norm(CombineSoftMaxNorms(manifest));
+  *calibration.mutable_norm_bins() =
+      EncodeNormBins(CombineNormHistograms(manifest));
   return calibration;
 }
 
@@ -120,8 +139,7 @@ bool NeedsCalibration(const proto::Manifest& manifest, double added_share) {
           CountAddedRows(manifest) >= added_share * measured_count ||
           row_count <= kShrinkFactor * measured_count ||
           CountUncalibratedRows(manifest) >= kRewrittenShare * row_count ||
-          HasGainedLongRows(manifest.calibration().soft_max_norm(),
-                            CombineSoftMaxNorms(manifest)));
+          HasUncalibratedLongRows(manifest));
 }
 
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,

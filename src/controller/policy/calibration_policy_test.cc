@@ -2,6 +2,7 @@
 
 #include "base/test_support.h"
 #include "controller/policy/test_manifest.h"
+#include "metadata/norm_bins.h"
 
 namespace sivf {
 namespace {
@@ -43,6 +44,24 @@ TEST(CalibrationPolicyTest, RecalibratesWhenASegmentAddsLongRows) {
   EXPECT_TRUE(add_rows(1, 1.1));
   EXPECT_TRUE(add_rows(20, 1.1));
   EXPECT_FALSE(add_rows(1, 1.1));
+}
+
+TEST(CalibrationPolicyTest, RecalibratesForLongRowsBelowTheLongestOne) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_rows = [&](size_t row_count, double norm) {
+    *AddTestSegment(manifest, row_count).mutable_norm_bins() =
+        EncodeNormBins(ComputeNormHistogram(std::vector(row_count, norm)));
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  EXPECT_TRUE(add_rows(100'000, 1));
+  EXPECT_TRUE(add_rows(1, 100));
+  EXPECT_TRUE(add_rows(20, 3));
+  EXPECT_FALSE(add_rows(1, 3));
+  EXPECT_FALSE(add_rows(1000, 1));
+  EXPECT_FALSE(add_rows(1000, 0.5));
+  EXPECT_FALSE(add_rows(1000, 0));
 }
 
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {

@@ -6,6 +6,7 @@
 #include "attributes/record.h"
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
+#include "metadata/norm_bins.h"
 #include "metadata/segment_limits.h"
 #include "metadata/state_version.h"
 #include "probing/calibration.h"
@@ -20,12 +21,12 @@ namespace {
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
 
-double MeasureSoftMaxNorm(MatrixView rows) {
+std::vector<double> MeasureNorms(MatrixView rows) {
   std::vector<double> norms(rows.GetRowCount());
   for (size_t row = 0; row < norms.size(); ++row) {
     norms[row] = ComputeNorm(rows.GetRow(row));
   }
-  return ComputeSoftMaxNorm(norms);
+  return norms;
 }
 
 // Cuts a stream of rows into segments, and writes and loads them.
@@ -123,12 +124,16 @@ class SegmentBuilder {
         model_->GetMetric() == Metric::kDot &&
         CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok();
     double soft_max_norm = 0;
+    NormHistogram norm_histogram;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
         if (measures_norms) {
-          soft_max_norm = MeasureSoftMaxNorm(input.rows.GetVectors());
+          const std::vector<double> norms =
+              MeasureNorms(input.rows.GetVectors());
+          soft_max_norm = ComputeSoftMaxNorm(norms);
+          norm_histogram = ComputeNormHistogram(norms);
         }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
@@ -145,6 +150,7 @@ class SegmentBuilder {
     written_keys_.push_back(key);
     info = DescribeSegment(key, summary);
     info.set_soft_max_norm(soft_max_norm);
+    *info.mutable_norm_bins() = EncodeNormBins(norm_histogram);
     const auto manifest = context.GetLatestManifest();
     Throttle throttle = task_.MakeThrottle();
     co_return (co_await context.cache.LoadSegment(info, *manifest, throttle))
