@@ -118,6 +118,24 @@ TEST_F(MeasuredRecallTest, ControllerChangesTheFactorOncePerMeasurement) {
   EXPECT_NEAR(get_factor_after_samples(1), 2, 1e-9);
 }
 
+TEST_F(MeasuredRecallTest, SamplesMoreOftenWhileTheEstimateIsBelowTheTarget) {
+  const size_t node_index =
+      (collection_.GetClientIndex() + 1) % nodes_.GetNodeCount();
+  // The deficit is not significant, so the factor and the samples remain.
+  ReportSamples(0.946);
+  nodes_.RunFor(5s);
+  for (int i = 0; i < 20; ++i) {
+    const RowBatch query = collection_.GenerateRows(0, 1);
+    ASSERT_OK(nodes_.Search(node_index, MaintainedCollection::kName,
+                            query.GetVectors(), {.k = 1}));
+    nodes_.RunFor(200ms);
+  }
+  nodes_.RunFor(5s);
+
+  // ReportSamples contributes multiples of 100.
+  EXPECT_GT(GetMeasuredRecall(node_index).sample_count % 100, 10);
+}
+
 TEST_F(MeasuredRecallTest, RaisedFactorMakesSearchesMissFewerNeighbors) {
   constexpr uint32_t kK = 50;
   const RowBatch queries = collection_.GenerateRows(0, 300);

@@ -26,6 +26,12 @@ constexpr uint64_t kMaxWindowCount = 4;
 // Whatever its traffic, a node may spend this share of one core on checks.
 constexpr double kAllowedCoreShare = 0.002;
 
+// These replace the window and the share while IsLowRecallSuspected. At k = 1,
+// it takes about 60 samples to prove that a recall of 0.78 is below 0.95.
+constexpr Duration kLowRecallWindowDuration = 100ms;
+constexpr double kLowRecallCoreShare = 0.05;
+constexpr uint64_t kMaxLowRecallSampleCount = 1000;
+
 // Bounds the samples that wait for a controller.
 constexpr int kMaxUntakenSampleCount = 1024;
 
@@ -85,9 +91,12 @@ void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
   }
   CollectionSampling& sampling = found->second;
   SampleSelector& selector = sampling.selector;
+  const double core_share = IsLowRecallSuspected(collection->GetId())
+                                ? kLowRecallCoreShare
+                                : kAllowedCoreShare;
   selector.AddCredit(std::chrono::duration_cast<Duration>(
-      (now - std::exchange(sampling.last_search_time, now)) *
-      kAllowedCoreShare / samplings_.size()));
+      (now - std::exchange(sampling.last_search_time, now)) * core_share /
+      samplings_.size()));
   if (selector.ShouldOpenWindow(loop.GenerateRandomBits())) {
     if (auto permit = windows_.TryAcquire()) {
       selector.OpenWindow();
@@ -107,10 +116,21 @@ void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
       std::chrono::duration_cast<Duration>(work * SampleSelector::kWorkShare));
 }
 
+bool RecallSampler::IsLowRecallSuspected(CollectionId collection_id) const {
+  const auto found = estimates_.find(collection_id);
+  if (found == estimates_.end()) return false;
+  const proto::RecallEstimate& estimate = found->second;
+  return estimate.sample_count() < kMaxLowRecallSampleCount &&
+         estimate.mean_recall() < estimate.conditions().target_recall();
+}
+
 Task<> RecallSampler::RunWindow(std::shared_ptr<Collection> collection,
                                 CollectionSampling& sampling,
                                 Semaphore::Permit /*permit*/) {
-  co_await SleepFor(context_.loop, kWindowDuration);
+  const Duration duration = IsLowRecallSuspected(collection->GetId())
+                                ? kLowRecallWindowDuration
+                                : kWindowDuration;
+  co_await SleepFor(context_.loop, duration);
   const uint64_t query_count = sampling.selector.CloseWindow();
   const Duration work = co_await CheckQuery(
       *collection, std::exchange(sampling.query, {}), query_count);

@@ -46,6 +46,10 @@ class RecallSampler {
     SampledQuery query;  // Of the open window or the running check.
   };
 
+  // Returns whether the estimate is below the target, from so few samples that
+  // the controller may need more to raise the miss factor.
+  bool IsLowRecallSuspected(CollectionId collection_id) const;
+
   // Waits for the end of the open window, and checks its sample.
   Task<> RunWindow(std::shared_ptr<Collection> collection,
                    CollectionSampling& sampling, Semaphore::Permit permit);
