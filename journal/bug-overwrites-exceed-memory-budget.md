@@ -19,7 +19,7 @@ about 8 GiB refuses upserts before the tail has 1.5 GiB. A tail below half of th
 30 s away, which is the clients' whole retry timeout.
 
 **Not covered.** The coordinator decides by its own budget, so a smaller node is not protected from writes through a larger one. Training and builds
-have their own limits.
+have their own limits. Tails that no flush will free [do not count](bug-untrained-tails-refuse-upserts.md).
 
 **Tests.** `TailBudgetTest`. Only `k17_overwrites_exceed_memory_budget.py` covers the purge, since the unit tests and sanitizer builds do not use
 jemalloc.

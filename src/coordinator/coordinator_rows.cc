@@ -55,6 +55,22 @@ Service::Result<T> ConfirmRefusal(Collection& collection,
       collection.GetName(), GetMessage(status)));
 }
 
+// Exempts a write that adds no rows because its session answers it, such as the
+// retry of an applied write.
+Task<absl::Status> CheckTailBudget(const TailBudget& tail_budget,
+                                   Collection& collection,
+                                   const proto::WriteRows& write,
+                                   MonotonicTime deadline) {
+  const absl::Status status = tail_budget.CheckUpsert(collection);
+  if (status.ok() || write.session_id() == 0) co_return status;
+  // Another node may have acknowledged the write.
+  const auto snapshot = co_await collection.GetFreshSnapshot(deadline);
+  if (!snapshot.ok()) co_return status;
+  const bool is_answered = co_await collection.IsAnsweredBySession(
+      write.session_id(), write.sequence_number(), deadline);
+  co_return is_answered ? absl::OkStatus() : status;
+}
+
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
     const NodeContext& context, const TailBudget& tail_budget,
@@ -73,7 +89,8 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
         identity->sequence_number);
   }
   if (!vectors.values.empty()) {
-    SIVF_CO_RETURN_IF_ERROR(tail_budget.CheckUpsert(collection));
+    SIVF_CO_RETURN_IF_ERROR(co_await CheckTailBudget(
+        tail_budget, collection, command.write_rows(), deadline));
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);

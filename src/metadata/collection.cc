@@ -141,6 +141,19 @@ uint64_t Collection::EstimateTailBytes() {
          snapshots_.front().released_tail_bytes;
 }
 
+Task<bool> Collection::IsAnsweredBySession(uint64_t session_id,
+                                           uint64_t sequence_number,
+                                           MonotonicTime deadline) {
+  // Another thread modifies `state_` during ApplyOffLoop.
+  while (serialize_previous_state_) {
+    if (loop_.GetTime() >= deadline) co_return false;
+    co_await SleepFor(loop_, 1ms);
+  }
+  co_return state_->GetSessions()
+      .IsApplied(session_id, sequence_number)
+      .value_or(true);
+}
+
 Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
   return manifest_changed_.WaitUntil(deadline);
 }

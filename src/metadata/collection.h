@@ -72,6 +72,11 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // the earlier tails that the retained snapshots hold.
   uint64_t EstimateTailBytes();
 
+  // Returns whether the session table would answer this write without applying
+  // it, as of the latest snapshot. Returns false if `deadline` expires.
+  Task<bool> IsAnsweredBySession(uint64_t session_id, uint64_t sequence_number,
+                                 MonotonicTime deadline);
+
   // See CollectionState::SetMaxRemovedTailBytes.
   void SetMaxRemovedTailBytes(uint64_t byte_count) {
     max_removed_tail_bytes_ = byte_count;

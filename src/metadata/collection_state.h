@@ -36,6 +36,8 @@ class CollectionState {
 
   Snapshot GetSnapshot() const;
 
+  const SessionTable& GetSessions() const { return sessions_; }
+
   // Compacts the tail earlier: once its removed rows exceed both `byte_count`
   // and half of the live rows. No outcome depends on it, so nodes may differ.
   void SetMaxRemovedTailBytes(uint64_t byte_count) {

@@ -62,5 +62,35 @@ TEST_F(TailBudgetTest, RefusesOnlyUpsertsOfTheLargeTailUntilItsFlush) {
   EXPECT_OK(UpsertBatch("items", 0));
 }
 
+TEST_F(TailBudgetTest, AdmitsUpsertsIntoTailWhoseTrainingIsNotDue) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(kDimension);
+  settings.set_auto_compaction(true);
+  ASSERT_OK(nodes_.Call(0, &Service::CreateCollection, "untrained", settings));
+  for (int i = 0; i < 30; ++i) ASSERT_OK(UpsertBatch("untrained", i));
+}
+
+TEST_F(TailBudgetTest, AcknowledgesRetryOfAppliedWriteAtTheLimit) {
+  const auto session_id = nodes_.Call(0, &Service::CreateSession, "items");
+  ASSERT_OK(session_id);
+  const std::vector<float> values(kDimension, 1);
+  const auto upsert_row = [&](size_t node_index, uint64_t sequence_number) {
+    return nodes_
+        .Call(node_index, &Service::UpsertRows, "items", std::vector<RowId>{1},
+              MakeRequestVectors(MatrixView{values, kDimension}),
+              WriteIdentity{*session_id, sequence_number})
+        .status();
+  };
+  ASSERT_OK(upsert_row(0, 1));
+  absl::Status status;
+  for (int i = 0; i < 20 && status.ok(); ++i) status = UpsertBatch("items", i);
+  nodes_.RunFor(1s);
+  for (const size_t node_index : {0, 1, 2}) {
+    EXPECT_OK(upsert_row(node_index, 1));
+    EXPECT_THAT(upsert_row(node_index, 2),
+                IsError(absl::StatusCode::kResourceExhausted, "tails occupy"));
+  }
+}
+
 }  // namespace
 }  // namespace sivf

@@ -18,6 +18,10 @@ class TailBudget {
   // Returns ResourceExhausted if the total has reached the limit and
   // `collection` holds half of the limit, or if the total has reached twice the
   // limit and `collection` holds an equal share of the limit.
+  //
+  // Only memory that is freed without a further request counts, so a refusal
+  // ends by itself. If `collection` has auto_compaction off, the tails of all
+  // such collections count too.
   absl::Status CheckUpsert(Collection& collection) const;
 
  private:
