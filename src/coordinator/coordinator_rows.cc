@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/bytes.h"
+#include "coordinator/admission/search_cost.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
@@ -152,11 +153,15 @@ size_t CountFilterValues(const FilterExpression& expression) {
 // Returns `options` with the compiled `expression`.
 absl::StatusOr<SearchOptions> AddFilter(SearchOptions options,
                                         const AttributeSchema& schema,
+                                        const TailSnapshot& tail,
                                         const FilterExpression& expression) {
   SIVF_ASSIGN_OR_RETURN(const proto::Filter filter,
                         CompileFilter(schema, expression));
   SIVF_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
   options.filter_clause_count = CountClauses(filter);
+  if (options.filter_clause_count > kIncludedClauseCount) {
+    options.tail_rows_per_match = tail.EstimateRowsPerMatch(filter);
+  }
   return options;
 }
 
@@ -164,11 +169,11 @@ absl::StatusOr<SearchOptions> AddFilter(SearchOptions options,
 // the ownership of its inputs.
 Service::Result<SearchOptions> AddFilterByDeadline(
     const NodeContext& context, SearchOptions options,
-    std::shared_ptr<const proto::Manifest> manifest,
+    std::shared_ptr<const proto::Manifest> manifest, TailSnapshot tail,
     std::shared_ptr<const FilterExpression> expression,
     MonotonicTime deadline) {
   if (CountFilterValues(*expression) <= kMaxInlineFilterValueCount) {
-    co_return AddFilter(options, manifest->settings().attributes(),
+    co_return AddFilter(options, manifest->settings().attributes(), tail,
                         *expression);
   }
   const absl::Status timeout_error =
@@ -176,7 +181,8 @@ Service::Result<SearchOptions> AddFilterByDeadline(
   EventLoop& loop = context.loop;
   const auto compile = [=, &loop]() -> absl::StatusOr<SearchOptions> {
     if (loop.GetTime() >= deadline) return timeout_error;
-    return AddFilter(options, manifest->settings().attributes(), *expression);
+    return AddFilter(options, manifest->settings().attributes(), tail,
+                     *expression);
   };
   const auto result =
       StartTask(loop, RunOn(loop, context.query_executor, compile));
@@ -196,7 +202,7 @@ Task<SearchBatcher::Results> CheckAndSearch(
     SIVF_CO_ASSIGN_OR_RETURN(
         options, co_await AddFilterByDeadline(
                      context, options, collection->GetLatestSnapshot().manifest,
-                     filter, deadline));
+                     collection->GetLatestSnapshot().tail, filter, deadline));
   }
   SearchBatcher::Results results = co_await batcher.Search(
       collection, queries, options, deadline, request.has_successor);

@@ -68,6 +68,8 @@ struct SearchOptions {
   // request's `filter`.
   std::string compiled_filter;
   size_t filter_clause_count = 0;  // Of `compiled_filter`.
+  // TailSnapshot::EstimateRowsPerMatch of `compiled_filter`, or 0 if unknown.
+  size_t tail_rows_per_match = 0;
 };
 
 struct SearchRequest {

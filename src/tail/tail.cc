@@ -127,13 +127,37 @@ size_t TailSnapshot::CountUnsharedRows(const TailSnapshot& later) const {
   return row_count;
 }
 
+size_t TailSnapshot::EstimateRowsPerMatch(const proto::Filter& filter) const {
+  constexpr size_t kMaxSampleCount = 64;
+  constexpr size_t kMinMatchCount = 2;
+  constexpr size_t kPrimeStride = 2'654'435'761;
+  if (stored_row_count_ == 0) return 0;
+  size_t match_count = 0;
+  for (size_t count = 1; count <= kMaxSampleCount; ++count) {
+    const auto [chunk, row_index] =
+        LocateRow(count * kPrimeStride % stored_row_count_);
+    if (!chunk->GetRow(row_index).IsLiveAt(index_) ||
+        !MatchesFilter(filter, chunk->GetAttributeRecord(row_index))) {
+      continue;
+    }
+    if (++match_count == kMinMatchCount) return count / kMinMatchCount;
+  }
+  return 0;
+}
+
 LogIndex TailSnapshot::GetInsertIndex(size_t position) const {
+  const auto [chunk, row_index] = LocateRow(position);
+  return chunk->GetRow(row_index).insert_index;
+}
+
+std::pair<const TailChunk*, size_t> TailSnapshot::LocateRow(
+    size_t position) const {
   position += first_chunk_begin_;
   auto chunk = chunks_->begin();
   for (; position >= (*chunk)->GetCapacity(); ++chunk) {
     position -= (*chunk)->GetCapacity();
   }
-  return (*chunk)->GetRow(position).insert_index;
+  return {chunk->get(), position};
 }
 
 TailSnapshot TailSnapshot::SelectRows(LogIndex index_begin,

@@ -5,6 +5,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
@@ -47,6 +48,10 @@ class TailSnapshot {
                              std::string_view)>
           visit) const;
 
+  // Returns about how many stored rows there are per live row that matches
+  // `filter`, or 0 if a sample of 64 rows has too few matches.
+  size_t EstimateRowsPerMatch(const proto::Filter& filter) const;
+
   // Returns the number of live rows, in constant time.
   size_t GetRowCount() const { return live_row_count_; }
 
@@ -77,6 +82,9 @@ class TailSnapshot {
  private:
   friend class Tail;
   using ChunkList = std::vector<std::shared_ptr<TailChunk>>;
+
+  // Returns the chunk of the stored row at `position`, and its index there.
+  std::pair<const TailChunk*, size_t> LocateRow(size_t position) const;
 
   // Calls `visit` for each chunk with the range of its rows in this snapshot.
   void VisitChunks(

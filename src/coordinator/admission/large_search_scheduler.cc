@@ -44,6 +44,11 @@ constexpr double kAveragedSampleCount = 8;
 // Limits the effect of one stall on the average.
 constexpr double kMaxSampleRatio = 4;
 
+size_t GetAttributeQuotaIndex(const SearchCost& cost) {
+  if (cost.attribute_byte_count <= kMaxSearchBytes / 16) return 0;
+  return cost.attribute_byte_count <= kMaxSearchBytes / 2 ? 1 : 2;
+}
+
 }  // namespace
 
 std::optional<MonotonicTime> LargeSearchScheduler::AddSearch(
@@ -89,8 +94,8 @@ void LargeSearchScheduler::RemoveSearch(SearchId id, bool is_complete,
     size_class.flows.erase(search.collection_id);
   }
   if (entry.start_time.has_value() && search.cost.attribute_byte_count > 0) {
-    attribute_bytes_.RemoveUsage(search.collection_id,
-                                 search.cost.attribute_byte_count);
+    attribute_bytes_[GetAttributeQuotaIndex(search.cost)].RemoveUsage(
+        search.collection_id, search.cost.attribute_byte_count);
     // Searches of any class may wait for that memory. The shortest start first.
     for (auto& [class_index, waiting_class] : size_classes_) {
       waiting_class.AdvanceTime(now);
@@ -132,9 +137,9 @@ bool LargeSearchScheduler::MayStart(const SizeClass& size_class,
                                     const Flow& flow,
                                     const Search& search) const {
   if (search.cost.attribute_byte_count > 0 &&
-      !attribute_bytes_.HasRoom(search.collection_id,
-                                search.cost.attribute_byte_count,
-                                kMaxSearchBytes, kHardLimitAttributeBytes)) {
+      !attribute_bytes_[GetAttributeQuotaIndex(search.cost)].HasRoom(
+          search.collection_id, search.cost.attribute_byte_count,
+          kMaxSearchBytes, kHardLimitAttributeBytes)) {
     return false;
   }
   if (flow.running_count == 0 &&
@@ -190,8 +195,8 @@ bool LargeSearchScheduler::TryStartSearch(SizeClass& size_class,
     size_class.running_work += entry.search.cost.work;
     size_class.last_started_id = collection_id;
     if (entry.search.cost.attribute_byte_count > 0) {
-      attribute_bytes_.AddUsage(collection_id,
-                                entry.search.cost.attribute_byte_count);
+      attribute_bytes_[GetAttributeQuotaIndex(entry.search.cost)].AddUsage(
+          collection_id, entry.search.cost.attribute_byte_count);
     }
     entry.start_time = now;
     entry.start_work_integral = size_class.work_integral;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -93,7 +94,9 @@ class LargeSearchScheduler {
   std::map<SearchId, Entry> entries_;
   std::map<int, SizeClass> size_classes_;
   FairQuota bytes_;
-  FairQuota attribute_bytes_;  // Of the running searches.
+  // Of the running searches, in separate quotas by size, so that a batch does
+  // not delay much smaller searches.
+  std::array<FairQuota, 3> attribute_bytes_;
   std::vector<SearchId> started_ids_;
 };
 

@@ -27,8 +27,9 @@ constexpr Picoseconds kQueryTime = 10us;
 constexpr Picoseconds kHitTime = 300ns;
 constexpr Picoseconds kFilterByteTimePerNode = 2ns;
 
-// The time of a scan includes a filter with this many clauses.
-constexpr size_t kIncludedClauseCount = 8;
+// A filter with frequent matches is not charged for this many evaluations of a
+// clause, about one slice of a tail scan, so that its searches stay small.
+constexpr uint64_t kIncludedEvaluationCount = 500'000;
 
 // A moving average spans about this many queries.
 constexpr double kAveragedQueryCount = 32;
@@ -38,6 +39,16 @@ constexpr size_t kMaxScanRatioCount = 16'384;
 double GetTypicalRowCount(const SearchShape& shape) {
   return std::max(1.0, static_cast<double>(shape.segment_row_count) *
                            shape.probe_count / std::max(shape.list_count, 1U));
+}
+
+// A scan evaluates the filter only for rows that are nearer than the k-th match
+// so far: about k matches for each doubling of the scanned rows.
+uint64_t EstimateEvaluatedTailRows(const SearchShape& shape) {
+  const uint64_t rows_per_match = shape.options.tail_rows_per_match;
+  if (rows_per_match == 0) return shape.tail_row_count;
+  return std::min<uint64_t>(
+      shape.tail_row_count,
+      rows_per_match * shape.options.k * std::bit_width(shape.tail_row_count));
 }
 
 }  // namespace
@@ -72,11 +83,18 @@ SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
   // The queries of a chunk share the evaluations of the tail's rows.
   const size_t chunk_count =
       (shape.query_count + kChunkQueryCount - 1) / kChunkQueryCount;
+  uint64_t tail_evaluation_count =
+      extra_clause_count * chunk_count * EstimateEvaluatedTailRows(shape);
+  if (options.tail_rows_per_match > 0) {
+    tail_evaluation_count -=
+        std::min(tail_evaluation_count, kIncludedEvaluationCount);
+  }
   const Picoseconds clause_time =
-      (chunk_count * shape.tail_row_count * kTailClauseTime) +
-      (row_count * (shape.query_count * kSegmentClauseTime));
+      (tail_evaluation_count * kTailClauseTime) +
+      (row_count *
+       (extra_clause_count * shape.query_count * kSegmentClauseTime));
   const Picoseconds cpu_time =
-      (shape.query_count * query_time) + (extra_clause_count * clause_time) +
+      (shape.query_count * query_time) + clause_time +
       (filter_bytes * (shape.worker_count + 1) * kFilterByteTimePerNode);
   const size_t core_count =
       std::max<size_t>(shape.worker_count, 1) * shape.threads_per_worker;

@@ -17,6 +17,9 @@ namespace sivf {
 // ones.
 inline constexpr uint64_t kMaxSearchBytes = 128'000'000;
 
+// The time of a scan includes a filter with this many clauses.
+inline constexpr size_t kIncludedClauseCount = 8;
+
 struct SearchCost {
   // Returns 0 for a small search. The work of the large searches of one class
   // differs by at most a factor of 4.

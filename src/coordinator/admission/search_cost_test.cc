@@ -86,5 +86,26 @@ TEST(SearchCostTest, BatchesWithLargeAttributesRunOneAtATimePerCollection) {
   EXPECT_EQ(scheduler.TakeStartedSearches(), std::vector<uint64_t>{2});
 }
 
+TEST(SearchCostTest, BatchWithAttributesDoesNotDelaySingleSearches) {
+  LargeSearchScheduler scheduler(/*target_latency=*/1h);
+  const MonotonicTime now{1h};
+  for (const uint64_t byte_count : {400'000'000, 40'000'000, 400'000}) {
+    ASSERT_TRUE(scheduler.AddSearch(
+        /*id=*/byte_count, {1, SearchCost{1ms, 1, byte_count}, 1h, now + 1h},
+        now));
+    EXPECT_EQ(scheduler.TakeStartedSearches().size(), 1);
+  }
+}
+
+TEST(SearchCostTest, ManyClausesAreSmallIfManyTailRowsMatch) {
+  SearchOptions options{.compiled_filter = "x", .filter_clause_count = 200};
+  SearchShape shape = MakeShape(options);
+  shape.tail_row_count = 100'000;
+  shape.segment_row_count = 0;
+  EXPECT_GT(SearchCostEstimator().EstimateCost(shape).GetSizeClass(), 0);
+  options.tail_rows_per_match = 5;
+  EXPECT_EQ(SearchCostEstimator().EstimateCost(shape).GetSizeClass(), 0);
+}
+
 }  // namespace
 }  // namespace sivf
