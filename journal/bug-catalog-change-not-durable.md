@@ -24,6 +24,8 @@ also wait for slow disks now. A drop on disks that stay full after it applies, b
 rollback. They now suffice only if the node has seen a majority live since etcd's last interruption, after the restored leases have expired. Otherwise, with half of the nodes
 gone, listings and unknown names get 503 until those are removed. `CatalogRecoveryTest.MinorityTrustsOnlyAStoreThatItHasFollowed` shows both sides.
 
+Counting all members was itself a bug. [A later fix](bug-catalog-quorum-membership.md) counts only the voters.
+
 **Limit.** Nodes of `0695b4c` still confirm a failed save, and nodes of 0.1.0 count while they are live.
 
 **Tests.** `ClusterDirectoryTest.AcknowledgesNoChangeThatOnlyOneNodeHasSaved`; in `CatalogRecoveryTest`, `KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved` and

@@ -8,17 +8,19 @@
 | A running node of the clone reaches the original's etcd | Only a starting node was reviewed. | Any copy is reviewed before it is written back, unless etcd has this very process's registration. A refused node gives up its lease and its readiness after 5 s. |
 | One foreign node starts first on an empty etcd | It wrote its dropped IDs at once, and they applied to collections that others restored later. | It restores collections at once, but drops only after a second node has them or a majority has responded. |
 | Two of three nodes are foreign | They were a majority. | A drop is committed to the log first. A node that has read the log without one, and has followed etcd without interruption since, proves that etcd lost no such drop. All live nodes are asked, and the refuted node records that in its file. |
+| The same, and all nodes start together | Only a running process could refute the drop. | A rolled-back etcd precedes the files that have its lost drops. So a node whose file lacks its own last registration in etcd restores no drop by itself, unless another node has seen a loss. |
 
-An earlier analysis called the last two cases unfixable.
+An earlier analysis called the second and third case unfixable. This entry then said so of the fourth, which an independent model-run test of the catalog refuted.
 
 **Rejected.** Keeping every log that lacks its drop would leak the files on each node that missed a real drop. Withholding the whole copy from an empty etcd would
 keep the last intact disk from being recovered.
 
-**Cost.** Each node reads each idle log once after an interruption of etcd. If etcd is emptied, one of the two nodes that saved a drop is down, and the third missed it,
-that third node lists the collection as waiting until the second returns; before, this depended on the order of the starts.
+**Cost.** Each node reads each idle log once after an interruption of etcd. Withholding drops caused [two regressions](bug-catalog-review-withholds-real-drops.md).
+After a rollback under stopped nodes, if each node that has a drop starts alone and is restarted before its admission, one of them needs `trust-catalog`.
 
-**Limits.** Without that proof, two foreign nodes of three have exactly the files and the etcd of a real drop that the third node missed before a loss of etcd's
-data, and that drop must stay. So they still win if etcd is empty, or if all nodes start together. An empty etcd also accepts a foreign node's collections; one with the
+**Limits.** Two foreign nodes still win if etcd is empty, if both were running when their etcd was exchanged, or if the original has not restarted those IDs since the copy
+and no running node has the proof. The logs' epochs could tell some of these cases apart, and the files could be kept; neither was attempted. An empty etcd also accepts a foreign node's collections; one with the
 name of an original renames that, and deletes nothing. While a node of 0.1.0 is left, which can confirm nothing, the first two fixes are off.
 
-**Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`.
+**Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`,
+`CloneDropsNoCollectionWhenAllNodesStartTogether`.

@@ -48,6 +48,7 @@ Catalog::Catalog(const NodeContext& context, StoreMirror& mirror,
                          [this](auto, MonotonicTime) { return GetCopy(); });
   Spawn(loop_, LoadAndSaveFile());
   Spawn(loop_, RepairStore());
+  Spawn(loop_, MaintainVoters());
   Spawn(loop_, RunTombstoneCleaner(context, mirror));
 }
 
@@ -96,7 +97,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
         proto::CatalogFile change;
         *change.add_collections() = entry;
         SIVF_CO_RETURN_IF_ERROR(co_await WaitForCopies(
-            std::move(change), GetDurableCopyCount, deadline));
+            std::move(change), GetWriteQuorumSize, deadline));
       }
       co_return entry;
     }
@@ -214,11 +215,13 @@ Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
   // No request has ever changed the node's state.
   if (change.intents(0).node_id().empty()) co_return absl::OkStatus();
   // Removing the nodes that are gone is how an operator regains a quorum.
-  const CopyCountRule get_required_count = [&](size_t node_count) {
-    const size_t count = GetDurableCopyCount(node_count);
-    return view_.IsLive(intent.node_id())
-               ? count
-               : std::min(count, std::max<size_t>(1, CountLiveNodes()));
+  const CopyCountRule get_required_count = [&](const auto& node_ids) {
+    const size_t count = GetWriteQuorumSize(node_ids);
+    const size_t live_count =
+        std::ranges::count_if(node_ids, [&](const NodeId& id) {
+          return id == context_.node_id || view_.IsLive(id);
+        });
+    return view_.IsLive(intent.node_id()) ? count : std::min(count, live_count);
   };
   co_return co_await WaitForCopies(std::move(change), get_required_count,
                                    deadline);
@@ -248,7 +251,7 @@ Task<absl::Status> Catalog::MarkCollectionDropped(CollectionId collection_id,
   // No file may count the drop as forgotten.
   change.mutable_dropped_ids()->mutable_ranges(0)->set_generation(
       std::numeric_limits<uint64_t>::max());
-  co_return co_await WaitForCopies(std::move(change), GetDurableCopyCount,
+  co_return co_await WaitForCopies(std::move(change), GetWriteQuorumSize,
                                    deadline);
 }
 
@@ -256,7 +259,7 @@ Task<absl::Status> Catalog::WaitUntilDropsAreDurable(MonotonicTime deadline) {
   proto::CatalogFile change;
   *change.mutable_dropped_ids() = view_.dropped_ids.ToProto();
   if (change.dropped_ids().ranges().empty()) co_return absl::OkStatus();
-  co_return co_await WaitForCopies(std::move(change), GetDurableCopyCount,
+  co_return co_await WaitForCopies(std::move(change), GetWriteQuorumSize,
                                    deadline);
 }
 
@@ -272,9 +275,11 @@ Task<absl::Status> Catalog::MarkCollectionRecovered(CollectionId collection_id,
     if (entry.recovery_count() > *initial_count) {
       proto::CatalogFile change;
       *change.add_collections() = std::move(entry);
+      SIVF_CO_RETURN_IF_ERROR(co_await ReplaceAbsentVoters(deadline));
       // Most nodes may be gone.
-      const CopyCountRule get_required_count = [](size_t /*node_count*/) {
-        return size_t{1};
+      const CopyCountRule get_required_count =
+          [this](const auto& node_ids) -> size_t {
+        return std::ranges::count(node_ids, context_.node_id);
       };
       co_return co_await WaitForCopies(std::move(change), get_required_count,
                                        deadline);
@@ -317,14 +322,19 @@ Task<> Catalog::LoadAndSaveFile() {
   for (const auto& member : saved.members()) {
     if (member.node_id() == context_.node_id) {
       saved_generation_ = member.generation();
+      accepted_incarnation_id_ = member.incarnation_id();
     }
+  }
+  // An older release saved only accepted copies.
+  if (saved.directory_id() != 0) {
+    accepted_incarnation_id_ = saved.accepted_incarnation_id();
   }
   directory_id_ = saved.directory_id() != 0 ? saved.directory_id()
                                             : loop_.GenerateRandomBits() | 1;
   copy_ = CatalogCopy(saved);
   revocable_drop_ids_ = DroppedIds(saved.dropped_ids());
   saved_file_ = std::move(saved);
-  review_.emplace(context_.node_id, is_file_trusted);
+  StartReview(is_file_trusted);
   mirror_.Start([this] { UpdateView(); });
   while (change_count_ == 0) co_await changed_.WaitUntil(MonotonicTime::max());
   Spawn(loop_, WatchFile(path));
@@ -338,6 +348,7 @@ Task<> Catalog::LoadAndSaveFile() {
     const uint64_t change_count = change_count_;
     proto::CatalogFile file = copy_.ToProto();
     file.set_directory_id(directory_id_);
+    file.set_accepted_incarnation_id(accepted_incarnation_id_);
     if (!save_status_.ok() || SerializeMessage(file).value() !=
                                   SerializeMessage(saved_file_).value()) {
       const bool was_ok = save_status_.ok();

@@ -14,6 +14,7 @@
 #include "cluster/catalog_review.h"
 #include "cluster/cluster_directory.h"
 #include "cluster/store_mirror.h"
+#include "cluster/voter_set.h"
 
 namespace sivf {
 
@@ -91,7 +92,7 @@ class Catalog {
   }
 
   // Yields Unavailable if too few nodes are live to save a change. The methods
-  // below that make one yield Unavailable until GetDurableCopyCount nodes have
+  // below that make one yield Unavailable until GetDurableCopyCount voters have
   // saved it; it may then have applied.
   Task<absl::Status> WaitForLiveNodes(MonotonicTime deadline);
 
@@ -150,6 +151,7 @@ class Catalog {
   Task<> WaitUntilFileIsSaved();
 
   // Records a forced recovery, which voids the drops that absent nodes have.
+  // Unless a majority of the voters is live, the live nodes replace them.
   Task<absl::Status> MarkCollectionRecovered(CollectionId collection_id,
                                              MonotonicTime deadline);
 
@@ -163,8 +165,9 @@ class Catalog {
 
  private:
   using NodeIdSet = std::set<NodeId>;
-  // Returns how many of `node_count` nodes must have saved a change.
-  using CopyCountRule = std::function<size_t(size_t node_count)>;
+  // Returns how many of `node_ids` form a quorum.
+  using CopyCountRule =
+      std::function<size_t(const std::vector<NodeId>& node_ids)>;
 
   static constexpr Method<proto::CatalogSyncRequest, proto::CatalogSyncResponse>
       kSynchronizeCopy{{150}};
@@ -172,6 +175,8 @@ class Catalog {
 
   // An operator creates it in the data directory to skip one CatalogReview.
   static constexpr std::string_view kTrustFileName = "trust-catalog";
+
+  static constexpr size_t kMinCopyCount = 2;
 
   // Bounds the delay that a failed node adds.
   static constexpr Duration kSynchronizationTimeout = 1s;
@@ -189,6 +194,8 @@ class Catalog {
 
   // Has the file saved again if another process removes or changes it.
   Task<> WatchFile(Path path);
+
+  void StartReview(bool is_trusted);
 
   // Applies the verdict of `review`, which is `review_`, and may end it.
   // Returns whether the copy may be merged with `stored`.
@@ -209,21 +216,46 @@ class Catalog {
   void HandleSyncResponse(const proto::CatalogSyncResponse& response);
 
   // Calls SynchronizeCopy on `node_ids`. Yields the nodes that succeeded, once
-  // they are `sufficient_count` or all calls have ended.
+  // they satisfy `quorums` or all calls have ended. The result includes
+  // `succeeded_ids`.
   Task<NodeIdSet> SynchronizeNodes(std::vector<NodeId> node_ids,
                                    proto::CatalogSyncRequest request,
-                                   size_t sufficient_count,
+                                   std::vector<CatalogQuorum> quorums,
+                                   NodeIdSet succeeded_ids,
                                    MonotonicTime deadline);
 
-  // Returns the members that are live or not removed.
-  std::vector<NodeId> ListCountedNodeIds() const;
-  size_t CountLiveNodes() const;
+  static size_t GetWriteQuorumSize(const std::vector<NodeId>& node_ids) {
+    return GetDurableCopyCount(node_ids.size());
+  }
+
+  // Returns a quorum per group of voters. The last quorum has all members that
+  // may run, and requires at most `max_member_count` of them.
+  std::vector<CatalogQuorum> ListQuorums(
+      const CopyCountRule& get_required_count,
+      size_t max_member_count = kMinCopyCount) const;
+  NodeIdSet ListLiveNodeIds() const;
+  bool HasLiveMajority() const;
   absl::Status CheckLiveNodeCount() const;
 
   // Yields OK once enough nodes have `change` in their files, or Unavailable.
   Task<absl::Status> WaitForCopies(proto::CatalogFile change,
                                    CopyCountRule get_required_count,
-                                   MonotonicTime deadline);
+                                   MonotonicTime deadline,
+                                   size_t max_member_count = kMinCopyCount);
+
+  // On the controller, makes the voters follow the nodes that join and leave.
+  Task<> MaintainVoters();
+  std::optional<proto::VoterSet> PlanVoterChange(
+      const NodeIdSet& absent_ids) const;
+
+  // Attempts to write `next`, a result of PlanVoterChange, once that is safe.
+  Task<absl::Status> ChangeVoters(proto::VoterSet next);
+
+  // Needs no quorum, and so abandons the changes that only absent voters have.
+  Task<absl::Status> ReplaceAbsentVoters(MonotonicTime deadline);
+
+  // The view tells whether the write has applied.
+  Task<absl::Status> WriteVoters(proto::VoterSet voters);
 
   void RecordLoss();
   Task<> AttemptConfirmation();
@@ -248,6 +280,9 @@ class Catalog {
   bool is_polling_ = false;
   // The dropped collections that this process has never opened.
   DroppedIds revocable_drop_ids_;
+  // See CatalogFile for these two.
+  uint64_t accepted_incarnation_id_ = 0;
+  std::vector<uint64_t> earlier_incarnation_ids_;
   uint64_t saved_generation_ = 0;
   uint64_t lost_generation_ = 0;
   uint64_t directory_id_ = 0;   // 0 until the file is loaded.

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/logging.h"
+#include "cluster/voter_set.h"
 #include "rpc/serialization.h"
 
 namespace sivf {
@@ -70,6 +71,8 @@ bool HasDrops(const proto::CatalogFile& file,
 bool HasChange(const proto::CatalogFile& file,
                const proto::CatalogFile& change) {
   return HasDrops(file, change.dropped_ids()) &&
+         (file.voters().version() > change.voters().version() ||
+          AreVoterSetsEqual(file.voters(), change.voters())) &&
          std::ranges::all_of(
              change.collections(),
              [&](const auto& entry) { return HasEntry(file, entry); }) &&
@@ -83,7 +86,8 @@ CatalogCopy::CatalogCopy(const proto::CatalogFile& file)
       started_log_ids_(file.started_log_ids().begin(),
                        file.started_log_ids().end()),
       refuted_drop_ids_(file.refuted_drop_ids().begin(),
-                        file.refuted_drop_ids().end()) {
+                        file.refuted_drop_ids().end()),
+      voters_(file.voters()) {
   for (const auto& entry : file.collections()) {
     collections_[entry.collection_id()] = entry;
   }
@@ -101,6 +105,7 @@ proto::CatalogFile CatalogCopy::ToProto() const {
                                       started_log_ids_.end());
   file.mutable_refuted_drop_ids()->Add(refuted_drop_ids_.begin(),
                                        refuted_drop_ids_.end());
+  *file.mutable_voters() = voters_;
   return file;
 }
 
@@ -127,6 +132,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
     repairs.push_back({{MakeClusterKey(KeyKind::kDroppedIds, ""),
                         dropped_ids_.EncodeValue()}});
   }
+  MergeVoters(stored);
   for (const auto& [node_id, member] : stored.view.members) {
     proto::NodeRegistration& known = members_[node_id];
     if (known.incarnation_id() != member.registration.incarnation_id() &&
@@ -139,6 +145,11 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
   MergeIntents(stored, repairs);
   MergeCollections(stored);
   AssignNames(stored, repairs);
+  // These come last, since they imply the changes that preceded them.
+  if (voters_.version() > stored.voters.version()) {
+    repairs.push_back({{MakeClusterKey(KeyKind::kVoters, ""),
+                        SerializeMessage(voters_).value()}});
+  }
   return repairs;
 }
 
@@ -201,6 +212,24 @@ void CatalogCopy::MergeIntents(const StoredCluster& stored,
     intent.set_store_revision(stored.revision);
     repairs.push_back({{MakeClusterKey(KeyKind::kIntent, node_id),
                         SerializeMessage(intent).value()}});
+  }
+}
+
+// Requires that the stored members are not merged yet.
+void CatalogCopy::MergeVoters(const StoredCluster& stored) {
+  // The versions of unrelated clusters have no order, so a copy must not
+  // replace a live majority of which it knows no node.
+  const auto is_unrelated = [&] {
+    const auto& ids = stored.voters.node_ids();
+    return 2 * std::ranges::count_if(ids,
+                                     [&](const NodeId& id) {
+                                       return stored.view.IsLive(id) &&
+                                              !HasMember(id);
+                                     }) >
+           ids.size();
+  };
+  if (stored.voters.version() >= voters_.version() || is_unrelated()) {
+    voters_ = stored.voters;
   }
 }
 

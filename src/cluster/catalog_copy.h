@@ -47,6 +47,8 @@ class CatalogCopy {
     return members_.contains(node_id);
   }
 
+  const proto::VoterSet& GetVoters() const { return voters_; }
+
   // Returns the default intent if the node has none.
   proto::NodeIntent GetIntent(const NodeId& node_id) const;
 
@@ -78,6 +80,7 @@ class CatalogCopy {
  private:
   void MergeCollections(const StoredCluster& stored);
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
+  void MergeVoters(const StoredCluster& stored);
   void AssignNames(const StoredCluster& stored, std::deque<Repair>& repairs);
 
   std::map<CollectionId, proto::CatalogEntry> collections_;
@@ -87,6 +90,7 @@ class CatalogCopy {
   std::map<NodeId, proto::NodeRegistration> members_;
   std::map<NodeId, uint64_t> lost_generations_;
   std::map<NodeId, proto::NodeIntent> intents_;
+  proto::VoterSet voters_;
 };
 
 }  // namespace sivf

@@ -1,7 +1,9 @@
-// The Catalog's methods that wait for other nodes. The nodes that have saved an
-// acknowledged change intersect every majority that confirms the completeness.
+// The Catalog's methods that wait for other nodes. The voters that have saved
+// an acknowledged change intersect every majority that confirms the
+// completeness.
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 #include "absl/strings/str_join.h"
@@ -12,7 +14,10 @@ namespace {
 
 // Three intervals between lease renewals.
 constexpr Duration kMaxRenewalGap = 1500ms;
-constexpr size_t kMinCopyCount = 2;
+
+size_t GetMajoritySize(const std::vector<NodeId>& node_ids) {
+  return (node_ids.size() / 2) + 1;
+}
 
 }  // namespace
 
@@ -23,32 +28,49 @@ absl::Status Catalog::MakeUnconfirmedError(const std::string& node_ids) {
       node_ids.empty() ? "other nodes" : node_ids));
 }
 
-std::vector<NodeId> Catalog::ListCountedNodeIds() const {
-  std::vector<NodeId> node_ids;
+std::vector<CatalogQuorum> Catalog::ListQuorums(
+    const CopyCountRule& get_required_count, size_t max_member_count) const {
+  std::vector<CatalogQuorum> quorums;
+  for (auto& node_ids :
+       ListVoterGroups(view_, copy_.GetVoters(), loss_count_ > 0)) {
+    // The operator has removed the whole group.
+    if (node_ids.empty()) continue;
+    const size_t required_count = get_required_count(node_ids);
+    quorums.push_back({std::move(node_ids), required_count});
+  }
+  CatalogQuorum& members = quorums.emplace_back();
   for (const auto& [node_id, member] : view_.members) {
-    if (member.is_live || member.state != proto::NodeIntent::REMOVED) {
-      node_ids.push_back(node_id);
-    }
+    if (member.MayRun()) members.node_ids.push_back(node_id);
+  }
+  members.required_count =
+      std::min(max_member_count, get_required_count(members.node_ids));
+  return quorums;
+}
+
+Catalog::NodeIdSet Catalog::ListLiveNodeIds() const {
+  NodeIdSet node_ids;
+  for (const auto& [node_id, member] : view_.members) {
+    if (member.is_live) node_ids.insert(node_ids.end(), node_id);
   }
   return node_ids;
 }
 
-size_t Catalog::CountLiveNodes() const {
-  return std::ranges::count_if(
-      view_.members, [](const auto& entry) { return entry.second.is_live; });
+bool Catalog::HasLiveMajority() const {
+  return FindUnsatisfiedQuorum(ListQuorums(GetMajoritySize),
+                               ListLiveNodeIds()) == nullptr;
 }
 
 absl::Status Catalog::CheckLiveNodeCount() const {
-  std::vector<NodeId> node_ids = ListCountedNodeIds();
-  const size_t required_count = GetDurableCopyCount(node_ids.size());
-  const size_t live_count = std::erase_if(
-      node_ids, [this](const NodeId& id) { return view_.IsLive(id); });
-  if (live_count >= required_count) return absl::OkStatus();
+  const std::vector<CatalogQuorum> quorums = ListQuorums(GetWriteQuorumSize);
+  const NodeIdSet live_ids = ListLiveNodeIds();
+  const CatalogQuorum* quorum = FindUnsatisfiedQuorum(quorums, live_ids);
+  if (quorum == nullptr) return absl::OkStatus();
+  const std::vector<NodeId> missing_ids = ListMissingNodeIds(*quorum, live_ids);
   return absl::UnavailableError(absl::StrFormat(
-      "%d nodes are live, expected at least %d to save a change of the "
-      "catalog; "
-      "start %s, or run `sivf node remove` for those that are gone",
-      live_count, required_count, absl::StrJoin(node_ids, ", ")));
+      "%d voters are live, expected at least %d to save a change of the "
+      "catalog; start %s, or run `sivf node remove` for those that are gone",
+      quorum->node_ids.size() - missing_ids.size(), quorum->required_count,
+      absl::StrJoin(missing_ids, ", ")));
 }
 
 Task<absl::Status> Catalog::WaitForLiveNodes(MonotonicTime deadline) {
@@ -62,33 +84,34 @@ Task<absl::Status> Catalog::WaitForLiveNodes(MonotonicTime deadline) {
 
 Task<absl::Status> Catalog::WaitForCopies(proto::CatalogFile change,
                                           CopyCountRule get_required_count,
-                                          MonotonicTime deadline) {
+                                          MonotonicTime deadline,
+                                          size_t max_member_count) {
   proto::CatalogSyncRequest request;
   *request.mutable_change() = std::move(change);
   NodeIdSet saved_ids;
   for (size_t round_count = 0;; ++round_count) {
-    std::vector<NodeId> node_ids = ListCountedNodeIds();
-    const size_t required_count = get_required_count(node_ids.size());
-    const size_t saved_count = std::erase_if(
-        node_ids, [&](const NodeId& id) { return saved_ids.contains(id); });
-    if (saved_count >= required_count) co_return absl::OkStatus();
+    const std::vector<CatalogQuorum> quorums =
+        ListQuorums(get_required_count, max_member_count);
+    const CatalogQuorum* quorum = FindUnsatisfiedQuorum(quorums, saved_ids);
+    if (quorum == nullptr) co_return absl::OkStatus();
+    std::vector<NodeId> node_ids = ListMissingNodeIds(*quorum, saved_ids);
     if (loop_.GetTime() >= deadline) {
       co_return absl::UnavailableError(absl::StrFormat(
           "%d nodes have saved the change of the catalog, expected %d; check "
           "the processes and disks of %s",
-          saved_count, required_count, absl::StrJoin(node_ids, ", ")));
+          quorum->node_ids.size() - node_ids.size(), quorum->required_count,
+          absl::StrJoin(node_ids, ", ")));
     }
     if (round_count == 0) {
       // Every other node saves the change as soon as its watch reports it.
-      std::ranges::partition(
-          node_ids, [this](const NodeId& id) { return view_.IsLive(id); });
-      node_ids.resize(std::min(node_ids.size(), required_count + 1));
+      node_ids = SelectQuorumNodeIds(view_, quorums);
     } else {
+      node_ids = ListMissingNodeIds(quorums.back(), saved_ids);
       co_await SleepFor(loop_, std::min<Duration>(kStoreRetryDelay,
                                                   deadline - loop_.GetTime()));
     }
-    saved_ids.merge(co_await SynchronizeNodes(
-        std::move(node_ids), request, required_count - saved_count, deadline));
+    saved_ids = co_await SynchronizeNodes(std::move(node_ids), request, quorums,
+                                          saved_ids, deadline);
   }
 }
 
@@ -109,21 +132,23 @@ Task<absl::Status> Catalog::ConfirmLogIsNew(CollectionId collection_id) {
   for (const NodeId& node_id : node_ids) {
     has_unknown_replica |= !view_.members.contains(node_id);
   }
-  const CopyCountRule get_required_count = [&](size_t node_count) -> size_t {
+  // The lost directory may have started the log, and any one node may be the
+  // last that knows.
+  const bool requires_all_members =
+      initial_directory_id != 0 && initial_directory_id != directory_id_;
+  const CopyCountRule get_required_count = [&](const auto& ids) -> size_t {
     if (copy_.IsLogStarted(collection_id)) return 0;
     // No count suffices, but the responses name the members that the view
     // lacks.
-    if (has_unknown_replica) return node_count + 1;
+    if (has_unknown_replica) return ids.size() + 1;
     // An older release recorded no directory.
-    if (initial_directory_id == 0) return (node_count / 2) + 1;
-    // The lost directory may have started the log, and any one node may be the
-    // last that knows.
-    return initial_directory_id == directory_id_
-               ? GetDurableCopyCount(node_count)
-               : node_count;
+    if (initial_directory_id == 0) return GetMajoritySize(ids);
+    return requires_all_members ? ids.size() : GetWriteQuorumSize(ids);
   };
   SIVF_CO_RETURN_IF_ERROR(co_await WaitForCopies(
-      std::move(change), get_required_count, loop_.GetTime() + kStoreTimeout));
+      std::move(change), get_required_count, loop_.GetTime() + kStoreTimeout,
+      requires_all_members ? std::numeric_limits<size_t>::max()
+                           : kMinCopyCount));
   if (copy_.IsLogStarted(collection_id)) {
     co_return absl::AlreadyExistsError("the log has been started before");
   }
@@ -151,9 +176,7 @@ void Catalog::HandleLeaseRenewal(const absl::Status& status) {
   if (!status.ok()) ExpireCompleteness();
   ExpireCompletenessAfterRenewalGap();
   gap_start_time_ = loop_.GetTime();
-  if (2 * CountLiveNodes() > ListCountedNodeIds().size()) {
-    live_majority_time_ = loop_.GetTime();
-  }
+  if (HasLiveMajority()) live_majority_time_ = loop_.GetTime();
 }
 
 Task<absl::Status> Catalog::ConfirmCompleteness(MonotonicTime deadline) {
@@ -221,16 +244,20 @@ void Catalog::HandleSyncResponse(const proto::CatalogSyncResponse& response) {
 
 Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
     std::vector<NodeId> node_ids, proto::CatalogSyncRequest request,
-    size_t sufficient_count, MonotonicTime deadline) {
+    std::vector<CatalogQuorum> quorums, NodeIdSet succeeded_ids,
+    MonotonicTime deadline) {
   struct Round {
     Notifier call_ended;
     NodeIdSet succeeded_ids;
     size_t pending_count = 0;
   };
   request.set_node_id(context_.node_id);
-  const auto round = std::make_shared<Round>(Round{Notifier(loop_)});
+  const auto round =
+      std::make_shared<Round>(Round{Notifier(loop_), std::move(succeeded_ids)});
   deadline = std::min(deadline, loop_.GetTime() + kSynchronizationTimeout);
   for (const NodeId& node_id : node_ids) {
+    // The store may have lost the registration of a voter.
+    if (!view_.members.contains(node_id)) continue;
     const Member& member = view_.members.at(node_id);
     if (!member.registration.keeps_catalog_copy()) {
       if (member.is_live) round->succeeded_ids.insert(node_id);
@@ -249,7 +276,7 @@ Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
           });
   }
   while (round->pending_count > 0 &&
-         round->succeeded_ids.size() < sufficient_count) {
+         FindUnsatisfiedQuorum(quorums, round->succeeded_ids) != nullptr) {
     co_await round->call_ended.WaitUntil(MonotonicTime::max());
   }
   co_return round->succeeded_ids;
@@ -261,30 +288,42 @@ Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   const uint64_t loss_count = loss_count_;
   const uint64_t expiry_count = expiry_count_;
-  std::vector<NodeId> node_ids = ListCountedNodeIds();
-  const size_t majority_count =
-      std::max(kMinCopyCount, (node_ids.size() / 2) + 1);
-  const size_t live_count = CountLiveNodes();
-  const NodeIdSet confirmed_ids =
-      co_await SynchronizeNodes(node_ids, proto::CatalogSyncRequest(),
-                                majority_count, MonotonicTime::max());
+  const auto list_quorums = [this] {
+    std::vector<CatalogQuorum> quorums = ListQuorums(GetMajoritySize);
+    // A single node may be an empty one on an emptied store.
+    quorums.back().required_count = kMinCopyCount;
+    return quorums;
+  };
+  std::vector<CatalogQuorum> quorums = list_quorums();
+  const size_t live_count = ListLiveNodeIds().size();
+  const bool has_live_majority =
+      HasLiveMajority() ||
+      live_count >= GetMajoritySize(quorums.back().node_ids);
+  const NodeIdSet confirmed_ids = co_await SynchronizeNodes(
+      quorums.back().node_ids, proto::CatalogSyncRequest(), quorums,
+      NodeIdSet(), MonotonicTime::max());
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
-  std::erase_if(node_ids,
-                [&](const NodeId& id) { return confirmed_ids.contains(id); });
+  // Those nodes may have restored later voters.
+  quorums = list_quorums();
+  const CatalogQuorum* unsatisfied =
+      FindUnsatisfiedQuorum(quorums, confirmed_ids);
   const bool have_all_live_confirmed =
       confirmed_ids.size() >= kMinCopyCount &&
-      std::ranges::none_of(node_ids,
-                           [&](const NodeId& id) { return view_.IsLive(id); });
+      std::ranges::includes(confirmed_ids, ListLiveNodeIds());
   ExpireCompletenessAfterRenewalGap();
   if (!review_.has_value() && loss_count == loss_count_ &&
       expiry_count == expiry_count_ &&
-      (confirmed_ids.size() >= majority_count ||
+      (unsatisfied == nullptr ||
        (have_all_live_confirmed &&
         live_majority_time_ >
             observation_start_time_ + kMaxAbandonedLeaseDuration))) {
     completeness_ = absl::OkStatus();
   } else {
-    completeness_ = MakeUnconfirmedError(absl::StrJoin(node_ids, ", "));
+    completeness_ = MakeUnconfirmedError(absl::StrJoin(
+        ListMissingNodeIds(
+            unsatisfied != nullptr ? *unsatisfied : quorums.back(),
+            confirmed_ids),
+        ", "));
     co_await SleepFor(loop_, kStoreRetryDelay);
     // Nodes that have registered again restore the store by themselves, so cut
     // links between them must not keep all of them unready.
@@ -294,7 +333,7 @@ Task<> Catalog::AttemptConfirmation() {
         std::ranges::any_of(view_.collections, [this](const auto& entry) {
           return was_live_at_(entry.first, start_time_);
         });
-    if (live_count >= (has_served ? kMinCopyCount : majority_count)) {
+    if (live_count >= kMinCopyCount && (has_served || has_live_majority)) {
       awaits_initial_completeness_ = false;
     }
   }

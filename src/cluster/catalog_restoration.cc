@@ -37,6 +37,17 @@ absl::Status Catalog::CheckAdmission() const {
   return absl::UnavailableError(admission_.message());
 }
 
+void Catalog::StartReview(bool is_trusted) {
+  review_.emplace(context_.node_id, accepted_incarnation_id_, is_trusted);
+  const proto::CatalogFile file = copy_.ToProto();
+  earlier_incarnation_ids_.clear();
+  for (const auto& member : file.members()) {
+    if (member.incarnation_id() != 0) {
+      earlier_incarnation_ids_.push_back(member.incarnation_id());
+    }
+  }
+}
+
 bool Catalog::ReviewCopy(CatalogReview& review, const StoredCluster& stored) {
   CatalogReview::Verdict verdict = review.Evaluate(copy_.ToProto(), stored);
   for (const CollectionId id : verdict.refuted_drop_ids) {
@@ -111,6 +122,8 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() {
   for (const NodeId& node_id : awaited_node_ids_) {
     copy.add_members()->set_node_id(node_id);
   }
+  copy.mutable_earlier_incarnation_ids()->Add(earlier_incarnation_ids_.begin(),
+                                              earlier_incarnation_ids_.end());
   ExpireCompletenessAfterRenewalGap();
   for (const auto& [id, entry] : view_.collections) {
     if (has_view_ && was_live_at_ &&
@@ -134,16 +147,28 @@ void Catalog::UpdateView() {
   }
   const ClaimState claim = claim_node_id_(stored.view);
   if (claim == ClaimState::kRefused) return;
+  const auto await_all_members = [this] {
+    const proto::CatalogFile file = copy_.ToProto();
+    for (const auto& member : file.members()) {
+      awaited_node_ids_.insert(member.node_id());
+    }
+  };
   if (!review_.has_value() && is_store_current_ &&
       !CatalogCopy(copy_).Merge(stored).empty()) {
     // A store in which this process has registered is that of its cluster.
-    review_.emplace(node_id, /*is_trusted=*/claim == ClaimState::kStored ||
-                                 HasMemberWithoutCopy(copy_));
+    StartReview(/*is_trusted=*/claim == ClaimState::kStored ||
+                HasMemberWithoutCopy(copy_));
+    // This process has observed the loss, even if it must await its admission.
+    await_all_members();
   }
   if (review_.has_value() && !ReviewCopy(*review_, stored)) {
     RecordLoss();
     has_view_ = false;
     return;
+  }
+  if (!review_.has_value() && claim == ClaimState::kStored) {
+    accepted_incarnation_id_ =
+        stored.view.members.at(node_id).registration.incarnation_id();
   }
   repairs_ = copy_.Merge(stored, /*restores_drops=*/!review_.has_value());
   if (!repairs_.empty() && (is_store_current_ || merged_revision_ == 0)) {
@@ -157,10 +182,7 @@ void Catalog::UpdateView() {
       mirror_.GetRevision() < merged_revision_ ||
       (copy_.HasMember(node_id) && !stored.view.members.contains(node_id))) {
     RecordLoss();
-    const proto::CatalogFile file = copy_.ToProto();
-    for (const auto& member : file.members()) {
-      awaited_node_ids_.insert(member.node_id());
-    }
+    await_all_members();
   }
   std::erase_if(awaited_node_ids_,
                 [&](const NodeId& id) { return stored.view.IsLive(id); });

@@ -29,6 +29,27 @@ std::vector<NodeId> ListPeerIds(const NodeId& own_id,
   return {node_ids.begin(), node_ids.end()};
 }
 
+bool HasRemovedNode(const StoredCluster& stored) {
+  return std::ranges::any_of(stored.intents, [](const auto& entry) {
+    return entry.second.state() == proto::NodeIntent::REMOVED;
+  });
+}
+
+// Returns whether `stored` has a process of `node_id` that does not precede or
+// equal the one in `file`.
+bool HasMissedProcess(const NodeId& node_id, const proto::CatalogFile& file,
+                      const StoredCluster& stored) {
+  const auto known = std::ranges::find(file.members(), node_id,
+                                       &proto::NodeRegistration::node_id);
+  const auto member = stored.view.members.find(node_id);
+  if (known == file.members().end() || member == stored.view.members.end()) {
+    return false;
+  }
+  const proto::NodeRegistration& registration = member->second.registration;
+  return registration.generation() >= known->generation() &&
+         registration.incarnation_id() != known->incarnation_id();
+}
+
 absl::Status MakeRefutationError(CollectionId id) {
   return absl::FailedPreconditionError(absl::StrFormat(
       "etcd lacks the drop of collection %d, which another node has served "
@@ -42,8 +63,11 @@ size_t GetDurableCopyCount(size_t node_count) {
   return std::min(node_count, std::max<size_t>(2, (node_count + 1) / 2));
 }
 
-CatalogReview::CatalogReview(NodeId node_id, bool is_trusted)
-    : node_id_(std::move(node_id)), is_trusted_(is_trusted) {}
+CatalogReview::CatalogReview(NodeId node_id, uint64_t accepted_incarnation_id,
+                             bool is_trusted)
+    : node_id_(std::move(node_id)),
+      accepted_incarnation_id_(accepted_incarnation_id),
+      is_trusted_(is_trusted) {}
 
 void CatalogReview::AddPeerCopy(const NodeId& peer_id,
                                 proto::CatalogFile copy) {
@@ -56,6 +80,9 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
   stored_copy.Merge(stored);
   const proto::CatalogFile current = stored_copy.ToProto();
   peer_ids_ = ListPeerIds(node_id_, file, stored);
+  if (!has_diverged_.has_value()) {
+    has_diverged_ = HasMissedProcess(node_id_, file, stored);
+  }
   const auto awaits_this_node = [this](const proto::CatalogFile& copy) {
     return std::ranges::count(copy.members(), node_id_,
                               &proto::NodeRegistration::node_id) > 0;
@@ -68,7 +95,8 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
   Verdict verdict;
   // A node that has not responded may hold a collection that `file` drops.
   verdict.are_drops_confirmed =
-      is_trusted_ || HasDrops(current, file.dropped_ids()) ||
+      is_trusted_ || IsCopyAuthentic() ||
+      HasDrops(current, file.dropped_ids()) ||
       2 * CountRespondingNodes() > peer_ids_.size() + 1 ||
       CountNodes([&](const auto& copy) {
         return HasDrops(copy, file.dropped_ids());
@@ -82,7 +110,7 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
         continue;
       }
       const absl::StatusOr<DropOutcome> outcome =
-          DecideDrop(file, entry, stored.view);
+          DecideDrop(file, entry, stored);
       if (!outcome.ok()) {
         verdict.are_drops_confirmed = false;
         if (delays_admission) verdict.admission.Update(outcome.status());
@@ -119,6 +147,14 @@ size_t CatalogReview::CountRespondingNodes() const {
   return CountNodes([](const auto& /*copy*/) { return true; });
 }
 
+bool CatalogReview::IsCopyAuthentic() const {
+  return is_loss_confirmed_ &&
+         CountNodes([this](const auto& copy) {
+           return absl::c_linear_search(copy.earlier_incarnation_ids(),
+                                        accepted_incarnation_id_);
+         }) > 1;
+}
+
 absl::Status CatalogReview::CheckChange(const std::string& change,
                                         size_t min_count,
                                         CopyPredicate has_change) const {
@@ -153,7 +189,8 @@ absl::Status CatalogReview::CheckAdditions(
 
 absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
     const proto::CatalogFile& file, const proto::CatalogEntry& entry,
-    const ClusterView& view) const {
+    const StoredCluster& stored) const {
+  const ClusterView& view = stored.view;
   // A forced recovery has followed the drop.
   if (!HasDrop(file, ComputeDropId(entry))) return DropOutcome::kVoid;
   if (is_trusted_) return DropOutcome::kConfirmed;
@@ -166,14 +203,27 @@ absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
   const size_t node_count = peer_ids_.size() + 1;
   const std::string change =
       absl::StrFormat("the drop of collection '%s'", entry.name());
+  const size_t voter_count =
+      stored.voters.version() == 0
+          ? node_count
+          : std::min<size_t>(node_count, stored.voters.node_ids().size());
   absl::Status status = CheckChange(
-      change, is_loss_confirmed_ ? 2 : GetDurableCopyCount(node_count),
+      change, is_loss_confirmed_ ? 2 : GetDurableCopyCount(voter_count),
       [id](const auto& copy) { return HasDrop(copy, id); });
-  if (!status.ok()) {
-    if (is_loss_confirmed_ && CountRespondingNodes() == node_count) {
+  if (!status.ok() && !IsCopyAuthentic()) {
+    // A removed node may have the second copy. Then only the log can tell.
+    if (is_loss_confirmed_ && CountRespondingNodes() == node_count &&
+        !HasRemovedNode(stored)) {
       return DropOutcome::kVoid;
     }
     return status;
+  }
+  // Another node that has the drop and has not diverged counts this one.
+  if (has_diverged_.value_or(false) && !is_loss_confirmed_) {
+    return absl::FailedPreconditionError(
+        absl::StrFormat("etcd lacks %s, and lists a process of node %s that "
+                        "this directory has not recorded",
+                        change, node_id_));
   }
   // Any live node may be the one that can refute the drop.
   for (const NodeId& peer_id : peer_ids_) {

@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,7 +36,9 @@ class CatalogReview {
   };
 
   // With `is_trusted`, no change needs the confirmation of other nodes.
-  CatalogReview(NodeId node_id, bool is_trusted);
+  // `accepted_incarnation_id` is the field of CatalogFile.
+  CatalogReview(NodeId node_id, uint64_t accepted_incarnation_id,
+                bool is_trusted);
 
   // Records the copy of `peer_id`. Its `members` are the nodes that have not
   // been live since the peer itself found the store to have lost data.
@@ -56,6 +59,10 @@ class CatalogReview {
   size_t CountNodes(CopyPredicate predicate) const;
   size_t CountRespondingNodes() const;
 
+  // Returns whether the store has lost data, and a peer knew the process that
+  // saved this copy's drops. No process of a clone was ever a member here.
+  bool IsCopyAuthentic() const;
+
   absl::Status CheckChange(const std::string& change, size_t min_count,
                            CopyPredicate has_change) const;
 
@@ -67,14 +74,19 @@ class CatalogReview {
   // the outcome is unknown.
   absl::StatusOr<DropOutcome> DecideDrop(const proto::CatalogFile& file,
                                          const proto::CatalogEntry& entry,
-                                         const ClusterView& view) const;
+                                         const StoredCluster& stored) const;
 
   const NodeId node_id_;
+  const uint64_t accepted_incarnation_id_;
   const bool is_trusted_;
   std::vector<NodeId> peer_ids_;
   std::map<NodeId, proto::CatalogFile> peer_copies_;
   // Whether the store is known to have lost data while this node was a member.
   bool is_loss_confirmed_ = false;
+  // Whether the store's first registration of this node is one that the copy
+  // has missed. A store that was only rolled back precedes the copy's lost
+  // drops.
+  std::optional<bool> has_diverged_;
   bool is_admitted_ = false;
 };
 

@@ -13,9 +13,9 @@ namespace sivf {
 namespace {
 
 // Indexed by KeyKind.
-constexpr std::array<std::string_view, 7> kKindPrefixes = {
+constexpr std::array<std::string_view, 8> kKindPrefixes = {
     "members/",     "liveness/", "controller", "names/",
-    "collections/", "intents/",  "dropped"};
+    "collections/", "intents/",  "dropped",    "voters"};
 
 bool HasKind(const KeyValue& entry, KeyKind kind) {
   return std::string_view(entry.key)
@@ -88,6 +88,9 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
         if (parsed->version() == 0) parsed->set_store_revision(entry.revision);
         stored.intents[parsed->node_id()] = *parsed;
       }
+    } else if (HasKind(entry, KeyKind::kVoters)) {
+      stored.voters =
+          ParseValue<proto::VoterSet>(entry).value_or(proto::VoterSet());
     } else if (HasKind(entry, KeyKind::kController)) {
       view.controller_node_id = ParseLeaseHolder(entry.value);
     } else if (HasKind(entry, KeyKind::kName) ||

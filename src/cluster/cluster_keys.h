@@ -27,6 +27,7 @@ enum class KeyKind : uint8_t {
   kCollection,
   kIntent,      // By node ID: a NodeIntent. Absent means ACTIVE.
   kDroppedIds,  // One key: DroppedIdRanges.
+  kVoters,      // One key: a VoterSet.
 };
 
 std::string MakeClusterKey(KeyKind kind, std::string_view suffix);
@@ -53,6 +54,7 @@ struct StoredCluster {
   // The kName keys whose entry has no ID, since its creation is incomplete.
   std::vector<KeyValue> placeholder_keys;
   std::map<NodeId, proto::NodeIntent> intents;
+  proto::VoterSet voters;
   DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
   bool has_unchecked_dropped_ids = false;  // An older release wrote them.
   int64_t revision = 0;                    // The highest of any key.

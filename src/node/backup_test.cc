@@ -112,6 +112,11 @@ TEST_F(CheckpointedBackupTest, DrainWaitsIfTheOtherHoldersHaveLostTheirPins) {
       const BackupDescription backup,
       collection_.Call(&Service::StartBackup, collection_.kName, options));
   ReplaceAllSegments();
+  // A checkpoint must follow the replacement, or a replay restores the pins.
+  for (int i = 0; i < 8; ++i) {
+    collection_.UpsertRows(0, 1000);
+    nodes_.RunFor(1s);
+  }
   const size_t drained_index =
       (collection_.GetClientIndex() + 1) % nodes_.GetNodeCount();
   for (size_t index = 0; index < nodes_.GetNodeCount(); ++index) {

@@ -587,6 +587,130 @@ TEST_P(CatalogRecoveryTest, ForcedRecoveryVoidsEarlierButNotLaterDrops) {
   EXPECT_THAT(ListNames(0).value(), IsEmpty());
 }
 
+TEST_P(CatalogRecoveryTest,
+       ServesTheCatalogAfterMostNodesAreDrainedAndStopped) {
+  AddNodes(4);
+  for (size_t i = 3; i < 7; ++i) {
+    ASSERT_OK(SetNodeState(0, i, proto::NodeIntent::DRAINING));
+  }
+  nodes_.RunFor(1s);
+  for (size_t i = 3; i < 7; ++i) nodes_.CrashNode(i);
+  for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_OK(ListNames(0));
+  CreateWithRows(0, "items", 2);
+  Drop("items");
+}
+
+TEST_P(CatalogRecoveryTest, VotersFollowNodesThatFailOneByOne) {
+  AddNodes(4);
+  for (size_t i = 3; i < 7; ++i) {
+    nodes_.CrashNode(i);
+    nodes_.RunFor(10s);
+  }
+  for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
+  nodes_.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
+
+  // The majority of the initial voters must not deny the collection.
+  CrashAllAndRestoreStore({});
+  for (size_t i = 3; i < 7; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(CountRows(3, "items"),
+              IsError(StatusCode::kUnavailable, "n0, n1, n2"));
+  StartStoppedNodes();
+  EXPECT_EQ(CountRows(3, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, NewNodesDoNotOutvoteAnAbsentMajority) {
+  ASSERT_OK(ListNames(0));
+  for (const size_t index : {1, 2}) nodes_.CrashNode(index);
+  for (int i = 0; i < 2; ++i) nodes_.AddNode();
+  nodes_.RunFor(10s);
+  EXPECT_THAT(Create(0, "items"), IsError(StatusCode::kUnavailable, "n1, n2"));
+  for (const size_t index : {1, 2}) {
+    ASSERT_OK(SetNodeState(0, index, proto::NodeIntent::REMOVED));
+  }
+  CreateWithRows(0, "items", 2);
+}
+
+TEST_P(CatalogRecoveryTest, OneNodeRestoresADropThatItsOnlyPeerMissed) {
+  for (const size_t first_index : {0, 2}) {
+    CreateWithRows(0, "items", 2);
+    nodes_.RunFor(1s);
+    nodes_.CrashNode(2);
+    Drop("items");
+    CrashAllAndRestoreStore({});
+    for (const size_t index : {first_index, 2 - first_index}) {
+      nodes_.StartNode(index);
+      nodes_.RunFor(5s);
+    }
+    ASSERT_OK_AND_ASSIGN(const auto names, ListNames(2));
+    EXPECT_THAT(names, IsEmpty());
+    StartStoppedNodes();
+  }
+}
+
+TEST_P(CatalogRecoveryTest, RemovalOfTheSecondCopyDiscardsNoDrop) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  // Node 2 never learns of the process that saves the drop.
+  const MemoryFileSystem::Image disk = nodes_.GetFileSystem(2).SaveImage();
+  nodes_.RestartNode(0);
+  nodes_.RunFor(5s);
+  Drop("items");
+  nodes_.RunFor(1s);  // Node 0 may be the last to save the drop.
+  CrashAllAndRestoreStore({});
+  nodes_.GetFileSystem(2).RestoreImage(disk);
+  for (const size_t index : {0, 2}) nodes_.StartNode(index);
+  nodes_.AddNode();
+  nodes_.RunFor(5s);
+  // The request's status depends on the log, which has no quorum.
+  proto::NodeIntent removal;
+  removal.set_node_id("n1");
+  removal.set_state(proto::NodeIntent::REMOVED);
+  removal.set_version(1);
+  const NodeContext& context = nodes_.GetContext(2);
+  Spawn(context.loop,
+        context.store.CompareAndSwap(MakeClusterKey(KeyKind::kIntent, "n1"), 0,
+                                     SerializeMessage(removal).value(), 0,
+                                     MonotonicTime::max()),
+        [](const auto& revision) { EXPECT_OK(revision); });
+  nodes_.RunFor(10s);
+  EXPECT_THAT(ListNames(2).value_or(std::vector<std::string>()), IsEmpty());
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_THAT(ListNames(2).value(), IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest,
+       RunningNodesRestoreAStoreThatListsOnlyRemovedNodes) {
+  AddNodes(2);
+  CreateWithRows(0, "items", 2);
+  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  Drop("items");
+  AddNodes(3);
+  for (size_t i = 0; i < 5; ++i) {
+    ASSERT_OK(SetNodeState(5, i, proto::NodeIntent::REMOVED));
+  }
+  nodes_.RunFor(5s);
+  for (size_t i = 0; i < 6; ++i) nodes_.CrashNode(i);
+  nodes_.GetStore().RestoreImage(image);
+  nodes_.RunFor(20s);
+  ASSERT_OK_AND_ASSIGN(const auto names, ListNames(6));
+  EXPECT_THAT(names, IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest, CloneDropsNoCollectionWhenAllNodesStartTogether) {
+  CreateWithRows(0, "items", 2);
+  const auto disk = RunClone([&] { Drop("items"); });
+  for (const size_t index : {0, 1}) nodes_.CrashNode(index);
+  for (const size_t index : {1, 2})
+    nodes_.GetFileSystem(index).RestoreImage(disk);
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  EXPECT_EQ(ListLogDirectories(0).size(), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CatalogRecoveryTest, testing::Values(1, 2, 3));
 
 }  // namespace

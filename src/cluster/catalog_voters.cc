@@ -1,0 +1,120 @@
+// The Catalog's methods that change the voters. A change takes two writes.
+// Between them, quorums of both the previous and the new voters are required.
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "cluster/catalog.h"
+#include "rpc/serialization.h"
+
+namespace sivf {
+namespace {
+
+// Follows the expiry of the lease. Nodes that fail together leave together.
+constexpr Duration kVoterAbsenceTimeout = 2s;
+constexpr Duration kVoterCheckInterval = 250ms;
+// Every node saves its file after each write.
+constexpr Duration kVoterWriteIntervalPerNode = 10ms;
+
+}  // namespace
+
+Task<> Catalog::MaintainVoters() {
+  std::map<NodeId, MonotonicTime> last_live_times;
+  while (true) {
+    if (!has_view_ || view_.controller_node_id != context_.node_id) {
+      last_live_times.clear();
+      co_await changed_.WaitUntil(MonotonicTime::max());
+      continue;
+    }
+    const MonotonicTime now = loop_.GetTime();
+    NodeIdSet absent_ids;
+    for (const auto& [node_id, member] : view_.members) {
+      MonotonicTime& time =
+          last_live_times.try_emplace(node_id, now).first->second;
+      if (member.is_live) time = now;
+      if (now >= time + kVoterAbsenceTimeout) absent_ids.insert(node_id);
+    }
+    if (std::optional<proto::VoterSet> next = PlanVoterChange(absent_ids)) {
+      const absl::Status status = co_await ChangeVoters(*std::move(next));
+      co_await SleepFor(
+          loop_, (kVoterWriteIntervalPerNode * std::ssize(view_.members)) +
+                     (status.ok() ? 0ms : kVoterCheckInterval));
+    } else {
+      co_await changed_.WaitUntil(now + kVoterCheckInterval);
+    }
+  }
+}
+
+std::optional<proto::VoterSet> Catalog::PlanVoterChange(
+    const NodeIdSet& absent_ids) const {
+  const proto::VoterSet& voters = copy_.GetVoters();
+  proto::VoterSet next;
+  next.set_version(voters.version() + 1);
+  if (!voters.previous_node_ids().empty()) {
+    *next.mutable_node_ids() = voters.node_ids();
+    return next;
+  }
+  if (voters.version() == 0 &&
+      std::ranges::any_of(view_.members, [](const auto& entry) {
+        return entry.second.MayRun() && !SupportsVoterSet(entry.second);
+      })) {
+    return std::nullopt;
+  }
+  const std::vector<NodeId> node_ids =
+      SelectVoterIds(view_, voters, absent_ids);
+  if (node_ids.size() < kMinVoterCount ||
+      std::ranges::equal(node_ids, voters.node_ids())) {
+    return std::nullopt;
+  }
+  const std::vector<NodeId> previous_ids =
+      ListVoterGroups(view_, voters, loss_count_ > 0).front();
+  next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
+  next.mutable_previous_node_ids()->Add(previous_ids.begin(),
+                                        previous_ids.end());
+  return next;
+}
+
+Task<absl::Status> Catalog::ChangeVoters(proto::VoterSet next) {
+  const MonotonicTime deadline = loop_.GetTime() + kStoreTimeout;
+  proto::CatalogFile current;
+  *current.mutable_voters() = copy_.GetVoters();
+  SIVF_CO_RETURN_IF_ERROR(CheckLiveNodeCount());
+  // A file that has `next` must have every change that was acknowledged before.
+  SIVF_CO_RETURN_IF_ERROR(co_await ConfirmCompleteness(deadline));
+  if (next.previous_node_ids().empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await WaitForCopies(current, GetWriteQuorumSize, deadline));
+  }
+  if (!completeness_.ok() ||
+      !AreVoterSetsEqual(current.voters(), copy_.GetVoters())) {
+    co_return absl::AbortedError("the catalog changed before the write");
+  }
+  co_return co_await WriteVoters(std::move(next));
+}
+
+Task<absl::Status> Catalog::ReplaceAbsentVoters(MonotonicTime deadline) {
+  while (copy_.GetVoters().version() != 0 && !HasLiveMajority()) {
+    if (loop_.GetTime() >= deadline) {
+      co_return absl::UnavailableError("cannot write the voters to etcd");
+    }
+    const std::vector<NodeId> node_ids =
+        SelectVoterIds(view_, proto::VoterSet(), /*absent_ids=*/{});
+    proto::VoterSet next;
+    next.set_version(copy_.GetVoters().version());
+    next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
+    if (AreVoterSetsEqual(next, copy_.GetVoters())) break;
+    next.set_version(next.version() + 1);
+    SIVF_CO_RETURN_IF_ERROR(co_await WriteVoters(std::move(next)));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Catalog::WriteVoters(proto::VoterSet voters) {
+  const StoreMirror::Write write{MakeClusterKey(KeyKind::kVoters, ""),
+                                 SerializeMessage(voters).value()};
+  co_await mirror_.AttemptWrite(write, MonotonicTime::max());
+  co_return co_await Refresh(loop_.GetTime() + kStoreTimeout);
+}
+
+}  // namespace sivf

@@ -1,0 +1,141 @@
+#include "cluster/voter_set.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "absl/functional/function_ref.h"
+#include "cluster/zone_map.h"
+
+namespace sivf {
+namespace {
+
+using MemberPredicate = absl::FunctionRef<bool(const NodeId&, const Member&)>;
+
+// An operator may stop any other node without waiting for a repair.
+bool HasActiveRole(const Member& member) {
+  return member.AcceptsLogs() || member.AcceptsSegments() ||
+         (member.state == proto::NodeIntent::ACTIVE &&
+          member.registration.is_controller());
+}
+
+void MoveLiveNodesToFront(const ClusterView& view,
+                          std::vector<NodeId>& node_ids) {
+  std::ranges::sort(node_ids, {}, [&](const NodeId& id) {
+    return std::pair<bool, std::string_view>(!view.IsLive(id), id);
+  });
+}
+
+// With three or more zones, removes nodes until a majority survives each zone.
+void LimitLargestZone(const ClusterView& view, std::set<NodeId>& node_ids) {
+  std::map<std::string, std::vector<NodeId>> zones;
+  for (const NodeId& id : node_ids) {
+    zones[GetRegisteredZone(view.members.at(id).registration)].push_back(id);
+  }
+  if (zones.size() < kMinVoterCount) return;
+  for (auto& [zone, zone_ids] : zones) {
+    MoveLiveNodesToFront(view, zone_ids);
+    while (2 * zone_ids.size() >= node_ids.size()) {
+      node_ids.erase(zone_ids.back());
+      zone_ids.pop_back();
+    }
+  }
+}
+
+// Returns the sorted IDs of the members that satisfy `predicate`, and of others
+// up to kMinVoterCount.
+std::vector<NodeId> SelectMemberIds(const ClusterView& view,
+                                    MemberPredicate predicate) {
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, member] : view.members) {
+    if (predicate(node_id, member)) node_ids.insert(node_id);
+  }
+  for (const bool has_active_role : {true, false}) {
+    for (const auto& [node_id, member] : view.members) {
+      if (node_ids.size() < kMinVoterCount && member.MayRun() &&
+          HasActiveRole(member) == has_active_role) {
+        node_ids.insert(node_id);
+      }
+    }
+  }
+  LimitLargestZone(view, node_ids);
+  return {node_ids.begin(), node_ids.end()};
+}
+
+}  // namespace
+
+const CatalogQuorum* FindUnsatisfiedQuorum(
+    const std::vector<CatalogQuorum>& quorums,
+    const std::set<NodeId>& node_ids) {
+  for (const CatalogQuorum& quorum : quorums) {
+    const size_t count = std::ranges::count_if(
+        quorum.node_ids,
+        [&](const NodeId& id) { return node_ids.contains(id); });
+    if (count < quorum.required_count) return &quorum;
+  }
+  return nullptr;
+}
+
+std::vector<NodeId> ListMissingNodeIds(const CatalogQuorum& quorum,
+                                       const std::set<NodeId>& node_ids) {
+  std::vector<NodeId> missing_ids = quorum.node_ids;
+  std::erase_if(missing_ids,
+                [&](const NodeId& id) { return node_ids.contains(id); });
+  return missing_ids;
+}
+
+std::vector<NodeId> SelectQuorumNodeIds(
+    const ClusterView& view, const std::vector<CatalogQuorum>& quorums) {
+  std::set<NodeId> selected_ids;
+  for (auto [node_ids, required_count] : quorums) {
+    MoveLiveNodesToFront(view, node_ids);
+    node_ids.resize(std::min(node_ids.size(), required_count + 1));
+    selected_ids.insert(node_ids.begin(), node_ids.end());
+  }
+  return {selected_ids.begin(), selected_ids.end()};
+}
+
+std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
+                                                 const proto::VoterSet& voters,
+                                                 bool has_detected_loss) {
+  if (voters.version() == 0) {
+    return {SelectMemberIds(view, [&](const NodeId&, const Member& member) {
+      return member.is_live ||
+             (HasActiveRole(member) &&
+              (has_detected_loss || SupportsVoterSet(member)));
+    })};
+  }
+  std::vector<std::vector<NodeId>> groups;
+  for (const auto* ids : {&voters.node_ids(), &voters.previous_node_ids()}) {
+    if (ids->empty()) continue;
+    std::ranges::copy_if(
+        *ids, std::back_inserter(groups.emplace_back()), [&](const NodeId& id) {
+          const auto member = view.members.find(id);
+          return member == view.members.end() || member->second.MayRun();
+        });
+  }
+  return groups;
+}
+
+std::vector<NodeId> SelectVoterIds(const ClusterView& view,
+                                   const proto::VoterSet& voters,
+                                   const std::set<NodeId>& absent_ids) {
+  return SelectMemberIds(view, [&](const NodeId& id, const Member& member) {
+    return HasActiveRole(member) &&
+           (member.is_live || (!absent_ids.contains(id) &&
+                               std::ranges::count(voters.node_ids(), id) > 0));
+  });
+}
+
+bool AreVoterSetsEqual(const proto::VoterSet& left,
+                       const proto::VoterSet& right) {
+  return left.version() == right.version() &&
+         std::ranges::equal(left.node_ids(), right.node_ids()) &&
+         std::ranges::equal(left.previous_node_ids(),
+                            right.previous_node_ids());
+}
+
+}  // namespace sivf

@@ -1,0 +1,61 @@
+// The voters are the nodes whose copies of the catalog count toward quorums.
+// These functions perform no I/O. See journal/bug-catalog-quorum-membership.md.
+
+#pragma once
+
+#include <cstddef>
+#include <set>
+#include <vector>
+
+#include "cluster/cluster_directory.h"
+
+namespace sivf {
+
+// Fewer voters would not tolerate the failure of one.
+inline constexpr size_t kMinVoterCount = 3;
+
+// Requires `required_count` of `node_ids`.
+struct CatalogQuorum {
+  std::vector<NodeId> node_ids;
+  size_t required_count = 0;
+};
+
+// Returns the first of `quorums` that `node_ids` do not satisfy, or nullptr.
+const CatalogQuorum* FindUnsatisfiedQuorum(
+    const std::vector<CatalogQuorum>& quorums,
+    const std::set<NodeId>& node_ids);
+
+// Returns the nodes of `quorum` that `node_ids` lacks.
+std::vector<NodeId> ListMissingNodeIds(const CatalogQuorum& quorum,
+                                       const std::set<NodeId>& node_ids);
+
+// Returns one node more than each of `quorums` requires, preferring live ones.
+std::vector<NodeId> SelectQuorumNodeIds(
+    const ClusterView& view, const std::vector<CatalogQuorum>& quorums);
+
+// Returns false for an older release, which records no directory either.
+inline bool SupportsVoterSet(const Member& member) {
+  return member.registration.directory_id() != 0;
+}
+
+// Returns the groups that must each have a quorum: two during a change of
+// `voters`, or else one. Omits the nodes that are removed and down.
+//
+// Before the first VoterSet, the group has the live members and the active
+// ones with a role. As in its own release, an older node that is down then
+// counts only if `has_detected_loss`.
+std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
+                                                 const proto::VoterSet& voters,
+                                                 bool has_detected_loss);
+
+// Returns the sorted IDs that should succeed `voters`: the active nodes with a
+// role that are live, or are voters and not in `absent_ids`. Adds other members
+// to reach kMinVoterCount. Of three or more zones, each gets less than half.
+std::vector<NodeId> SelectVoterIds(const ClusterView& view,
+                                   const proto::VoterSet& voters,
+                                   const std::set<NodeId>& absent_ids);
+
+bool AreVoterSetsEqual(const proto::VoterSet& left,
+                       const proto::VoterSet& right);
+
+}  // namespace sivf
