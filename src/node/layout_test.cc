@@ -316,6 +316,7 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
   bool was_committed = false;
   for (int step = 0; !was_committed; ++step) {
     SCOPED_TRACE(step);
+    bool is_activated = false;
     MaintainedCollection collection({});
     SimulatedNodes& nodes = collection.GetNodes();
     collection.UpsertRows(0, 6000);
@@ -339,7 +340,14 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     ASSERT_TRUE(collection.WaitForManifest(
         [](const auto& manifest) { return !manifest.transactions().empty(); },
         1min));
-    ASSERT_OK(SetNodeState(collection, source, proto::NodeIntent::ACTIVE));
+    // The acknowledgment of the activation can take as long as the move.
+    proto::NodeIntent intent;
+    intent.set_node_id(nodes.GetNodeId(source));
+    intent.set_state(proto::NodeIntent::ACTIVE);
+    EventLoop& loop = nodes.GetContext(collection.GetClientIndex()).loop;
+    Spawn(loop,
+          nodes.GetService(collection.GetClientIndex()).SetNodeState(intent),
+          [&](const auto& result) { is_activated = result.ok(); });
     nodes.RunFor(step * 50ms);
     nodes.CrashNode(controller);
     nodes.RunFor(1s);
@@ -358,6 +366,7 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     while (nodes.GetTime() < end_time) {
       ASSERT_NO_FATAL_FAILURE(collection.VerifyRows());
     }
+    EXPECT_TRUE(is_activated);
     if (was_committed) break;
     EXPECT_EQ(collection.GetManifest().commit_index(), commit_index);
     for (const auto& [node, files] : old_files) {
