@@ -17,3 +17,7 @@ peers ping it before each part, and stores the part on another worker if neither
 **Cost.** One relayed ping per part, or up to 2 s on such a node. During a rolling upgrade, a cut link stops jobs as before.
 
 **Tests.** `WorkerRouteTest`.
+
+**Corrections.** An independent model-run test of this fix found two regressions. With two cut links, new segments could land only on the two relayed workers, which
+the controller's searches cannot reach; such workers are now the last choice (`PlacesNoSegmentOnlyOnRelayedWorkers`). And a node took itself for unreachable beside
+peers of 0.1.0, which cannot relay its probe; it now skips the probe then (`test_upgraded_node_stores_its_parts_beside_the_first_release`).

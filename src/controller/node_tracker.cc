@@ -99,6 +99,8 @@ NodeIds NodeTracker::SelectResponsive(NodeIds node_ids,
                                       size_t min_count) const {
   const MonotonicTime now = loop_.GetTime();
   const auto get_recovery_time = [&](const NodeId& node_id) {
+    // Searches take no relay, so such a worker is the last choice.
+    if (reachability_.LacksDirectLink(node_id)) return now + kFailureExpiry;
     const auto failure = failure_times_.find(node_id);
     if (failure == failure_times_.end()) return now;
     return std::max(now, failure->second + kFailureExpiry);

@@ -50,8 +50,9 @@ class NodeTracker {
   // A dead node keeps its lease for seconds. Meanwhile, this steers tasks away.
   void RecordFailure(const NodeId& node_id);
 
-  // Returns the live nodes among `node_ids` without a recent failure.
-  // Appends other live ones, oldest failure first, to reach `min_count`.
+  // Returns the live nodes among `node_ids` with a direct link and without a
+  // recent failure. Appends other live ones, oldest failure first, to reach
+  // `min_count`.
   NodeIds SelectResponsive(NodeIds node_ids, size_t min_count) const;
 
  private:

@@ -29,13 +29,15 @@ class ReachabilityMonitor {
   // Otherwise the load is the likely cause, and waiting is the only progress.
   bool IsStalled(const NodeId& node_id) const;
 
+  // Returns whether the node is unreachable, or reachable only through a relay.
+  bool LacksDirectLink(const NodeId& node_id) const;
+
  private:
   bool ShouldPing(const NodeId& node_id) const;
   void StartMissingPings();
   Task<> PingRepeatedly(NodeId node_id);
   void SetFailureCount(const NodeId& node_id, int failure_count);
   void SetStalled(const NodeId& node_id, bool is_stalled);
-  bool LacksDirectLink(const NodeId& node_id) const;
   bool IsInMinority() const;
   bool HasOtherCandidate() const;
   Task<> ResignTemporarily(const char* reason);

@@ -1,6 +1,8 @@
 // Jobs finish although the controller or all peers have no link to a worker.
 
 #include "base/logging.h"
+#include "controller/policy/placement.h"
+#include "metadata/manifest.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -66,6 +68,25 @@ TEST_P(WorkerRouteTest, NodeThatReceivesNoCallsStoresPartsOnAnother) {
                        collection_.UploadParts(blocked, {rows_}));
   ASSERT_OK(CommitAndAwaitImport(job_id));
   collection_.VerifyRows();
+}
+
+TEST_P(WorkerRouteTest, PlacesNoSegmentOnlyOnRelayedWorkers) {
+  MaintainedCollection collection({.seed = GetParam(), .node_count = 5});
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t controller = collection.FindController().value();
+  collection.UpsertRows(0, 3000);
+  NodeIds relayed_ids;
+  for (const size_t offset : {2, 3}) {
+    nodes.CutLink(controller, (controller + offset) % 5);
+    relayed_ids.push_back(nodes.GetNodeId((controller + offset) % 5));
+  }
+  nodes.RunFor(10s);
+  ASSERT_OK(collection.Compact());
+  const proto::Manifest manifest = collection.GetManifest();
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    EXPECT_FALSE(IsHolder(segment, relayed_ids[0]) &&
+                 IsHolder(segment, relayed_ids[1]));
+  }
 }
 
 }  // namespace

@@ -133,6 +133,17 @@ def test_swapped_part_fails_its_import_beside_the_previous_release(start_cluster
     assert collection.describe()["row_count"] == 0
 
 
+def test_upgraded_node_stores_its_parts_beside_the_first_release(start_cluster):
+    cluster = start_cluster()
+    with run_older_node(cluster, "n1", FIRST_RELEASE), run_older_node(cluster, "n2", FIRST_RELEASE):
+        collection = cluster.get_collection("items", "n0")
+        collection.create(DIMENSION)
+        job_id = cluster.get_collection("items", "n1").post("imports")["job_id"]
+        part = encode_part(range(100), generate_vectors(100, DIMENSION, seed=1), [{}] * 100)
+        collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
+        assert cluster.list_files("n0/files/*/*.part")
+
+
 @pytest.mark.parametrize("release", [FIRST_RELEASE, PREVIOUS_RELEASE])
 def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_cluster, release):
     cluster = start_cluster(node_count=4)

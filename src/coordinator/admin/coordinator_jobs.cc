@@ -218,8 +218,10 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   proto::ImportPartInfo& info = *addition.mutable_part();
   info.set_part_index(part.part_index);
   info.set_row_count(part.rows.GetVectors().GetRowCount());
-  // No task could read the part from a node that accepts no calls.
+  // No task could read the part from a node that accepts no calls. Release
+  // 0.1.0 cannot answer the probe.
   const bool is_reachable =
+      !CheckNodesUpgraded(directory_, kStateLimitsVersion).ok() ||
       co_await registry_.GetLogService().ProbeIncomingCalls();
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_node_id(),
