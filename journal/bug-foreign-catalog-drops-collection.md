@@ -24,3 +24,4 @@ name of an original renames that, and deletes nothing. While a node of 0.1.0 is 
 
 **Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`,
 `CloneDropsNoCollectionWhenAllNodesStartTogether`.
+`tests/known_bugs/log/two_foreign_directories_drop_collection.py` shows a limit, and is expected to fail.

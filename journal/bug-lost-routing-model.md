@@ -17,3 +17,6 @@ with a single row.
 **Tests.** `OperationsTest.RecoveryReplacesAModelThatEveryNodeHasLost` and `RecoveryFailsWithoutAModelOrRowsToTrainOne`.
 
 **Cost.** One optional field in `Job`. Lost supplied centroids are replaced by trained ones.
+
+**Still open.** An independent model-run test showed that retraining a model of one list reproduces its fingerprint, so the lost file is reused
+(`tests/known_bugs/known/lost_model_of_one_list_is_not_replaced.py`, expected to fail). No fix was attempted.

@@ -109,3 +109,5 @@ After reading the fixes, that test added three datasets that miss the target on 
 
 Four further datasets of views, also written after that reading, were stored by `0695b4c` and upgraded. One of them stresses the codes:
 its recall@10 over all lists rose from 0.863 to 1.000, and that of default searches from 0.830 to 0.974.
+
+The last two are fixed, and the first is among the known issues.

@@ -1,8 +1,8 @@
-"""Two directories of a clone delete a collection whose log has continued in later epochs.
+"""Two directories of a clone delete a collection of an original that has not run since the copy.
 
-Trigger: a clone drops the collection. The original restarts and writes three times. All machines
-then start together, with the original's intact etcd, and n1 and n2 with the clone's directories.
-Observed: n0 deletes the log, although it and etcd hold epochs that the clone never had.
+Trigger: a clone drops the collection. All machines then start together, with the original's intact
+etcd, and n1 and n2 with the clone's directories.
+Observed: n0 deletes the log.
 Expected: n0 keeps the files.
 --control keeps the original directories.
 """
@@ -34,12 +34,6 @@ def check_foreign_drop(cluster, is_control):
     cluster.kill_processes(*names)
     copy_directories(cluster.directory, cluster.directory / "clone", cluster.node_ids)
     copy_directories(cluster.directory / "original", cluster.directory, names)
-    for row_id in range(3):
-        cluster.start_cluster()
-        request = {"rows": [{"id": row_id, "vector": [1, 0]}]}
-        cluster.call_api("n0", "POST", PATH + "/upsert", request)
-        time.sleep(2.5)
-        cluster.kill_processes(*names)
     if not is_control:
         copy_directories(cluster.directory / "clone", cluster.directory, ("n1", "n2"))
     cluster.start_processes(*names)
