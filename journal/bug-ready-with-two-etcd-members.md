@@ -1,14 +1,13 @@
-# `sivf ready` succeeded while etcd had two members
+# `sivf ready` succeeds while etcd has two members
 
-**Found by** an independent model-run test of the operator's tools (`ready_with_two_etcd_members.py`).
+**Found by** an independent model-run test of the operator's tools.
 
-**Symptom.** After the loss of an etcd host and the removal of its node, `sivf ready` succeeded. Stopping the log leader's machine, another etcd
-host, then stopped writes.
+**Symptom.** After the loss of an etcd host and the removal of its node, `sivf ready` succeeds. Stopping the log leader's machine, another etcd
+host, then stops writes.
 
-**Cause.** The check proved a quorum now, not one without the next machine.
+**Cause.** The check proves a quorum now, not one without the next machine.
 
-**Fix.** A node with a local member reads from every listed endpoint. If one fails, the serving voters must exceed a quorum of etcd's member
-list. An etcd whose endpoints all serve passes at any size, and nodes with `--local-etcd-endpoint none` do not check, so an external etcd
-blocks no restart.
+**State.** Open. A fix required a spare voter, and passed the script. It was undone: `scripts/deploy` waits for `sivf ready`, so it failed whenever one machine was
+down, which three tests showed. The command also failed on the other nodes after a member changed its address. The script needs a check of its own first.
 
-**Test.** `test_ready_command_fails_while_etcd_needs_all_its_running_members`.
+**Test.** `tests/known_bugs/operations/ready_with_two_etcd_members.py`, expected to fail.
