@@ -25,3 +25,13 @@ regain a quorum. The same holds for two of three nodes, so refusing would mean a
 **Limit.** No set is written while a node of an older release may run. Until then, the quorums of different nodes need not intersect.
 
 **Tests.** `VoterSetTest`; in `CatalogRecoveryTest`, `ServesTheCatalogAfterMostNodesAreDrainedAndStopped`, `VotersFollowNodesThatFailOneByOne` and `NewNodesDoNotOutvoteAnAbsentMajority`.
+
+**Independent test.** A model-run test judged the voters better than counting all nodes, and found three cases that stay open. Each is expected to fail in `tests/known_bugs/log`.
+
+| Script | Cause | 0695b4c |
+|---|---|---|
+| `majority_lacks_voters_after_gradual_stop.py` | A gradual shutdown shrinks the voters to the last three nodes. | Passes |
+| `drain_ends_before_voter_change.py` | A drain does not wait for the controller to change the voters. | Passes |
+| `erased_removed_node_denies_collection.py` | A voter counts by its ID, even with a new directory. | Fails |
+
+It also found that the argument above rests on a choice, that a minority may regain a quorum, and so proves no impossibility.

@@ -15,3 +15,5 @@ active worker reports for the same backup. If the drained node does not answer, 
 **Cost.** One call per worker and poll while the node has pinned segments. A node of an earlier release reports none, so its drain waits for all backups.
 
 **Test.** `CheckpointedBackupTest.DrainWaitsIfTheOtherHoldersHaveLostTheirPins`.
+
+`CheckpointedBackupTest` later needed more upserts to reach its precondition, a checkpoint without pins. An independent model-run check found it as strict.

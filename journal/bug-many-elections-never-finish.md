@@ -12,3 +12,6 @@ sync, as long again, and then for a timeout that starts at 3 s and doubles whene
 paused voter. A voter with a hung disk blocks nothing, since the other two need no support from it.
 
 **Test.** `LogSlownessTest.ElectsALeaderWhileSyncsWaitInALongQueue`.
+
+**Still open.** In a later run on a loaded machine, 48 of 600 logs made no progress from 15 s until the limit of 70 s. The cause is unknown.
+`tests/known_bugs/log/elections_of_many_collections_never_finish.py` is expected to fail at times.

@@ -94,3 +94,6 @@ However, we found no remaining test in which a whole node refuses small searches
 ## Restore settings
 
 The test's target lacked the backup's `target_recall`, and a restore must refuse such a target. Only the setup changed. `test_restore_refuses_a_target_with_patched_settings` checks that refusal.
+
+`NoSearchLacksASegmentWhoseSlowMoveIsAborted` no longer awaits the activation before its sweep of crash times. Once that acknowledgment needed other nodes' copies, the
+move had committed by the first step, and the test failed its coverage check.
