@@ -20,3 +20,6 @@ The nodes treat the merge as a rollback of etcd and restore the catalog. Supervi
 **Tests.** `test_returning_members_join_the_one_that_continued_without_them`, `EtcdRecoveryPlanTest.ForcedRestartOutranksTheLogsThatItGaveUp`.
 
 **Cost.** One call to an excluded member's supervisor per round of 0.5 s, which takes 1 s if that machine is silent.
+
+**Correction.** The test once failed because a member exited before it had noticed the second cluster, and so deleted its data when it joined. A joining member now
+keeps its data whenever another has counted more forced restarts.

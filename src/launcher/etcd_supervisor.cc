@@ -191,17 +191,21 @@ class EtcdSupervisor {
     return ReportWait(DescribeWait(*plan));
   }
 
-  // A forced restart outranks the logs of all members.
-  proto::EtcdMembershipRecord MakeRecord(bool is_forced) {
-    proto::EtcdMembershipRecord record;
-    if (!is_forced) return record;
+  uint64_t FindMaxForcedRestartCount() {
     uint64_t count = exchange_->GetForcedRestartCount();
     for (const size_t other : ListOtherEtcdMembers(index_)) {
       const absl::StatusOr<proto::EtcdState> state =
           exchange_->RequestState(members_[other], /*omits_position=*/true);
       if (state.ok()) count = std::max(count, state->forced_restart_count());
     }
-    record.set_forced_restart_count(count + 1);
+    return count;
+  }
+
+  // A forced restart outranks the logs of all members.
+  proto::EtcdMembershipRecord MakeRecord(bool is_forced) {
+    proto::EtcdMembershipRecord record;
+    if (!is_forced) return record;
+    record.set_forced_restart_count(FindMaxForcedRestartCount() + 1);
     return record;
   }
 
@@ -225,11 +229,16 @@ class EtcdSupervisor {
       return ReportWait(absl::StrFormat("a new identity: %s",
                                         configuration.status().message()));
     }
-    if (std::exchange(is_superseded_, false)) {
-      SIVF_ASSIGN_OR_RETURN(const Path path,
-                            SetEtcdDataAside(options_.process.data_directory));
-      LogWarning("%s keeps the data of the abandoned cluster in %s",
-                 members_[index_].name, path.string());
+    // A member can exit before it notices the second cluster.
+    if (std::exchange(is_superseded_, false) ||
+        FindMaxForcedRestartCount() > exchange_->GetForcedRestartCount()) {
+      const auto path = SetEtcdDataAside(options_.process.data_directory);
+      if (path.ok()) {
+        LogWarning("%s keeps the data of the abandoned cluster in %s",
+                   members_[index_].name, path->string());
+      } else if (!absl::IsNotFound(path.status())) {
+        return path.status();
+      }
     }
     SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
     proto::EtcdMembershipRecord record;
