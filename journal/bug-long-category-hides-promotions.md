@@ -1,11 +1,20 @@
-# A category of long rows hides later promotions
+# A category of long rows hid later promotions
 
 **Found by** an independent model-run test of the recalibration for long rows.
 
 **Symptom.** A `dot` collection of 40,000 unit vectors has 100 similar rows of norm 3.2. After 20 other rows get the norm 3, recall@10 is 0.905 and 0.916, against 0.971 in the control.
 
-**Likely cause.** `HasGainedLongRows` needs 25% more long rows, whatever their direction.
+**Cause.** `HasGainedLongRows` needed 25% more long rows, whatever their direction. Two earlier triggers, the greatest norm and this count, had failed.
 
-**State.** Open. Two triggers for a recalibration have failed so far, the greatest norm and this count. No third was attempted.
+**Fix.** Each `dot` segment records its 32 lists with the longest rows. Similar rows share a list, so the lists count the directions of long rows,
+and 25% more lists above some norm cause a calibration. A category can fill all 32, so a second trigger compares the gain of long rows with what the growth
+of the collection explains. The original script then has recall@10 0.972.
 
-**Test.** `tests/known_bugs/search/long_category_hides_later_promotions.py`, expected to fail.
+**Cost.** Up to about 500 bytes of the manifest per `dot` segment, and more calibrations where the norms of new rows differ from the older ones.
+In the test, searches scan 44% of the rows instead of 25%.
+
+**What remains.** By reading: promotions are masked until the next calibration if longer rows fill over 25 lists, and so many more of those
+arrive at the same time that the promotions are within four standard deviations of their count.
+
+**Tests.** `test_dot_search_finds_rows_promoted_beside_a_long_category` (0.912 without the fix, 0.972 with it),
+`CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists` and `RecalibratesIfUnusuallyManyNewRowsAreLong`.

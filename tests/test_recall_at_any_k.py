@@ -75,6 +75,17 @@ def test_dot_search_finds_rows_promoted_below_the_longest_one(collection):
     assert_reaches_target(RecallMeter(collection, BruteForce("dot", rows), queries, 10))
 
 
+def test_dot_search_finds_rows_promoted_beside_a_long_category(collection):
+    rows, queries = generate_unit_vectors()
+    rows[-100:] = 3.2 * (rows[-1] + 0.05 * rows[-100:])
+    collection.create(rows.shape[1], metric="dot", auto_compaction=False)
+    import_vectors(collection, rows)
+    rows[:20] *= 3
+    datasets.insert_and_compact(collection, 0, rows[:20])
+
+    assert_reaches_target(RecallMeter(collection, BruteForce("dot", rows), queries, 10))
+
+
 @pytest.mark.parametrize("is_promoted_later", [False, True])
 def test_dot_search_finds_few_long_rows(collection, is_promoted_later):
     unit_rows, queries = generate_unit_vectors()

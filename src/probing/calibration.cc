@@ -48,12 +48,6 @@ constexpr double kHighTargetRecall = 0.98;
 // reserve.
 constexpr double kMaxUnreservedTinyMiss = 0.01;
 
-// A row that is 5% longer than the others weighs as much as 265,000 of them.
-constexpr double kNormExponent = 256;
-constexpr double kLongRowGrowthFactor = 1.25;
-constexpr double kNormBinsPerDoubling = 8;
-constexpr size_t kMaxNormBinCount = 24;
-
 // Keeps the logarithm of a trial without a miss finite.
 constexpr double kMinMissShare = 1e-4;
 // Trials without a miss are consistent with this many expected ones.
@@ -193,51 +187,6 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
   std::vector<RowId> ids(count);
   std::ranges::transform(rows.first(count), ids.begin(), &RowExcess::id);
   return ids;
-}
-
-double ComputeSoftMaxNorm(std::span<const double> norms) {
-  const double max_norm = norms.empty() ? 0 : std::ranges::max(norms);
-  if (max_norm == 0) return 0;
-  double sum = 0;
-  for (const double norm : norms)
-    sum += std::pow(norm / max_norm, kNormExponent);
-  return max_norm * std::pow(sum, 1 / kNormExponent);
-}
-
-bool HasGainedLongRows(double calibrated_norm, double current_norm) {
-  return current_norm >
-         calibrated_norm * std::pow(kLongRowGrowthFactor, 1 / kNormExponent);
-}
-
-NormHistogram ComputeNormHistogram(std::span<const double> norms) {
-  NormHistogram histogram;
-  for (const double norm : norms) {
-    if (!std::isnormal(norm)) continue;
-    // Rounding puts unit vectors in the center of a bin.
-    ++histogram[static_cast<int32_t>(
-        std::lround(kNormBinsPerDoubling * std::log2(norm)))];
-  }
-  while (histogram.size() > kMaxNormBinCount) {
-    const uint64_t row_count = histogram.begin()->second;
-    histogram.erase(histogram.begin())->second += row_count;
-  }
-  return histogram;
-}
-
-bool HasGainedLongRows(const NormHistogram& calibrated,
-                       const NormHistogram& current) {
-  std::map<int32_t, double, std::greater<>> excess_counts(current.begin(),
-                                                          current.end());
-  for (const auto& [index, row_count] : calibrated) {
-    excess_counts[index] -=
-        kLongRowGrowthFactor * static_cast<double>(row_count);
-  }
-  double excess_sum = 0;
-  for (const auto& [index, excess_count] : excess_counts) {
-    excess_sum += excess_count;
-    if (excess_sum > 0) return true;
-  }
-  return false;
 }
 
 FittedMargin FitMargin(const RecallTrials& trials, double target_recall,

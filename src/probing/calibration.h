@@ -5,7 +5,6 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <span>
 #include <vector>
 
@@ -45,26 +44,6 @@ struct RowExcess {
 // Returns the `rows` that precede the last jump in their excess, which must
 // ascend. An unseen query would have no such near duplicates.
 std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows);
-
-// Returns slightly more than the greatest of `norms`, and the more, the more of
-// them are near it. Results for disjoint sets combine like single norms.
-double ComputeSoftMaxNorm(std::span<const double> norms);
-
-// Compares results of ComputeSoftMaxNorm. Under kDot, even a few longer rows
-// are the first hits of many queries, so they invalidate a calibration.
-bool HasGainedLongRows(double calibrated_norm, double current_norm);
-
-// Row counts by a bin index that grows with the logarithm of the norm.
-using NormHistogram = std::map<int32_t, uint64_t>;
-
-// Returns a bounded number of bins, of which the lowest also counts all shorter
-// rows. Omits norms that are 0 or not finite.
-NormHistogram ComputeNormHistogram(std::span<const double> norms);
-
-// Returns whether the number of rows above any norm has grown notably. It is
-// coarser than the soft maximum, but longer rows cannot mask the growth.
-bool HasGainedLongRows(const NormHistogram& calibrated,
-                       const NormHistogram& current);
 
 // What one search found.
 struct RecallTrial {

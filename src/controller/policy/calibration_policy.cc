@@ -11,6 +11,7 @@
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
 #include "metadata/norm_bins.h"
+#include "probing/long_rows.h"
 
 namespace sivf {
 namespace {
@@ -85,12 +86,34 @@ NormHistogram CombineNormHistograms(const proto::Manifest& manifest) {
   return histogram;
 }
 
+NormHistogram CombineListNorms(const proto::Manifest& manifest) {
+  std::map<std::string, ListNorms> model_list_norms;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    ListNorms& list_norms = model_list_norms[segment.fingerprint()];
+    for (const proto::ListNorm& entry : segment.list_norms()) {
+      double& max_norm = list_norms[entry.list_id()];
+      max_norm = std::max(max_norm, entry.max_norm());
+    }
+  }
+  std::vector<double> norms;
+  for (const auto& [fingerprint, list_norms] : model_list_norms) {
+    for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
+      norms.push_back(max_norm);
+    }
+  }
+  return ComputeNormHistogram(norms);
+}
+
 bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
-  NormHistogram calibrated;
-  AddNormBins(manifest.calibration().norm_bins(), calibrated);
-  return HasGainedLongRows(manifest.calibration().soft_max_norm(),
+  const proto::Calibration& calibration = manifest.calibration();
+  NormHistogram row_histogram;
+  AddNormBins(calibration.norm_bins(), row_histogram);
+  NormHistogram list_histogram;
+  AddNormBins(calibration.list_norm_bins(), list_histogram);
+  return HasGainedLongRows(calibration.soft_max_norm(),
                            CombineSoftMaxNorms(manifest)) ||
-         HasGainedLongRows(calibrated, CombineNormHistograms(manifest));
+         HasGainedLongRows(row_histogram, CombineNormHistograms(manifest)) ||
+         HasGainedLongRows(list_histogram, CombineListNorms(manifest));
 }
 
 }  // namespace
@@ -128,6 +151,8 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.set_soft_max_norm(CombineSoftMaxNorms(manifest));
   *calibration.mutable_norm_bins() =
       EncodeNormBins(CombineNormHistograms(manifest));
+  *calibration.mutable_list_norm_bins() =
+      EncodeNormBins(CombineListNorms(manifest));
   return calibration;
 }
 

@@ -3,6 +3,7 @@
 #include "base/test_support.h"
 #include "controller/policy/test_manifest.h"
 #include "metadata/norm_bins.h"
+#include "probing/long_rows.h"
 
 namespace sivf {
 namespace {
@@ -62,6 +63,43 @@ TEST(CalibrationPolicyTest, RecalibratesForLongRowsBelowTheLongestOne) {
   EXPECT_FALSE(add_rows(1000, 1));
   EXPECT_FALSE(add_rows(1000, 0.5));
   EXPECT_FALSE(add_rows(1000, 0));
+}
+
+TEST(CalibrationPolicyTest, RecalibratesIfUnusuallyManyNewRowsAreLong) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_rows = [&](size_t row_count, size_t long_row_count) {
+    std::vector<double> norms(long_row_count, 3);
+    norms.resize(row_count, 1);
+    *AddTestSegment(manifest, row_count).mutable_norm_bins() =
+        EncodeNormBins(ComputeNormHistogram(norms));
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  EXPECT_TRUE(add_rows(100'000, 5000));
+  EXPECT_FALSE(add_rows(2000, 120));
+  EXPECT_FALSE(add_rows(1, 1));
+  EXPECT_TRUE(add_rows(10, 10));
+}
+
+TEST(CalibrationPolicyTest, RecalibratesForLongRowsInOtherLists) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_long_rows = [&](const std::vector<ListId>& list_ids) {
+    proto::SegmentInfo& segment = AddTestSegment(manifest, 100);
+    for (const ListId list_id : list_ids) {
+      proto::ListNorm& entry = *segment.add_list_norms();
+      entry.set_list_id(list_id);
+      entry.set_max_norm(3);
+    }
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  AddTestSegment(manifest, 100'000);
+  EXPECT_TRUE(add_long_rows({0, 1}));
+  EXPECT_FALSE(add_long_rows({0, 1}));
+  EXPECT_FALSE(add_long_rows({0, 1}));
+  EXPECT_TRUE(add_long_rows({2}));
 }
 
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {

@@ -9,7 +9,7 @@
 #include "metadata/norm_bins.h"
 #include "metadata/segment_limits.h"
 #include "metadata/state_version.h"
-#include "probing/calibration.h"
+#include "probing/long_rows.h"
 #include "segment/build/segment_writer.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -21,12 +21,25 @@ namespace {
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
 
-std::vector<double> MeasureNorms(MatrixView rows) {
+// Returns the fields that summarize the norms of `rows`.
+proto::SegmentInfo MeasureNorms(MatrixView rows,
+                                std::span<const ListId> list_ids) {
   std::vector<double> norms(rows.GetRowCount());
+  ListNorms list_norms;
   for (size_t row = 0; row < norms.size(); ++row) {
     norms[row] = ComputeNorm(rows.GetRow(row));
+    double& max_norm = list_norms[list_ids[row]];
+    max_norm = std::max(max_norm, norms[row]);
   }
-  return norms;
+  proto::SegmentInfo info;
+  info.set_soft_max_norm(ComputeSoftMaxNorm(norms));
+  *info.mutable_norm_bins() = EncodeNormBins(ComputeNormHistogram(norms));
+  for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
+    proto::ListNorm& entry = *info.add_list_norms();
+    entry.set_list_id(list_id);
+    entry.set_max_norm(max_norm);
+  }
+  return info;
 }
 
 // Cuts a stream of rows into segments, and writes and loads them.
@@ -123,17 +136,13 @@ class SegmentBuilder {
     const bool measures_norms =
         model_->GetMetric() == Metric::kDot &&
         CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok();
-    double soft_max_norm = 0;
-    NormHistogram norm_histogram;
+    proto::SegmentInfo norm_fields;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
         if (measures_norms) {
-          const std::vector<double> norms =
-              MeasureNorms(input.rows.GetVectors());
-          soft_max_norm = ComputeSoftMaxNorm(norms);
-          norm_histogram = ComputeNormHistogram(norms);
+          norm_fields = MeasureNorms(input.rows.GetVectors(), input.list_ids);
         }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
@@ -149,8 +158,7 @@ class SegmentBuilder {
     }
     written_keys_.push_back(key);
     info = DescribeSegment(key, summary);
-    info.set_soft_max_norm(soft_max_norm);
-    *info.mutable_norm_bins() = EncodeNormBins(norm_histogram);
+    info.MergeFrom(norm_fields);
     const auto manifest = context.GetLatestManifest();
     Throttle throttle = task_.MakeThrottle();
     co_return (co_await context.cache.LoadSegment(info, *manifest, throttle))
