@@ -18,6 +18,15 @@ namespace {
 // Lets a short transaction finish although the history fills quickly.
 constexpr Duration kMaxBlockedTime = 10s;
 
+// Between folds that fail for lack of space. Each adds two log entries.
+constexpr Duration kFullDiskRetryDelay = 4s;
+
+// A disk that is full for less time keeps its segments.
+constexpr Duration kFullDiskGracePeriod = 10s;
+
+// A failure after this time without one starts another grace period.
+constexpr Duration kDiskFailureExpiry = 60s;
+
 // An import's writes are spilled at this fraction of `max_change_count`.
 constexpr uint64_t kSpillDivisor = 16;
 
@@ -60,7 +69,42 @@ Task<absl::Status> EndBlockingTransaction(Term& term, LogIndex transaction_id) {
   co_return co_await AbortTransaction(term, transaction_id);
 }
 
-Task<absl::Status> FoldNextSegments(Term& term) {
+}  // namespace
+
+Task<absl::Status> ChangeFolder::RunRoutineFold(
+    Term& term, std::vector<SegmentId> segment_ids) {
+  const MonotonicTime start_time = term.GetLoop().GetTime();
+  if (disk_failures_.has_value()) {
+    const DiskFailures failures = *disk_failures_;
+    if (start_time - failures.last_time >= kDiskFailureExpiry) {
+      disk_failures_.reset();
+    } else if (start_time - failures.last_time < kFullDiskRetryDelay) {
+      if (failures.last_time - failures.first_time < kFullDiskGracePeriod ||
+          !term.GetManifest()->settings().auto_compaction()) {
+        co_return absl::OkStatus();
+      }
+      // Round robin, so that a segment that fails blocks no other.
+      const auto next = std::ranges::upper_bound(segment_ids, last_segment_id_);
+      last_segment_id_ =
+          next != segment_ids.end() ? *next : segment_ids.front();
+      co_return co_await FoldWithoutFullHolders(term, last_segment_id_);
+    }
+  }
+  const absl::Status status =
+      co_await FoldChanges(term, std::move(segment_ids), /*is_urgent=*/false);
+  if (absl::IsResourceExhausted(status)) {
+    const MonotonicTime now = term.GetLoop().GetTime();
+    disk_failures_ = DiskFailures{.first_time = disk_failures_.has_value()
+                                                    ? disk_failures_->first_time
+                                                    : now,
+                                  .last_time = now};
+  } else if (status.ok()) {
+    disk_failures_.reset();
+  }
+  co_return status;
+}
+
+Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
   const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
   const auto is_live = [&](const NodeId& node_id) {
     return term.GetNodes().IsLive(node_id);
@@ -84,15 +128,15 @@ Task<absl::Status> FoldNextSegments(Term& term) {
     }
   }
   if (inputs.empty()) co_return absl::OkStatus();
-  const bool is_urgent = std::ranges::any_of(inputs, is_overdue);
-  term.GetTransactions().has_urgent_fold = is_urgent;
+  if (std::ranges::none_of(inputs, is_overdue)) {
+    co_return co_await RunRoutineFold(term, GetSegmentIds(inputs));
+  }
+  term.GetTransactions().has_urgent_fold = true;
   const absl::Status status =
-      co_await FoldChanges(term, GetSegmentIds(inputs), is_urgent);
+      co_await FoldChanges(term, GetSegmentIds(inputs), /*is_urgent=*/true);
   term.GetTransactions().has_urgent_fold = false;
   co_return status;
 }
-
-}  // namespace
 
 Task<absl::Status> ChangeFolder::operator()(Term& term) {
   const std::vector<LogIndex> blocking_ids =

@@ -4,18 +4,36 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "controller/term.h"
 
 namespace sivf {
 
 // Folds changes into delete bitmaps. When the history is nearly full, it also
-// ends the transactions that prevent that, and fails their jobs.
+// ends the transactions that prevent that, and fails their jobs. While a full
+// disk keeps failing the folds, it folds one segment at a time without that
+// holder, because only a fold makes the rewrites due that free space.
 class ChangeFolder {
  public:
   Task<absl::Status> operator()(Term& term);
 
  private:
+  // Consecutive folds that failed with ResourceExhausted.
+  struct DiskFailures {
+    MonotonicTime first_time;
+    MonotonicTime last_time;
+  };
+
+  Task<absl::Status> FoldNextSegments(Term& term);
+
+  // Requires that `segment_ids` ascend and are not empty.
+  Task<absl::Status> RunRoutineFold(Term& term,
+                                    std::vector<SegmentId> segment_ids);
+
+  std::optional<DiskFailures> disk_failures_;
+  // The latest input of FoldWithoutFullHolders.
+  SegmentId last_segment_id_ = 0;
   // Since when some transaction has kept a nearly full history from shrinking.
   std::optional<MonotonicTime> blocked_time_;
 };

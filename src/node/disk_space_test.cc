@@ -200,6 +200,33 @@ TEST_F(DiskSpaceTest, FoldsAndFlushesLeaveOutTheOnlyFullDisk) {
       1min));
 }
 
+TEST_F(DiskSpaceTest, DeletingAllRowsRemovesTheSegmentsBesideAFullDisk) {
+  UpdateSettings({.auto_compaction = true});
+  nodes_.GetFileSystem(victim_).SetDiskFull(true);
+  collection_.DeleteRows(0, kRowCount);
+  EXPECT_TRUE(collection_.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return manifest.segments().empty();
+      },
+      1min));
+}
+
+TEST_F(DiskSpaceTest, DeletedRowsAreDroppedBesideAFullDisk) {
+  UpdateSettings({.auto_compaction = true});
+  nodes_.GetFileSystem(victim_).SetDiskFull(true);
+  DeleteScatteredRows();
+  EXPECT_TRUE(collection_.WaitForManifest(
+      [&](const proto::Manifest& manifest) {
+        uint64_t row_count = 0;
+        for (const proto::SegmentInfo& segment : manifest.segments()) {
+          row_count += segment.row_count();
+        }
+        return row_count == collection_.GetExpectedRows().size();
+      },
+      5min));
+  collection_.VerifyRows();
+}
+
 TEST_F(DiskSpaceTest, RepeatedImportRemovesTheFilesOfEarlierAttempts) {
   const RowBatch rows = collection_.GenerateRows(kRowCount, kRowCount / 2);
   ASSERT_OK_AND_ASSIGN(const std::string job_id,

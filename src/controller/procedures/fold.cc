@@ -4,6 +4,7 @@
 
 #include "controller/steps/bitmap_step.h"
 #include "controller/steps/transaction.h"
+#include "controller/steps/worker_calls.h"
 
 namespace sivf {
 namespace {
@@ -41,6 +42,27 @@ Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids,
                           : ReplaceBitmapsSlowly(scope, targets)));
   proto::CommitTransactions edit;
   transaction->UpdateSegments(std::move(segments), edit);
+  co_return co_await transaction->Commit(std::move(edit));
+}
+
+Task<absl::Status> FoldWithoutFullHolders(Term& term, SegmentId segment_id) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto transaction,
+      co_await LockSegments(term, std::vector(1, segment_id)));
+  Scope scope = transaction->GetScope();
+  scope.allows_fewer_holders = true;
+  const BitmapPlan plan{.targets = transaction->GetSegments()};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<SegmentCopy> copies,
+      co_await RetryStep(scope, [&] { return BuildBitmaps(scope, plan); }));
+  proto::CommitTransactions edit;
+  if (CountUnmarkedRows(copies.front().segment) == 0) {
+    RemoveSegments(plan.targets, edit);
+  } else {
+    SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
+                             co_await ReplaceBitmaps(scope, plan));
+    transaction->UpdateSegments(std::move(segments), edit);
+  }
   co_return co_await transaction->Commit(std::move(edit));
 }
 
