@@ -242,14 +242,42 @@ TEST_P(OperationsTest, RecoveryReplacesAModelThatEveryNodeHasLost) {
   collection_.VerifyRows();
 }
 
-TEST_P(OperationsTest, RecoveryFailsWithoutAModelOrRowsToTrainOne) {
+TEST_P(OperationsTest, RecoveryReplacesALostModelWithoutALiveRow) {
   collection_.DeleteRows(0, kRowCount);
+  // The second loss is that of the first replacement, and has no segment.
+  for (int loss = 0; loss < 2; ++loss) {
+    RestartWithoutModels(nodes_);
+    const CollectionRecovery recovery = Recover(client_);
+    ASSERT_OK(recovery.error);
+    EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+    ASSERT_TRUE(nodes_.WaitUntilReady());
+    EXPECT_EQ(GetRowCount(client_), 0);
+  }
+  collection_.UpsertRows(0, 20);
+  ASSERT_OK(collection_.Compact());
+  collection_.VerifyRows();
+}
+
+TEST_P(OperationsTest, RecoveryTrainsOnTheTailIfNoSegmentHasALiveRow) {
+  collection_.DeleteRows(0, kRowCount);
+  collection_.UpsertRows(0, 500);
   RestartWithoutModels(nodes_);
 
-  const CollectionRecovery recovery = Recover(client_);
-  EXPECT_THAT(recovery.error,
-              IsError(absl::StatusCode::kDataLoss, "routing model"));
-  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+  ASSERT_OK(Recover(client_).error);
+  EXPECT_TRUE(nodes_.WaitUntilReady());
+  EXPECT_EQ(collection_.GetManifest().models(0).trained_row_count(), 500);
+  collection_.VerifyRows();
+}
+
+TEST_P(OperationsTest, RecoveryReplacesALostModelThatTrainingReproduces) {
+  collection_.DeleteRows(1, kRowCount - 1);
+  ASSERT_OK(collection_.WaitForJob(
+      collection_.Call(&Service::StartTraining, kName, 1)));
+  RestartWithoutModels(nodes_);
+
+  ASSERT_OK(Recover(client_).error);
+  EXPECT_TRUE(nodes_.WaitUntilReady());
+  collection_.VerifyRows();
 }
 
 TEST_P(OperationsTest, LogWaitsAfterLeaderRestartsBesideALostReplica) {

@@ -111,7 +111,15 @@ Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count) {
 
   SIVF_CO_ASSIGN_OR_RETURN(auto first_round,
                            co_await LockForJob(job, {.segments = true}));
-  const TaskInput input = MakeSegmentInput(first_round->GetSegments());
+  TaskInput input = MakeSegmentInput(first_round->GetSegments());
+  if (IsModelReplacement(job)) {
+    // The tail was not flushed, and may have all live rows.
+    const TaskInput tail = MakeTailInput(
+        first_round->GetId(),
+        job.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount());
+    input.sources.push_back(tail.sources.front());
+    input.row_count += tail.row_count;
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto model,
       co_await BuildModel(first_round->GetScope(), input,

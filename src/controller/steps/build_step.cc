@@ -47,6 +47,12 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
     request.set_worker_count(std::min(shard_count, workers.size()));
     request.set_shards_per_worker(shard_count / request.worker_count());
   }
+  if (IsModelReplacement(scope)) {
+    const auto manifest = scope.term.GetManifest();
+    for (const proto::ModelInfo& model : manifest->models()) {
+      request.add_replaced_fingerprints(model.fingerprint());
+    }
+  }
   request.set_seed(scope.term.GetLoop().GenerateRandomBits());
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::BuildModelResponse response,
@@ -207,6 +213,12 @@ size_t ChooseConcurrency(const Term& term, const BuildPlan& plan) {
 }
 
 }  // namespace
+
+bool IsModelReplacement(const Scope& scope) {
+  const auto manifest = scope.term.GetManifest();
+  const proto::Job* job = FindJob(*manifest, scope.job_id);
+  return job != nullptr && job->replaces_lost_model();
+}
 
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
     const Scope& scope, TaskInput input, uint32_t list_count,

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <string>
 #include <utility>
 #include <vector>
@@ -141,6 +142,33 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
   });
 }
 
+// The manifest keeps its file for a fingerprint that it already has, so a
+// replacement must differ. Moves the largest component of the first centroid by
+// one ULP at a time. The direction keeps the component finite and nonzero.
+absl::StatusOr<std::shared_ptr<const RoutingModel>> AvoidReplacedFingerprints(
+    const proto::BuildModelRequest& request,
+    std::shared_ptr<const RoutingModel> model) {
+  const auto is_replaced = [&] {
+    return std::ranges::count(request.replaced_fingerprints(),
+                              model->GetFingerprint()) > 0;
+  };
+  if (!is_replaced()) return model;
+  const size_t dimension = model->GetDimension();
+  std::vector<float> values(model->GetCentroids().values.begin(),
+                            model->GetCentroids().values.end());
+  float& component =
+      *std::ranges::max_element(std::span(values).first(dimension), {},
+                                [](float value) { return std::abs(value); });
+  const float target =
+      std::abs(component) >= 1 ? 0 : std::copysign(2.0F, component);
+  while (is_replaced()) {
+    component = std::nextafter(component, target);
+    SIVF_ASSIGN_OR_RETURN(
+        model, RoutingModel::Create(model->GetMetric(), {values, dimension}));
+  }
+  return model;
+}
+
 }  // namespace
 
 Task<absl::StatusOr<proto::SampleRowsResponse>> SampleRows(
@@ -180,7 +208,13 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
       RowBatch sample, co_await ReadSample(task, stream, source_row_count,
                                            sample_row_count, request.seed()));
   proto::BuildModelResponse response;
-  if (sample.ids.empty()) co_return response;
+  if (sample.ids.empty()) {
+    if (request.replaced_fingerprints().empty()) co_return response;
+    // No command removes the current model, so any valid centroid replaces it.
+    std::vector<float> centroid(sample.dimension);
+    if (GetMetric(task.settings) == Metric::kCosine) centroid.front() = 1;
+    sample.AppendRow(0, centroid);
+  }
 
   CollectionContext& context = task.context;
   proto::ModelInfo& info = *response.mutable_model();
@@ -188,13 +222,19 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
       std::shared_ptr<const RoutingModel> model,
       co_await CreateModel(task, request, stream, source_row_count,
                            std::move(sample)));
+  if (!request.replaced_fingerprints().empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(model, co_await task.RunInBackground([&] {
+      return AvoidReplacedFingerprints(request, std::move(model));
+    }));
+  }
   info.set_fingerprint(model->GetFingerprint());
   info.set_list_count(model->GetListCount());
 
   const std::string contents = co_await task.RunInBackground(
       [&] { return std::exchange(model, nullptr)->Serialize(); });
   SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
-  info.set_trained_row_count(request.list_count() == 0 ? 0 : source_row_count);
+  info.set_trained_row_count(
+      request.list_count() == 0 ? 0 : std::max<uint64_t>(source_row_count, 1));
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_file(),
       co_await context.store.CreateFile(proto::FileReference::MODEL,
