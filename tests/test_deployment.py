@@ -256,6 +256,18 @@ def test_readiness_follows_the_local_member_but_not_an_outage_of_etcd(deployment
     assert [client.is_ready() for client in clients] == [True] * 3
 
 
+def test_ready_command_fails_while_etcd_needs_all_its_running_members(deployment):
+    arguments = ["ready", "--endpoint", f"http://{deployment.hosts[0]}"]
+    deployment.kill_hosts(2, prefix="etcd")
+    wait_until(
+        lambda: "etcd would lose its quorum" in run_sivf(*arguments, check=False).stderr,
+        "`sivf ready` names the missing member",
+    )
+    wait_until(deployment.get_client(0).is_ready, "/readyz succeeds")
+    assert deployment.start_hosts(2) == [0]
+    wait_until(lambda: run_sivf(*arguments, check=False).returncode == 0, "`sivf ready` succeeds")
+
+
 def test_member_at_a_new_address_replaces_its_predecessor(deployment):
     deployment.kill_hosts(2)
     deployment.remove_directories("etcd2", "n2")
@@ -263,6 +275,8 @@ def test_member_at_a_new_address_replaces_its_predecessor(deployment):
     assert deployment.start_hosts(2) == [0]
     assert deployment.list_voter_ports(2) == deployment.ports
     # The other two still have the former address in --members.
+    arguments = ["ready", "--endpoint", f"http://{deployment.hosts[0]}"]
+    wait_until(lambda: run_sivf(*arguments, check=False).returncode == 0, "`sivf ready` succeeds")
     deployment.replace_host(0)
     assert deployment.list_voter_ports(0) == deployment.ports
     deployment.assert_key_on_all_members(b"old")

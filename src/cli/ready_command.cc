@@ -13,13 +13,18 @@ namespace {
 // Exceeds the time for which a node waits for etcd.
 constexpr Duration kRequestTimeout = 5s;
 
-absl::Status RunReady(const ClientOptions& options) {
+struct ReadyOptions : ClientOptions {
+  bool checks_node_only = false;
+};
+
+absl::Status RunReady(const ReadyOptions& options) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const auto clients,
                         CreateHttpClients(loop, options.endpoints));
   for (const auto& client : clients) {
     auto response = loop.RunTask(client->Send(
-        {"GET", "/readyz?for=restart"}, loop.GetTime() + kRequestTimeout));
+        {"GET", options.checks_node_only ? "/readyz" : "/readyz?for=restart"},
+        loop.GetTime() + kRequestTimeout));
     // Nodes of 0.1.0 refuse unknown query parameters.
     if (response.ok() && response->status_code == 400) {
       response = loop.RunTask(
@@ -34,10 +39,12 @@ absl::Status RunReady(const ClientOptions& options) {
 }  // namespace
 
 void AddReadyCommand(CLI::App& app) {
-  const auto options = std::make_shared<ClientOptions>();
+  const auto options = std::make_shared<ReadyOptions>();
   CLI::App& command = *app.add_subcommand(
       "ready",
-      "Fail unless the node at each endpoint is ready and etcd has a quorum");
+      "Fail unless the node at each endpoint is ready and a machine may stop");
+  command.add_flag("--node-only", options->checks_node_only,
+                   "Check only that the nodes serve, as /readyz does");
   AddClientOptions(command, *options);
   SetCommandAction(command, [options] { return RunReady(*options); });
 }

@@ -105,22 +105,59 @@ absl::Status LocalEtcdMonitor::CheckMembers() const {
       member->url));
 }
 
-Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {
+Task<std::vector<std::string>> LocalEtcdMonitor::ListFailedUrls() {
   std::vector<Task<bool>> reads;
   reads.reserve(listed_members_.size());
   for (LocalMember& member : listed_members_) {
     reads.push_back(IsServing(member.gateway));
   }
   const auto are_serving = co_await WaitForAll(loop_, std::move(reads));
+  std::vector<std::string> urls;
   for (size_t i = 0; i < listed_members_.size(); ++i) {
-    if (are_serving[i]) continue;
-    co_return absl::UnavailableError(absl::StrFormat(
-        "the etcd member at %s is not a caught-up voter, and may be this "
-        "machine's; start it, or give this node --local-etcd-endpoint with "
-        "its own member or 'none'",
-        listed_members_[i].url));
+    if (!are_serving[i]) urls.push_back(listed_members_[i].url);
   }
-  co_return absl::OkStatus();
+  co_return urls;
+}
+
+Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {
+  const std::vector<std::string> failed_urls = co_await ListFailedUrls();
+  if (failed_urls.empty()) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StrFormat(
+      "the etcd member at %s is not a caught-up voter, and may be this "
+      "machine's; start it, or give this node --local-etcd-endpoint with "
+      "its own member or 'none'",
+      failed_urls.front()));
+}
+
+Task<absl::Status> LocalEtcdMonitor::CheckSpareVoter() {
+  const std::vector<std::string> failed_urls = co_await ListFailedUrls();
+  if (failed_urls.empty()) co_return absl::OkStatus();
+  const boost::json::value request = boost::json::object();
+  const auto response = co_await all_members_.Call(
+      "/v3/cluster/member/list", request, loop_.GetTime() + kReadTimeout);
+  size_t serving_count = listed_members_.size() - failed_urls.size();
+  size_t voter_count = listed_members_.size();
+  if (response.ok()) {
+    serving_count = voter_count = 0;
+    for (const auto& member : GetJsonArray(response->body, "/members")) {
+      if (GetJsonBool(member, "/isLearner")) continue;
+      ++voter_count;
+      // A voter at an unlisted address, as after a move, is presumed to serve.
+      const auto has_not_failed = [&](const boost::json::value& url) {
+        return std::ranges::count(failed_urls, GetJsonString(url, "")) == 0;
+      };
+      if (std::ranges::any_of(GetJsonArray(member, "/clientURLs"),
+                              has_not_failed)) {
+        ++serving_count;
+      }
+    }
+  }
+  if (serving_count > (voter_count / 2) + 1) co_return absl::OkStatus();
+  co_return absl::UnavailableError(absl::StrFormat(
+      "the etcd member at %s is not a caught-up voter, so etcd would lose its "
+      "quorum with another member; start or replace it, or correct "
+      "--etcd-endpoints",
+      failed_urls.front()));
 }
 
 Task<bool> LocalEtcdMonitor::IsServing(EtcdGateway& gateway) {

@@ -40,6 +40,11 @@ class LocalEtcdMonitor {
   // is for a node that cannot tell which member shares its machine.
   Task<absl::Status> CheckAllMembers();
 
+  // Yields Unavailable if a member is missing, so that etcd would lose its
+  // quorum with one more. A deliberately smaller etcd, all of whose endpoints
+  // serve, passes.
+  Task<absl::Status> CheckSpareVoter();
+
  private:
   struct LocalMember {
     std::string url;
@@ -50,6 +55,8 @@ class LocalEtcdMonitor {
   LocalEtcdMonitor(EventLoop& loop, EtcdGateway all_members)
       : loop_(loop), all_members_(std::move(all_members)) {}
 
+  // Yields the endpoints that answer no linearizable read now.
+  Task<std::vector<std::string>> ListFailedUrls();
   Task<bool> IsServing(EtcdGateway& gateway);
   Task<> MonitorMember(LocalMember& member);
 

@@ -232,6 +232,10 @@ absl::Status RunServer(ServerOptions options) {
     options.node.coordinator.check_etcd_members = [&] {
       return local_etcd->CheckAllMembers();
     };
+  } else if (!local_etcd_urls.empty()) {
+    options.node.coordinator.check_etcd_members = [&] {
+      return local_etcd->CheckSpareVoter();
+    };
   }
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
   ThreadPool background_pool("sivf-background", options.thread_count,
