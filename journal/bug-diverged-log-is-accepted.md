@@ -18,7 +18,8 @@ history, and running nodes ignore peers that contradict their committed entries.
 | Check after the load | The state machine has then applied the clone's entries, such as a drop, and cannot be reset. |
 | Set a mere extension aside at once | It looks like the only intact replica beside a rolled-back disk and etcd, so the node waits. |
 
-**Remaining.** A divergence more than 32 elections ago, or in equal epochs that older releases led, can pass. Nodes of older releases check nothing. A
+**Remaining.** A divergence more than 32 elections ago is [noticed only after the load](bug-clone-outlasts-lineage.md).
+One in equal epochs that older releases led can pass. Nodes of older releases check nothing. A
 clone's directory is loaded if nothing contradicts it and a second replica is of the clone too, or empty.
 
 **Tests.** `FileReviewTest`. Two existing tests changed. `ResumedReplicaIsCaughtUpOnlyOnceItHasSynced` leaves the restarted node its link to etcd, which holds no

@@ -171,6 +171,7 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   SIVF_CO_RETURN_IF_ERROR(context_.LearnHistory(
       node_id,
       {response.committed_configuration(), GetEndPosition(response.batch())}));
+  SIVF_CO_RETURN_IF_ERROR(context_.CheckBatch(node_id, response.batch()));
   replica.LearnStableEntries(std::move(*response.mutable_batch()));
   context_.changed.NotifyAll();
   if (!response.needs_checkpoint() ||

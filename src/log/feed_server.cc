@@ -43,6 +43,7 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
           .GetRange(after_index, replica.GetStableIndex(),
                     context_.options.batch_bytes)
           .ToProto();
+  SetPreviousLeaderNonce(replica.GetLog(), *response.mutable_batch());
   co_return response;
 }
 

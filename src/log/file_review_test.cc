@@ -3,6 +3,7 @@
 #include <array>
 
 #include "absl/strings/match.h"
+#include "log/history.h"
 #include "log/log_test_fixture.h"
 
 namespace sivf {
@@ -127,6 +128,48 @@ TEST_P(FileReviewTest, SetsAsideACloneWithEqualPositions) {
   AppendEntries(0, 3);
   RestartWithDisk(*cluster_, follower_, clone);
   ExpectRecoveryWithoutFiles(follower_);
+}
+
+TEST_P(FileReviewTest, CloneServesNoReadsAfterItsEpochHasLeftTheLineage) {
+  // These options cause no checkpoint, which would replace the clone's state.
+  StartCluster(kNodeCount, LogOptions());
+  cluster_->RunFor(1s);
+  const ClusterImage clone = RunClone(1, 3);
+  for (int epoch = 0; epoch < 35; ++epoch) {
+    RestartAll(*cluster_);
+    ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+    AppendEntries(0, 10);
+  }
+  // The node loads and applies the clone's entries before it can compare them.
+  cluster_->GetHistory() = {};
+  RestartWithDisk(*cluster_, follower_, clone);
+  EXPECT_FALSE(cluster_->Read(follower_).ok());
+  AppendEntries(leader_, 1);
+  ExpectFreshRead(other_follower_);
+}
+
+TEST(HistoryTest, BatchConflictsIfItBeginsOrContinuesAnEpochOfAnotherLeader) {
+  const auto make_log = [](uint64_t incarnation_id) {
+    proto::LogEntry entry;
+    entry.set_epoch(1);
+    const replication::Position first{1, 1};
+    *entry.mutable_configuration()->mutable_position() = first.ToProto();
+    ExtendLineage(*entry.mutable_configuration(), first, 0, incarnation_id);
+    replication::EntryLog log({}, {});
+    log.Append(entry);
+    return log;
+  };
+  const replication::EntryLog original = make_log(1);
+  const replication::EntryLog clone = make_log(2);
+  for (const LogIndex after_index : {0, 1}) {
+    proto::LogBatch batch = original.GetRange(after_index, 1, 0).ToProto();
+    SetPreviousLeaderNonce(original, batch);
+    using replication::HasConflictingLeader;
+    EXPECT_FALSE(HasConflictingLeader(original.GetConfigurationAt(1), batch));
+    EXPECT_TRUE(HasConflictingLeader(clone.GetConfigurationAt(1), batch));
+    batch.clear_previous_leader_nonce();  // As from an older release.
+    EXPECT_FALSE(HasConflictingLeader(original.GetConfigurationAt(1), batch));
+  }
 }
 
 TEST_P(FileReviewTest, SetsAsideACloneWithHigherEpochs) {

@@ -30,6 +30,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
     SIVF_CO_RETURN_IF_ERROR(context_.LearnHistory(
         leader_node_id, {request.committed_configuration()}));
   }
+  SIVF_CO_RETURN_IF_ERROR(context_.CheckBatch(leader_node_id, request.batch()));
   const LogIndex base_index = request.base_index();
   const LogIndex awaited_index = request.batch().entries().empty()
                                      ? 0

@@ -119,6 +119,32 @@ bool HaveDiverged(const History& first, const History& second) {
   });
 }
 
+void SetPreviousLeaderNonce(const EntryLog& log, proto::LogBatch& batch) {
+  const Position previous = Position::FromProto(batch.previous());
+  if (!log.Contains(previous)) return;
+  if (const auto nonce = FindLeaderNonce(log.GetConfigurationAt(previous.index),
+                                         previous.epoch)) {
+    batch.set_previous_leader_nonce(*nonce);
+  }
+}
+
+bool HasConflictingLeader(const Configuration& configuration,
+                          const proto::LogBatch& batch) {
+  const auto has_conflict = [&](Epoch epoch, std::optional<uint32_t> nonce) {
+    const auto expected_nonce = FindLeaderNonce(configuration, epoch);
+    return nonce && expected_nonce && nonce != expected_nonce;
+  };
+  if (batch.has_previous_leader_nonce() &&
+      has_conflict(batch.previous().epoch(), batch.previous_leader_nonce())) {
+    return true;
+  }
+  return std::ranges::any_of(batch.entries(), [&](const auto& entry) {
+    return entry.has_configuration() &&
+           has_conflict(entry.epoch(),
+                        FindLeaderNonce(entry.configuration(), entry.epoch()));
+  });
+}
+
 bool ConfirmsHistory(const Configuration& configuration,
                      const proto::LogReplicaStatus& own) {
   return configuration.position().epoch() >=

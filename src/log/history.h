@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "log/configuration.h"
+#include "log/entry_log.h"
 
 namespace sivf::replication {
 
@@ -28,6 +29,14 @@ History GetCommittedHistory(const proto::LogReplicaStatus& status);
 // Returns whether the histories are known to have different entries at one
 // index. A forced recovery continues every earlier history.
 bool HaveDiverged(const History& first, const History& second);
+
+// Sets `batch.previous_leader_nonce` if `log`, the sender's, knows it.
+void SetPreviousLeaderNonce(const EntryLog& log, proto::LogBatch& batch);
+
+// Returns whether `batch` continues or begins an epoch that has another leader
+// in `configuration`. That epoch may have left the sender's current lineage.
+bool HasConflictingLeader(const Configuration& configuration,
+                          const proto::LogBatch& batch);
 
 // What a starting node has learned about the history in its files.
 struct HistoryEvidence {

@@ -474,6 +474,7 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   request.set_leader_node_id(context_.node.node_id);
   request.set_leader_instance_id(context_.node.instance_id);
   *request.mutable_batch() = range.ToProto();
+  SetPreviousLeaderNonce(log, *request.mutable_batch());
   request.set_commit_index(replica_.GetCommitIndex());
   request.set_stable_index(replica_.GetStableIndex());
   request.set_base_index(log.GetBase().index);

@@ -44,6 +44,26 @@ absl::Status LogContext::LearnHistory(const NodeId& node_id,
   return error;
 }
 
+absl::Status LogContext::CheckBatch(const NodeId& node_id,
+                                    const proto::LogBatch& batch) {
+  // GetCommittedConfiguration may return a later one that a peer has supplied.
+  if (!HasConflictingLeader(
+          replica.GetLog().GetConfigurationAt(replica.GetCommitIndex()),
+          batch)) {
+    if (!batch.entries().empty()) batch_status = absl::OkStatus();
+    return absl::OkStatus();
+  }
+  const bool is_first_error = batch_status.ok();
+  batch_status = absl::FailedPreconditionError(absl::StrFormat(
+      "the log of %s has diverged from that of %s; restart the node that "
+      "has a clone's data directory with its own or an empty one",
+      node.node_id, node_id));
+  if (is_first_error) {
+    LogError("log %d: %s", collection_id, GetMessage(batch_status));
+  }
+  return batch_status;
+}
+
 void LogContext::PinEntriesAfter(LogIndex index, Duration duration) {
   MonotonicTime& expiry_time = pin_expiry_times_[index];
   expiry_time = std::max(expiry_time, GetTime() + duration);

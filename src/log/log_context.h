@@ -107,6 +107,11 @@ struct LogContext {
   // The message that contains it must then be ignored.
   absl::Status LearnHistory(const NodeId& node_id, const History& committed);
 
+  // Returns FailedPrecondition if `batch` from `node_id` contradicts this
+  // node's committed entries. The message that contains it must then be
+  // ignored.
+  absl::Status CheckBatch(const NodeId& node_id, const proto::LogBatch& batch);
+
   // Retains the entries after `index` in memory for `duration`, within the
   // limit.
   void PinEntriesAfter(LogIndex index, Duration duration);
@@ -146,6 +151,8 @@ struct LogContext {
   MonotonicTime replica_contact_time;
   // The nodes for which the last LearnHistory failed.
   std::set<NodeId> diverged_node_ids;
+  // The last error of CheckBatch, until a batch with entries passes.
+  absl::Status batch_status;
 
  private:
   struct ResponseCollection {

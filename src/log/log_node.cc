@@ -419,6 +419,9 @@ std::string LogNode::GetWaitingReason() const {
     return absl::StrFormat("rewriting the log from memory: %s",
                            GetMessage(context_.lost_files_status));
   }
+  if (!context_.batch_status.ok() && !IsCaughtUp()) {
+    return std::string(GetMessage(context_.batch_status));
+  }
   if (!context_.diverged_node_ids.empty() && !IsCaughtUp()) {
     return absl::StrFormat(
         "this node's log has diverged from that of %s; restart the nodes that "
