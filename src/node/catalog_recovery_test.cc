@@ -1,5 +1,7 @@
 // The catalog of simulated nodes after etcd lost data, and after many drops.
 
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -319,6 +321,34 @@ TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
           .key_value.value));
   EXPECT_EQ(dropped.ranges_size(), 1);
   EXPECT_THAT(ListLogDirectories(2), IsEmpty());
+}
+
+TEST_P(CatalogRecoveryTest, ReturningNodeDeletesFilesBeyondTheRangeLimit) {
+  CreateWithRows(0, "missed", 1);
+  nodes_.RunFor(1s);
+  nodes_.CrashNode(2);
+  Drop("missed");
+  nodes_.RunFor(5s);
+  // The tombstones of further drops, whose IDs are not consecutive.
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  proto::CatalogEntry tombstone;
+  tombstone.set_is_dropped(true);
+  for (size_t i = 1; i <= DroppedIds::kMaxRangeCount; ++i) {
+    tombstone.set_collection_id(2 * i);
+    const std::string key =
+        MakeClusterKey(KeyKind::kCollection, std::to_string(2 * i));
+    image.entries[key].key_value = {key, tombstone.SerializeAsString(),
+                                    ++image.revision};
+  }
+  nodes_.GetStore().RestoreImage(image);
+  nodes_.RunFor(30s);
+  StartStoppedNodes();
+  nodes_.RunFor(30s);
+  EXPECT_THAT(ListNames(2).value(), IsEmpty());
+  EXPECT_THAT(ListLogDirectories(0), IsEmpty());
+  // Expected to fail; see journal/bug-returning-node-keeps-dropped-files.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(ListLogDirectories(2), IsEmpty()),
+                          "ListLogDirectories");
 }
 
 TEST_P(CatalogRecoveryTest, EmptyNodeAwaitsTheCatalogOfAnEmptiedStore) {
