@@ -17,8 +17,7 @@ ran; upgraded nodes now replace it (`ReplacesARemovedControllerOfAnOlderRelease`
 Trainings now skip removed nodes, and a removed node reads the log until it has been down, so that its drain proceeds as before. And the refusal of the activation was a 503, so `sivf node activate` failed
 over to the old node, which accepted; it is now a 400.
 
-**Remaining.** An old node that joins under a new ID, or that receives its own activation, opens the upgrade again and can diverge
-(`tests/known_bugs/storage/reactivated_old_node_serves_diverged_state.py --new-id`, expected to fail). A fix must store the end of the upgrade durably, which was not attempted.
+**Later.** An old node that joined under a new ID, or that received its own activation, still opened the upgrade again; see `bug-older-node-joins-after-upgrade.md`.
 
 **Cost.** A removed old node that never stopped also answers 503 once the log replicas have restarted.
 

@@ -136,6 +136,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
     }
     entry.set_collection_id(next_collection_id_++);
+    entry.set_min_state_version(GetCommonStateVersion(view_));
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
       const auto member = view_.members.find(node_id);

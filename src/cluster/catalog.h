@@ -210,6 +210,9 @@ class Catalog {
   void UpdateView();
   Task<> RepairStore();
 
+  // Writes each min_state_version that is higher in the copy than in the store.
+  Task<> StoreMinStateVersions();
+
   // Serves another node; see CatalogSyncRequest.
   Task<absl::StatusOr<proto::CatalogSyncResponse>> SynchronizeCopy(
       proto::CatalogSyncRequest request, MonotonicTime deadline);
@@ -293,6 +296,7 @@ class Catalog {
   bool has_view_ = false;
   std::deque<CatalogCopy::Repair> repairs_;  // Those not attempted yet.
   bool is_store_current_ = false;  // Whether the last merge needed no repair.
+  bool is_storing_state_versions_ = false;
   int64_t merged_revision_ = 0;
 
   // These count the changes of `copy_`.

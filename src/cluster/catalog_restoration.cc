@@ -187,12 +187,19 @@ void Catalog::UpdateView() {
   std::erase_if(awaited_node_ids_,
                 [&](const NodeId& id) { return stored.view.IsLive(id); });
   merged_revision_ = mirror_.GetRevision();
+  if (is_store_current_) copy_.RaiseMinStateVersions(stored.view);
+  const bool has_unstored_state_version =
+      copy_.FindUnstoredStateVersion(stored).has_value();
   view_ = std::move(stored.view);
   copy_.CompleteView(view_);
   ++change_count_;
   has_view_ |= is_store_current_;
   changed_.NotifyAll();
   if (has_view_) publish_view_(view_);
+  if (has_unstored_state_version &&
+      !std::exchange(is_storing_state_versions_, true)) {
+    Spawn(loop_, StoreMinStateVersions());
+  }
 }
 
 Task<> Catalog::RepairStore() {

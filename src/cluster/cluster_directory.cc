@@ -216,13 +216,13 @@ class StoreBackedDirectory final : public ClusterDirectory {
     }
   }
 
-  // A removed node of an older release may be refused the logs, and never
+  // A node of an older release may be refused the logs, and never
   // resigns for that reason.
   bool NeedsNewController() const {
     const auto member = view_->members.find(view_->controller_node_id);
     if (member == view_->members.end())
       return view_->controller_node_id.empty();
-    return member->second.state == proto::NodeIntent::REMOVED &&
+    return member->second.IsRemovedOrIncompatible() &&
            member->second.registration.state_version() <
                registration_.state_version();
   }

@@ -22,13 +22,23 @@ struct Member {
   // condition of safety.
   bool is_live = false;
   proto::NodeIntent::State state = proto::NodeIntent::ACTIVE;
+  // Whether the node is live with a release below the view's min_state_version.
+  // The other nodes refuse it the logs.
+  bool is_incompatible = false;
+
+  bool IsActive() const {
+    return state == proto::NodeIntent::ACTIVE && !is_incompatible;
+  }
+  bool IsRemovedOrIncompatible() const {
+    return state == proto::NodeIntent::REMOVED || is_incompatible;
+  }
 
   // Return whether the node may receive segments or log replicas.
   bool AcceptsSegments() const {
-    return state == proto::NodeIntent::ACTIVE && registration.is_worker();
+    return IsActive() && registration.is_worker();
   }
   bool AcceptsLogs() const {
-    return state == proto::NodeIntent::ACTIVE && registration.is_log_replica();
+    return IsActive() && registration.is_log_replica();
   }
 
   // A node that is down may return, unless it is removed.
@@ -50,7 +60,8 @@ struct ClusterView {
   std::map<CollectionId, proto::CatalogEntry> collections;  // Not dropped.
   // Only this permits deleting a collection's data; its absence above does not.
   DroppedIds dropped_ids;
-  NodeId controller_node_id;  // Empty during an election.
+  NodeId controller_node_id;       // Empty during an election.
+  uint32_t min_state_version = 0;  // The highest in `collections`.
 };
 
 // Registers this node, maintains its lease, takes part in the controller

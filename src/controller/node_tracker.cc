@@ -31,8 +31,7 @@ bool NodeTracker::IsLive(const NodeId& node_id) const {
 }
 
 bool NodeTracker::IsRemoved(const NodeId& node_id) const {
-  return directory_.GetView()->members.at(node_id).state ==
-         proto::NodeIntent::REMOVED;
+  return directory_.GetView()->members.at(node_id).IsRemovedOrIncompatible();
 }
 
 NodeIds NodeTracker::GetAbsentNodes(Duration min_duration) const {
@@ -49,7 +48,7 @@ NodeIds NodeTracker::GetDrainingNodes() const {
   NodeIds node_ids;
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   for (const auto& [node_id, member] : view->members) {
-    if (member.state != proto::NodeIntent::ACTIVE) node_ids.push_back(node_id);
+    if (!member.IsActive()) node_ids.push_back(node_id);
   }
   return node_ids;
 }

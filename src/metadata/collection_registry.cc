@@ -71,6 +71,7 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
     has_older_node_remained_ =
         CheckUpgradeIsOpen(directory_).ok() ||
         (has_older_node_remained_ &&
+         directory_.GetView()->min_state_version < kStateVersion &&
          !CheckNodesUpgraded(directory_, kStateVersion).ok());
   });
   directory_.GetCatalog().SetLivenessCheck(

@@ -43,10 +43,12 @@ inline absl::Status CheckNodesUpgraded(const ClusterDirectory& directory,
   return absl::OkStatus();
 }
 
-// Returns Unavailable if every node of an older release is removed. The logs
-// may then have commands that such a node would apply differently.
+// Returns Unavailable if every node of an older release is removed, or if the
+// catalog records that none was left. The logs may then have commands that such
+// a node would apply differently.
 inline absl::Status CheckUpgradeIsOpen(const ClusterDirectory& directory) {
-  if (const auto view = directory.GetView()) {
+  if (const auto view = directory.GetView();
+      view != nullptr && view->min_state_version < kStateVersion) {
     for (const auto& [node_id, member] : view->members) {
       if (member.registration.state_version() < kStateVersion &&
           member.state != proto::NodeIntent::REMOVED) {
@@ -55,7 +57,7 @@ inline absl::Status CheckUpgradeIsOpen(const ClusterDirectory& directory) {
     }
   }
   return absl::UnavailableError(
-      "the cluster's upgrade has ended, so a removed node of an older release "
+      "the cluster's upgrade has ended, so a node of an older release "
       "must be upgraded first");
 }
 

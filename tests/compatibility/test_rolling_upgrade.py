@@ -1,5 +1,6 @@
 """Clusters in which some nodes run the binaries of earlier releases."""
 
+import base64
 import contextlib
 import os
 import signal
@@ -10,6 +11,7 @@ from collections.abc import Iterator
 import pytest
 
 from support.attributes import encode_part
+from support.client import Client
 from support.cluster import Cluster
 from support.oracle import Oracle, generate_vectors
 from support.second_process import start_second_process
@@ -24,11 +26,18 @@ COMMON_OPTIONS += ["--etcd-endpoints", "--threads"]
 MAX_CHANGE_COUNT = 16_000_000
 
 
+def read_cluster_key(command: list[str], key: str) -> bytes:
+    """Returns the value of /sivf/cluster/`key` in the etcd of a node's `command`."""
+    endpoint = command[command.index("--etcd-endpoints") + 1].split(",")[0]
+    body = {"key": base64.b64encode(f"/sivf/cluster/{key}".encode()).decode()}
+    return base64.b64decode(Client(endpoint).call("POST", "/v3/kv/range", body)["kvs"][0]["value"])
+
+
 @contextlib.contextmanager
 def run_older_node(
-    cluster: Cluster, node_id: str, release: str, *arguments: str
+    cluster: Cluster, node_id: str, release: str, *arguments: str, becomes_ready: bool = True
 ) -> Iterator[subprocess.Popen[bytes]]:
-    """Replaces a node of a cluster without collections by a process of `release`."""
+    """Replaces a node by a process of `release`, which cannot serve the existing collections."""
     if release not in os.environ:
         pytest.skip(f"{release} is not set; scripts/test sets it")
     current_command = cluster.read_command(node_id)
@@ -37,9 +46,13 @@ def run_older_node(
         command += [option, current_command[current_command.index(option) + 1]]
     cluster.kill(node_id)
     cluster.wipe(node_id)
+    key = f"members/{node_id}"
+    registration = read_cluster_key(command, key)
     with subprocess.Popen(command) as process:
         try:
-            wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
+            wait_until(lambda: read_cluster_key(command, key) != registration, "it registers")
+            if becomes_ready:
+                wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
             yield process
         finally:
             process.kill()
@@ -171,6 +184,28 @@ def test_removed_node_of_an_older_release_reads_nothing_after_the_upgrade(start_
         assert_error(response, 400, "INVALID_ARGUMENT", "upgraded")
     cluster.start()
     client.call("POST", state_path, activation)
+
+
+@pytest.mark.parametrize("release", [FIRST_RELEASE, PREVIOUS_RELEASE])
+def test_active_node_of_an_older_release_reads_nothing_after_the_upgrade(start_cluster, release):
+    cluster = start_cluster(node_count=4)
+    collection, command = cluster.get_collection("items"), cluster.read_command("n0")
+    with run_older_node(cluster, "n3", release, "--roles", "worker"):
+        collection.create(DIMENSION)
+        entry = read_cluster_key(command, "names/items")
+    cluster.start()
+    wait_until(lambda: read_cluster_key(command, "names/items") != entry, "etcd has the upgrade")
+    collection.post("imports", require_empty=True)
+
+    with run_older_node(cluster, "n3", release, becomes_ready=False):
+        collection.upsert(range(3000), generate_vectors(3000, DIMENSION, seed=1))
+        old_collection = cluster.get_collection("items", "n3")
+        assert old_collection.send("search", vector=[1] * DIMENSION).status in (503, 504)
+        assert not old_collection.client.is_ready()
+        job = collection.client.wait_for_job(collection.post("train", wait=False)["job_id"])
+        assert job["state"] == "succeeded", job
+    cluster.start()
+    assert cluster.get_collection("items", "n3").describe()["row_count"] == 3000
 
 
 def test_change_history_is_limited_while_a_node_of_the_first_release_is_down(start_cluster):

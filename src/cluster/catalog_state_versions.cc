@@ -1,0 +1,36 @@
+// The Catalog's method that records the end of an upgrade in the store.
+
+#include <algorithm>
+
+#include "cluster/catalog.h"
+#include "rpc/serialization.h"
+
+namespace sivf {
+namespace {
+
+// Spreads the attempts of the nodes, of which one suffices.
+constexpr Duration kMaxDelayPerMember = 50ms;
+
+}  // namespace
+
+Task<> Catalog::StoreMinStateVersions() {
+  const size_t member_count = std::max<size_t>(view_.members.size(), 1);
+  co_await SleepFor(
+      loop_, kMaxDelayPerMember * (loop_.GenerateRandomBits() % member_count));
+  while (has_view_ && is_store_current_) {
+    const auto entry = copy_.FindUnstoredStateVersion(
+        ParseStoredCluster(mirror_.GetEntries()));
+    if (!entry.has_value()) break;
+    const StoreMirror::Write write{
+        MakeClusterKey(KeyKind::kName, entry->name()),
+        SerializeMessage(*entry).value()};
+    const bool has_conflict =
+        co_await mirror_.AttemptWrite(write, MonotonicTime::max());
+    if (has_conflict)
+      co_await SleepFor(loop_, kMaxDelayPerMember * member_count);
+    (co_await mirror_.Refresh(MonotonicTime::max())).IgnoreError();
+  }
+  is_storing_state_versions_ = false;
+}
+
+}  // namespace sivf
