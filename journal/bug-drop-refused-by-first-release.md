@@ -6,6 +6,8 @@
 
 **Cause.** They send a `session_id`, which that release does not know.
 
-**State.** Open. Omitting the session would let a retry drop a recreated collection, which is worse than the refusal. Trying the other endpoints was not attempted.
+**Fix.** Both clients treat that refusal like an unavailable endpoint, and try the others. Once every endpoint has refused, they fail at once and name the remedy.
 
-**Test.** `tests/known_bugs/operations/drop_fails_on_released_node.py`, expected to fail.
+**Rejected.** Omitting the session would let a retry drop a recreated collection, which is worse than the refusal. So a drop still needs one upgraded endpoint.
+
+**Test.** `test_clients_drop_through_an_upgraded_endpoint` in `tests/compatibility/test_rolling_upgrade.py`.

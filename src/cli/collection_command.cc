@@ -27,18 +27,6 @@ struct CollectionArguments {
   std::vector<std::string> attributes;  // Each is NAME=TYPE.
 };
 
-absl::StatusOr<json::value> CallCollection(const CollectionArguments& arguments,
-                                           std::string method,
-                                           const std::string& path_suffix,
-                                           const json::object& body) {
-  SIVF_ASSIGN_OR_RETURN(const std::string path,
-                        MakeCollectionPath(arguments.name));
-  return CallCluster(
-      arguments.client.endpoints,
-      {std::move(method), path + path_suffix, json::serialize(body)},
-      kCallTimeout);
-}
-
 // Prints `response` if --json is set, and otherwise `message`.
 void PrintOutcome(const CollectionArguments& arguments,
                   const json::value& response, const std::string& message) {
@@ -79,15 +67,15 @@ absl::Status CreateCollection(const CollectionArguments& arguments) {
 }
 
 absl::Status DeleteCollection(const CollectionArguments& arguments) {
-  // The session keeps a repeated attempt from dropping a recreated collection.
-  SIVF_ASSIGN_OR_RETURN(const json::value session,
-                        CallCollection(arguments, "POST", "/sessions", {}));
-  absl::Status status =
-      CallCollection(arguments, "DELETE", "",
-                     {{"session_id", GetStringField(session, "session_id")}})
-          .status();
-  // An attempt whose response was lost may have dropped the collection.
-  if (!status.ok() && !absl::IsNotFound(status)) return status;
+  SIVF_ASSIGN_OR_RETURN(const std::string path,
+                        MakeCollectionPath(arguments.name));
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const auto client,
+      ClusterClient::Create(loop, arguments.client.endpoints));
+  SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
+  SIVF_RETURN_IF_ERROR(loop.RunTask(
+      DropCollectionOnce(*client, path, loop.GetTime() + kCallTimeout)));
   PrintOutcome(arguments, json::object(),
                absl::StrFormat("Deleted collection %s.", arguments.name));
   return absl::OkStatus();

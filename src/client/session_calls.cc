@@ -62,4 +62,26 @@ Task<absl::StatusOr<json::value>> CreateCollectionOnce(
                                    session_fields, deadline, options);
 }
 
+Task<absl::Status> DropCollectionOnce(ClusterClient& client,
+                                      std::string collection_path,
+                                      MonotonicTime deadline) {
+  const HttpRequest session_request{"POST", collection_path + "/sessions",
+                                    "{}"};
+  SIVF_CO_ASSIGN_OR_RETURN(const json::value session,
+                           co_await client.Call(session_request, deadline));
+  const json::object body = {
+      {"session_id", GetStringField(session, "session_id")}};
+  const HttpRequest request{"DELETE", std::move(collection_path),
+                            json::serialize(body)};
+  const CallOptions options{.is_unsupported = IsSessionUnsupported};
+  const absl::Status status =
+      (co_await client.Call(request, deadline, options)).status();
+  if (IsSessionUnsupported(status)) {
+    co_return AddContext(status,
+                         "a drop needs an endpoint with a release after 0.1.0");
+  }
+  // An attempt whose response was lost may have dropped the collection.
+  co_return absl::IsNotFound(status) ? absl::OkStatus() : status;
+}
+
 }  // namespace sivf

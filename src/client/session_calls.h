@@ -31,4 +31,10 @@ Task<absl::StatusOr<boost::json::value>> CreateCollectionOnce(
     boost::json::object settings, MonotonicTime deadline,
     CallOptions options = {});
 
+// Drops the collection at `collection_path`, and none that is created later.
+// Passes over the endpoints whose release lacks the sessions of drops.
+Task<absl::Status> DropCollectionOnce(ClusterClient& client,
+                                      std::string collection_path,
+                                      MonotonicTime deadline);
+
 }  // namespace sivf

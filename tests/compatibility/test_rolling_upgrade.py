@@ -10,9 +10,10 @@ from collections.abc import Iterator
 
 import pytest
 
+import sivf
 from support.attributes import encode_part
 from support.client import Client
-from support.cluster import Cluster
+from support.cluster import Cluster, run_sivf
 from support.oracle import Oracle, generate_vectors
 from support.second_process import start_second_process
 from support.waiting import wait_until
@@ -221,3 +222,24 @@ def test_change_history_is_limited_while_a_node_of_the_first_release_is_down(sta
     assert_error(collection.send("delete", ids=[0]), 429, "RESOURCE_EXHAUSTED", "change history")
     cluster.start()
     collection.delete([0])
+
+
+def test_clients_drop_through_an_upgraded_endpoint(start_cluster):
+    cluster = start_cluster()
+    with run_older_node(cluster, "n2", FIRST_RELEASE):
+        new_endpoint, _, old_endpoint = cluster.get_endpoints()
+        endpoints = f"{old_endpoint},{new_endpoint}"
+        for name in ("first", "second", "third"):
+            cluster.get_collection(name).create(DIMENSION)
+        result = run_sivf("collection", "delete", "first", "--endpoint", old_endpoint, check=False)
+        assert "a release after 0.1.0" in result.stderr
+        with sivf.Client(old_endpoint) as client, pytest.raises(sivf.InvalidArgumentError):
+            client.drop_collection("first")
+
+        run_sivf("collection", "delete", "first", "--endpoint", endpoints)
+        with sivf.Client(endpoints) as client:
+            # Requests alternate between the endpoints, so one drop starts at the older one.
+            client.drop_collection("second")
+            assert client.list_collections() == ["third"]
+            client.drop_collection("third")
+            assert client.list_collections() == []

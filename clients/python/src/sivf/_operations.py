@@ -66,7 +66,12 @@ class ClusterOperations:
         session = yield from self.dispatcher.call("POST", f"{path}/sessions", b"{}")
         body = encoding.encode_fields({"session_id": session["session_id"]})
         try:
-            yield from self.dispatcher.call("DELETE", path, body)
+            yield from self.dispatcher.call(
+                "DELETE",
+                path,
+                body,
+                is_unsupported=lambda error: _is_unknown_field_error(error, "session_id"),
+            )
         except NotFoundError as error:
             if not error.outcome_unknown:
                 raise
