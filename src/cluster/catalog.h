@@ -135,6 +135,11 @@ class Catalog {
   Task<absl::Status> SetIntent(proto::NodeIntent intent, MonotonicTime deadline,
                                IntentCheck check = nullptr);
 
+  // Yields OK once stopping the draining node `node_id` costs no quorum a vote,
+  // or else Unavailable. Needs no controller, which may be down or cut off.
+  Task<absl::Status> RemoveDrainingVoter(NodeId node_id,
+                                         MonotonicTime deadline);
+
   // Returns the version of the member's state in the view.
   uint64_t GetIntentVersion(const NodeId& node_id) const {
     return copy_.GetIntent(node_id).version();
@@ -252,13 +257,14 @@ class Catalog {
       const NodeIdSet& absent_ids) const;
 
   // Attempts to write `next`, a result of PlanVoterChange, once that is safe.
-  Task<absl::Status> ChangeVoters(proto::VoterSet next);
+  Task<absl::Status> ChangeVoters(proto::VoterSet next, MonotonicTime deadline);
 
   // Needs no quorum, and so abandons the changes that only absent voters have.
   Task<absl::Status> ReplaceAbsentVoters(MonotonicTime deadline);
 
   // The view tells whether the write has applied.
-  Task<absl::Status> WriteVoters(proto::VoterSet voters);
+  Task<absl::Status> WriteVoters(proto::VoterSet voters,
+                                 MonotonicTime deadline);
 
   void RecordLoss();
   Task<> AttemptConfirmation();

@@ -36,7 +36,8 @@ Task<> Catalog::MaintainVoters() {
       if (now >= time + kVoterAbsenceTimeout) absent_ids.insert(node_id);
     }
     if (std::optional<proto::VoterSet> next = PlanVoterChange(absent_ids)) {
-      const absl::Status status = co_await ChangeVoters(*std::move(next));
+      const absl::Status status =
+          co_await ChangeVoters(*std::move(next), MonotonicTime::max());
       co_await SleepFor(
           loop_, (kVoterWriteIntervalPerNode * std::ssize(view_.members)) +
                      (status.ok() ? 0ms : kVoterCheckInterval));
@@ -75,22 +76,51 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
   return next;
 }
 
-Task<absl::Status> Catalog::ChangeVoters(proto::VoterSet next) {
-  const MonotonicTime deadline = loop_.GetTime() + kStoreTimeout;
+Task<absl::Status> Catalog::ChangeVoters(proto::VoterSet next,
+                                         MonotonicTime deadline) {
+  const MonotonicTime quorum_deadline =
+      std::min(deadline, loop_.GetTime() + kStoreTimeout);
   proto::CatalogFile current;
   *current.mutable_voters() = copy_.GetVoters();
   SIVF_CO_RETURN_IF_ERROR(CheckLiveNodeCount());
   // A file that has `next` must have every change that was acknowledged before.
-  SIVF_CO_RETURN_IF_ERROR(co_await ConfirmCompleteness(deadline));
+  SIVF_CO_RETURN_IF_ERROR(co_await ConfirmCompleteness(quorum_deadline));
   if (next.previous_node_ids().empty()) {
     SIVF_CO_RETURN_IF_ERROR(
-        co_await WaitForCopies(current, GetWriteQuorumSize, deadline));
+        co_await WaitForCopies(current, GetWriteQuorumSize, quorum_deadline));
   }
   if (!completeness_.ok() ||
       !AreVoterSetsEqual(current.voters(), copy_.GetVoters())) {
     co_return absl::AbortedError("the catalog changed before the write");
   }
-  co_return co_await WriteVoters(std::move(next));
+  co_return co_await WriteVoters(std::move(next), deadline);
+}
+
+Task<absl::Status> Catalog::RemoveDrainingVoter(NodeId node_id,
+                                                MonotonicTime deadline) {
+  absl::Status status;
+  while (view_.IsLive(node_id)) {
+    const proto::VoterSet& voters = copy_.GetVoters();
+    if (voters.version() != 0 &&
+        std::ranges::count(voters.node_ids(), node_id) == 0 &&
+        std::ranges::count(voters.previous_node_ids(), node_id) == 0) {
+      proto::CatalogFile change;
+      *change.mutable_voters() = voters;
+      co_return co_await WaitForCopies(std::move(change), GetWriteQuorumSize,
+                                       deadline);
+    }
+    std::optional<proto::VoterSet> next = PlanVoterChange({});
+    // The cluster has an older release, or no member that could succeed it.
+    if (!next.has_value()) break;
+    if (loop_.GetTime() >= deadline) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "node %s is still a voter of the catalog: %s", node_id,
+          status.ok() ? "the change is in progress" : status.message()));
+    }
+    status = co_await ChangeVoters(*std::move(next), deadline);
+    if (!status.ok()) co_await SleepFor(loop_, kStoreRetryDelay);
+  }
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> Catalog::ReplaceAbsentVoters(MonotonicTime deadline) {
@@ -105,16 +135,19 @@ Task<absl::Status> Catalog::ReplaceAbsentVoters(MonotonicTime deadline) {
     next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
     if (AreVoterSetsEqual(next, copy_.GetVoters())) break;
     next.set_version(next.version() + 1);
-    SIVF_CO_RETURN_IF_ERROR(co_await WriteVoters(std::move(next)));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await WriteVoters(std::move(next), MonotonicTime::max()));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Catalog::WriteVoters(proto::VoterSet voters) {
+Task<absl::Status> Catalog::WriteVoters(proto::VoterSet voters,
+                                        MonotonicTime deadline) {
   const StoreMirror::Write write{MakeClusterKey(KeyKind::kVoters, ""),
                                  SerializeMessage(voters).value()};
-  co_await mirror_.AttemptWrite(write, MonotonicTime::max());
-  co_return co_await Refresh(loop_.GetTime() + kStoreTimeout);
+  co_await mirror_.AttemptWrite(write, deadline);
+  co_return co_await Refresh(
+      std::min(deadline, loop_.GetTime() + kStoreTimeout));
 }
 
 }  // namespace sivf

@@ -632,6 +632,22 @@ TEST_P(CatalogRecoveryTest,
   Drop("items");
 }
 
+TEST_P(CatalogRecoveryTest, DrainEndsOnlyAfterTheNodeHasLeftTheVoters) {
+  AddNodes(4);
+  const NodeId controller_id =
+      nodes_.GetService(0).DescribeCluster().value().controller_node_id;
+  const size_t controller_index = std::stoul(controller_id.substr(1));
+  ASSERT_LT(controller_index, 3);
+  nodes_.CrashNode(controller_index);
+  for (size_t i = 3; i < 7; ++i) {
+    ASSERT_OK(SetNodeState(i, i, proto::NodeIntent::DRAINING));
+  }
+  CrashAllAndRestoreStore({});
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_OK(Create(0, "items"));
+}
+
 TEST_P(CatalogRecoveryTest, VotersFollowNodesThatFailOneByOne) {
   AddNodes(4);
   for (size_t i = 3; i < 7; ++i) {

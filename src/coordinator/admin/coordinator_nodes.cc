@@ -169,6 +169,9 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
                                std::move(intent), deadline));
   if (assignments.segment_count + assignments.log_count > 0) {
     assignments.intent.set_state(proto::NodeIntent::DRAINING);
+  } else {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await catalog.RemoveDrainingVoter(member->first, deadline));
   }
   const absl::Status status = co_await catalog.SetIntent(
       assignments.intent, deadline, [&](const ClusterView& current_view) {
