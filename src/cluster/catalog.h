@@ -67,6 +67,9 @@ class Catalog {
     was_live_at_ = std::move(was_live_at);
   }
 
+  // Sets the absence after which a voter is no longer expected to return.
+  void SetRepairDelay(Duration repair_delay) { repair_delay_ = repair_delay; }
+
   // Has the contract of ClusterDirectory::RefreshView.
   Task<absl::Status> Refresh(MonotonicTime deadline);
 
@@ -254,7 +257,7 @@ class Catalog {
   // On the controller, makes the voters follow the nodes that join and leave.
   Task<> MaintainVoters();
   std::optional<proto::VoterSet> PlanVoterChange(
-      const NodeIdSet& absent_ids) const;
+      const Absences& absences) const;
 
   // Attempts to write `next`, a result of PlanVoterChange, once that is safe.
   Task<absl::Status> ChangeVoters(proto::VoterSet next, MonotonicTime deadline);
@@ -281,6 +284,7 @@ class Catalog {
   CollectionId next_collection_id_ = 0;
 
   std::function<bool(CollectionId, MonotonicTime)> was_live_at_;
+  Duration repair_delay_ = Duration::max();
 
   // From loading, or from a loss, until the store may get the whole copy.
   std::optional<CatalogReview> review_;

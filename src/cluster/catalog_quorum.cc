@@ -15,10 +15,6 @@ namespace {
 // Three intervals between lease renewals.
 constexpr Duration kMaxRenewalGap = 1500ms;
 
-size_t GetMajoritySize(const std::vector<NodeId>& node_ids) {
-  return (node_ids.size() / 2) + 1;
-}
-
 }  // namespace
 
 absl::Status Catalog::MakeUnconfirmedError(const std::string& node_ids) {

@@ -28,14 +28,16 @@ Task<> Catalog::MaintainVoters() {
       continue;
     }
     const MonotonicTime now = loop_.GetTime();
-    NodeIdSet absent_ids;
+    Absences absences;
     for (const auto& [node_id, member] : view_.members) {
       MonotonicTime& time =
           last_live_times.try_emplace(node_id, now).first->second;
       if (member.is_live) time = now;
-      if (now >= time + kVoterAbsenceTimeout) absent_ids.insert(node_id);
+      if (now - time < kVoterAbsenceTimeout) continue;
+      absences.absent_ids.insert(node_id);
+      if (now - time >= repair_delay_) absences.lost_ids.insert(node_id);
     }
-    if (std::optional<proto::VoterSet> next = PlanVoterChange(absent_ids)) {
+    if (std::optional<proto::VoterSet> next = PlanVoterChange(absences)) {
       const absl::Status status =
           co_await ChangeVoters(*std::move(next), MonotonicTime::max());
       co_await SleepFor(
@@ -48,7 +50,7 @@ Task<> Catalog::MaintainVoters() {
 }
 
 std::optional<proto::VoterSet> Catalog::PlanVoterChange(
-    const NodeIdSet& absent_ids) const {
+    const Absences& absences) const {
   const proto::VoterSet& voters = copy_.GetVoters();
   proto::VoterSet next;
   next.set_version(voters.version() + 1);
@@ -62,8 +64,7 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
       })) {
     return std::nullopt;
   }
-  const std::vector<NodeId> node_ids =
-      SelectVoterIds(view_, voters, absent_ids);
+  const std::vector<NodeId> node_ids = SelectVoterIds(view_, voters, absences);
   if (node_ids.size() < kMinVoterCount ||
       std::ranges::equal(node_ids, voters.node_ids())) {
     return std::nullopt;
@@ -129,7 +130,7 @@ Task<absl::Status> Catalog::ReplaceAbsentVoters(MonotonicTime deadline) {
       co_return absl::UnavailableError("cannot write the voters to etcd");
     }
     const std::vector<NodeId> node_ids =
-        SelectVoterIds(view_, proto::VoterSet(), /*absent_ids=*/{});
+        SelectVoterIds(view_, proto::VoterSet(), /*absences=*/{});
     proto::VoterSet next;
     next.set_version(copy_.GetVoters().version());
     next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());

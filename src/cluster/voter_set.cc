@@ -13,6 +13,9 @@
 namespace sivf {
 namespace {
 
+// A majority of this many voters survives the failure of any two.
+constexpr size_t kRetainedVoterCount = 5;
+
 using MemberPredicate = absl::FunctionRef<bool(const NodeId&, const Member&)>;
 
 // An operator may stop any other node without waiting for a repair.
@@ -122,12 +125,29 @@ std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
 
 std::vector<NodeId> SelectVoterIds(const ClusterView& view,
                                    const proto::VoterSet& voters,
-                                   const std::set<NodeId>& absent_ids) {
-  return SelectMemberIds(view, [&](const NodeId& id, const Member& member) {
+                                   const Absences& absences) {
+  std::set<NodeId> omitted_ids = absences.lost_ids;
+  const auto is_selected = [&](const NodeId& id, const Member& member) {
     return HasActiveRole(member) &&
-           (member.is_live || (!absent_ids.contains(id) &&
+           (member.is_live || (!omitted_ids.contains(id) &&
                                std::ranges::count(voters.node_ids(), id) > 0));
-  });
+  };
+  std::vector<NodeId> node_ids = SelectMemberIds(view, is_selected);
+  for (const NodeId& absent_id : absences.absent_ids) {
+    const size_t present_count = std::ranges::count_if(
+        node_ids,
+        [&](const NodeId& id) { return !absences.absent_ids.contains(id); });
+    if (present_count > GetMajoritySize(node_ids)) break;
+    omitted_ids.insert(absent_id);
+    std::vector<NodeId> remaining_ids = SelectMemberIds(view, is_selected);
+    if (present_count == GetMajoritySize(node_ids) &&
+        node_ids.size() >= kRetainedVoterCount &&
+        remaining_ids.size() < kRetainedVoterCount) {
+      break;
+    }
+    node_ids = std::move(remaining_ids);
+  }
+  return node_ids;
 }
 
 bool AreVoterSetsEqual(const proto::VoterSet& left,

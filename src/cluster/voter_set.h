@@ -14,6 +14,10 @@ namespace sivf {
 // Fewer voters would not tolerate the failure of one.
 inline constexpr size_t kMinVoterCount = 3;
 
+inline size_t GetMajoritySize(const std::vector<NodeId>& node_ids) {
+  return (node_ids.size() / 2) + 1;
+}
+
 // Requires `required_count` of `node_ids`.
 struct CatalogQuorum {
   std::vector<NodeId> node_ids;
@@ -48,12 +52,22 @@ std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
                                                  const proto::VoterSet& voters,
                                                  bool has_detected_loss);
 
+// The members whose leases have expired.
+struct Absences {
+  std::set<NodeId> absent_ids;  // For a few seconds.
+  std::set<NodeId> lost_ids;    // Those of them that exceed the repair delay.
+};
+
 // Returns the sorted IDs that should succeed `voters`: the active nodes with a
-// role that are live, or are voters and not in `absent_ids`. Adds other members
-// to reach kMinVoterCount. Of three or more zones, each gets less than half.
+// role that are live, or are voters and not lost. Adds other members to reach
+// kMinVoterCount. Of three or more zones, each gets less than half.
+//
+// Omits as few absent voters as let a majority survive the next failure. Keeps
+// five voters while three of them are present, so that any two nodes may stay
+// down after a gradual shutdown.
 std::vector<NodeId> SelectVoterIds(const ClusterView& view,
                                    const proto::VoterSet& voters,
-                                   const std::set<NodeId>& absent_ids);
+                                   const Absences& absences);
 
 bool AreVoterSetsEqual(const proto::VoterSet& left,
                        const proto::VoterSet& right);

@@ -27,6 +27,24 @@ TEST(VoterSetTest, MajoritySurvivesTheLargestZone) {
               ElementsAre("a0", "a1", "b0", "b1", "c0"));
 }
 
+TEST(VoterSetTest, AbsentVotersLeaveOnlyAsNeededUntilTheyAreLost) {
+  ClusterView view = MakeView({"n0", "n1", "n2", "n3", "n4", "n5", "n6"});
+  proto::VoterSet voters;
+  for (const auto& [id, member] : view.members) voters.add_node_ids(id);
+  Absences absences;
+  for (const int expected_count : {7, 7, 5, 5}) {
+    const NodeId node_id = "n" + std::to_string(absences.absent_ids.size());
+    view.members[node_id].is_live = false;
+    absences.absent_ids.insert(node_id);
+    const std::vector<NodeId> node_ids = SelectVoterIds(view, voters, absences);
+    EXPECT_THAT(node_ids, testing::SizeIs(expected_count)) << node_id;
+    voters.mutable_node_ids()->Assign(node_ids.begin(), node_ids.end());
+  }
+  absences.lost_ids = absences.absent_ids;
+  EXPECT_THAT(SelectVoterIds(view, voters, absences),
+              ElementsAre("n4", "n5", "n6"));
+}
+
 TEST(VoterSetTest, AbsentNodesOfAnOlderReleaseCountOnlyAfterALoss) {
   ClusterView view = MakeView({"n0", "n1", "n2", "n3"});
   view.members["n0"].is_live = false;

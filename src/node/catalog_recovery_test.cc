@@ -668,6 +668,19 @@ TEST_P(CatalogRecoveryTest, VotersFollowNodesThatFailOneByOne) {
   EXPECT_EQ(CountRows(3, "items").value(), 2);
 }
 
+TEST_P(CatalogRecoveryTest, ServesWithoutTwoNodesAfterAGradualShutdown) {
+  AddNodes(4);
+  for (size_t i = 3; i < 7; ++i) {
+    nodes_.CrashNode(i);
+    nodes_.RunFor(7s);
+  }
+  for (size_t i = 0; i < 3; ++i) nodes_.CrashNode(i);
+  for (size_t i = 2; i < 7; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_OK(ListNames(2));
+  EXPECT_OK(Create(2, "items"));
+}
+
 TEST_P(CatalogRecoveryTest, NewNodesDoNotOutvoteAnAbsentMajority) {
   ASSERT_OK(ListNames(0));
   for (const size_t index : {1, 2}) nodes_.CrashNode(index);

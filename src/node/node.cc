@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "cluster/catalog.h"
 #include "metadata/state_version.h"
 
 namespace sivf {
@@ -32,6 +33,8 @@ Node::Node(const NodeContext& context, const NodeOptions& options)
           context, *directory_, registry_,
           std::bind_front(&Coordinator::MeasureCalibrationTrials,
                           &coordinator_),
-          options.controller)) {}
+          options.controller)) {
+  directory_->GetCatalog().SetRepairDelay(options.controller.repair_delay);
+}
 
 }  // namespace sivf
