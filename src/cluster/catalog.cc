@@ -139,11 +139,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     entry.set_min_state_version(GetCommonStateVersion(view_));
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
-      const auto member = view_.members.find(node_id);
-      entry.add_initial_directory_ids(
-          member == view_.members.end()
-              ? 0
-              : member->second.registration.directory_id());
+      entry.add_initial_directory_ids(GetRegisteredDirectoryId(view_, node_id));
     }
     const StoreMirror::Write write{
         .key = key,

@@ -194,6 +194,10 @@ class Catalog {
   // Returns the revision of `key` in the mirror, or 0 if it is absent.
   int64_t GetKeyRevision(const std::string& key) const;
 
+  bool HasStoredRegistration(const NodeId& node_id) const {
+    return GetKeyRevision(MakeClusterKey(KeyKind::kMember, node_id)) != 0;
+  }
+
   Task<> LoadAndSaveFile();
 
   // Runs `access` on a disk thread, and then records the file's version.
@@ -270,6 +274,12 @@ class Catalog {
                                  MonotonicTime deadline);
 
   void RecordLoss();
+
+  // Sets `is_store_emptied_` if the store lacks the registration of a voter,
+  // which only that node writes back. So every process detects that loss, even
+  // one that starts after the other keys were restored.
+  void DetectEmptiedStore();
+
   Task<> AttemptConfirmation();
 
   // Invalidates the last confirmation and any that is in progress.
@@ -323,6 +333,9 @@ class Catalog {
   const MonotonicTime start_time_ = loop_.GetTime();
   MonotonicTime observation_start_time_ = start_time_;
   MonotonicTime live_majority_time_ = MonotonicTime::min();  // The latest.
+  std::optional<uint64_t> confirmed_loss_count_;  // At the last confirmation.
+  // Whether the next confirmation needs GetRestorationQuorumSize voters.
+  bool is_store_emptied_ = false;
   bool has_read_store_ = false;
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;

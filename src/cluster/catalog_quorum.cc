@@ -157,6 +157,24 @@ void Catalog::RecordLoss() {
   if (completeness_.ok()) completeness_ = MakeUnconfirmedError("");
 }
 
+void Catalog::DetectEmptiedStore() {
+  const proto::VoterSet& voters = copy_.GetVoters();
+  if (is_store_emptied_ || confirmed_loss_count_ == loss_count_ ||
+      voters.version() == 0) {
+    return;
+  }
+  for (const auto& node_ids :
+       ListVoterGroups(view_, voters, /*has_detected_loss=*/true)) {
+    for (const NodeId& id : node_ids) {
+      is_store_emptied_ |= !HasStoredRegistration(id);
+    }
+  }
+  if (!is_store_emptied_) return;
+  // The first request may come when fewer voters run.
+  Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
+        [](const absl::Status& /*status*/) {});
+}
+
 void Catalog::ExpireCompleteness() {
   ++expiry_count_;
   observation_start_time_ = loop_.GetTime();
@@ -212,7 +230,7 @@ Task<absl::StatusOr<proto::CatalogSyncResponse>> Catalog::SynchronizeCopy(
     }
   }
   for (const auto& [node_id, member] : view_.members) {
-    if (GetKeyRevision(MakeClusterKey(KeyKind::kMember, node_id)) == 0) {
+    if (!HasStoredRegistration(node_id)) {
       *response.add_lost_members() = member.registration;
     }
   }
@@ -280,12 +298,17 @@ Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
 
 // A majority suffices. So do all live nodes if a majority has been live, and
 // has thus written its copies back, since the store can last have lost data.
+// Neither suffices for an emptied store.
 Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   const uint64_t loss_count = loss_count_;
   const uint64_t expiry_count = expiry_count_;
   const auto list_quorums = [this] {
-    std::vector<CatalogQuorum> quorums = ListQuorums(GetMajoritySize);
+    std::vector<CatalogQuorum> quorums = ListQuorums([this](const auto& ids) {
+      return is_store_emptied_
+                 ? GetRestorationQuorumSize(view_, copy_.GetVoters(), ids)
+                 : GetMajoritySize(ids);
+    });
     // A single node may be an empty one on an emptied store.
     quorums.back().required_count = kMinCopyCount;
     return quorums;
@@ -295,10 +318,16 @@ Task<> Catalog::AttemptConfirmation() {
   const bool has_live_majority =
       HasLiveMajority() ||
       live_count >= GetMajoritySize(quorums.back().node_ids);
-  const NodeIdSet confirmed_ids = co_await SynchronizeNodes(
+  NodeIdSet confirmed_ids = co_await SynchronizeNodes(
       quorums.back().node_ids, proto::CatalogSyncRequest(), quorums,
       NodeIdSet(), MonotonicTime::max());
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
+  if (is_store_emptied_) {
+    // The view may have an earlier directory of a node that has not registered.
+    std::erase_if(confirmed_ids, [this](const NodeId& id) {
+      return !HasStoredRegistration(id);
+    });
+  }
   // Those nodes may have restored later voters.
   quorums = list_quorums();
   const CatalogQuorum* unsatisfied =
@@ -310,10 +339,12 @@ Task<> Catalog::AttemptConfirmation() {
   if (!review_.has_value() && loss_count == loss_count_ &&
       expiry_count == expiry_count_ &&
       (unsatisfied == nullptr ||
-       (have_all_live_confirmed &&
+       (have_all_live_confirmed && !is_store_emptied_ &&
         live_majority_time_ >
             observation_start_time_ + kMaxAbandonedLeaseDuration))) {
     completeness_ = absl::OkStatus();
+    confirmed_loss_count_ = loss_count;
+    is_store_emptied_ = false;
   } else {
     completeness_ = MakeUnconfirmedError(absl::StrJoin(
         ListMissingNodeIds(

@@ -194,6 +194,7 @@ void Catalog::UpdateView() {
   copy_.CompleteView(view_);
   ++change_count_;
   has_view_ |= is_store_current_;
+  DetectEmptiedStore();
   changed_.NotifyAll();
   if (has_view_) publish_view_(view_);
   if (has_unstored_state_version &&

@@ -56,6 +56,7 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
   next.set_version(voters.version() + 1);
   if (!voters.previous_node_ids().empty()) {
     *next.mutable_node_ids() = voters.node_ids();
+    RecordDirectoryIds(view_, next);
     return next;
   }
   if (voters.version() == 0 &&
@@ -65,15 +66,18 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
     return std::nullopt;
   }
   const std::vector<NodeId> node_ids = SelectVoterIds(view_, voters, absences);
+  next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
+  RecordDirectoryIds(view_, next);
   if (node_ids.size() < kMinVoterCount ||
-      std::ranges::equal(node_ids, voters.node_ids())) {
+      (std::ranges::equal(node_ids, voters.node_ids()) &&
+       std::ranges::equal(next.directory_ids(), voters.directory_ids()))) {
     return std::nullopt;
   }
   const std::vector<NodeId> previous_ids =
       ListVoterGroups(view_, voters, loss_count_ > 0).front();
-  next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
   next.mutable_previous_node_ids()->Add(previous_ids.begin(),
                                         previous_ids.end());
+  RecordDirectoryIds(view_, next);
   return next;
 }
 

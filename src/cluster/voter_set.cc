@@ -150,6 +150,35 @@ std::vector<NodeId> SelectVoterIds(const ClusterView& view,
   return node_ids;
 }
 
+uint64_t GetRegisteredDirectoryId(const ClusterView& view,
+                                  const NodeId& node_id) {
+  const auto member = view.members.find(node_id);
+  return member == view.members.end()
+             ? 0
+             : member->second.registration.directory_id();
+}
+
+void RecordDirectoryIds(const ClusterView& view, proto::VoterSet& voters) {
+  voters.clear_directory_ids();
+  for (const auto* ids : {&voters.node_ids(), &voters.previous_node_ids()}) {
+    for (const NodeId& id : *ids)
+      voters.add_directory_ids(GetRegisteredDirectoryId(view, id));
+  }
+}
+
+size_t GetRestorationQuorumSize(const ClusterView& view,
+                                const proto::VoterSet& voters,
+                                const std::vector<NodeId>& node_ids) {
+  const bool has_replaced_directory =
+      !voters.directory_ids().empty() &&
+      std::ranges::any_of(node_ids, [&](const NodeId& id) {
+        return std::ranges::count(voters.directory_ids(),
+                                  GetRegisteredDirectoryId(view, id)) == 0;
+      });
+  if (has_replaced_directory) return node_ids.size();
+  return std::max(GetMajoritySize(node_ids) + 1, node_ids.size()) - 1;
+}
+
 bool AreVoterSetsEqual(const proto::VoterSet& left,
                        const proto::VoterSet& right) {
   return left.version() == right.version() &&

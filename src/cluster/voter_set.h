@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <set>
 #include <vector>
 
@@ -69,6 +70,22 @@ std::vector<NodeId> SelectVoterIds(const ClusterView& view,
                                    const proto::VoterSet& voters,
                                    const Absences& absences);
 
+// Returns the registered directory_id of `node_id`, or 0 if it is unknown.
+uint64_t GetRegisteredDirectoryId(const ClusterView& view,
+                                  const NodeId& node_id);
+
+// Sets the directory_ids of `voters` to those that are registered in `view`.
+void RecordDirectoryIds(const ClusterView& view, proto::VoterSet& voters);
+
+// Returns how many of `node_ids`, a group of `voters`, must restore an emptied
+// store. Two voters may have regained a quorum by removing nodes that never
+// learned of it. So only one copy may be missing, unless all voters respond. A
+// replaced directory is a missing copy.
+size_t GetRestorationQuorumSize(const ClusterView& view,
+                                const proto::VoterSet& voters,
+                                const std::vector<NodeId>& node_ids);
+
+// Ignores the directory_ids.
 bool AreVoterSetsEqual(const proto::VoterSet& left,
                        const proto::VoterSet& right);
 

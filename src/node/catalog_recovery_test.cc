@@ -693,6 +693,71 @@ TEST_P(CatalogRecoveryTest, NewNodesDoNotOutvoteAnAbsentMajority) {
   CreateWithRows(0, "items", 2);
 }
 
+TEST_P(CatalogRecoveryTest, FormerMajorityDeniesNoCollectionOnAnEmptiedStore) {
+  AddNodes(2);
+  ASSERT_OK(ListNames(0));
+  for (size_t i = 2; i < 5; ++i) nodes_.CrashNode(i);
+  nodes_.RunFor(5s);
+  ASSERT_OK(SetNodeState(0, 4, proto::NodeIntent::REMOVED));
+  ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
+  CrashAllAndRestoreStore({});
+  // The second processes start on a store that has all of their copies.
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (size_t i = 2; i < 5; ++i) nodes_.RestartNode(i);
+    nodes_.RunFor(15s);
+    EXPECT_OK(nodes_.GetService(2).CheckReadiness());
+    EXPECT_THAT(CountRows(2, "items"),
+                IsError(StatusCode::kUnavailable, "n0, n1"));
+  }
+  nodes_.StartNode(0);
+  nodes_.RunFor(5s);
+  ASSERT_OK_AND_ASSIGN(const auto names, ListNames(2));
+  EXPECT_THAT(names, ElementsAre("items"));
+}
+
+TEST_P(CatalogRecoveryTest, RemovalEndsTheWaitForVotersOnAnEmptiedStore) {
+  CreateWithRows(0, "items", 2);
+  AddNodes(2);
+  CrashAllAndRestoreStore({});
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_OK(CountRows(0, "items"));
+  ASSERT_OK(SetNodeState(0, 4, proto::NodeIntent::REMOVED));
+  EXPECT_OK(Create(0, "other"));
+}
+
+TEST_P(CatalogRecoveryTest, ErasedVoterCompletesNoMajorityOnAnEmptiedStore) {
+  nodes_.CrashNode(2);
+  for (int i = 0; i < 2; ++i) nodes_.AddNode();
+  nodes_.RunFor(10s);
+  ASSERT_OK(SetNodeState(0, 1, proto::NodeIntent::REMOVED));
+  nodes_.CrashNode(1);
+  nodes_.GetFileSystem(1).Wipe();
+  ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
+  CrashAllAndRestoreStore({});
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const size_t index : {1, 2}) nodes_.RestartNode(index);
+    nodes_.RunFor(15s);
+    for (const size_t index : {1, 2}) {
+      EXPECT_THAT(CountRows(index, "items"),
+                  IsError(StatusCode::kUnavailable, "that n0 would"));
+    }
+  }
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_EQ(CountRows(2, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, ReplacedDirectoryCountsOnceItHasTheCatalog) {
+  nodes_.CrashNode(1);
+  nodes_.GetFileSystem(1).Wipe();
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  nodes_.RunFor(5s);
+  CrashAllAndRestoreStore({});
+  for (const size_t index : {1, 2}) nodes_.StartNode(index);
+  nodes_.RunFor(5s);
+  EXPECT_OK(ListNames(2));
+}
+
 TEST_P(CatalogRecoveryTest, OneNodeRestoresADropThatItsOnlyPeerMissed) {
   for (const size_t first_index : {0, 2}) {
     CreateWithRows(0, "items", 2);
