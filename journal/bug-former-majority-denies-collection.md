@@ -1,0 +1,27 @@
+# A former majority denies a collection on an emptied etcd
+
+**Found by** an independent model-run test of [the catalog's quorums](bug-catalog-quorum-membership.md), with `former_majority_denies_created_collection.py`.
+
+**Symptom.** Three of five nodes were down, one of them was removed, and the other two acknowledged a collection. The three then started alone on an emptied etcd, and answered 404.
+
+**Cause.** A removal lets as few as two voters regain a quorum. The absent voters never learn of it, and still form a majority of the set that they know.
+
+**Fix.** While etcd lacks the registration of a voter, a confirmation needs all voters but one, which intersect any two. Only a node itself registers, so every process sees that condition,
+also after a restart. A process keeps the requirement until it has confirmed the catalog, since a returning node registers before it has written its copy back.
+
+**Wrong guess.** The earlier argument held that a fix must await all nodes after every restart. That is true only of the cases below.
+
+**Cost.** After etcd is emptied while two or more voters are down, the list, creations and unknown names get 503 until all but one have started or are removed. A majority sufficed before.
+A majority is still ready, and serves the collections that it knows. Running nodes now confirm the catalog right after such a loss, instead of at the first request.
+
+**Open.** In two cases, the former majority has the same files and the same etcd as a cluster that must serve. The rows are kept, if necessary as `NAME-restored-ID`.
+
+| Case | Equal to |
+|---|---|
+| etcd is rolled back to a state that lists all voters and has all that these nodes know | A restart of a majority |
+| All voters but one were given up, such as two of three, and start on an emptied etcd | An emptied etcd with one node down |
+
+A rollback that lists all voters but lacks something in these nodes' files is open too. Only the process that repairs it notices it, and nothing records that for the others.
+Closing all three means that `sivf node remove` and `sivf node recover` never regain a quorum, so a cluster that has lost most voters could never change its catalog again. That was not attempted.
+
+**Tests.** `CatalogRecoveryTest.FormerMajorityDeniesNoCollectionOnAnEmptiedStore` fails without the fix. `RemovalEndsTheWaitForVotersOnAnEmptiedStore` checks the remedy. The script and its control pass.
