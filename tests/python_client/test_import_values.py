@@ -268,6 +268,30 @@ def test_row_order_is_checked_if_the_id_column_is_an_attribute(codes):
     assert read_column(dataset) == ["1", "3", "2"]
 
 
+def test_row_order_is_checked_beside_another_id_column():
+    pq.write_table(pa.table({"id": [1, 2], "embedding": [[1.0]] * 2}), "v.parquet")
+    Path("m.csv").write_text("id,sku,x\n1,10,5\n2,20,6\n")
+    assert read_column(open_dataset("v.parquet", "m.csv", id_column="sku")) == ["5", "6"]
+    Path("m.csv").write_text("id,sku,x\n2,20,6\n1,10,5\n")
+    with pytest.raises(sivf.InvalidArgumentError, match="the same row order"):
+        read_column(open_dataset("v.parquet", "m.csv", id_column="sku"))
+
+
+def test_empty_id_column_name_is_refused():
+    pq.write_table(pa.table({"id": [1], "embedding": [[1.0]]}), "v.parquet")
+    with pytest.raises(sivf.InvalidArgumentError, match="--id-column is empty"):
+        open_dataset("v.parquet", id_column="")
+
+
+def test_ordinals_of_an_unregistered_extension_type_are_refused():
+    field = pa.field("x", pa.int64(), metadata={"ARROW:extension:name": "calendar.month"})
+    table = pa.table({"embedding": [[1.0]]}).append_column(field, [[648]])
+    pq.write_table(table, "v.parquet")
+    with pytest.raises(sivf.InvalidArgumentError, match=r"'x' has type calendar\.month"):
+        open_dataset("v.parquet")
+    assert open_dataset("v.parquet", attribute_columns=[]).row_count == 1
+
+
 def test_integers_are_not_rounded_because_of_another_shard():
     def write_shard(index: int, values) -> None:
         frame = pd.DataFrame({"x": values, "embedding": [[1.0]] * len(values)})

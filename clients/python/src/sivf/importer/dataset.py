@@ -176,14 +176,10 @@ class Dataset:
             if source := shard.find_source(name):
                 columns.setdefault(source, []).append(name)
         attribute_columns = {source: list(names) for source, names in columns.items()}
-        # With `first_id`, an ID column that is an attribute still shows the order of the rows.
-        id_attributes = (name for name in self.attribute_types if name.lower() == DEFAULT_ID_COLUMN)
-        id_column = self.id_column or next(id_attributes, "")
-        id_sources = [source for source in shard.sources if id_column in source.column_types]
-        if self.id_column and not id_sources:
-            id_sources = [shard.path_partition]
-        for source in id_sources:
-            columns.setdefault(source, []).append(id_column)
+        id_sources = self._find_id_sources(shard)
+        for name, sources in id_sources.items():
+            for source in sources:
+                columns.setdefault(source, []).append(name)
         matrices = shard.vectors.read_batches(first_rows.step)
         matrices = itertools.islice(matrices, skipped_batch_count, None)
         readers = {
@@ -199,13 +195,13 @@ class Dataset:
             for source, reader in readers.items():
                 with report_file_errors(source.path):
                     tables[source] = next(reader)
-            id_tables = {source: tables[source] for source in id_sources}
-            if self.id_column:
-                ids = _read_ids(id_tables, id_column, first_row, convert_id_column)
-            else:
-                if len(id_tables) > 1:
-                    _read_ids(id_tables, id_column, first_row, _convert_to_texts)
-                ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
+            ids = np.arange(len(vectors), dtype=np.uint64) + np.uint64(first_id + first_row)
+            for name, sources in id_sources.items():
+                id_tables = {source: tables[source] for source in sources}
+                if name == self.id_column:
+                    ids = _read_ids(id_tables, name, first_row, convert_id_column)
+                else:
+                    _read_ids(id_tables, name, first_row, _convert_to_texts)
             attributes: list[dict[str, AttributeValue]] = []
             if self.attribute_types:
                 attributes = self._merge_attributes(tables, attribute_columns, first_row, len(ids))
@@ -216,6 +212,25 @@ class Dataset:
         for source, reader in readers.items():
             with report_file_errors(source.path):
                 next(reader, None)
+
+    def _find_id_sources(self, shard: Shard) -> dict[str, list[ColumnSource]]:
+        """Returns the files of the ID column, and of an attribute `id` that shows their row order.
+
+        An ID column in both files shows the order by itself.
+        """
+
+        def list_files_with(name: str) -> list[ColumnSource]:
+            return [source for source in shard.sources if name in source.column_types]
+
+        id_sources = {}
+        if self.id_column:
+            id_sources[self.id_column] = list_files_with(self.id_column) or [shard.path_partition]
+            if len(id_sources[self.id_column]) > 1:
+                return id_sources
+        for name in self.attribute_types:
+            if name.lower() == DEFAULT_ID_COLUMN and len(sources := list_files_with(name)) > 1:
+                id_sources[name] = sources
+        return id_sources
 
     def _merge_attributes(
         self,
@@ -284,6 +299,8 @@ def open_dataset(
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
     """
+    if id_column == "":
+        raise InvalidArgumentError("--id-column is empty, expected the name of a column")
     vector_arguments, metadata_arguments = _list_paths(vector_paths), _list_paths(metadata_paths)
     metadata_files = list_files(metadata_arguments, [".parquet"], fallback_suffixes=TEXT_SUFFIXES)
     vector_files = list_files(vector_arguments, SUFFIXES, excluded_files=metadata_files)

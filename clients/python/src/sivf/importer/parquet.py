@@ -19,6 +19,7 @@ from sivf.types import AttributeType
 # Without a buffer, Arrow reads each column of a row group into memory at once.
 READ_BUFFER_BYTES = 1 << 20
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
+EXTENSION_NAME_KEY = b"ARROW:extension:name"
 PARQUET_MAGIC = b"PAR1"
 SCAN_BATCH_ROWS = 1 << 16
 
@@ -66,10 +67,21 @@ class ParquetFile(ColumnSource):
             check_unique_names(file.schema_arrow.names)
             self.row_count = file.metadata.num_rows
             self.column_types = {field.name: field.type for field in file.schema_arrow}
+            # An extension type that no imported module registers appears as its storage type.
+            self._extension_names = {
+                field.name: field.metadata[EXTENSION_NAME_KEY].decode(errors="replace")
+                for field in file.schema_arrow
+                if _is_number(field.type) and EXTENSION_NAME_KEY in (field.metadata or {})
+            }
             self._range_columns = _read_range_columns(file.schema_arrow)
         self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
 
     def get_column_type(self, name: str) -> pa.DataType:
+        if name in self._extension_names:
+            raise InvalidArgumentError(
+                f"column {name!r} has type {self._extension_names[name]}, expected strings, numbers"
+                " or booleans; omit it with --attributes"
+            )
         values = self._range_columns.get(name)
         if values is not None and len(values) != self.row_count:
             raise InvalidArgumentError(
