@@ -48,6 +48,20 @@ TEST_P(ReadinessTest, IdleReplicaWhoseSyncsFailIsUnreadyAndThenReplaced) {
               IsError(StatusCode::kUnavailable, "the disk is stalled"));
 }
 
+TEST_P(ReadinessTest, ImportSucceedsThroughANodeWhoseDiskIsStalled) {
+  const size_t failed = (collection_.GetClientIndex() + 1) % kNodeCount;
+  nodes_.GetFileSystem(failed).SetSyncFailing(true);
+  nodes_.RunFor(2min);
+  const RowBatch rows = collection_.GenerateRows(100, 100);
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.UploadParts(failed, {rows}));
+  ASSERT_OK(collection_.Call(&Service::CommitImport, job_id,
+                             ImportOptions{1, false}));
+  ASSERT_OK(collection_.WaitForJob(job_id));
+  collection_.ExpectRows(rows);
+  collection_.VerifyRows();
+}
+
 TEST_P(ReadinessTest, NewInstanceIsUnreadyUntilTheStoreNamesIt) {
   const std::vector<size_t> replicas = GetReplicaIndexes();
   nodes_.GetStore().SetReachable(nodes_.GetHostName(replicas[0]), false);

@@ -44,20 +44,34 @@ absl::Status MakeRunningRestoreError(const Collection& collection,
                       EntryHandle{collection.GetId(), job->job_id()}.Format()));
 }
 
-// Returns `local_node_id` if it is a worker, or else a live worker.
-absl::StatusOr<NodeId> ChooseStagingNode(const ClusterView& view,
-                                         const NodeId& local_node_id,
-                                         bool is_local_node_reachable,
-                                         uint64_t random_bits) {
+// Yields this node if it is a worker, or else a live worker. Avoids stalled
+// disks, since the controller takes their parts for lost.
+Task<absl::StatusOr<NodeId>> ChooseStagingNode(
+    const NodeContext& context, std::shared_ptr<const ClusterView> view,
+    bool is_local_node_reachable) {
+  constexpr Duration kPingTimeout = 1s;
   std::vector<NodeId> node_ids;
-  for (const auto& [node_id, member] : view.members) {
+  bool is_local_node_usable = false;
+  for (const auto& [node_id, member] : view->members) {
     if (!member.AcceptsSegments()) continue;
-    const bool is_local = node_id == local_node_id;
-    if (is_local && is_local_node_reachable) return node_id;
-    if (!is_local && member.is_live) node_ids.push_back(node_id);
+    if (node_id == context.node_id) {
+      is_local_node_usable = is_local_node_reachable;
+    } else if (member.is_live) {
+      node_ids.push_back(node_id);
+    }
   }
-  if (node_ids.empty()) return absl::UnavailableError("no worker is live");
-  return node_ids[random_bits % node_ids.size()];
+  if (!node_ids.empty()) {
+    std::swap(node_ids.front(),
+              node_ids[context.loop.GenerateRandomBits() % node_ids.size()]);
+  }
+  if (is_local_node_usable) node_ids.insert(node_ids.begin(), context.node_id);
+  if (node_ids.empty()) co_return absl::UnavailableError("no worker is live");
+  for (const NodeId& node_id : node_ids) {
+    const auto ping = co_await context.GetRpc().Call(
+        node_id, kPing, {}, context.loop.GetTime() + kPingTimeout);
+    if (!ping.ok() || !ping->is_disk_stalled()) co_return node_id;
+  }
+  co_return node_ids.front();
 }
 
 absl::StatusOr<proto::Rows> EncodePart(
@@ -225,8 +239,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
       co_await registry_.GetLogService().ProbeIncomingCalls();
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_node_id(),
-      ChooseStagingNode(*directory_.GetView(), context_.node_id, is_reachable,
-                        context_.loop.GenerateRandomBits()));
+      co_await ChooseStagingNode(context_, directory_.GetView(), is_reachable));
 
   proto::StageImportPartRequest request;
   request.set_collection_id(job.collection->GetId());
