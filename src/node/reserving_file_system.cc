@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/disk_budget.h"
 #include "base/forwarding_file.h"
+#include "log/log_disk.h"
 
 namespace sivf {
 namespace {
@@ -52,7 +53,8 @@ ReservingFileSystem::ReservingFileSystem(FileSystem& base, Path data_directory)
 void ReservingFileSystem::RefillReserves() {
   // The next call repeats a failed attempt.
   RefillReserve(data_directory_).IgnoreError();
-  if (HasSeparateLogDisk()) RefillReserve(log_directory_).IgnoreError();
+  if (HasSeparateLogDisk(base_, data_directory_))
+    RefillReserve(log_directory_).IgnoreError();
 }
 
 absl::StatusOr<std::unique_ptr<File>> ReservingFileSystem::OpenFile(
@@ -97,22 +99,15 @@ absl::Status ReservingFileSystem::RefillReserve(const Path& directory) {
   return file->WriteAt(0, ViewAsBytes(words));
 }
 
-bool ReservingFileSystem::HasSeparateLogDisk() {
-  const auto data_space = base_.GetDiskSpace(data_directory_);
-  const auto log_space = base_.GetDiskSpace(log_directory_);
-  return data_space.ok() && log_space.ok() &&
-         data_space->device_id != log_space->device_id;
-}
-
 absl::Status ReservingFileSystem::WriteWithReserve(
     const Path& path, uint64_t byte_count,
     absl::FunctionRef<absl::Status()> write) {
   absl::Status status = write();
   if (!absl::IsResourceExhausted(status)) return status;
-  const Path& directory =
-      IsInDirectory(path, log_directory_) && HasSeparateLogDisk()
-          ? log_directory_
-          : data_directory_;
+  const Path& directory = IsInDirectory(path, log_directory_) &&
+                                  HasSeparateLogDisk(base_, data_directory_)
+                              ? log_directory_
+                              : data_directory_;
   const std::scoped_lock lock(mutex_);
   return ReleaseBytes(directory, byte_count + kAllocationOverheadBytes).ok()
              ? write()

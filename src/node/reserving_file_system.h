@@ -53,7 +53,6 @@ class ReservingFileSystem final : public FileSystem {
   class ReservingFile;
 
   absl::Status RefillReserve(const Path& directory);
-  bool HasSeparateLogDisk();
 
   // Calls `write`, which adds up to `byte_count` bytes at `path`. If the disk
   // is full, releases that much of its reserve and calls `write` again.

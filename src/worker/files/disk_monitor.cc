@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "log/log_disk.h"
 #include "metadata/worker_methods.h"
 
 namespace sivf {
@@ -21,14 +22,23 @@ constexpr int kSlowRunIntervalCount = 20;
 constexpr int kHangIntervalCount = 60;
 constexpr size_t kSampledNodeCount = 7;
 
-absl::Status SyncProbeFile(const NodeContext& node) {
+absl::Status SyncProbeFile(const NodeContext& node, const Path& directory) {
   using enum FileSystem::OpenMode;
-  const Path path = node.data_directory / "disk_probe";
+  const Path path = directory / "disk_probe";
   auto file = node.file_system.OpenFile(path, kReadWrite);
   if (!file.ok()) file = node.file_system.OpenFile(path, kCreate);
   SIVF_RETURN_IF_ERROR(file.status());
   SIVF_RETURN_IF_ERROR((*file)->WriteAt(0, "\n"));
   return (*file)->Sync();
+}
+
+absl::Status ProbeDisks(const NodeContext& node) {
+  absl::Status status = SyncProbeFile(node, node.data_directory);
+  if ((!status.ok() && !absl::IsResourceExhausted(status)) ||
+      !HasSeparateLogDisk(node.file_system, node.data_directory)) {
+    return status;
+  }
+  return SyncProbeFile(node, node.data_directory / "logs");
 }
 
 }  // namespace
@@ -52,10 +62,10 @@ Task<> DiskMonitor::ProbeRepeatedly() {
   int slow_run_interval_count = 0;
   while (true) {
     is_probing_ = true;
-    Spawn(loop,
-          RunOn(loop, node_.disk_executor,
-                [this] { return SyncProbeFile(node_); }),
-          [this](const absl::Status& status) { HandleProbeResult(status); });
+    Spawn(
+        loop,
+        RunOn(loop, node_.disk_executor, [this] { return ProbeDisks(node_); }),
+        [this](const absl::Status& status) { HandleProbeResult(status); });
     probe_interval_count_ = 0;
     while (is_probing_) {
       if (probe_interval_count_++ == kStallIntervalCount &&
