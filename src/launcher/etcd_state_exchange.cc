@@ -74,6 +74,11 @@ absl::Status EtcdStateExchange::SaveRecord(proto::EtcdMembershipRecord record) {
   record.set_peer_url(peer_url_);
   record.set_forced_restart_count(
       std::max(record.forced_restart_count(), GetForcedRestartCount()));
+  return ReplaceRecord(std::move(record));
+}
+
+absl::Status EtcdStateExchange::ReplaceRecord(
+    proto::EtcdMembershipRecord record) {
   if (SerializeMessage(record).value() == SerializeMessage(record_).value()) {
     return absl::OkStatus();
   }

@@ -42,6 +42,10 @@ class EtcdStateExchange {
   // `peer_url` to the present one, and never lowers `forced_restart_count`.
   absl::Status SaveRecord(proto::EtcdMembershipRecord record);
 
+  // Like SaveRecord, but stores `record` unchanged.
+  absl::Status ReplaceRecord(proto::EtcdMembershipRecord record);
+  const proto::EtcdMembershipRecord& GetRecord() const { return record_; }
+
   // Adopts the count of another member of the same cluster.
   absl::Status RaiseForcedRestartCount(uint64_t count);
   uint64_t GetForcedRestartCount() const {

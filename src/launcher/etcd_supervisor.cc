@@ -217,9 +217,21 @@ class EtcdSupervisor {
     }
     SIVF_RETURN_IF_ERROR(CommitWholeEtcdLog(GetPosixFileSystem(),
                                             options_.process.data_directory));
+    const auto read_position = [&] {
+      return ReadLastEtcdPosition(GetPosixFileSystem(),
+                                  options_.process.data_directory);
+    };
+    const auto start_position = read_position();
+    proto::EtcdMembershipRecord previous_record = exchange_->GetRecord();
     SIVF_RETURN_IF_ERROR(exchange_->SaveRecord(record));
-    return RunMember("as the only member, and the others join it",
-                     EtcdStartMode::kForceNewCluster);
+    absl::Status status =
+        RunMember("as the only member, and the others join it",
+                  EtcdStartMode::kForceNewCluster);
+    // Without a new entry, it has neither removed a member nor taken a write.
+    if (read_position() == start_position) {
+      status.Update(exchange_->ReplaceRecord(std::move(previous_record)));
+    }
+    return status;
   }
 
   absl::Status Rejoin() {
@@ -229,9 +241,11 @@ class EtcdSupervisor {
       return ReportWait(absl::StrFormat("a new identity: %s",
                                         configuration.status().message()));
     }
-    // A member can exit before it notices the second cluster.
+    // A member can exit before it notices the second cluster. A learner's
+    // directory is only a copy of a voter's.
     if (std::exchange(is_superseded_, false) ||
-        FindMaxForcedRestartCount() > exchange_->GetForcedRestartCount()) {
+        (!exchange_->GetRecord().is_learner() &&
+         FindMaxForcedRestartCount() > exchange_->GetForcedRestartCount())) {
       const auto path = SetEtcdDataAside(options_.process.data_directory);
       if (path.ok()) {
         LogWarning("%s keeps the data of the abandoned cluster in %s",

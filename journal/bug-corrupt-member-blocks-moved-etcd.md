@@ -1,0 +1,14 @@
+# One corrupt etcd database kept a moved cluster down
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** All hosts restarted at new addresses, and the member with the latest log had a truncated database. No node became ready. Release 0695b4c
+passes.
+
+**Cause.** That member records the exclusion of both others before it starts alone. Since [the exclusions of a refused log
+count](bug-refused-etcd-log-hides-exclusion.md), no usable log remained.
+
+**Fix.** If etcd exits without having appended an entry, the supervisor restores the previous record. By reading, the cluster still waits for
+`--accept-data-loss` if the supervisor is killed between the two records, or if etcd fails only after it has removed the others from its log.
+
+**Test.** `test_hosts_restart_at_new_addresses_although_the_latest_database_is_corrupt`.
