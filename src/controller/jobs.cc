@@ -71,10 +71,18 @@ Task<absl::Status> CompactCollection(const Scope& scope, bool is_full) {
   co_return status;
 }
 
+Task<absl::Status> RunTraining(const Scope& scope, const proto::Job& job) {
+  // An import with a lower job ID may have been published since the submission.
+  if (job.is_automatic() && HasSuppliedCentroids(*scope.term.GetManifest())) {
+    co_return absl::OkStatus();
+  }
+  co_return co_await TrainCollection(scope, job.list_count());
+}
+
 Task<absl::Status> EditCollection(const Scope& scope, const proto::Job& job) {
   if (job.kind() == proto::Job::IMPORT) return ImportRows(scope, job);
   if (job.kind() == proto::Job::TRAIN) {
-    return TrainCollection(scope, job.list_count());
+    return RunTraining(scope, job);
   }
   return CompactCollection(scope, job.is_full());
 }

@@ -49,12 +49,6 @@ bool IsFirstTrainingDue(const proto::CollectionSettings& settings,
               kIdleTrainingByteCount);
 }
 
-// A retraining replaces every model, not only the current one.
-bool HasSuppliedCentroids(const proto::Manifest& manifest) {
-  return std::ranges::count(manifest.models(), uint64_t{0},
-                            &proto::ModelInfo::trained_row_count) > 0;
-}
-
 bool HasOutgrownModel(const proto::Manifest& manifest,
                       const proto::ModelInfo& model) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
@@ -81,6 +75,12 @@ bool HasDriftedFromModel(const proto::Manifest& manifest,
 }
 
 }  // namespace
+
+// A retraining replaces every model, not only the current one.
+bool HasSuppliedCentroids(const proto::Manifest& manifest) {
+  return std::ranges::count(manifest.models(), uint64_t{0},
+                            &proto::ModelInfo::trained_row_count) > 0;
+}
 
 uint32_t ChooseListCount(const proto::CollectionSettings& settings,
                          uint32_t requested_list_count, uint64_t row_count) {

@@ -15,6 +15,10 @@ namespace sivf {
 uint32_t ChooseListCount(const proto::CollectionSettings& settings,
                          uint32_t requested_list_count, uint64_t row_count);
 
+// Returns whether a model has a user's centroids, which no automatic job may
+// replace.
+bool HasSuppliedCentroids(const proto::Manifest& manifest);
+
 // Returns the job that trains the collection's first model or replaces a model
 // that it has outgrown or drifted from, if one is due and no job is running.
 // `idle_duration` is the time since the last entry of the collection's log.
