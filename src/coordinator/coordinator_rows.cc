@@ -64,9 +64,6 @@ Task<absl::Status> CheckTailBudget(const TailBudget& tail_budget,
                                    MonotonicTime deadline) {
   const absl::Status status = tail_budget.CheckUpsert(collection);
   if (status.ok() || write.session_id() == 0) co_return status;
-  // Another node may have acknowledged the write.
-  const auto snapshot = co_await collection.GetFreshSnapshot(deadline);
-  if (!snapshot.ok()) co_return status;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       write.session_id(), write.sequence_number(), deadline);
   co_return is_answered ? absl::OkStatus() : status;

@@ -123,9 +123,7 @@ absl::Status CheckReplicationFactor(uint32_t replication_factor,
       replication_factor, kMinReplicationFactor, worker_count));
 }
 
-absl::StatusOr<proto::CatalogEntry> PlanCollection(
-    const std::string& name, proto::CollectionSettings settings,
-    const ClusterView& view) {
+void FillDefaultSettings(proto::CollectionSettings& settings) {
   if (settings.replication_factor() == 0) {
     settings.set_replication_factor(kMinReplicationFactor);
   }
@@ -134,6 +132,12 @@ absl::StatusOr<proto::CatalogEntry> PlanCollection(
         kMaxDefaultSegmentRows,
         kDefaultSegmentBytes / (settings.dimension() * sizeof(float))));
   }
+}
+
+absl::StatusOr<proto::CatalogEntry> PlanCollection(
+    const std::string& name, proto::CollectionSettings settings,
+    const ClusterView& view) {
+  FillDefaultSettings(settings);
   SIVF_ASSIGN_OR_RETURN(const std::vector<NodeId> log_node_ids,
                         ChooseLogNodes(view));
   SIVF_RETURN_IF_ERROR(

@@ -41,6 +41,8 @@ absl::Status NormalizeAttributes(
 absl::Status CheckReplicationFactor(uint32_t replication_factor,
                                     const ClusterView& view);
 
+void FillDefaultSettings(proto::CollectionSettings& settings);
+
 // Returns the catalog entry of a new collection: `settings` with the defaults
 // filled in, and the log on the live nodes that hold the fewest logs.
 absl::StatusOr<proto::CatalogEntry> PlanCollection(

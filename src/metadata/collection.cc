@@ -144,6 +144,8 @@ uint64_t Collection::EstimateTailBytes() {
 Task<bool> Collection::IsAnsweredBySession(uint64_t session_id,
                                            uint64_t sequence_number,
                                            MonotonicTime deadline) {
+  // Another node may have acknowledged the write.
+  if (!(co_await GetFreshSnapshot(deadline)).ok()) co_return false;
   // Another thread modifies `state_` during ApplyOffLoop.
   while (serialize_previous_state_) {
     if (loop_.GetTime() >= deadline) co_return false;

@@ -73,7 +73,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   uint64_t EstimateTailBytes();
 
   // Returns whether the session table would answer this write without applying
-  // it, as of the latest snapshot. Returns false if `deadline` expires.
+  // it, as of a fresh snapshot. Returns false if `deadline` expires.
   Task<bool> IsAnsweredBySession(uint64_t session_id, uint64_t sequence_number,
                                  MonotonicTime deadline);
 

@@ -127,6 +127,22 @@ absl::Status AddCollectionName(const absl::Status& status,
                     absl::StrFormat("collection '%s'", collection.GetName()));
 }
 
+// Exempts an update that its session answers, such as the retry of an applied
+// one, since the cluster may have shrunk meanwhile.
+Task<absl::Status> CheckUpdatedReplicationFactor(
+    Collection& collection, const SettingsUpdate& update,
+    std::shared_ptr<const ClusterView> view, MonotonicTime deadline) {
+  const absl::Status status =
+      CheckReplicationFactor(update.replication_factor.value_or(0), *view);
+  if (status.ok() || !update.identity) co_return status;
+  const auto session = EntryHandle::Parse(update.identity->session_id);
+  if (!session || session->collection_id != collection.GetId())
+    co_return status;
+  const bool is_answered = co_await collection.IsAnsweredBySession(
+      session->index, update.identity->sequence_number, deadline);
+  co_return is_answered ? absl::OkStatus() : status;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const NodeContext& context,
@@ -186,8 +202,11 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
   const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
     return PlanCollection(name, settings, view);
   };
-  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry requested,
-                           plan(*directory_.GetView()));
+  // A repeated request succeeds although the cluster may have shrunk since.
+  if (is_new) SIVF_CO_RETURN_IF_ERROR(plan(*directory_.GetView()).status());
+  proto::CatalogEntry requested;
+  requested.set_name(name);
+  FillDefaultSettings(*requested.mutable_initial_settings() = settings);
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CatalogEntry entry,
       co_await directory_.GetCatalog().CreateCollection(
@@ -270,8 +289,8 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
       const LogIndex restart_index =
           collection->GetLatestSnapshot().manifest->restart_index();
       SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-      SIVF_CO_RETURN_IF_ERROR(CheckReplicationFactor(*update.replication_factor,
-                                                     *directory_.GetView()));
+      SIVF_CO_RETURN_IF_ERROR(co_await CheckUpdatedReplicationFactor(
+          *collection, update, directory_.GetView(), deadline));
       settings.set_replication_factor(*update.replication_factor);
       if (CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok()) {
         settings.set_restart_index(restart_index);
