@@ -441,6 +441,22 @@ def test_returning_members_join_the_one_that_continued_without_them(deployment):
     assert len(list(deployment.directory.glob("etcd[01]/abandoned-member-*/wal"))) == 2
 
 
+def test_member_on_a_small_disk_joins_after_a_forced_restart(deployment):
+    deployment.kill_hosts(*HOST_INDEXES)
+    directory = deployment.directory / "etcd1"
+    original = directory.rename(deployment.directory / "original")
+    with contextlib.ExitStack() as stack:
+        mount_tmpfs(directory, "180m", stack)
+        shutil.copytree(original, directory, dirs_exist_ok=True)
+        stack.enter_context(deployment.run_member_with_consent(0))
+        deployment.call_etcd(0, "put", key=b"new")
+        assert deployment.start_hosts(1, 2) == [0, 0]
+        deployment.assert_key_on_all_members(b"new")
+        (kept_log,) = directory.glob("abandoned-member-*/wal/*.wal")
+        (original_log,) = original.glob("member/wal/*.wal")
+        assert kept_log.read_bytes().rstrip(b"\0") == original_log.read_bytes().rstrip(b"\0")
+
+
 def test_keeps_the_logs_when_every_member_fails_to_start(deployment):
     deployment.kill_hosts(*HOST_INDEXES)
     shutil.rmtree(deployment.directory / "etcd2")

@@ -250,6 +250,7 @@ class EtcdSupervisor {
       if (path.ok()) {
         LogWarning("%s keeps the data of the abandoned cluster in %s",
                    members_[index_].name, path->string());
+        ReportError(ReleaseEtcdLogSpace(GetPosixFileSystem(), *path));
       } else if (!absl::IsNotFound(path.status())) {
         return path.status();
       }

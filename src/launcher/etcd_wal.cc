@@ -30,6 +30,9 @@ constexpr uint64_t kPaddingFlag = 0x80;
 // The term of the entries that a member writes before any election.
 constexpr uint64_t kBootstrapTerm = 1;
 
+// The last record may end with zeros.
+constexpr size_t kKeptZeroCount = size_t{2} << 20;
+
 uint64_t AddPadding(uint64_t length) {
   return (length + kWordBytes - 1) & ~(kWordBytes - 1);
 }
@@ -143,6 +146,27 @@ absl::Status CommitWholeEtcdLog(FileSystem& file_system,
                                 const Path& data_directory) {
   return WalScanner(file_system, data_directory)
       .AppendCommitRecord(file_system);
+}
+
+absl::Status ReleaseEtcdLogSpace(FileSystem& file_system,
+                                 const Path& member_directory) {
+  const Path directory = member_directory / "wal";
+  SIVF_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory));
+  for (const std::string& name : names) {
+    SIVF_ASSIGN_OR_RETURN(
+        const auto file,
+        file_system.OpenFile(directory / name,
+                             FileSystem::OpenMode::kReadWrite));
+    SIVF_ASSIGN_OR_RETURN(auto mapping, file->Map());
+    const size_t byte_count = mapping->GetBytes().size();
+    const size_t kept_count =
+        AddPadding(mapping->GetBytes().find_last_not_of('\0') + 1) +
+        kKeptZeroCount;
+    mapping.reset();
+    if (kept_count < byte_count)
+      SIVF_RETURN_IF_ERROR(file->Truncate(kept_count));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace sivf

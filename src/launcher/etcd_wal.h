@@ -28,4 +28,9 @@ std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
 absl::Status CommitWholeEtcdLog(FileSystem& file_system,
                                 const Path& data_directory);
 
+// Truncates the zeros that etcd has preallocated in the log of a stopped
+// member.
+absl::Status ReleaseEtcdLogSpace(FileSystem& file_system,
+                                 const Path& member_directory);
+
 }  // namespace sivf
