@@ -21,6 +21,7 @@ A majority is still ready, and serves the collections that it knows. Running nod
 | etcd is rolled back to a state that lists all voters and has all that these nodes know | A restart of a majority |
 | All voters but one were given up, such as two of three, and start on an emptied etcd | An emptied etcd with one node down |
 
+The second case was reproduced after the fix: `--grow`, with both absent nodes removed before the creation, gets 404. The first follows from the code, and was not run.
 A rollback that lists all voters but lacks something in these nodes' files is open too. Only the process that repairs it notices it, and nothing records that for the others.
 Closing all three means that `sivf node remove` and `sivf node recover` never regain a quorum, so a cluster that has lost most voters could never change its catalog again. That was not attempted.
 
