@@ -14,10 +14,9 @@ read index, which the test took for the effect of its killed etcd member. That t
 exclusion, or has known a leader for 10 s. A new log that never gets a leader, as when etcd fails just after the creation, thus fails no node.
 `?for=restart` skips nothing, because a replica that has not joined counts as a lost disk.
 
-**Cost.** A running node that is slow to join a new log stays ready for up to 10 s; its requests to that collection wait.
+**Cost.** A running node that is no replica and is slow to follow a new log stays ready for up to 10 s; its requests to that collection wait.
 
 **Test.** `ReadinessTest.NodesStayReadyButRefuseRestartsDuringACreation`.
 
 **A bug that the fix caused.** An independent model-run test showed that a replica which is cut off during the creation is ready for up to 10 s without having joined.
-If the leader then loses its disk, the log awaits `sivf node recover`. The fix stays, since this needs two faults and the old bug none, and `sivf ready` does fail then.
-`tests/known_bugs/known/ready_before_joining_new_log.py` is expected to fail.
+If the leader then loses its disk, the log awaits `sivf node recover`. That is [fixed too](bug-ready-before-joining-new-log.md).

@@ -16,6 +16,11 @@ constexpr Duration kRecoveryPollInterval = 10ms;
 // How long all nodes may need, on slow disks, to join a log that has a leader.
 constexpr Duration kStartDuration = 10s;
 
+// How long a replica may join a new log after the other two. With the interval
+// at which it reads the store, this is less than a creation waits for it.
+constexpr Duration kJoinTimeout = 1s;
+constexpr Duration kStartPollInterval = 250ms;
+
 constexpr Duration kForcedRecoveryRetryDelay = 500ms;
 
 // A replica that is paused or cut off cannot learn of its exclusion, so a read
@@ -321,13 +326,34 @@ Task<> LogNode::RecordFirstCatchUp() {
 }
 
 Task<> LogNode::RecordEndOfStart() {
-  co_await context_.WaitUntil(MonotonicTime::max(),
-                              [this] { return IsStarted(); });
-  co_await context_.WaitUntil(context_.GetTime() + kStartDuration, [this] {
-    return GetExcludedNodeId(context_.replica.GetCommittedConfiguration()) ==
-           context_.node.node_id;
-  });
+  co_await WaitUntilStarted();
+  const Replica& replica = context_.replica;
+  const MonotonicTime start_time = context_.GetTime();
+  const auto has_joined = [&] {
+    return !IsMemberNode() || (replica.IsRecovered() && replica.IsAdmitted());
+  };
+  if (co_await context_.WaitUntil(start_time + kJoinTimeout, has_joined)) {
+    co_await context_.WaitUntil(start_time + kStartDuration, [&] {
+      return GetExcludedNodeId(replica.GetCommittedConfiguration()) ==
+             context_.node.node_id;
+    });
+  }
   is_starting_ = false;
+}
+
+Task<> LogNode::WaitUntilStarted() {
+  while (!co_await context_.WaitUntil(context_.GetTime() + kStartPollInterval,
+                                      [this] { return IsStarted(); })) {
+    if (context_.is_dropped) break;
+    if (!IsMemberNode()) continue;
+    // Only the store can inform a replica that is cut off from the others.
+    const absl::StatusOr<StoredEpoch> stored =
+        co_await ReadEpochRecord(context_);
+    if (stored.ok() &&
+        stored->record.committed_configuration().position().index() > 0) {
+      break;
+    }
+  }
 }
 
 bool LogNode::IsStarted() const {

@@ -72,6 +72,7 @@ class LogNode final : public ReplicatedLog,
   Task<> CatchUp();
   Task<> RecordFirstCatchUp();
   Task<> RecordEndOfStart();
+  Task<> WaitUntilStarted();
   bool IsStarted() const;
   // Polls the store on a replica until it names no earlier instance.
   Task<> ConfirmInstanceIsStored();

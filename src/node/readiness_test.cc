@@ -99,6 +99,23 @@ TEST_P(ReadinessTest, NodesStayReadyButRefuseRestartsDuringACreation) {
       << status;
 }
 
+TEST_P(ReadinessTest, CutOffReplicaIsUnreadyOnceACreationIsAcknowledged) {
+  SimulatedNodes nodes(GetParam(), 3);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  for (const size_t peer : {0, 1}) nodes.CutLink(2, peer);
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, "items", settings));
+  EXPECT_THAT(nodes.GetService(2).CheckReadiness(),
+              IsError(StatusCode::kUnavailable, "collection 'items'"));
+  for (const size_t peer : {0, 1}) {
+    EXPECT_OK(nodes.GetService(peer).CheckReadiness());
+  }
+  nodes.HealPartitions();
+  EXPECT_TRUE(nodes.WaitUntilReady());
+}
+
 TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
   const std::vector<size_t> replicas = GetReplicaIndexes();
   size_t restarted = 0;
