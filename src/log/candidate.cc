@@ -23,6 +23,9 @@ constexpr Duration kDelayPerRank = 100ms;
 // Bounds what a paused replica adds to a lost poll.
 constexpr Duration kPollTimeout = 300ms;
 
+// How long a leader that accepts no calls leaves the election to the others.
+constexpr Duration kAbstentionDuration = 3s;
+
 StatusMap SelectStatuses(
     StatusMap statuses,
     absl::FunctionRef<bool(const StatusMap::value_type&)> is_selected) {
@@ -135,6 +138,8 @@ bool Candidate::NeedsLeader() const {
   // A candidate that cannot sync its own vote would only delay the others.
   return !context_.is_dropped && !context_.replica.IsLeader() &&
          context_.storage_status.ok() &&
+         context_.GetTime() >=
+             context_.unreachable_time + kAbstentionDuration &&
          context_.GetTime() >= context_.leader_expiry_time &&
          IsMember(context_.replica.GetConfiguration(), context_.node.node_id);
 }

@@ -9,6 +9,7 @@
 #include "absl/strings/ascii.h"
 #include "base/logging.h"
 #include "log/epoch_store.h"
+#include "log/node_ping.h"
 
 namespace sivf::replication {
 namespace {
@@ -37,6 +38,12 @@ constexpr Duration kReplacementTimeout = 3s;
 // While a replica is excluded, how old a write is before the store reflects it.
 constexpr Duration kProgressDelay = 3s;
 
+// How long a leader receives no status request before it has its peers ping it.
+constexpr Duration kReachabilityCheckInterval = 2s;
+
+// Bounds the outages that resignations cause while no other replica can win.
+constexpr Duration kMinResignationInterval = 30s;
+
 // Keeps `failure_time` at the start of the present run of failures.
 void UpdateFailureTime(bool has_failed, MonotonicTime now,
                        MonotonicTime& failure_time) {
@@ -50,6 +57,7 @@ std::shared_ptr<Leader> Leader::Start(LogContext& context) {
   auto leader = std::make_shared<Leader>(context);
   context.SpawnTask(leader->Run(), [leader] {});
   context.SpawnTask(leader->PublishEpoch(), [leader] {});
+  context.SpawnTask(leader->ResignWhenUnreachable(), [leader] {});
   return leader;
 }
 
@@ -179,6 +187,38 @@ Task<> Leader::PublishEpoch() {
     co_await context_.WaitUntil(context_.GetTime() + kPublishInterval, [&] {
       return GetPosition(replica_.GetCommittedConfiguration()) != position;
     });
+  }
+}
+
+// Behind a firewall, a leader receives no proposals, but its own calls still
+// keep the other replicas from starting an election.
+Task<> Leader::ResignWhenUnreachable() {
+  while (IsActive()) {
+    const MonotonicTime start_time = context_.GetTime();
+    const auto should_resign = [&] {
+      return IsActive() && context_.status_request_time < start_time &&
+             start_time >=
+                 context_.unreachable_time + kMinResignationInterval &&
+             CanPeersElect();
+    };
+    co_await context_.WaitUntil(start_time + kReachabilityCheckInterval,
+                                [this] { return !IsActive(); });
+    if (!should_resign()) continue;
+    std::vector<Task<absl::Status>> probes;
+    probes.reserve(peers_.size());
+    for (const auto& [node_id, peer] : peers_) {
+      probes.push_back(CheckReachabilityFrom(context_.node, node_id));
+    }
+    const auto statuses =
+        co_await WaitForAll(context_.node.loop, std::move(probes));
+    if (std::ranges::any_of(statuses, &absl::Status::ok) || !should_resign()) {
+      continue;
+    }
+    LogWarning("log %d: resigning, because no other replica can call %s",
+               context_.collection_id, context_.node.node_id);
+    context_.unreachable_time = context_.GetTime();
+    replica_.Resign();
+    context_.changed.NotifyAll();
   }
 }
 
@@ -378,6 +418,16 @@ bool Leader::CanAllReplicasVote() const {
         if (excluded_node_id.empty()) return observed.instance_id.has_value();
         return observed.can_commit || node_id == excluded_node_id;
       });
+}
+
+bool Leader::CanPeersElect() const {
+  const Configuration& configuration = replica_.GetConfiguration();
+  // Without instances, a peer may have release 0.1.0, which relays no ping.
+  return is_store_available_ && !configuration.instances().empty() &&
+         HasQuorum(configuration, [this](const NodeId& node_id) {
+           return peers_.contains(node_id) && IsCounted(node_id) &&
+                  ObserveReplica(node_id).can_commit;
+         });
 }
 
 bool Leader::IsLeaving() const {

@@ -71,6 +71,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   Task<> Run();
   Task<> PublishEpoch();
+  Task<> ResignWhenUnreachable();
 
   void AdvanceIndexes();
   void AdvanceInstances();
@@ -87,6 +88,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Whether every replica responds. While one is excluded, the other two must
   // instead have recovered, so that both disks hold the exclusion.
   bool CanAllReplicasVote() const;
+  // Whether the other replicas and the store are fit to elect a successor.
+  bool CanPeersElect() const;
   bool IsLeaving() const;
   std::string FindRefusal(const proto::LogProposeRequest& request) const;
 

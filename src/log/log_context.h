@@ -149,6 +149,11 @@ struct LogContext {
   NodeId last_leader_node_id;
   // When a leader or a candidate last addressed this node as a replica.
   MonotonicTime replica_contact_time;
+  // When this node last received a status request. Each replica sends one to a
+  // random other replica every second.
+  MonotonicTime status_request_time;
+  // When this node last resigned because the other replicas could not call it.
+  MonotonicTime unreachable_time = MonotonicTime::min();
   // The nodes for which the last LearnHistory failed.
   std::set<NodeId> diverged_node_ids;
   // The last error of CheckBatch, until a batch with entries passes.

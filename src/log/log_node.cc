@@ -232,6 +232,7 @@ void LogNode::ProbeStorage() {
 
 Result<proto::LogReplicaStatus> LogNode::Handle(
     proto::LogStatusRequest /*request*/) {
+  context_.status_request_time = context_.GetTime();
   co_return context_.GetReplicaStatus();
 }
 

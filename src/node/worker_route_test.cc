@@ -54,7 +54,7 @@ TEST_P(WorkerRouteTest, CompactsOntoAllWorkersWithoutALinkToOne) {
 }
 
 TEST_P(WorkerRouteTest, NodeThatReceivesNoCallsStoresPartsOnAnother) {
-  // For the log's leader, see journal/bug-uncallable-leader-stops-writes.md.
+  // The next test blocks the log's leader.
   const NodeId leader_id =
       collection_.GetCollection().GetLog().GetStatus().replica_node_ids[0];
   const size_t blocked = nodes_.GetNodeId(worker_) == leader_id
@@ -67,6 +67,22 @@ TEST_P(WorkerRouteTest, NodeThatReceivesNoCallsStoresPartsOnAnother) {
   ASSERT_OK_AND_ASSIGN(const std::string job_id,
                        collection_.UploadParts(blocked, {rows_}));
   ASSERT_OK(CommitAndAwaitImport(job_id));
+  collection_.VerifyRows();
+}
+
+TEST_P(WorkerRouteTest, LogLeaderThatReceivesNoCallsIsSucceeded) {
+  const auto get_leader_id = [&] {
+    return collection_.GetCollection().GetLog().GetStatus().replica_node_ids[0];
+  };
+  const NodeId leader_id = get_leader_id();
+  const size_t blocked = std::stoul(leader_id.substr(1));
+  collection_.SetClientIndex((blocked + 1) % nodes_.GetNodeCount());
+  nodes_.GetNetwork().BlockIncomingCalls(nodes_.GetHostName(blocked));
+  ASSERT_TRUE(
+      nodes_.RunUntil([&] { return get_leader_id() != leader_id; }, 10s));
+  collection_.UpsertRows(0, 10);
+  EXPECT_FALSE(
+      nodes_.RunUntil([&] { return get_leader_id() == leader_id; }, 40s));
   collection_.VerifyRows();
 }
 
