@@ -156,6 +156,11 @@ def test_consecutive_ids_follow_the_shard_numbers_and_never_overwrite(run_import
     np.testing.assert_array_equal(client.get_collection(name).get(range(300, 600)).vectors, VECTORS)
 
 
+def test_repeated_attributes_options_accumulate(run_import, client, name):
+    run_import(*SHARD_ARGUMENTS, "--attributes", "category", "--attributes", "stock")
+    assert set(client.get_collection(name).describe()["attributes"]) == {"category", "stock"}
+
+
 def test_ids_that_restart_in_a_shard_are_refused_unless_allowed(run_import, client, name):
     write_metadata(LAST_METADATA, 0)
     assert "100 rows repeat an ID of column 'id'" in run_import(*SHARD_ARGUMENTS, expected_status=1)

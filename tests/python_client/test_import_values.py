@@ -277,6 +277,11 @@ def test_row_order_is_checked_beside_another_id_column():
         read_column(open_dataset("v.parquet", "m.csv", id_column="sku"))
 
 
+def test_utf16_without_a_byte_order_mark_is_refused():
+    with pytest.raises(sivf.InvalidArgumentError, match="expected UTF-8"):
+        open_text_shards(".csv", "x,y\n1,2\n".encode("utf-16-be").decode())
+
+
 def test_empty_id_column_name_is_refused():
     pq.write_table(pa.table({"id": [1], "embedding": [[1.0]]}), "v.parquet")
     with pytest.raises(sivf.InvalidArgumentError, match="--id-column is empty"):

@@ -49,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--id-column", help="default: 'id', if it exists")
     add("--first-id", type=int, help="use consecutive IDs; default for an empty collection: 0")
     add("--allow-repeated-ids", action="store_true", help="keep the last row of each ID")
-    add("--attributes", help="columns separated by commas; default: all but vectors and IDs")
+    add("--attributes", action="append", help="columns separated by commas; default: all but vectors and IDs")
     add("--metric", choices=get_args(Metric), help="default: the file's or collection's, or l2")
     add("--list-count", type=int, help="number of lists, if a model is trained")
     add("--segment-rows", type=int, help="maximum rows per segment")
@@ -61,7 +61,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     arguments.endpoint = ",".join(arguments.endpoint or [endpoint or ""])
     if arguments.attributes is not None:
-        arguments.attributes = list(filter(None, map(str.strip, arguments.attributes.split(","))))
+        names = ",".join(arguments.attributes).split(",")
+        arguments.attributes = list(filter(None, map(str.strip, names)))
     return arguments
 
 

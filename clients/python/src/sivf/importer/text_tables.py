@@ -110,6 +110,8 @@ class CsvFile(TextFile):
                 f"{error}; expected UTF-8, with a header line and commas in .csv or tabs in .tsv"
             ) from None
         names = table.column_names
+        if any("\0" in name for name in names):
+            raise InvalidArgumentError("the header has NUL bytes, as in UTF-16; expected UTF-8")
         if any(name != name.strip() for name in names):
             raise InvalidArgumentError(
                 f"the header {names} has spaces around its delimiters, which the values would keep"
