@@ -20,6 +20,7 @@ import sys
 import tempfile
 import time
 import traceback
+import uuid
 from pathlib import Path
 
 HTTP_PORT = int(os.environ.get("SIVF_FIRST_PORT", 3000))
@@ -114,7 +115,7 @@ class MachineCluster:
         )
 
     def create_namespaces(self):
-        names = {name: f"history-{os.getpid()}-{name}" for name in ["router", *self.subnets]}
+        names = {name: f"history-{uuid.uuid4()}-{name}" for name in ["router", *self.subnets]}
         try:
             run_ip(f"netns add {namespace_name}" for namespace_name in names.values())
             for name, namespace_name in names.items():
