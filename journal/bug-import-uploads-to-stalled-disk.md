@@ -2,13 +2,14 @@
 
 **Found by** an independent model-run test of the clients.
 
-**Symptom.** Six of six commands failed through a node whose syncs returned EIO. Release 0695b4c passes.
+**Symptom.** Six of six commands failed through a node whose syncs returned EIO; release 0695b4c passes. Imports also failed through a node that was
+cut off from etcd, as in that release.
 
-**Cause.** A node kept the parts that it received. Since [failing syncs count as a stall](bug-failing-disk-is-never-replaced.md), the controller takes
-that node for absent.
+**Cause.** A node kept the parts that it received, although the controller took it for absent. That includes [failing
+syncs](bug-failing-disk-is-never-replaced.md).
 
-**Fix.** A part goes to a worker whose disk is not stalled, if there is one.
+**Fix.** A part goes to a worker that has a lease and whose disk is not stalled, if there is one.
 
 **Cost.** One ping per part.
 
-**Test.** `ReadinessTest.ImportSucceedsThroughANodeWhoseDiskIsStalled`.
+**Test.** `ReadinessTest.ImportSucceedsThroughANodeWhoseDiskIsStalled` and `ImportSucceedsThroughANodeWithoutALease`.

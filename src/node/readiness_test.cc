@@ -33,6 +33,17 @@ class ReadinessTest : public testing::TestWithParam<uint64_t> {
     return indexes;
   }
 
+  void ImportRowsThrough(size_t node_index) {
+    const RowBatch rows = collection_.GenerateRows(100, 100);
+    ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                         collection_.UploadParts(node_index, {rows}));
+    ASSERT_OK(collection_.Call(&Service::CommitImport, job_id,
+                               ImportOptions{1, false}));
+    ASSERT_OK(collection_.WaitForJob(job_id));
+    collection_.ExpectRows(rows);
+    collection_.VerifyRows();
+  }
+
   MaintainedCollection collection_{{GetParam(), kNodeCount}};
   SimulatedNodes& nodes_ = collection_.GetNodes();
 };
@@ -52,14 +63,14 @@ TEST_P(ReadinessTest, ImportSucceedsThroughANodeWhoseDiskIsStalled) {
   const size_t failed = (collection_.GetClientIndex() + 1) % kNodeCount;
   nodes_.GetFileSystem(failed).SetSyncFailing(true);
   nodes_.RunFor(2min);
-  const RowBatch rows = collection_.GenerateRows(100, 100);
-  ASSERT_OK_AND_ASSIGN(const std::string job_id,
-                       collection_.UploadParts(failed, {rows}));
-  ASSERT_OK(collection_.Call(&Service::CommitImport, job_id,
-                             ImportOptions{1, false}));
-  ASSERT_OK(collection_.WaitForJob(job_id));
-  collection_.ExpectRows(rows);
-  collection_.VerifyRows();
+  ImportRowsThrough(failed);
+}
+
+TEST_P(ReadinessTest, ImportSucceedsThroughANodeWithoutALease) {
+  const size_t failed = (collection_.GetClientIndex() + 1) % kNodeCount;
+  nodes_.GetStore().SetReachable(nodes_.GetHostName(failed), false);
+  nodes_.RunFor(2min);
+  ImportRowsThrough(failed);
 }
 
 TEST_P(ReadinessTest, NewInstanceIsUnreadyUntilTheStoreNamesIt) {

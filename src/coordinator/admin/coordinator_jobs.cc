@@ -45,11 +45,13 @@ absl::Status MakeRunningRestoreError(const Collection& collection,
 }
 
 // Yields this node if it is a worker, or else a live worker. Avoids stalled
-// disks, since the controller takes their parts for lost.
+// disks, and this node if it lacks a lease, since the controller takes their
+// parts for lost.
 Task<absl::StatusOr<NodeId>> ChooseStagingNode(
-    const NodeContext& context, std::shared_ptr<const ClusterView> view,
+    const NodeContext& context, const ClusterDirectory& directory,
     bool is_local_node_reachable) {
   constexpr Duration kPingTimeout = 1s;
+  const std::shared_ptr<const ClusterView> view = directory.GetView();
   std::vector<NodeId> node_ids;
   bool is_local_node_usable = false;
   for (const auto& [node_id, member] : view->members) {
@@ -64,7 +66,11 @@ Task<absl::StatusOr<NodeId>> ChooseStagingNode(
     std::swap(node_ids.front(),
               node_ids[context.loop.GenerateRandomBits() % node_ids.size()]);
   }
-  if (is_local_node_usable) node_ids.insert(node_ids.begin(), context.node_id);
+  if (is_local_node_usable) {
+    node_ids.insert(
+        directory.IsStoreAvailable() ? node_ids.begin() : node_ids.end(),
+        context.node_id);
+  }
   if (node_ids.empty()) co_return absl::UnavailableError("no worker is live");
   for (const NodeId& node_id : node_ids) {
     const auto ping = co_await context.GetRpc().Call(
@@ -239,7 +245,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
       co_await registry_.GetLogService().ProbeIncomingCalls();
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_node_id(),
-      co_await ChooseStagingNode(context_, directory_.GetView(), is_reachable));
+      co_await ChooseStagingNode(context_, directory_, is_reachable));
 
   proto::StageImportPartRequest request;
   request.set_collection_id(job.collection->GetId());
