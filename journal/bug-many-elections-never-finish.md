@@ -13,5 +13,19 @@ paused voter. A voter with a hung disk blocks nothing, since the other two need 
 
 **Test.** `LogSlownessTest.ElectsALeaderWhileSyncsWaitInALongQueue`.
 
-**Still open.** In a later run on a loaded machine, 48 of 600 logs made no progress from 15 s until the limit of 70 s. The cause is unknown.
-`tests/known_bugs/log/elections_of_many_collections_never_finish.py` is expected to fail at times.
+## Two candidates superseded each other
+
+**Symptom.** After that fix, `elections_of_many_collections_never_finish.py` on a loaded machine left 48 of 600 logs without a leader from 15 s until
+70 s. In five more runs, the count stalled at 1, 2, 15, 18 and 50. Four were stopped early; the single log had a leader after 60 s.
+
+**Cause.** A build that logged each campaign showed the two replicas taking turns: each campaign lasted about one sync (11 to 12 s in the queue), got no
+vote, and was superseded. It starts when a replica claims epoch N+1 before the vote request for N arrives. Each voter then has two `HandleVote` calls
+pending. The first ended with its sync and set `leader_expiry_time` to 700 ms later, although the second still awaited its own sync. The loser of N
+then claimed N+2, and the end of the vote for N+1 released the other candidate in the same way. A first guess, that the poll's fixed timeout of
+300 ms expires under load, was wrong.
+
+**Fix.** Only the last accepted vote resets `leader_expiry_time`. No message or file changes. If the later candidate dies, the next election starts
+after the sync of its vote, as it does after a single vote.
+
+**Test.** `LogSlownessTest.StartsNoElectionWhileTheLaterOfTwoVotesAwaitsItsSync` fails with all 8 seeds without the fix. With it, the script's
+six runs each had 600 leaders within 25 s.

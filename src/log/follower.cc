@@ -74,6 +74,7 @@ Result<proto::LogReplicaStatus> Follower::HandleVote(
   context_.replica_contact_time = start_time;
   // This replica starts and supports no other election during a slow sync.
   context_.leader_expiry_time = start_time + kMaxVoteTimeout;
+  last_vote_epoch_ = request.epoch();
   context_.changed.NotifyAll();
   const auto is_synced = [&] {
     return replica.GetSyncedState().promised_epoch() >= request.epoch();
@@ -81,7 +82,10 @@ Result<proto::LogReplicaStatus> Follower::HandleVote(
   co_await context_.WaitUntil(start_time + kMaxVoteTimeout, [&] {
     return is_synced() || !context_.storage_status.ok();
   });
-  context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;
+  // A later vote may still be waiting for its own sync.
+  if (last_vote_epoch_ == request.epoch()) {
+    context_.leader_expiry_time = context_.GetTime() + kFailureTimeout;
+  }
   if (!is_synced()) co_return context_.MakeWaitError("the sync of a vote");
   co_return context_.GetReplicaStatus();
 }

@@ -26,6 +26,7 @@ class Follower {
 
   LogContext& context_;
   bool is_confirming_ = false;
+  Epoch last_vote_epoch_ = 0;
 };
 
 }  // namespace sivf::replication

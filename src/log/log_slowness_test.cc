@@ -1,5 +1,6 @@
 // Elections and transfers whose steps outlast their initial timeouts.
 
+#include "log/log_methods.h"
 #include "log/log_test_fixture.h"
 
 namespace sivf {
@@ -14,6 +15,18 @@ class LogSlownessTest : public LogTestFixture {
         follower_,
         cluster_->GetLog(follower_).Append(
             MakePayload(), cluster_->GetDeadline(follower_, timeout))));
+  }
+
+  // Calls `method` on `node`, with a timeout of 100 ms.
+  template <typename Request, typename Response>
+  absl::StatusOr<Response> CallNode(size_t node,
+                                    Method<Request, Response> method,
+                                    Request request) {
+    request.set_collection_id(LogTestCluster::kCollectionId);
+    return cluster_->RunTask(node,
+                             cluster_->GetContext(node).GetRpc().Call(
+                                 cluster_->GetNodeId(node), method, request,
+                                 cluster_->GetDeadline(node, 100ms)));
   }
 };
 
@@ -34,6 +47,36 @@ TEST_P(LogSlownessTest, ElectsALeaderWhileSyncsWaitInALongQueue) {
   cluster_->RunFor(1s);
   cluster_->GetExecutorDelays().disk = {8s, 12s};
   ExpectFailover(2min);
+}
+
+TEST_P(LogSlownessTest, StartsNoElectionWhileTheLaterOfTwoVotesAwaitsItsSync) {
+  StartCluster(3);
+  cluster_->RunFor(1s);
+  cluster_->GetExecutorDelays().disk = {10s, 10s};
+  cluster_->CrashNode(leader_);
+  // Both replicas start to sync the first vote.
+  cluster_->RunFor(3s);
+  const uint64_t first_epoch = cluster_->GetStoredRecord().epoch();
+  for (const size_t node : {follower_, other_follower_}) {
+    ASSERT_OK_AND_ASSIGN(
+        const proto::LogReplicaStatus status,
+        CallNode(node, replication::kGetStatus, proto::LogStatusRequest()));
+    ASSERT_EQ(status.promised_epoch(), first_epoch);
+    proto::LogVoteRequest request;
+    request.set_epoch(first_epoch + 1);
+    *request.mutable_last() = status.last();
+    ASSERT_TRUE(absl::IsDeadlineExceeded(
+        CallNode(node, replication::kVote, request).status()));
+  }
+
+  // Only the first vote is synced after this.
+  cluster_->RunFor(14s);
+  EXPECT_EQ(cluster_->GetStoredRecord().epoch(), first_epoch);
+
+  // The second vote has no candidate, so another election must follow its sync.
+  EXPECT_OK(cluster_->RunTask(
+      follower_, cluster_->GetLog(follower_).Append(
+                     MakePayload(), cluster_->GetDeadline(follower_, 2min))));
 }
 
 TEST_P(LogSlownessTest, FetchesEntriesAndCheckpointsOverASlowLink) {
