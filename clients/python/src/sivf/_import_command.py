@@ -49,7 +49,11 @@ def parse_arguments() -> argparse.Namespace:
     add("--id-column", help="default: 'id', if it exists")
     add("--first-id", type=int, help="use consecutive IDs; default for an empty collection: 0")
     add("--allow-repeated-ids", action="store_true", help="keep the last row of each ID")
-    add("--attributes", action="append", help="columns separated by commas; default: all but vectors and IDs")
+    add(
+        "--attributes",
+        action="append",
+        help="columns separated by commas; default: all but vectors and IDs",
+    )
     add("--metric", choices=get_args(Metric), help="default: the file's or collection's, or l2")
     add("--list-count", type=int, help="number of lists, if a model is trained")
     add("--segment-rows", type=int, help="maximum rows per segment")
