@@ -13,8 +13,11 @@ of the collection explains. The original script then has recall@10 0.972.
 **Cost.** Up to about 500 bytes of the manifest per `dot` segment, and more calibrations where the norms of new rows differ from the older ones.
 In the test, searches scan 44% of the rows instead of 25%.
 
-**What remains.** By reading: promotions are masked until the next calibration if longer rows fill over 25 lists, and so many more of those
-arrive at the same time that the promotions are within four standard deviations of their count.
+**Second attempt.** The second trigger first ignored norms that over 25% of the rows exceed. An independent model-run test then had recall@1 0.90 with
+12,000 long rows. It now applies a binomial bound at every norm, and recall@1 is 0.977 to 0.993 for 5, 10 and 20 promotions.
+
+**Still open.** Three promotions beside those 12,000 rows look like a random sample by their norms, and recall@1 is 0.904
+(`tests/known_bugs/search/large_long_category_hides_promotions.py`). Comparing each new row with the greatest norm of its own list was not tried.
 
 **Tests.** `test_dot_search_finds_rows_promoted_beside_a_long_category` (0.912 without the fix, 0.972 with it),
 `CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists` and `RecalibratesIfUnusuallyManyNewRowsAreLong`.

@@ -15,12 +15,20 @@ constexpr double kNormBinsPerDoubling = 8;
 constexpr size_t kMaxNormBinCount = 24;
 constexpr size_t kMaxLongListCount = 32;
 
-// The lowest bins of histograms with different ranges are not comparable.
-constexpr double kMaxLongRowShare = 0.25;
-
-// Returns a count that a Poisson variable with `mean` rarely exceeds.
-double BoundRandomCount(double mean) {
-  return mean + (4 * std::sqrt(mean)) + 2;
+// Returns whether random samples of `row_count` rows rarely have `long_count`
+// long ones, by the Chernoff bound, if `long_share` of all rows are long.
+bool IsLongCountUnusual(double long_count, double row_count,
+                        double long_share) {
+  constexpr double kMinLongCount = 3;
+  constexpr double kMaxProbability = 0.005;
+  const double expected_count = long_share * row_count;
+  if (long_count < kMinLongCount || long_count <= expected_count) return false;
+  double exponent = long_count * std::log(long_count / expected_count);
+  if (const double short_count = row_count - long_count; short_count > 0) {
+    exponent +=
+        short_count * std::log(short_count / (row_count - expected_count));
+  }
+  return std::exp(-exponent) < kMaxProbability;
 }
 
 struct BinCounts {
@@ -72,16 +80,16 @@ bool HasGainedLongRows(const NormHistogram& calibrated,
     total.current += static_cast<double>(count);
   }
   if (total.calibrated == 0) return total.current > 0;
-  const double growth = std::max(0.0, (total.current / total.calibrated) - 1);
 
   BinCounts sum;
   for (const auto& [index, counts] : bins) {
     sum.calibrated += counts.calibrated;
     sum.current += counts.current;
     if (sum.current > kLongRowGrowthFactor * sum.calibrated) return true;
-    if (sum.calibrated <= kMaxLongRowShare * total.calibrated &&
-        sum.current - sum.calibrated >
-            BoundRandomCount(growth * sum.calibrated)) {
+    const double gain = sum.current - sum.calibrated;
+    if (IsLongCountUnusual(gain,
+                           std::max(gain, total.current - total.calibrated),
+                           sum.calibrated / total.calibrated)) {
       return true;
     }
   }

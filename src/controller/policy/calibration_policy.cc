@@ -186,6 +186,11 @@ proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
   proto::Calibration calibration;
   calibration.set_probe_count(
       std::max(estimate, manifest.calibration().probe_count()));
+  // Until they are measured again, the rows are as hard to find as before.
+  for (const float margin : manifest.calibration().replayed_margins()) {
+    calibration.add_replayed_margins(
+        std::max(margin, manifest.calibration().margin()));
+  }
   return calibration;
 }
 

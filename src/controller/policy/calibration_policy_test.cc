@@ -80,6 +80,8 @@ TEST(CalibrationPolicyTest, RecalibratesIfUnusuallyManyNewRowsAreLong) {
   EXPECT_FALSE(add_rows(2000, 120));
   EXPECT_FALSE(add_rows(1, 1));
   EXPECT_TRUE(add_rows(10, 10));
+  EXPECT_TRUE(add_rows(100'000, 100'000));
+  EXPECT_TRUE(add_rows(10, 10));
 }
 
 TEST(CalibrationPolicyTest, RecalibratesForLongRowsInOtherLists) {
@@ -100,6 +102,16 @@ TEST(CalibrationPolicyTest, RecalibratesForLongRowsInOtherLists) {
   EXPECT_FALSE(add_long_rows({0, 1}));
   EXPECT_FALSE(add_long_rows({0, 1}));
   EXPECT_TRUE(add_long_rows({2}));
+}
+
+TEST(CalibrationPolicyTest, ProvisionalCalibrationKeepsTheMarginOfEachK) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 1000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {8, 1}});
+  *manifest.mutable_calibration() = MakeProvisionalCalibration(manifest, 4);
+  EXPECT_THAT(manifest.calibration().replayed_margins(),
+              testing::ElementsAre(8, 2));
+  EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {

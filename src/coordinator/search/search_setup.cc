@@ -53,11 +53,11 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
   } else {
     rule.goal.allowed_miss_share /= GetMissFactor(manifest);
     rule.goal.may_lack_rows = MayHaveRemovedRows(snapshot);
+    rule.goal.replayed_margins = {
+        calibration.replayed_margins().data(),
+        static_cast<size_t>(calibration.replayed_margins_size())};
     if (calibration.has_margin()) {
       rule.goal.calibrated_margin = calibration.margin();
-      rule.goal.replayed_margins = {
-          calibration.replayed_margins().data(),
-          static_cast<size_t>(calibration.replayed_margins_size())};
       rule.goal.calibrated_probe_count = calibration.probe_count();
     }
   }
