@@ -69,9 +69,10 @@ class ParquetFile(ColumnSource):
             self.column_types = {field.name: field.type for field in file.schema_arrow}
             # An extension type that no imported module registers appears as its storage type.
             self._extension_names = {
-                field.name: field.metadata[EXTENSION_NAME_KEY].decode(errors="replace")
+                field.name: name.decode(errors="replace")
                 for field in file.schema_arrow
-                if _is_number(field.type) and EXTENSION_NAME_KEY in (field.metadata or {})
+                if _is_number(field.type)
+                and (name := (field.metadata or {}).get(EXTENSION_NAME_KEY))
             }
             self._range_columns = _read_range_columns(file.schema_arrow)
         self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
