@@ -10,3 +10,6 @@
 **Fix.** That check is omitted for an existing collection, and for an update that its session answers.
 
 **Test.** `ShrunkClusterRetryTest.AppliedRequestsSucceedAgainAfterADrain`.
+
+**Regression.** An independent model-run test of the fix applied a factor of 5 on three nodes, with an unknown session during an upgrade. Updates omit
+their session then, so the exemption now requires upgraded nodes (`test_unknown_session_skips_no_check_during_an_upgrade`).

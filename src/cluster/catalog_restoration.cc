@@ -153,6 +153,10 @@ void Catalog::UpdateView() {
     Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
           [this](const absl::Status& /*status*/) {
             awaits_initial_completeness_ = false;
+            if (!view_.collections.empty() &&
+                view_.min_state_version < GetCommonStateVersion(view_)) {
+              UpdateView();
+            }
           });
   }
   const ClaimState claim = claim_node_id_(stored.view);
@@ -197,7 +201,11 @@ void Catalog::UpdateView() {
   std::erase_if(awaited_node_ids_,
                 [&](const NodeId& id) { return stored.view.IsLive(id); });
   merged_revision_ = mirror_.GetRevision();
-  if (is_store_current_) copy_.RaiseMinStateVersions(stored.view);
+  // A joining node learns of the members that the store has lost from its
+  // peers.
+  if (is_store_current_ && !awaits_initial_completeness_) {
+    copy_.RaiseMinStateVersions(stored.view);
+  }
   const bool has_unstored_state_version =
       copy_.FindUnstoredStateVersion(stored).has_value();
   view_ = std::move(stored.view);

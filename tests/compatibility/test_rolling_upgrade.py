@@ -27,11 +27,15 @@ COMMON_OPTIONS += ["--etcd-endpoints", "--threads"]
 MAX_CHANGE_COUNT = 16_000_000
 
 
-def read_cluster_key(command: list[str], key: str) -> bytes:
-    """Returns the value of /sivf/cluster/`key` in the etcd of a node's `command`."""
+def call_etcd(command: list[str], verb: str, key: str) -> dict:
+    """Applies `verb` to /sivf/cluster/`key` in the etcd of a node's `command`."""
     endpoint = command[command.index("--etcd-endpoints") + 1].split(",")[0]
     body = {"key": base64.b64encode(f"/sivf/cluster/{key}".encode()).decode()}
-    return base64.b64decode(Client(endpoint).call("POST", "/v3/kv/range", body)["kvs"][0]["value"])
+    return Client(endpoint).call("POST", f"/v3/kv/{verb}", body)
+
+
+def read_cluster_key(command: list[str], key: str) -> bytes:
+    return base64.b64decode(call_etcd(command, "range", key)["kvs"][0]["value"])
 
 
 @contextlib.contextmanager
@@ -207,6 +211,33 @@ def test_active_node_of_an_older_release_reads_nothing_after_the_upgrade(start_c
         assert job["state"] == "succeeded", job
     cluster.start()
     assert cluster.get_collection("items", "n3").describe()["row_count"] == 3000
+
+
+def test_joining_node_ends_no_upgrade_after_etcd_has_lost_the_older_node(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    command = cluster.read_command("n4")
+    cluster.kill("n4")
+    with run_older_node(cluster, "n3", PREVIOUS_RELEASE, "--roles", "worker"):
+        wait_until(lambda: not is_live(cluster, "n4"), "the lease of n4 expires")
+        cluster.get_collection("items").create(DIMENSION)
+    wait_until(lambda: not is_live(cluster, "n3"), "the lease of n3 expires")
+    entry = read_cluster_key(command, "names/items")
+    for node_id in ("n3", "n4"):
+        call_etcd(command, "deleterange", f"members/{node_id}")
+    with start_second_process(command, tmp_path / "joining") as second:
+        wait_until(second.client.is_ready, "n4 is ready")
+        time.sleep(2)  # The end of an upgrade would be stored within 0.25 s.
+        assert read_cluster_key(command, "names/items") == entry
+
+
+def test_unknown_session_skips_no_check_during_an_upgrade(start_cluster):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    with run_older_node(cluster, "n2", PREVIOUS_RELEASE):
+        collection.create(DIMENSION)
+        session_id = collection.post("sessions")["session_id"] + "000"
+        body = {"replication_factor": 5, "session_id": session_id, "sequence_number": 1}
+        assert collection.client.send("PATCH", collection.path, body).status == 400
 
 
 def test_change_history_is_limited_while_a_node_of_the_first_release_is_down(start_cluster):

@@ -131,16 +131,20 @@ absl::Status AddCollectionName(const absl::Status& status,
 // one, since the cluster may have shrunk meanwhile.
 Task<absl::Status> CheckUpdatedReplicationFactor(
     Collection& collection, const SettingsUpdate& update,
-    std::shared_ptr<const ClusterView> view, MonotonicTime deadline) {
-  const absl::Status status =
-      CheckReplicationFactor(update.replication_factor.value_or(0), *view);
+    const ClusterDirectory& directory, MonotonicTime deadline) {
+  const absl::Status status = CheckReplicationFactor(
+      update.replication_factor.value_or(0), *directory.GetView());
   if (status.ok() || !update.identity) co_return status;
   const auto session = EntryHandle::Parse(update.identity->session_id);
   if (!session || session->collection_id != collection.GetId())
     co_return status;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       session->index, update.identity->sequence_number, deadline);
-  co_return is_answered ? absl::OkStatus() : status;
+  // ProposeInSession omits the session until all nodes are upgraded.
+  co_return is_answered&& CheckNodesUpgraded(directory, kVerifiedStateVersion)
+          .ok()
+      ? absl::OkStatus()
+      : status;
 }
 
 }  // namespace
@@ -290,7 +294,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
           collection->GetLatestSnapshot().manifest->restart_index();
       SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
       SIVF_CO_RETURN_IF_ERROR(co_await CheckUpdatedReplicationFactor(
-          *collection, update, directory_.GetView(), deadline));
+          *collection, update, directory_, deadline));
       settings.set_replication_factor(*update.replication_factor);
       if (CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok()) {
         settings.set_restart_index(restart_index);
