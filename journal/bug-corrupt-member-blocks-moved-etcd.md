@@ -12,3 +12,7 @@ count](bug-refused-etcd-log-hides-exclusion.md), no usable log remained.
 `--accept-data-loss` if the supervisor is killed between the two records, or if etcd fails only after it has removed the others from its log.
 
 **Test.** `test_hosts_restart_at_new_addresses_although_the_latest_database_is_corrupt`.
+
+**Still open.** An independent model-run test of the fix reproduced the second limit with two damaged bytes in a record. Comparing only the terms was not
+adopted: that log already lacks the other members, so a later ordinary start would make it a second cluster.
+`tests/known_bugs/operations/corrupt_etcd_value_blocks_restart_at_new_addresses.py`, expected to fail.

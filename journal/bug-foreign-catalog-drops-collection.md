@@ -28,3 +28,4 @@ name of an original renames that, and deletes nothing. While a node of 0.1.0 is 
 
 **Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`,
 `CloneDropsNoCollectionWhenAllNodesStartTogether`, `CloneDropsNoCollectionOfAStoppedOriginal`. `RestartedNodeRefutesNoDropThatItHasMissed` checks that a rollback of etcd alone needs no operator.
+`tests/known_bugs/log/partial_clone_drops_collection.py`, expected to fail.

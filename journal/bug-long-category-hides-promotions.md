@@ -17,7 +17,7 @@ In the test, searches scan 44% of the rows instead of 25%.
 12,000 long rows. It now applies a binomial bound at every norm, and recall@1 is 0.977 to 0.993 for 5, 10 and 20 promotions.
 
 **Still open.** Three promotions beside those 12,000 rows look like a random sample by their norms, and recall@1 is 0.904
-(`tests/known_bugs/search/large_long_category_hides_promotions.py`). Comparing each new row with the greatest norm of its own list was not tried.
+(`tests/known_bugs/search/large_category_hides_few_promotions.py`). Comparing each new row with the greatest norm of its own list was not tried.
 
 **Tests.** `test_dot_search_finds_rows_promoted_beside_a_long_category` (0.912 without the fix, 0.972 with it),
 `CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists` and `RecalibratesIfUnusuallyManyNewRowsAreLong`.

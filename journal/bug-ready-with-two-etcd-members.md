@@ -13,7 +13,8 @@ a quorum. An etcd whose endpoints all serve passes at any size, and nodes with `
 **Failed attempt.** The first version was undone. `scripts/deploy` waits for `sivf ready`, so it failed whenever one machine was down; it now passes
 `--node-only`. That version also counted the former address of a moved member as a failed voter.
 
-**What remains.** A stopped member at an address that `--etcd-endpoints` lacks counts as serving until it is excluded.
+**What remains.** A stopped member at an address that `--etcd-endpoints` lacks counts as serving until it is excluded. An independent model-run test measured about 4 s:
+`tests/known_bugs/operations/ready_with_dead_etcd_member_under_another_name.py`, expected to fail.
 
 **Cost.** One read per endpoint and check, which waits 2 s for a silent member.
 

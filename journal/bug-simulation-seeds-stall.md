@@ -12,3 +12,6 @@ leader is lost for good 0.5 s after it excluded a replica with a full disk, and 
 **The other seeds** pass at `2e913c2` and `edf858e`. The build of their sweep is not recorded, so they could not be replayed. 201151 has the symptom
 of 100258. 200185 stays unexplained, and resembles [a log that stops with two running replicas](bug-two-running-replicas-do-not-serve.md). 4,000 new
 seeds from 300000 passed at `edf858e`.
+
+**Later.** At `054a8ee`, seeds 701777 and 704003 stall with the symptom of 200185. Their status names an excluded, an unreachable and a recovered replica,
+which is the open case `excluded_returns` of that bug.

@@ -1,7 +1,7 @@
 """Two directories of a clone delete a collection of an original that has not run since the copy.
 
-Trigger: a clone drops the collection. All machines then start together, with the original's intact
-etcd, and n1 and n2 with the clone's directories.
+Trigger: a clone that never runs n0 drops the collection. All machines then start together, with the
+original's intact etcd, and n1 and n2 with the clone's directories.
 Observed: n0 deletes the log.
 Expected: n0 keeps the files.
 --control keeps the original directories.
@@ -10,7 +10,7 @@ Expected: n0 keeps the files.
 import shutil
 import time
 
-from loopback_cluster import ETCD_NAMES, CheckFailureError, run_check
+from loopback_cluster import ETCD_NAMES, CheckFailureError, run_check, wait_until
 
 PATH = "/v1/collections/items"
 
@@ -28,8 +28,9 @@ def check_foreign_drop(cluster, is_control):
     cluster.call_api("n0", "PUT", PATH, {"dimension": 2})
     cluster.kill_processes(*names)
     copy_directories(cluster.directory, cluster.directory / "original", names)
-    cluster.start_cluster()
-    cluster.call_api("n0", "DELETE", PATH)
+    cluster.start_processes(*names[1:])
+    wait_until(lambda: cluster.send_request("n1", "GET", PATH)[0] == 200, 30)
+    cluster.call_api("n1", "DELETE", PATH)
     time.sleep(1)
     cluster.kill_processes(*names)
     copy_directories(cluster.directory, cluster.directory / "clone", cluster.node_ids)
