@@ -319,7 +319,6 @@ Task<> Catalog::LoadAndSaveFile() {
   for (const auto& member : saved.members()) {
     if (member.node_id() == context_.node_id) {
       saved_generation_ = member.generation();
-      previous_process_ = member;
       accepted_incarnation_id_ = member.incarnation_id();
     }
   }

@@ -303,10 +303,9 @@ class Catalog {
   bool is_polling_ = false;
   // The dropped collections that this process has never opened.
   DroppedIds revocable_drop_ids_;
-  // See CatalogFile for these three.
+  // See CatalogFile for these two.
   uint64_t accepted_incarnation_id_ = 0;
   std::vector<uint64_t> earlier_incarnation_ids_;
-  std::optional<proto::NodeRegistration> previous_process_;
   uint64_t saved_generation_ = 0;
   uint64_t lost_generation_ = 0;
   uint64_t directory_id_ = 0;   // 0 until the file is loaded.

@@ -124,10 +124,6 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() {
   }
   copy.mutable_earlier_incarnation_ids()->Add(earlier_incarnation_ids_.begin(),
                                               earlier_incarnation_ids_.end());
-  copy.set_accepted_incarnation_id(accepted_incarnation_id_);
-  if (previous_process_.has_value()) {
-    *copy.mutable_previous_process() = *previous_process_;
-  }
   ExpireCompletenessAfterRenewalGap();
   for (const auto& [id, entry] : view_.collections) {
     if (has_view_ && was_live_at_ &&
@@ -141,12 +137,6 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() {
 void Catalog::UpdateView() {
   StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
   const NodeId& node_id = context_.node_id;
-  if (!has_read_store_ && previous_process_.has_value() &&
-      (!stored.view.members.contains(node_id) ||
-       stored.view.members.at(node_id).registration.incarnation_id() !=
-           previous_process_->incarnation_id())) {
-    previous_process_.reset();
-  }
   if (!std::exchange(has_read_store_, true) &&
       !stored.view.members.contains(node_id)) {
     awaits_initial_completeness_ = true;

@@ -35,13 +35,6 @@ bool HasRemovedNode(const StoredCluster& stored) {
   });
 }
 
-// Returns whether `process` neither precedes nor equals `known`.
-bool IsLaterProcess(const proto::NodeRegistration& process,
-                    const proto::NodeRegistration& known) {
-  return process.generation() >= known.generation() &&
-         process.incarnation_id() != known.incarnation_id();
-}
-
 // Returns whether `stored` has a process of `node_id` that does not precede or
 // equal the one in `file`.
 bool HasMissedProcess(const NodeId& node_id, const proto::CatalogFile& file,
@@ -52,27 +45,15 @@ bool HasMissedProcess(const NodeId& node_id, const proto::CatalogFile& file,
   if (known == file.members().end() || member == stored.view.members.end()) {
     return false;
   }
-  return IsLaterProcess(member->second.registration, *known);
-}
-
-// Returns whether `file` has a process of the node that sent `peer_copy` which
-// both that node's directory and the store lack. That process ran in a clone,
-// unless both were rolled back together.
-bool HasForeignProcess(const proto::CatalogFile& file,
-                       const proto::CatalogFile& peer_copy) {
-  const proto::NodeRegistration& previous = peer_copy.previous_process();
-  return std::ranges::any_of(file.members(), [&](const auto& member) {
-    return member.node_id() == previous.node_id() &&
-           IsLaterProcess(member, previous) &&
-           member.incarnation_id() != peer_copy.accepted_incarnation_id();
-  });
+  const proto::NodeRegistration& registration = member->second.registration;
+  return registration.generation() >= known->generation() &&
+         registration.incarnation_id() != known->incarnation_id();
 }
 
 absl::Status MakeRefutationError(CollectionId id) {
   return absl::FailedPreconditionError(absl::StrFormat(
       "etcd lacks the drop of collection %d, which another node has served "
-      "since etcd can last have lost data, or has kept in a directory that "
-      "agrees with etcd and contradicts this one",
+      "since etcd can last have lost data",
       id));
 }
 
@@ -218,12 +199,6 @@ absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
         return absl::c_linear_search(copy.live_collection_ids(), id);
       }) > 1) {
     return is_loss_confirmed_ ? DropOutcome::kVoid : DropOutcome::kRefuted;
-  }
-  if (!is_loss_confirmed_ && CountNodes([&](const proto::CatalogFile& copy) {
-                               return !HasDrop(copy, id) &&
-                                      HasForeignProcess(file, copy);
-                             }) > 1) {
-    return DropOutcome::kRefuted;
   }
   const size_t node_count = peer_ids_.size() + 1;
   const std::string change =

@@ -824,53 +824,6 @@ TEST_P(CatalogRecoveryTest,
   EXPECT_THAT(names, IsEmpty());
 }
 
-TEST_P(CatalogRecoveryTest, CloneDropsNoCollectionOfAStoppedOriginal) {
-  CreateWithRows(0, "items", 2);
-  nodes_.RunFor(1s);
-  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
-  CrashAllAndRestoreStore(image);
-  const auto disk = nodes_.GetFileSystem(0).SaveImage();
-  StartStoppedNodes();
-  Drop("items");
-  nodes_.RunFor(1s);
-  CrashAllAndRestoreStore(image);
-  nodes_.GetFileSystem(0).RestoreImage(disk);
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
-    nodes_.RunFor(15s);
-    ASSERT_EQ(ListLogDirectories(0).size(), 1);
-    EXPECT_FALSE(absl::IsNotFound(CountRows(0, "items").status()));
-    EXPECT_FALSE(nodes_.GetService(1).CheckReadiness().ok());
-  }
-
-  // The states are the same if node 0 and the store were rolled back together.
-  nodes_.CrashNode(1);
-  auto trusted_disk = nodes_.GetFileSystem(1).SaveImage();
-  trusted_disk["/data/trust-catalog"] = "";
-  nodes_.GetFileSystem(1).RestoreImage(trusted_disk);
-  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
-  EXPECT_THAT(ListNames(0).value(), IsEmpty());
-}
-
-TEST_P(CatalogRecoveryTest, RestartedNodeRefutesNoDropThatItHasMissed) {
-  for (const bool is_paused : {false, true}) {
-    CreateWithRows(0, "items", 2);
-    nodes_.RunFor(1s);
-    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
-    CrashAllAndRestoreStore(image);
-    StartStoppedNodes();
-    nodes_.RunFor(1s);
-    is_paused ? nodes_.PauseNode(2) : nodes_.CrashNode(2);
-    nodes_.RunFor(5s);
-    Drop("items");
-    for (const size_t index : {0, 1}) nodes_.CrashNode(index);
-    nodes_.GetStore().RestoreImage(image);
-    if (is_paused) nodes_.ResumeNode(2);
-    ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
-    EXPECT_THAT(ListNames(2).value(), IsEmpty());
-  }
-}
-
 TEST_P(CatalogRecoveryTest, CloneDropsNoCollectionWhenAllNodesStartTogether) {
   CreateWithRows(0, "items", 2);
   const auto disk = RunClone([&] { Drop("items"); });
