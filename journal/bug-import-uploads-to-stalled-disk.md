@@ -13,3 +13,6 @@ syncs](bug-failing-disk-is-never-replaced.md).
 **Cost.** One ping per part.
 
 **Test.** `ReadinessTest.ImportSucceedsThroughANodeWhoseDiskIsStalled` and `ImportSucceedsThroughANodeWithoutALease`.
+
+**Regression.** In an independent model-run test of the fix, about half of the uploads failed while etcd and one node were down. Another node now
+receives a part only if it answers the ping (`PartsAvoidADeadNodeDuringAnOutageOfTheStore`).

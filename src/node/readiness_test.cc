@@ -73,6 +73,18 @@ TEST_P(ReadinessTest, ImportSucceedsThroughANodeWithoutALease) {
   ImportRowsThrough(failed);
 }
 
+TEST_P(ReadinessTest, PartsAvoidADeadNodeDuringAnOutageOfTheStore) {
+  const size_t client = collection_.GetClientIndex();
+  const std::vector<size_t> replicas = GetReplicaIndexes();
+  for (size_t i = 0; i < kNodeCount; ++i) {
+    nodes_.GetStore().SetReachable(nodes_.GetHostName(i), false);
+  }
+  nodes_.CrashNode(replicas[replicas[1] == client ? 2 : 1]);
+  nodes_.RunFor(10s);
+  EXPECT_OK(collection_.UploadParts(
+      client, std::vector(20, collection_.GenerateRows(100, 1))));
+}
+
 TEST_P(ReadinessTest, NewInstanceIsUnreadyUntilTheStoreNamesIt) {
   const std::vector<size_t> replicas = GetReplicaIndexes();
   nodes_.GetStore().SetReachable(nodes_.GetHostName(replicas[0]), false);

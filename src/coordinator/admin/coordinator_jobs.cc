@@ -75,7 +75,7 @@ Task<absl::StatusOr<NodeId>> ChooseStagingNode(
   for (const NodeId& node_id : node_ids) {
     const auto ping = co_await context.GetRpc().Call(
         node_id, kPing, {}, context.loop.GetTime() + kPingTimeout);
-    if (!ping.ok() || !ping->is_disk_stalled()) co_return node_id;
+    if (ping.ok() && !ping->is_disk_stalled()) co_return node_id;
   }
   co_return node_ids.front();
 }
