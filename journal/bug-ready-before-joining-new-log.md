@@ -17,3 +17,7 @@ so this rule fails at most one node per creation.
 **Limit.** A replica that reaches neither its peers nor etcd cannot know of the collection. `sivf ready` fails there.
 
 **Test.** `ReadinessTest.CutOffReplicaIsUnreadyOnceACreationIsAcknowledged` fails without the fix. The original script and its control pass.
+
+**A bug that the fix caused.** In an independent model-run test, 100 concurrent creations with syncs of 300 ms made all three nodes unready for about 1 s.
+The fix stays, because the old bug could end in a forced recovery. Keeping the limit of 10 s while a replica hears from its leader was not tried.
+`tests/known_bugs/log/concurrent_creations_fail_readiness_of_all_nodes.py` is expected to fail.
