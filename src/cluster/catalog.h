@@ -222,6 +222,10 @@ class Catalog {
   void UpdateView();
   Task<> RepairStore();
 
+  // Records the end of an upgrade in the copy, once the completeness is
+  // confirmed: other nodes may know of an older member that the store has lost.
+  void RaiseMinStateVersions(const ClusterView& stored_view);
+
   // Writes each min_state_version that is higher in the copy than in the store.
   Task<> StoreMinStateVersions();
 
@@ -316,6 +320,7 @@ class Catalog {
   bool has_view_ = false;
   std::deque<CatalogCopy::Repair> repairs_;  // Those not attempted yet.
   bool is_store_current_ = false;  // Whether the last merge needed no repair.
+  bool is_confirming_state_versions_ = false;
   bool is_storing_state_versions_ = false;
   int64_t merged_revision_ = 0;
 

@@ -187,7 +187,7 @@ void CatalogCopy::CompleteMembers(ClusterView& view) const {
   }
 }
 
-void CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
+bool CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
   uint32_t max_version = 0;
   for (const auto& [node_id, registration] : members_) {
     max_version = std::max(max_version, registration.state_version());
@@ -196,7 +196,7 @@ void CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
   if (std::ranges::all_of(collections_, [&](const auto& entry) {
         return entry.second.min_state_version() >= max_version;
       })) {
-    return;
+    return false;
   }
   ClusterView view = stored_view;
   CompleteMembers(view);
@@ -206,12 +206,15 @@ void CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
     return HasMember(node_id) ||
            GetIntent(node_id).state() == proto::NodeIntent::REMOVED;
   };
+  bool is_raised = false;
   for (auto& [id, entry] : collections_) {
     if (entry.min_state_version() < version &&
         std::ranges::all_of(entry.initial_log_node_ids(), is_known)) {
       entry.set_min_state_version(version);
+      is_raised = true;
     }
   }
+  return is_raised;
 }
 
 std::optional<proto::CatalogEntry> CatalogCopy::FindUnstoredStateVersion(

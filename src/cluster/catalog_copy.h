@@ -49,8 +49,8 @@ class CatalogCopy {
   void CompleteView(ClusterView& view) const;
 
   // Raises the min_state_version of each collection to the members' common one.
-  // Takes the view of the last merged StoredCluster.
-  void RaiseMinStateVersions(const ClusterView& stored_view);
+  // Takes the view of the last merged StoredCluster. Returns whether one rose.
+  bool RaiseMinStateVersions(const ClusterView& stored_view);
 
   // Returns an entry of `stored` with the higher min_state_version of this
   // copy.

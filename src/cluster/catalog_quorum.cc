@@ -303,6 +303,8 @@ Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   const uint64_t loss_count = loss_count_;
   const uint64_t expiry_count = expiry_count_;
+  // Before its registration, a process may have no address of another node.
+  const bool was_registered = HasStoredRegistration(context_.node_id);
   const auto list_quorums = [this] {
     std::vector<CatalogQuorum> quorums = ListQuorums([this](const auto& ids) {
       return is_store_emptied_
@@ -360,7 +362,8 @@ Task<> Catalog::AttemptConfirmation() {
         std::ranges::any_of(view_.collections, [this](const auto& entry) {
           return was_live_at_(entry.first, start_time_);
         });
-    if (live_count >= kMinCopyCount && (has_served || has_live_majority)) {
+    if (was_registered && live_count >= kMinCopyCount &&
+        (has_served || has_live_majority)) {
       awaits_initial_completeness_ = false;
     }
   }

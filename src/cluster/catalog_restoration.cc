@@ -143,10 +143,6 @@ void Catalog::UpdateView() {
     Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
           [this](const absl::Status& /*status*/) {
             awaits_initial_completeness_ = false;
-            if (!view_.collections.empty() &&
-                view_.min_state_version < GetCommonStateVersion(view_)) {
-              UpdateView();
-            }
           });
   }
   const ClaimState claim = claim_node_id_(stored.view);
@@ -191,11 +187,7 @@ void Catalog::UpdateView() {
   std::erase_if(awaited_node_ids_,
                 [&](const NodeId& id) { return stored.view.IsLive(id); });
   merged_revision_ = mirror_.GetRevision();
-  // A joining node learns of the members that the store has lost from its
-  // peers.
-  if (is_store_current_ && !awaits_initial_completeness_) {
-    copy_.RaiseMinStateVersions(stored.view);
-  }
+  if (is_store_current_) RaiseMinStateVersions(stored.view);
   const bool has_unstored_state_version =
       copy_.FindUnstoredStateVersion(stored).has_value();
   view_ = std::move(stored.view);

@@ -1,4 +1,4 @@
-// The Catalog's method that records the end of an upgrade in the store.
+// The Catalog's methods that record the end of an upgrade in the store.
 
 #include <algorithm>
 
@@ -12,6 +12,20 @@ namespace {
 constexpr Duration kMaxDelayPerMember = 50ms;
 
 }  // namespace
+
+void Catalog::RaiseMinStateVersions(const ClusterView& stored_view) {
+  if (confirmed_loss_count_ == loss_count_) {
+    copy_.RaiseMinStateVersions(stored_view);
+  } else if (!is_confirming_state_versions_ &&
+             CatalogCopy(copy_).RaiseMinStateVersions(stored_view)) {
+    is_confirming_state_versions_ = true;
+    Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
+          [this](const absl::Status& /*status*/) {
+            is_confirming_state_versions_ = false;
+            UpdateView();
+          });
+  }
+}
 
 Task<> Catalog::StoreMinStateVersions() {
   const size_t member_count = std::max<size_t>(view_.members.size(), 1);
