@@ -7,6 +7,17 @@ etcd loses an acknowledged write, and the pair keeps its data as `abandoned-memb
 
 **Cause.** A forced restart of two members does not raise `forced_restart_count`, so the single member outranks them.
 
-**State.** Open. No fix was attempted. Raising the count by one gives both sides the same count; a count from the clock would order them.
+**Fix.** A member that restarts with its log while the flag disregards another raises the count once it serves, and its partner adopts it, now also in a
+cluster of two. A count rises at least to the Unix time in milliseconds, since neither side can know the other's. The plan never restarts a stopped sole member that a
+higher count has given up. If two members exclude each other and their clocks differ by more than their counts, all wait and keep their files. A joining member
+keeps its data whenever its count differs from the others'.
 
-**Test.** `tests/known_bugs/operations/returning_forced_member_rolls_back_etcd.py`, expected to fail.
+**Rejected.** Raising the count by one gives both sides the same count. Raising it before the start would let an attempt that never had a quorum outrank a member with writes.
+
+**Remaining.** The other side still wins, and the loser keeps its data as `abandoned-member-*`, if a clock was wrong by more than the time between the
+two restarts and has been corrected since, if both supervisors die between the first write and their record, or if the given-up member already serves when the others start.
+
+**Tests.** `test_sole_member_that_was_given_up_joins_the_two_that_continued`, `EtcdRecoveryPlanTest.NeverRestartsASoleMemberThatWasGivenUp` and
+`WaitsIfClockOffsetsExceedTheTimeBetweenRestarts`. Differing clocks are tested only on the plan.
+
+**Cost.** One optional field, and one call to the partner's supervisor per round of 0.5 s while a member is excluded.

@@ -441,6 +441,31 @@ def test_returning_members_join_the_one_that_continued_without_them(deployment):
     assert len(list(deployment.directory.glob("etcd[01]/abandoned-member-*/wal"))) == 2
 
 
+def test_sole_member_that_was_given_up_joins_the_two_that_continued(deployment):
+    deployment.exclude_last_host()
+    deployment.kill_hosts(0, 1)
+    with deployment.run_member_with_consent(2):
+        deployment.call_etcd(2, "put", key=b"abandoned")
+    (deployment.directory / "etcd0.log").unlink()
+    assert deployment.start_hosts(0, timeout_s=1) == [1]
+    deployment.wait_for_log_line("etcd0", "waits for")
+    record_path = deployment.directory / "etcd0/member/membership"
+    previous_record = record_path.read_bytes()
+    with deployment.run_member_with_consent(1):
+        deployment.call_etcd(1, "put", key=b"new")
+
+        def has_adopted_restart_count() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                return record_path.read_bytes() != previous_record
+            return False
+
+        wait_until(has_adopted_restart_count, "etcd0 records the forced restart")
+        deployment.kill_hosts(0)
+    assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
+    deployment.assert_key_on_all_members(b"new")
+    assert len(list(deployment.directory.glob("etcd2/abandoned-member-*/wal"))) == 1
+
+
 def test_member_on_a_small_disk_joins_after_a_forced_restart(deployment):
     deployment.kill_hosts(*HOST_INDEXES)
     directory = deployment.directory / "etcd1"

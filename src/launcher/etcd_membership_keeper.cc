@@ -37,6 +37,11 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
   }
   SIVF_RETURN_IF_ERROR(RecordConfiguration(configuration));
   if (configuration.size() != kEtcdMemberCount) {
+    for (const ConfiguredEtcdMember& peer : peers) {
+      if (peer.is_learner) continue;
+      const auto state = exchange_.RequestState(peer, /*omits_position=*/true);
+      if (state.ok()) SIVF_RETURN_IF_ERROR(AdoptForcedRestartCount(*state));
+    }
     // No further voter is excluded, but etcd admits only one learner at a time.
     std::erase_if(peers, [](const auto& peer) { return !peer.is_learner; });
   }
@@ -115,6 +120,15 @@ absl::Status EtcdMembershipKeeper::RecordConfiguration(
   return absl::OkStatus();
 }
 
+absl::Status EtcdMembershipKeeper::AdoptForcedRestartCount(
+    const proto::EtcdState& peer_state) {
+  // The address may now be that of a member of a second cluster.
+  if (!absl::c_linear_search(peer_state.recorded_member_ids(), own_id_)) {
+    return absl::OkStatus();
+  }
+  return exchange_.RaiseForcedRestartCount(peer_state.forced_restart_count());
+}
+
 absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
     const EtcdConfiguration& peers) {
   const auto previous_times = std::exchange(failure_start_times_, {});
@@ -129,11 +143,7 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(peer, /*omits_position=*/true);
     if (state.ok()) {
-      // The address may now be that of a member of a second cluster.
-      if (absl::c_linear_search(state->recorded_member_ids(), own_id_)) {
-        SIVF_RETURN_IF_ERROR(
-            exchange_.RaiseForcedRestartCount(state->forced_restart_count()));
-      }
+      SIVF_RETURN_IF_ERROR(AdoptForcedRestartCount(*state));
       witness = &peer;
       continue;
     }

@@ -35,6 +35,7 @@ class EtcdMembershipKeeper {
 
  private:
   absl::Status RecordConfiguration(const EtcdConfiguration& configuration);
+  absl::Status AdoptForcedRestartCount(const proto::EtcdState& peer_state);
   absl::Status ExcludeUnreachableMember(const EtcdConfiguration& peers);
 
   const EtcdMembers& members_;

@@ -1,6 +1,7 @@
 #include "launcher/etcd_recovery_plan.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
 #include <utility>
 
@@ -26,6 +27,26 @@ EtcdMemberIndexes ListAwaitedMembers(const EtcdMemberStates& states) {
   return indexes;
 }
 
+// Returns two members that exclude each other after forced restarts whose order
+// the difference between their clocks may have reversed, or no member.
+EtcdMemberIndexes FindUnorderedRestarts(const EtcdMemberStates& states) {
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    const EtcdMemberState& earlier = states[index];
+    if (earlier.forced_restart_count == 0) continue;
+    for (const size_t other : earlier.excluded_indexes) {
+      const EtcdMemberState& later = states[other];
+      if (absl::c_linear_search(later.excluded_indexes, index) &&
+          later.forced_restart_count > earlier.forced_restart_count &&
+          std::cmp_less_equal(
+              later.forced_restart_count - earlier.forced_restart_count,
+              std::abs(later.clock_offset_ms - earlier.clock_offset_ms))) {
+        return {index, other};
+      }
+    }
+  }
+  return {};
+}
+
 // The members that a forced restart gave up may have the higher terms.
 auto GetLogRank(const EtcdMemberState& state) {
   return std::pair(state.forced_restart_count,
@@ -36,6 +57,15 @@ auto GetLogRank(const EtcdMemberState& state) {
 // exclusion has a later log than the record's holder, whose disk is then older.
 void ApplyExclusions(EtcdMemberStates& states) {
   for (EtcdMemberState& holder : states) {
+    // A sole member that a forced restart gave up would serve by itself.
+    if (!holder.is_running &&
+        holder.excluded_indexes.size() == kEtcdMemberCount - 1 &&
+        std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
+          return states[index].forced_restart_count >
+                 holder.forced_restart_count;
+        })) {
+      holder = {};
+    }
     if (std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
           return GetLogRank(states[index]) > GetLogRank(holder);
         })) {
@@ -63,6 +93,8 @@ EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
   using Action = EtcdRecoveryPlan::Action;
   const EtcdMemberIndexes awaited = ListAwaitedMembers(states);
   if (!awaited.empty()) return {Action::kAwaitStates, awaited};
+  const EtcdMemberIndexes unordered = FindUnorderedRestarts(states);
+  if (!unordered.empty()) return {Action::kAwaitChoice, unordered};
   ApplyExclusions(states);
   EtcdMemberIndexes running;
   EtcdMemberIndexes stopped;

@@ -32,6 +32,8 @@ struct EtcdMemberState {
   // The end of a log that exists but is not usable.
   std::optional<RaftPosition> refused_position;
   bool is_learner = false;  // It has a new identity, and awaits its promotion.
+  // By how much its machine's clock is ahead of the caller's.
+  int64_t clock_offset_ms = 0;
 };
 
 using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;
@@ -52,6 +54,9 @@ struct EtcdRecoveryPlan {
     kContinueAlone,
     // The unreachable `member_indexes` may have the most recent log.
     kAwaitStates,
+    // The two `member_indexes` were forced to continue without each other, and
+    // their clocks differ by too much to tell which of them was given up.
+    kAwaitChoice,
   };
 
   bool operator==(const EtcdRecoveryPlan&) const = default;

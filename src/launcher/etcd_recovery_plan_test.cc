@@ -79,6 +79,30 @@ TEST(EtcdRecoveryPlanTest, ForcedRestartOutranksTheLogsThatItGaveUp) {
   ExpectPlan({holder, holder, forced}, Action::kContinueAlone, {2});
 }
 
+TEST(EtcdRecoveryPlanTest, NeverRestartsASoleMemberThatWasGivenUp) {
+  EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
+  sole.forced_restart_count = 1000;
+  EtcdMemberState forced = kOlder;
+  forced.forced_restart_count = 2000;
+  ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
+  ExpectPlan({sole, kOlder, forced}, Action::kRestart, {1, 2});
+}
+
+TEST(EtcdRecoveryPlanTest, WaitsIfClockOffsetsExceedTheTimeBetweenRestarts) {
+  EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
+  sole.forced_restart_count = 1000;
+  EtcdMemberState forced = AddExclusion(kOlder, {0});
+  forced.forced_restart_count = 2000;
+  forced.clock_offset_ms = 999;
+  ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
+  forced.clock_offset_ms = 1000;
+  ExpectPlan({sole, forced, forced}, Action::kAwaitChoice, {0, 1});
+  ExpectPlan({kEmpty, forced, forced}, Action::kRestart, {1, 2});
+  sole.forced_restart_count = 0;
+  forced.clock_offset_ms = 5000;
+  ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
+}
+
 TEST(EtcdRecoveryPlanTest, HonorsTheExclusionOfARefusedLogUnlessRevoked) {
   EtcdMemberState refused = AddExclusion(kEmpty, {2});
   refused.refused_position = kNewer.position;

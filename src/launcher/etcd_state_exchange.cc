@@ -1,6 +1,7 @@
 #include "launcher/etcd_state_exchange.h"
 
 #include <algorithm>
+#include <chrono>
 #include <future>
 #include <utility>
 
@@ -17,6 +18,10 @@ constexpr Method<proto::EtcdStateRequest, proto::EtcdState> kGetState{{1}};
 constexpr Duration kCallTimeout = 1s;
 
 }  // namespace
+
+int64_t GetUnixTimeMs() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
+}
 
 absl::StatusOr<std::unique_ptr<EtcdStateExchange>> EtcdStateExchange::Start(
     const EtcdMember& member, const EtcdProcessOptions& process,
@@ -143,6 +148,7 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   if (record_.is_learner()) state.set_is_running(false);
   state.set_is_learner(record_.is_learner());
   if (!position_.has_value()) co_return state;
+  state.set_unix_time_ms(GetUnixTimeMs());
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
   // A member that a refused log excludes still lacks the later writes.
   add_record();

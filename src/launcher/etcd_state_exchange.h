@@ -21,6 +21,9 @@ namespace sivf {
 // A supervisor reports its member's state on the client port plus this offset.
 inline constexpr uint16_t kEtcdSupervisorPortOffset = 2;
 
+// Returns the time of this machine's wall clock.
+int64_t GetUnixTimeMs();
+
 // Holds the state of one member, reports it to the other supervisors and
 // requests theirs. A thread of its own answers them during the blocking calls
 // of the supervisor, which is the only caller of the methods.

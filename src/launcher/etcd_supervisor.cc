@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
@@ -94,6 +95,9 @@ class EtcdSupervisor {
         .has_moved = message.has_moved(),
         .forced_restart_count = message.forced_restart_count(),
         .is_learner = message.is_learner()};
+    if (message.unix_time_ms() != 0) {
+      state.clock_offset_ms = message.unix_time_ms() - GetUnixTimeMs();
+    }
     if (message.has_refused_position()) {
       state.refused_position = {message.refused_position().term(),
                                 message.refused_position().index()};
@@ -116,16 +120,22 @@ class EtcdSupervisor {
   absl::StatusOr<EtcdRecoveryPlan> PlanRecovery() {
     EtcdMemberStates states;
     bool has_refused_log = false;
+    bool has_unreachable_member = false;
     for (size_t index = 0; index < kEtcdMemberCount; ++index) {
       const absl::StatusOr<proto::EtcdState> state =
           exchange_->RequestState(members_[index], /*omits_position=*/false);
       if (state.ok()) {
         has_refused_log |= state->has_refused_log();
+        max_planned_restart_count_ =
+            std::max(max_planned_restart_count_, state->forced_restart_count());
         states[index] = ParseState(*state);
       } else {
+        has_unreachable_member = true;
         states[index].is_reachable = accepts_data_loss_;
       }
     }
+    ignores_member_ =
+        accepts_data_loss_ && (has_unreachable_member || has_refused_log);
     EtcdRecoveryPlan plan = PlanEtcdRecovery(states);
     if (accepts_data_loss_) {
       if (plan.action == Action::kAwaitConsent && IsSelected(plan)) {
@@ -157,6 +167,14 @@ class EtcdSupervisor {
           "--accept-data-loss to the other members",
           member.name, member.GetAddress(kEtcdSupervisorPortOffset).ToString());
     }
+    if (plan.action == Action::kAwaitChoice) {
+      return absl::StrFormat(
+          "an operator, since %s each continued with --accept-data-loss, and "
+          "their clocks differ by more than the time between those restarts; "
+          "before correcting the clocks, stop the members that were given up "
+          "and start them with empty directories",
+          names);
+    }
     if (plan.action != Action::kAwaitConsent)
       return names + " to form a quorum";
     return absl::StrFormat(
@@ -183,7 +201,11 @@ class EtcdSupervisor {
       return RunMember("in a new cluster", EtcdStartMode::kBootstrap);
     }
     if (plan->action == Action::kRestart && IsSelected(*plan)) {
-      return RunMember("with its log", EtcdStartMode::kJoin);
+      has_uncounted_restart_ = ignores_member_;
+      const absl::Status status =
+          RunMember("with its log", EtcdStartMode::kJoin);
+      has_uncounted_restart_ = false;
+      return status;
     }
     if (plan->action == Action::kContinueAlone && IsSelected(*plan)) {
       return ContinueAlone();
@@ -191,21 +213,44 @@ class EtcdSupervisor {
     return ReportWait(DescribeWait(*plan));
   }
 
-  uint64_t FindMaxForcedRestartCount() {
-    uint64_t count = exchange_->GetForcedRestartCount();
+  // Returns this member's count if no other supervisor responds.
+  uint64_t FindMaxPeerRestartCount() {
+    std::optional<uint64_t> count;
     for (const size_t other : ListOtherEtcdMembers(index_)) {
       const absl::StatusOr<proto::EtcdState> state =
           exchange_->RequestState(members_[other], /*omits_position=*/true);
-      if (state.ok()) count = std::max(count, state->forced_restart_count());
+      if (state.ok()) {
+        count = std::max(count.value_or(0), state->forced_restart_count());
+      }
     }
-    return count;
+    return count.value_or(exchange_->GetForcedRestartCount());
   }
 
-  // A forced restart outranks the logs of all members.
+  // Returns a count above `peer_count` and this member's. The clock also puts
+  // it above the counts of unreachable members.
+  uint64_t ComputeNextRestartCount(uint64_t peer_count) const {
+    return std::max(
+        std::max(peer_count, exchange_->GetForcedRestartCount()) + 1,
+        static_cast<uint64_t>(std::max<int64_t>(GetUnixTimeMs(), 0)));
+  }
+
+  // Call it once the member serves, so that a forced restart that never had a
+  // quorum outranks no log. The partner adopts the count.
+  absl::Status CountForcedRestart() {
+    if (!has_uncounted_restart_) return absl::OkStatus();
+    SIVF_RETURN_IF_ERROR(exchange_->RaiseForcedRestartCount(
+        ComputeNextRestartCount(max_planned_restart_count_)));
+    has_uncounted_restart_ = false;
+    return absl::OkStatus();
+  }
+
+  // A forced restart outranks the logs of all members. Any other adopts the
+  // highest count, lest it seem to have been given up.
   proto::EtcdMembershipRecord MakeRecord(bool is_forced) {
     proto::EtcdMembershipRecord record;
-    if (!is_forced) return record;
-    record.set_forced_restart_count(FindMaxForcedRestartCount() + 1);
+    record.set_forced_restart_count(
+        is_forced ? ComputeNextRestartCount(FindMaxPeerRestartCount())
+                  : max_planned_restart_count_);
     return record;
   }
 
@@ -245,7 +290,7 @@ class EtcdSupervisor {
     // directory is only a copy of a voter's.
     if (std::exchange(is_superseded_, false) ||
         (!exchange_->GetRecord().is_learner() &&
-         FindMaxForcedRestartCount() > exchange_->GetForcedRestartCount())) {
+         FindMaxPeerRestartCount() != exchange_->GetForcedRestartCount())) {
       const auto path = SetEtcdDataAside(options_.process.data_directory);
       if (path.ok()) {
         LogWarning("%s keeps the data of the abandoned cluster in %s",
@@ -333,6 +378,7 @@ class EtcdSupervisor {
     MonotonicTime isolation_deadline = MonotonicTime::max();
     while (!child.HasExited()) {
       if (IsEtcdServing(member)) {
+        ReportError(CountForcedRestart());
         if (!std::exchange(has_served, true)) {
           LogInfo("%s serves at %s", member.name, member.GetClientUrl());
         }
@@ -386,6 +432,11 @@ class EtcdSupervisor {
   EtcdMembers members_;
   const size_t index_;
   bool accepts_data_loss_;
+  // The latest plan disregarded an unreachable member or a refused log.
+  bool ignores_member_ = false;
+  // The member runs by such a plan, and its record does not yet say so.
+  bool has_uncounted_restart_ = false;
+  uint64_t max_planned_restart_count_ = 0;  // In the states of any plan.
   bool is_awaiting_space_ = false;  // The log was refused on a full disk.
   bool is_superseded_ = false;  // The member's data is of an abandoned cluster.
   std::string waiting_reason_;
