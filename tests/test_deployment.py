@@ -355,14 +355,21 @@ def test_all_hosts_restart_at_new_addresses_and_then_with_tls(deployment):
     assert Collection(client, "items").get_rows([7]) == {7: [1.0, 2.0]}
 
 
-def test_hosts_restart_at_new_addresses_although_the_latest_database_is_corrupt(deployment):
+@pytest.mark.parametrize("damage", ["truncation", "record"])
+def test_hosts_restart_at_new_addresses_although_the_latest_database_is_corrupt(deployment, damage):
     deployment.kill_hosts(*HOST_INDEXES, prefix="n")
     # Once the leases have expired, the logs stay equal, and etcd0 is selected.
     client = deployment.get_etcd_client(0)
     wait_until(lambda: "leases" not in client.call("POST", "/v3/lease/leases", {}), "leases expire")
     deployment.call_etcd(0, "put", key=b"new")
+    path = deployment.directory / "etcd0/member/snap/db"
+    wait_until(lambda: b"\n\x03old" in path.read_bytes(), "etcd0 stores the key in its database")
     deployment.kill_hosts(*HOST_INDEXES)
-    os.truncate(deployment.directory / "etcd0/member/snap/db", 8192)
+    if damage == "truncation":
+        os.truncate(path, 8192)
+    else:
+        # etcd parses the record only after it has removed the other members from its log.
+        path.write_bytes(path.read_bytes().replace(b"\n\x03old", b"\xff\xffold"))
     deployment.move_hosts(*HOST_INDEXES)
     assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
     deployment.assert_key_on_all_members(b"new")

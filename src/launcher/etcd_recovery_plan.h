@@ -25,7 +25,8 @@ struct EtcdMemberState {
   std::optional<RaftPosition> position;  // Absent without a usable log.
   // The members that its record excludes; see proto::EtcdMembershipRecord.
   EtcdMemberIndexes excluded_indexes;
-  // Whether its address differs from that in etcd's configuration.
+  // Whether its address differs from that in etcd's configuration, or its log
+  // may lack the other members.
   bool has_moved = false;
   bool is_reachable = true;           // Otherwise the other fields are unknown.
   uint64_t forced_restart_count = 0;  // See proto::EtcdMembershipRecord.

@@ -152,14 +152,19 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
   // A member that a refused log excludes still lacks the later writes.
   add_record();
+  if (record_.has_position_before_failed_start()) {
+    const proto::EtcdWalEntry& entry = record_.position_before_failed_start();
+    position_ = std::min(*position_, {entry.term(), entry.index()});
+  }
   proto::EtcdWalEntry& position = state.has_refused_log()
                                       ? *state.mutable_refused_position()
                                       : *state.mutable_position();
   position.set_term(position_->term);
   position.set_index(position_->index);
   if (state.has_refused_log()) co_return state;
-  state.set_has_moved(!record_.peer_url().empty() &&
-                      record_.peer_url() != peer_url_);
+  state.set_has_moved(
+      record_.has_position_before_failed_start() ||
+      (!record_.peer_url().empty() && record_.peer_url() != peer_url_));
   co_return state;
 }
 

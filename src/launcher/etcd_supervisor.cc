@@ -262,18 +262,28 @@ class EtcdSupervisor {
     }
     SIVF_RETURN_IF_ERROR(CommitWholeEtcdLog(GetPosixFileSystem(),
                                             options_.process.data_directory));
-    const auto read_position = [&] {
-      return ReadLastEtcdPosition(GetPosixFileSystem(),
-                                  options_.process.data_directory);
+    const auto read_term = [&] {
+      return ReadEtcdTerm(GetPosixFileSystem(),
+                          options_.process.data_directory);
     };
-    const auto start_position = read_position();
+    const uint64_t start_term = read_term();
     proto::EtcdMembershipRecord previous_record = exchange_->GetRecord();
+    if (!previous_record.has_position_before_failed_start()) {
+      const RaftPosition position =
+          ReadLastEtcdPosition(GetPosixFileSystem(),
+                               options_.process.data_directory)
+              .value_or(RaftPosition());
+      proto::EtcdWalEntry& entry =
+          *previous_record.mutable_position_before_failed_start();
+      entry.set_term(position.term);
+      entry.set_index(position.index);
+    }
     SIVF_RETURN_IF_ERROR(exchange_->SaveRecord(record));
     absl::Status status =
         RunMember("as the only member, and the others join it",
                   EtcdStartMode::kForceNewCluster);
-    // Without a new entry, it has neither removed a member nor taken a write.
-    if (read_position() == start_position) {
+    // Without an election, it has taken no write that the others lack.
+    if (read_term() == start_term) {
       status.Update(exchange_->ReplaceRecord(std::move(previous_record)));
     }
     return status;

@@ -59,13 +59,16 @@ class WalScanner {
   }
 
   RaftPosition GetPosition() const { return position_; }
+  uint64_t GetTerm() const {
+    return std::max(hard_state_.term(), position_.term);
+  }
 
   // Appends a record that commits every scanned entry.
   absl::Status AppendCommitRecord(FileSystem& file_system) const {
     // etcd refuses a log with damage before its last file.
     if (last_path_.empty()) return absl::OkStatus();
     proto::EtcdWalHardState state = hard_state_;
-    state.set_term(std::max(state.term(), position_.term));
+    state.set_term(GetTerm());
     state.set_commit(position_.index);
     proto::EtcdWalRecord record;
     record.set_type(kHardStateRecord);
@@ -140,6 +143,10 @@ std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
   const WalScanner scanner(file_system, data_directory);
   if (scanner.GetPosition().term <= kBootstrapTerm) return std::nullopt;
   return scanner.GetPosition();
+}
+
+uint64_t ReadEtcdTerm(FileSystem& file_system, const Path& data_directory) {
+  return WalScanner(file_system, data_directory).GetTerm();
 }
 
 absl::Status CommitWholeEtcdLog(FileSystem& file_system,

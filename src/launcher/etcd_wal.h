@@ -22,9 +22,12 @@ struct RaftPosition {
 std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
                                                  const Path& data_directory);
 
-// Marks the entries up to that position as committed in the log of a stopped
-// member. --force-new-cluster discards the entries above the stored commit
-// index, which lags behind the acknowledgments.
+// Returns the highest term in that log, which every election raises, or 0.
+uint64_t ReadEtcdTerm(FileSystem& file_system, const Path& data_directory);
+
+// Marks the entries up to the last position as committed in the log of a
+// stopped member. --force-new-cluster discards the entries above the stored
+// commit index, which lags behind the acknowledgments.
 absl::Status CommitWholeEtcdLog(FileSystem& file_system,
                                 const Path& data_directory);
 
