@@ -7,6 +7,11 @@ unavailable.
 
 **Cause.** Only a replica repeats its read index after it has first caught up.
 
-**State.** Open. No fix was attempted. The check for a restart could obtain a fresh snapshot of each collection.
+**Fix.** `/readyz?for=restart`, and so `sivf ready`, obtains a fresh snapshot of each collection within 3 s. Concurrent callers share one round, as for etcd.
 
-**Test.** `tests/known_bugs/history/partitioned_worker_stays_ready.py`, expected to fail.
+**Remaining.** Plain `/readyz` stays 200 on that node. It cannot tell its own partition from a log without a leader, which would remove every such node from a load balancer,
+although they serve the other collections.
+
+**Test.** `ReadinessTest.CutOffNodeWithoutAReplicaRefusesRestarts`.
+
+**Cost.** One read index per collection and check.

@@ -214,9 +214,10 @@ class Coordinator final : public Service {
   // All nodes do that at once, so it must not fail their readiness.
   bool IsBeingCreated(const Collection& collection) const;
 
-  // Yields the result of a CheckEtcd that concurrent callers share. That bounds
-  // the connections to etcd, since CheckRestartSafety needs no API key.
+  // Yields the result of a CheckEtcdAndLogs that concurrent callers share. That
+  // bounds the connections to etcd, since CheckRestartSafety needs no API key.
   Task<absl::Status> JoinEtcdCheck();
+  Task<absl::Status> CheckEtcdAndLogs();
   Task<absl::Status> CheckEtcd();
 
   Task<> MonitorDiskSpace();
@@ -245,7 +246,7 @@ class Coordinator final : public Service {
   RecallSampler recall_sampler_;
   bool is_measuring_recall_ = false;
   bool is_checking_etcd_ = false;
-  uint64_t etcd_check_count_ = 0;  // The finished calls of CheckEtcd.
+  uint64_t etcd_check_count_ = 0;  // The finished calls of CheckEtcdAndLogs.
   absl::Status etcd_status_;       // The result of the last one.
   Notifier etcd_checked_{context_.loop};
   std::set<std::string> renewed_backup_ids_;

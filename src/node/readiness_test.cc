@@ -164,6 +164,22 @@ TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
   EXPECT_TRUE(nodes_.WaitUntilReady(10s));
 }
 
+TEST_P(ReadinessTest, CutOffNodeWithoutAReplicaRefusesRestarts) {
+  const std::vector<size_t> replicas = GetReplicaIndexes();
+  size_t worker = 0;
+  while (std::ranges::count(replicas, worker) > 0) ++worker;
+  EXPECT_OK(nodes_.Call(worker, &Service::CheckRestartSafety));
+  for (const size_t peer : replicas) nodes_.CutLink(worker, peer);
+  EXPECT_THAT(nodes_.Call(worker, &Service::CheckRestartSafety),
+              IsError(StatusCode::kUnavailable, "cannot read its log"));
+  for (const size_t peer : replicas) {
+    EXPECT_OK(nodes_.GetService(peer).CheckReadiness());
+  }
+  nodes_.HealPartitions();
+  nodes_.RunFor(10s);
+  EXPECT_OK(nodes_.Call(worker, &Service::CheckRestartSafety));
+}
+
 TEST_P(ReadinessTest, ConcurrentRestartChecksSucceedAndShareReads) {
   constexpr size_t kCallCount = 100;
   const uint64_t initial_count = nodes_.GetStore().GetRequestCount();

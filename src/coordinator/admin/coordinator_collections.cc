@@ -127,6 +127,20 @@ absl::Status AddCollectionName(const absl::Status& status,
                     absl::StrFormat("collection '%s'", collection.GetName()));
 }
 
+// Yields OK once this node has caught up with the log, or `collection` is gone.
+Task<absl::Status> CheckLogIsReadable(std::shared_ptr<Collection> collection,
+                                      MonotonicTime deadline) {
+  const absl::Status status =
+      (co_await collection->GetFreshSnapshot(deadline)).status();
+  if (status.ok() || collection->IsClosed() ||
+      collection->GetLatestSnapshot().manifest->is_dropped()) {
+    co_return absl::OkStatus();
+  }
+  co_return absl::UnavailableError(
+      absl::StrFormat("collection '%s': this node cannot read its log: %s",
+                      collection->GetName(), GetMessage(status)));
+}
+
 // Exempts an update that its session answers, such as the retry of an applied
 // one, since the cluster may have shrunk meanwhile.
 Task<absl::Status> CheckUpdatedReplicationFactor(
@@ -421,13 +435,27 @@ Task<absl::Status> Coordinator::JoinEtcdCheck() {
     if (std::exchange(is_checking_etcd_, true)) {
       co_await etcd_checked_.WaitUntil(MonotonicTime::max());
     } else {
-      etcd_status_ = co_await CheckEtcd();
+      etcd_status_ = co_await CheckEtcdAndLogs();
       is_checking_etcd_ = false;
       ++etcd_check_count_;
       etcd_checked_.NotifyAll();
     }
   } while (etcd_status_.ok() && etcd_check_count_ < required_count);
   co_return etcd_status_;
+}
+
+Task<absl::Status> Coordinator::CheckEtcdAndLogs() {
+  const MonotonicTime deadline = context_.loop.GetTime() + kQuorumReadTimeout;
+  std::vector<Task<absl::Status>> checks;
+  checks.push_back(CheckEtcd());
+  // A node without a replica does not otherwise notice that it is cut off.
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    checks.push_back(CheckLogIsReadable(collection, deadline));
+  }
+  const std::vector<absl::Status> results =
+      co_await WaitForAll(context_.loop, std::move(checks));
+  for (const absl::Status& result : results) SIVF_CO_RETURN_IF_ERROR(result);
+  co_return absl::OkStatus();
 }
 
 Task<absl::Status> Coordinator::CheckEtcd() {
