@@ -7,15 +7,18 @@ host, then stopped writes.
 
 **Cause.** The check proved a quorum now, not one without the next machine.
 
-**Fix.** A node with a local member reads from every listed endpoint. If one fails, the voters of etcd's member list at other addresses must exceed
+**Fix.** A node with a local member reads from every listed endpoint. If one fails, the serving voters of etcd's member list must exceed
 a quorum. An etcd whose endpoints all serve passes at any size, and nodes with `--local-etcd-endpoint none` do not check.
 
 **Failed attempt.** The first version was undone. `scripts/deploy` waits for `sivf ready`, so it failed whenever one machine was down; it now passes
 `--node-only`. That version also counted the former address of a moved member as a failed voter.
 
-**What remains.** A stopped member at an address that `--etcd-endpoints` lacks counts as serving until it is excluded. An independent model-run test measured about 4 s:
-`tests/known_bugs/operations/ready_with_dead_etcd_member_under_another_name.py`, expected to fail.
+**Second bug.** An independent model-run test listed the members by host name in `--etcd-endpoints` and by IP address in `--members`. Voters were matched by URL, so a
+stopped one counted as serving for the 4 s until its exclusion. They are now matched by the member ID in each response, and a voter that no listed endpoint
+accounts for must answer at its own client URL.
 
-**Cost.** One read per endpoint and check, which waits 2 s for a silent member.
+**What remains.** If every listed endpoint serves, no other voter is checked, so `--etcd-endpoints` must list all members.
 
-**Test.** `test_ready_command_fails_while_etcd_needs_all_its_running_members`.
+**Cost.** One read per endpoint and check, which waits 2 s for a silent member, and after a failure one per unlisted voter.
+
+**Tests.** `test_ready_command_fails_while_etcd_needs_all_its_running_members`, `LocalEtcdMonitorTest.StoppedVoterUnderAnotherUrlIsNotSpare`.

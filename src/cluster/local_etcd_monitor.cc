@@ -75,20 +75,13 @@ absl::StatusOr<std::unique_ptr<LocalEtcdMonitor>> LocalEtcdMonitor::Start(
   SIVF_ASSIGN_OR_RETURN(EtcdGateway all_members,
                         EtcdGateway::Create(loop, endpoints));
   std::unique_ptr<LocalEtcdMonitor> monitor(
-      new LocalEtcdMonitor(loop, std::move(all_members)));
-  const auto add_members =
-      [&](const std::vector<std::string>& urls,
-          std::vector<LocalMember>& members) -> absl::Status {
-    for (const std::string& url : urls) {
-      SIVF_ASSIGN_OR_RETURN(
-          EtcdGateway gateway,
-          EtcdGateway::Create(loop, {{url}, endpoints.credentials}));
-      members.push_back({url, std::move(gateway)});
-    }
-    return absl::OkStatus();
-  };
-  SIVF_RETURN_IF_ERROR(add_members(local_urls, monitor->local_members_));
-  SIVF_RETURN_IF_ERROR(add_members(endpoints.urls, monitor->listed_members_));
+      new LocalEtcdMonitor(loop, endpoints, std::move(all_members)));
+  for (const std::string& url : local_urls) {
+    SIVF_ASSIGN_OR_RETURN(
+        EtcdGateway gateway,
+        EtcdGateway::Create(loop, {{url}, endpoints.credentials}));
+    monitor->local_members_.push_back({url, std::move(gateway)});
+  }
   for (LocalMember& member : monitor->local_members_) {
     Spawn(loop, monitor->MonitorMember(member));
   }
@@ -105,22 +98,41 @@ absl::Status LocalEtcdMonitor::CheckMembers() const {
       member->url));
 }
 
-Task<std::vector<std::string>> LocalEtcdMonitor::ListFailedUrls() {
-  std::vector<Task<bool>> reads;
-  reads.reserve(listed_members_.size());
-  for (LocalMember& member : listed_members_) {
-    reads.push_back(IsServing(member.gateway));
+Task<LocalEtcdMonitor::ReadResults> LocalEtcdMonitor::ReadFromMembers(
+    std::vector<std::string> urls) {
+  std::vector<Task<std::optional<std::string>>> reads;
+  reads.reserve(urls.size());
+  for (const std::string& url : urls) reads.push_back(ReadMemberId(url));
+  const auto member_ids = co_await WaitForAll(loop_, std::move(reads));
+  ReadResults results;
+  for (size_t i = 0; i < urls.size(); ++i) {
+    if (const auto& member_id = member_ids[i]) {
+      results.serving_ids.insert(*member_id);
+    } else {
+      results.failed_urls.push_back(urls[i]);
+    }
   }
-  const auto are_serving = co_await WaitForAll(loop_, std::move(reads));
-  std::vector<std::string> urls;
-  for (size_t i = 0; i < listed_members_.size(); ++i) {
-    if (!are_serving[i]) urls.push_back(listed_members_[i].url);
+  co_return results;
+}
+
+Task<std::optional<std::string>> LocalEtcdMonitor::ReadMemberId(
+    std::string url) {
+  if (!gateways_by_url_.contains(url)) {
+    absl::StatusOr<EtcdGateway> gateway =
+        EtcdGateway::Create(loop_, {{url}, endpoints_.credentials});
+    if (!gateway.ok()) co_return std::nullopt;
+    gateways_by_url_.emplace(url, *std::move(gateway));
   }
-  co_return urls;
+  const boost::json::value read = MakeQuorumRead();
+  const auto response = co_await gateways_by_url_.at(url).Call(
+      "/v3/kv/range", read, loop_.GetTime() + kReadTimeout);
+  if (!response.ok()) co_return std::nullopt;
+  co_return std::string(GetJsonString(response->body, "/header/member_id"));
 }
 
 Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {
-  const std::vector<std::string> failed_urls = co_await ListFailedUrls();
+  const std::vector<std::string> failed_urls =
+      (co_await ReadFromMembers(endpoints_.urls)).failed_urls;
   if (failed_urls.empty()) co_return absl::OkStatus();
   co_return absl::UnavailableError(absl::StrFormat(
       "the etcd member at %s is not a caught-up voter, and may be this "
@@ -130,27 +142,34 @@ Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {
 }
 
 Task<absl::Status> LocalEtcdMonitor::CheckSpareVoter() {
-  const std::vector<std::string> failed_urls = co_await ListFailedUrls();
+  ReadResults listed = co_await ReadFromMembers(endpoints_.urls);
+  const std::vector<std::string>& failed_urls = listed.failed_urls;
   if (failed_urls.empty()) co_return absl::OkStatus();
   const boost::json::value request = boost::json::object();
   const auto response = co_await all_members_.Call(
       "/v3/cluster/member/list", request, loop_.GetTime() + kReadTimeout);
-  size_t serving_count = listed_members_.size() - failed_urls.size();
-  size_t voter_count = listed_members_.size();
+  size_t serving_count = listed.serving_ids.size();
+  size_t voter_count = endpoints_.urls.size();
   if (response.ok()) {
-    serving_count = voter_count = 0;
+    std::vector<std::string> voter_ids;
+    // Of voters that have moved, or whose listed URL is spelled differently.
+    std::vector<std::string> unlisted_urls;
     for (const auto& member : GetJsonArray(response->body, "/members")) {
       if (GetJsonBool(member, "/isLearner")) continue;
-      ++voter_count;
-      // A voter at an unlisted address, as after a move, is presumed to serve.
-      const auto has_not_failed = [&](const boost::json::value& url) {
-        return std::ranges::count(failed_urls, GetJsonString(url, "")) == 0;
-      };
-      if (std::ranges::any_of(GetJsonArray(member, "/clientURLs"),
-                              has_not_failed)) {
-        ++serving_count;
+      voter_ids.emplace_back(GetJsonString(member, "/ID"));
+      if (listed.serving_ids.contains(voter_ids.back())) continue;
+      for (const auto& url : GetJsonArray(member, "/clientURLs")) {
+        if (std::ranges::count(failed_urls, GetJsonString(url, "")) == 0) {
+          unlisted_urls.emplace_back(GetJsonString(url, ""));
+        }
       }
     }
+    ReadResults unlisted = co_await ReadFromMembers(std::move(unlisted_urls));
+    listed.serving_ids.merge(unlisted.serving_ids);
+    voter_count = voter_ids.size();
+    serving_count = std::ranges::count_if(voter_ids, [&](const auto& id) {
+      return listed.serving_ids.contains(id);
+    });
   }
   if (serving_count > (voter_count / 2) + 1) co_return absl::OkStatus();
   co_return absl::UnavailableError(absl::StrFormat(

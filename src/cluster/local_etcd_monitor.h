@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -52,18 +55,30 @@ class LocalEtcdMonitor {
     bool is_voter = false;
   };
 
-  LocalEtcdMonitor(EventLoop& loop, EtcdGateway all_members)
-      : loop_(loop), all_members_(std::move(all_members)) {}
+  struct ReadResults {
+    std::set<std::string> serving_ids;  // Of the members that responded.
+    std::vector<std::string> failed_urls;
+  };
 
-  // Yields the endpoints that answer no linearizable read now.
-  Task<std::vector<std::string>> ListFailedUrls();
+  LocalEtcdMonitor(AsioEventLoop& loop, ClusterEndpoints endpoints,
+                   EtcdGateway all_members)
+      : loop_(loop),
+        endpoints_(std::move(endpoints)),
+        all_members_(std::move(all_members)) {}
+
+  // Sends a linearizable read to each of `urls`.
+  Task<ReadResults> ReadFromMembers(std::vector<std::string> urls);
+  // Yields the ID of the member at `url` if it answers a linearizable read.
+  Task<std::optional<std::string>> ReadMemberId(std::string url);
   Task<bool> IsServing(EtcdGateway& gateway);
   Task<> MonitorMember(LocalMember& member);
 
-  EventLoop& loop_;
+  AsioEventLoop& loop_;
+  const ClusterEndpoints endpoints_;
   EtcdGateway all_members_;
   std::vector<LocalMember> local_members_;
-  std::vector<LocalMember> listed_members_;  // One per endpoint.
+  // Never erased, since a gateway must outlive its calls.
+  std::map<std::string, EtcdGateway> gateways_by_url_;
 };
 
 }  // namespace sivf
