@@ -11,6 +11,9 @@ share would remove all of them from the load balancer.
 command. Plain `/readyz` is unchanged, so a rolling update by Kubernetes, which has only that probe, does not notice the outage. For the same reason
 `k28_ready_while_etcd_is_down.py`, which polls plain `/readyz`, still fails.
 
+**Why plain `/readyz` stays.** The manual of 0695b4c promises that it is "Unchanged, so a load balancer keeps the nodes through an outage of etcd. Take down no
+machine then." That script demands either the opposite, or that a node starts and its log elects a leader without etcd.
+
 **Cost.** One read from etcd per check. `sivf ready` waits 5 s for a node instead of 2 s.
 
 **Test.** `test_ready_command_fails_during_an_outage_of_etcd_but_readyz_does_not` in `tests/test_command_failures.py`.
