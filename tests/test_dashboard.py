@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from selenium import webdriver
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from support.client import get_hits
 from support.cluster import BINARY
@@ -21,6 +22,17 @@ from support.workload import DIMENSION, import_vectors, populate_collection
 
 ALL_ROLES = "coordinator, worker, log, controller"
 MARKUP = "<img/src=x/onerror=alert(1)>&amp;<b>bold</b>"
+DELAY_FIRST_SEARCH_SCRIPT = """
+const originalFetch = window.fetch;
+window.fetch = async (path, options) => {
+  if (!String(path).endsWith("/search")) return originalFetch(path, options);
+  window.fetch = originalFetch;
+  const response = await originalFetch(path, options);
+  const text = await response.text();
+  await new Promise((resolve) => (window.deliverResponse = resolve));
+  return new Response(text, response);
+};
+"""
 
 
 class Dashboard:
@@ -158,6 +170,32 @@ def test_console_searches_and_shows_user_text_as_text(start_cluster, dashboard, 
     [(row_id, distance, text)] = dashboard.get_rows("hits")
     assert (row_id, distance, json.loads(text)) == (rows[0]["id"], "0.25", attributes)
     assert dashboard.browser.find_elements(By.CSS_SELECTOR, "img, b") == []
+
+
+@pytest.mark.parametrize("first_request", [{"vector": [0, 0], "k": 1}, {"vector": [0]}])
+def test_console_ignores_the_late_response_of_an_earlier_search(
+    collection, dashboard, first_request
+):
+    collection.create(2)
+    collection.upsert([1, 2], [[0.0, 0.0], [9.0, 9.0]])
+    dashboard.browser.get(collection.client.endpoint)
+    wait_until(
+        lambda: dashboard.browser.find_elements(By.CSS_SELECTOR, f"[value='{collection.name}']"),
+        "the page lists the collection",
+    )
+    Select(dashboard.browser.find_element(By.ID, "collection")).select_by_value(collection.name)
+    dashboard.browser.execute_script(DELAY_FIRST_SEARCH_SCRIPT)
+    dashboard.submit_search(first_request)
+    wait_until(
+        lambda: dashboard.browser.execute_script("return 'deliverResponse' in window"),
+        "the first response is withheld",
+    )
+    dashboard.submit_search({"vector": [9, 9], "k": 1})
+    dashboard.wait_for_rows("hits", [0], [["2"]])
+    # The timeout runs after all continuations of the response.
+    dashboard.browser.execute_async_script("deliverResponse(); setTimeout(arguments[0], 100)")
+    assert [row[0] for row in dashboard.get_rows("hits")] == ["2"]
+    assert dashboard.get_text("search-error") == ""
 
 
 def test_dashboard_asks_for_an_api_key(start_cluster, dashboard):

@@ -128,12 +128,14 @@ async function buildSearchRequest() {
   return JSON.stringify({ ...parseExactly(text), vector: rows[0].vector });
 }
 
-async function runSearch() {
+async function runSearch(isLatest) {
   getElement("search-stats").textContent = "";
   renderTable("hits", [], {});
   if (selector.value === "") throw new Error("the cluster has no collection");
+  const path = getCollectionPath();
   const body = await buildSearchRequest();
-  const result = parseExactly(await fetchText(`${getCollectionPath()}/search`, { body }));
+  const result = parseExactly(await fetchText(`${path}/search`, { body }));
+  if (!isLatest()) return;
   const { stats } = result;
   getElement("search-stats").textContent =
     `top ${result.hits.length} in ${stats.server_time_ms.toFixed(1)} ms · ` +

@@ -34,13 +34,19 @@ export async function fetchText(path, { body, timeoutMs = REQUEST_TIMEOUT_MS } =
 
 export const fetchJson = async (path, options) => JSON.parse(await fetchText(path, options));
 
-// Runs `action`, and shows its error, or none, in the element `errorId`.
+const latestCalls = new Map();
+
+// Runs `action`, and shows its error, or none, in the element `errorId`, unless a
+// later call has that element. `action` gets a function that returns whether none has.
 export async function reportErrors(errorId, action) {
+  const call = Symbol();
+  latestCalls.set(errorId, call);
+  const isLatest = () => latestCalls.get(errorId) === call;
   try {
-    await action();
-    getElement(errorId).textContent = "";
+    await action(isLatest);
+    if (isLatest()) getElement(errorId).textContent = "";
   } catch (error) {
-    getElement(errorId).textContent = error.message;
+    if (isLatest()) getElement(errorId).textContent = error.message;
   }
 }
 
