@@ -248,3 +248,36 @@ def test_client_imports_no_optional_library():
     program = "import sys, sivf, sivf.aio; print({'pandas', 'polars', 'pyarrow'} & {*sys.modules})"
     directory = Path(sivf.__file__).parents[1]
     assert subprocess.check_output([sys.executable, "-c", program], cwd=directory) == b"set()\n"
+
+
+def test_arrow_columns_of_pandas_keep_their_precision(client, name):
+    collection = client.create_collection(name, 1, attributes=SCHEMA)
+    prices = pa.array([4.1, None], pa.float32())
+    frame = pa.table(
+        {
+            "price": prices.dictionary_encode(),
+            "payload": pa.table({"price": prices}).to_struct_array(),
+        }
+    ).to_pandas(types_mapper=pd.ArrowDtype)
+    for attributes in (frame[["price"]], frame.payload.array):
+        collection.upsert([1, 2], [[1], [2]], attributes)
+        assert collection.get([1, 2]).attributes == [{"price": 4.1}, {}]
+
+
+def test_times_that_would_change_are_refused(client, name):
+    collection = client.create_collection(name, 1, attributes=SCHEMA)
+    periods = pa.table(pd.DataFrame({"stock": pd.period_range("2024-01", periods=1, freq="M")}))
+    # Arrow reads a column like this while its extension type is not registered.
+    field = pa.field("stock", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"})
+    nanoseconds = np.array(["2024-01-02T03:04:05.123456789"], "datetime64[ns]")
+    for attributes in (
+        periods,
+        pa.table([[648]], pa.schema([field])),
+        pl.DataFrame({"category": nanoseconds}),
+        pl.DataFrame({"category": pl.Series(nanoseconds).dt.time()}),
+        pa.table({"category": pa.array([123456789], pa.time64("ns"))}),
+    ):
+        with pytest.raises(sivf.InvalidArgumentError, match=r"pandas\.period|nanoseconds"):
+            collection.upsert([1], [[1]], attributes)
+    collection.upsert([1], [[1]], pl.DataFrame({"category": nanoseconds - 789}))
+    assert collection.get([1]).attributes == [{"category": "2024-01-02T03:04:05.123456"}]

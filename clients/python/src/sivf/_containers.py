@@ -84,6 +84,8 @@ def get_elements(container: Any) -> Any:
         raise TypeError(f"it is a {type(container).__name__}, expected one of its columns")
     if isinstance(container, np.ndarray):
         return container.tolist() if container.dtype.kind in "iub" else container
+    container = _unwrap_arrow_column(container)
+    _check_exact_conversion(container)
     for method_name in ("to_pylist", "to_list", "tolist"):
         if hasattr(container, method_name):
             values = getattr(container, method_name)()
@@ -126,17 +128,49 @@ def _split_columns(table: Any) -> list[tuple[Any, Any]] | None:
         return [(name, table[name]) for name in table.dtype.names]
     if _has_type(table, "pandas", "DataFrame"):
         return list(table.items())
-    if _has_type(table, "pandas", "Series") and _has_type(table.dtype, "pandas", "ArrowDtype"):
-        return _split_columns(sys.modules["pyarrow"].array(table))
+    table = _unwrap_arrow_column(table)
     if _has_type(table, "polars", "Series") and _has_type(table.dtype, "polars", "Struct"):
         return _split_columns(table.struct.unnest())
     if _has_type(table, "polars", "DataFrame"):
         return list(table.to_dict().items())
     if _has_type(table, "pyarrow", "Table", "RecordBatch"):
+        for field in table.schema:
+            # An extension type that no imported module registers appears as its storage type.
+            extension_name = (field.metadata or {}).get(b"ARROW:extension:name", b"")
+            _check_extension_type(extension_name.decode(errors="replace"), field.type)
         return list(zip(table.column_names, table.columns, strict=True))
     if _has_type(getattr(table, "type", None), "pyarrow", "StructType"):
         return list(zip((field.name for field in table.type), table.flatten(), strict=True))
     return None
+
+
+def _unwrap_arrow_column(column: Any) -> Any:
+    """Returns the Arrow array in a column of pandas, and any other value unchanged."""
+    if _has_type(getattr(column, "dtype", None), "pandas", "ArrowDtype"):
+        return sys.modules["pyarrow"].array(column)
+    return column
+
+
+def _check_exact_conversion(column: Any) -> None:
+    """Refuses a column whose library would convert its values to other ones."""
+    nanoseconds = None
+    if _has_type(column, "polars", "Series"):
+        if _has_type(column.dtype, "polars", "Datetime", "Time"):
+            nanoseconds = column.dt.nanosecond().drop_nulls()
+    elif _has_type(column, "pyarrow", "Array", "ChunkedArray"):
+        if _has_type(column.type, "pyarrow", "BaseExtensionType"):
+            _check_extension_type(column.type.extension_name, column.type.storage_type)
+        elif column.type == sys.modules["pyarrow"].time64("ns"):
+            nanoseconds = column.cast("int64").drop_null()
+    if nanoseconds is not None and (np.asarray(nanoseconds) % 1000).any():
+        raise TypeError("it has a time with nanoseconds; convert it to strings or microseconds")
+
+
+def _check_extension_type(extension_name: str, storage_type: Any) -> None:
+    """The integer that stores a value of an Arrow extension, such as a period, is not the value."""
+    is_integer = sys.modules["pyarrow"].types.is_integer(storage_type)
+    if is_integer and extension_name not in ("", "arrow.bool8"):
+        raise TypeError(f"it has a column of type {extension_name}; convert that to strings")
 
 
 def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | float | None:
