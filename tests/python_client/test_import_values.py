@@ -407,3 +407,31 @@ def test_file_replaced_after_its_header_was_read_is_refused(client, name, replac
     with pytest.raises(sivf.InvalidArgumentError, match=f"{replaced_path} was modified during"):
         import_dataset(client, name, dataset)
     assert name not in client.list_collections()
+
+
+def test_metadata_column_may_have_the_name_of_the_vectors():
+    pq.write_table(pa.table({"x": [[1.0], [2.0]]}), "vectors.parquet")
+    pq.write_table(pa.table({"x": ["a.jpg", "b.jpg"]}), "names.parquet")
+    assert read_column(open_dataset("vectors.parquet", "names.parquet")) == ["'a.jpg'", "'b.jpg'"]
+    pq.write_table(pa.table({"x": [[1.0], [2.0]]}), "copy.parquet")
+    Path("copy.jsonl").write_text('{"x": [1.0]}\n{"x": [2.0]}')
+    for path in ("copy.parquet", "copy.jsonl"):
+        assert open_dataset("vectors.parquet", path).attribute_types == {}
+
+
+def test_json_lines_shard_without_a_key_keeps_its_precedence():
+    for index, text in enumerate(['{"x": "new"}', "{}"]):
+        pq.write_table(pa.table({"embedding": [[1.0]], "x": ["old"]}), f"emb_{index}.parquet")
+        Path(f"meta_{index}.jsonl").write_text(text)
+    dataset = open_dataset(["emb_0.parquet", "emb_1.parquet"], ["meta_0.jsonl", "meta_1.jsonl"])
+    assert read_column(dataset) == ["'new'", "None"]
+
+
+def test_tensor_column_makes_the_vector_column_ambiguous():
+    tensors = pa.FixedShapeTensorArray.from_numpy_ndarray(np.ones((2, 3), np.float32))
+    pq.write_table(pa.table({"embedding": tensors, "box": [[1, 2], [3, 4]]}), "data.parquet")
+    with pytest.raises(sivf.InvalidArgumentError, match="2 of the columns"):
+        open_dataset("data.parquet", attribute_columns=[])
+    with pytest.raises(sivf.InvalidArgumentError, match="save it as a plain list"):
+        open_dataset("data.parquet", vector_column="embedding", attribute_columns=[])
+    assert open_dataset("data.parquet", vector_column="box", attribute_columns=[]).dimension == 2

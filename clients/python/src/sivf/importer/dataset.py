@@ -44,6 +44,7 @@ from sivf.importer.vector_files import (
     Hdf5Vectors,
     ParquetVectors,
     VectorFile,
+    check_distinct_storage,
     open_vector_file,
 )
 from sivf.types import AttributeType, AttributeValue, Metric, Rows
@@ -63,6 +64,7 @@ class Shard:
     # All keys in its paths. Those above the dataset are columns only if they are asked for.
     path_partition: PartitionColumns
     versions: list[FileVersion]  # Of its files, from before they were first read.
+    metadata_columns: frozenset[str] = frozenset()  # Those in the `metadata` of any shard.
 
     @property
     def row_count(self) -> int:
@@ -81,6 +83,8 @@ class Shard:
 
     def find_source(self, column: str) -> ColumnSource | None:
         sources = [*self.sources, self.path_partition]
+        if self.metadata and self.metadata.omits_empty_columns and column in self.metadata_columns:
+            sources = [self.metadata]
         return next((source for source in sources if column in source.column_types), None)
 
     def get_source(self, column: str) -> ColumnSource:
@@ -360,10 +364,12 @@ def _find_id_column(shards: list[Shard]) -> str | None:
             f"the files have the ID columns {names}, expected one; select it with --id-column"
         )
     for file in (shard.vectors for shard in shards if not names):
-        if isinstance(file, Hdf5Vectors) and file.id_datasets:
+        with report_file_errors(file.path):
+            id_dataset = file.find_id_dataset() if isinstance(file, Hdf5Vectors) else None
+        if id_dataset is not None:
             raise InvalidArgumentError(
-                f"{file.path} has the dataset {file.id_datasets[0]!r}, but IDs are not read from"
-                " HDF5; give them with --metadata, or --first-id for consecutive IDs"
+                f"{file.path} has the dataset {id_dataset!r}, but IDs are not read from HDF5; give"
+                " them with --metadata, or --first-id for consecutive IDs"
             )
     return names[0] if names else None
 
@@ -388,7 +394,7 @@ def _open_shards(
             versions = list(map(read_file_version, [path, *metadata_paths[index : index + 1]]))
             vectors = open_vector_file(path, vector_column)
         if isinstance(vectors, Hdf5Vectors):
-            versions += vectors.source_versions
+            versions += vectors.storage.versions
         metadata: ColumnSource | None = (
             vectors.file if isinstance(vectors, ParquetVectors) else None
         )
@@ -415,8 +421,12 @@ def _open_shards(
         shards.append(Shard(vectors, metadata, columns, path_partition, versions))
     if not shards:
         raise InvalidArgumentError(f"the {len(vector_paths)} vector files have no rows")
+    check_distinct_storage([shard.vectors for shard in shards])
     shards[-1].versions.extend(empty_file_versions)
-    return shards
+    columns_of_metadata = frozenset(
+        name for shard in shards if shard.metadata for name in shard.metadata.column_types
+    )
+    return [dataclasses.replace(shard, metadata_columns=columns_of_metadata) for shard in shards]
 
 
 def _check_equal_partitions(actual: Partition, expected: Partition, vector_path: Path) -> None:
@@ -458,6 +468,15 @@ def _list_metadata_columns(shards: list[Shard]) -> list[str]:
         for shard in shards
         for source in shard.sources
         for name in source.column_types
-        if not PANDAS_INDEX_COLUMN.fullmatch(name) and name != shard.vectors.column
+        if not PANDAS_INDEX_COLUMN.fullmatch(name)
+        and (name != shard.vectors.column or _has_attribute_type(source, name))
     )
     return list(dict.fromkeys(columns))
+
+
+def _has_attribute_type(source: ColumnSource, column: str) -> bool:
+    try:
+        source.list_attribute_types(column)
+    except InvalidArgumentError:
+        return False
+    return True

@@ -1,25 +1,45 @@
-"""Refuses an HDF5 dataset with absent parts, which HDF5 would read as its fill value."""
+"""Keeps HDF5 from reading the absent or unopened parts of a dataset as its fill value."""
 
+import contextlib
 import math
+import os
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import h5py
+import numpy as np
+from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
 from sivf.importer.file_versions import FileVersion, read_file_version
 
 MAX_VIRTUAL_DEPTH = 16
+MAX_OPEN_SOURCE_COUNT = 64  # Per read, unless each of its rows needs more.
+SPARE_DESCRIPTOR_COUNT = 16  # For the connections that other threads open during a read.
 
 
-def check_storage(dataset: h5py.Dataset, depth: int = 0) -> list[FileVersion]:
-    """Returns the versions of the files that store `dataset`, which a link may have led to."""
-    versions = [read_file_version(dataset.file.filename)]
+@dataclass
+class Storage:
+    """The files and datasets that store a dataset. Its own, after any link, come first."""
+
+    versions: list[FileVersion]
+    datasets: list[tuple[Path, str]]  # Each has a resolved path and a name in that file.
+    # For each virtual source: its first row, its last row, and the files that reading it opens.
+    sources: list[tuple[int, int, set[Path]]] = field(default_factory=list)
+
+
+def check_storage(dataset: h5py.Dataset, depth: int = 0) -> Storage:
+    path = Path(dataset.file.filename)
+    storage = Storage([read_file_version(path)], [(path.resolve(), dataset.name)])
     if dataset.size == 0:
-        return versions
+        return storage
     if dataset.is_virtual:
-        return versions + _check_virtual_sources(dataset, depth)
+        _check_virtual_sources(dataset, depth, storage)
+        return storage
     if dataset.external:
-        return versions + _check_external_files(dataset)
+        storage.versions += _check_external_files(dataset)
+        return storage
     if dataset.chunks is None:
         is_written = dataset.id.get_storage_size() > 0
     else:
@@ -28,13 +48,37 @@ def check_storage(dataset: h5py.Dataset, depth: int = 0) -> list[FileVersion]:
         is_written = dataset.id.get_num_chunks() >= chunk_count
     if not is_written:
         raise _make_error(dataset, "has rows that were never written")
-    return versions
+    return storage
 
 
-def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> list[FileVersion]:
+def read_rows(file: h5py.File, name: str, storage: Storage, begin: int, end: int) -> NDArray[Any]:
+    """HDF5 keeps the sources of a read open, and reads any that it cannot open as fill values."""
+    sources = [source for source in storage.sources if source[0] < end and source[1] >= begin]
+    file_count = len({path for _, _, paths in sources for path in paths})
+    is_divisible = any(begin < first or last < end - 1 for first, last, _ in sources)
+    if (file_count <= MAX_OPEN_SOURCE_COUNT or not is_divisible) and _can_open_files(file_count):
+        return np.asarray(file[name][begin:end])
+    if not is_divisible:
+        cause = f"has {file_count} source files for row {begin}; raise the limit of `ulimit -n`"
+        raise _make_error(file[name], cause)
+    middle = (begin + end) // 2
+    halves = [(begin, middle), (middle, end)]
+    return np.concatenate([read_rows(file, name, storage, *rows) for rows in halves])
+
+
+def _can_open_files(file_count: int) -> bool:
+    try:
+        with contextlib.ExitStack() as stack:
+            for _ in range(file_count + SPARE_DESCRIPTOR_COUNT if file_count > 0 else 0):
+                stack.callback(os.close, os.open(os.devnull, os.O_RDONLY))
+    except OSError:
+        return False
+    return True
+
+
+def _check_virtual_sources(dataset: h5py.Dataset, depth: int, storage: Storage) -> None:
     if depth == MAX_VIRTUAL_DEPTH:
         raise _make_error(dataset, f"has sources that nest more than {depth} times")
-    versions = []
     mapped_count = 0
     for mapping in dataset.virtual_sources():
         element_count = mapping.vspace.get_select_npoints()
@@ -46,10 +90,15 @@ def _check_virtual_sources(dataset: h5py.Dataset, depth: int) -> list[FileVersio
             ):
                 cause = f"lacks rows of its source {mapping.dset_name!r} in {file.filename}"
                 raise _make_error(dataset, cause)
-            versions += check_storage(source, depth + 1)
+            source_storage = check_storage(source, depth + 1)
+            paths = {Path(file.filename).resolve(), *(path for path, _ in source_storage.datasets)}
+        storage.versions += source_storage.versions
+        storage.datasets += source_storage.datasets
+        if element_count > 0 and dataset.ndim > 0:
+            first_indexes, last_indexes = mapping.vspace.get_select_bounds()
+            storage.sources.append((first_indexes[0], last_indexes[0], paths))
     if mapped_count != dataset.size:
         raise _make_error(dataset, f"has sources for {mapped_count} of {dataset.size} values")
-    return versions
 
 
 def _find_source_file(dataset: h5py.Dataset, name: str) -> Path:

@@ -3,6 +3,7 @@
 import collections
 import contextlib
 import hashlib
+import logging
 import os
 import time
 from collections.abc import Callable, Iterator
@@ -34,6 +35,8 @@ CONCURRENT_UPLOAD_COUNT = 4
 PART_SERVER_TIMEOUT_S = 60.0
 # A job expires after an hour without a part, and checking the rows may take longer.
 JOB_RENEWAL_INTERVAL_S = 600.0
+
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -177,6 +180,11 @@ class _Importer:
         if state is None or not self._resume_job(state, digest):
             state = self._start_job(digest)
             state.status_digest = self._compute_status_digest()
+        else:
+            _logger.warning(
+                "Resuming job %s. Rows written or deleted since it began are not replaced.",
+                state.job_id,
+            )
         self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
             self._job.close()  # A resumed import keeps its own job.

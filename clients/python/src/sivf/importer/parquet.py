@@ -122,13 +122,18 @@ class ParquetFile(ColumnSource):
         names = [
             candidate
             for candidate, column_type in candidates.items()
-            if isinstance(column_type, LIST_TYPES) and _is_number(column_type.value_type)
+            if _is_list_of_numbers(column_type)
         ]
         if len(names) != 1:
             columns = ", ".join(f"{name!r} ({value})" for name, value in candidates.items())
             raise InvalidArgumentError(
                 f"{len(names)} of the columns {columns} are lists of numbers, expected 1; select"
                 " it with --vector-column"
+            )
+        if not isinstance(candidates[names[0]], LIST_TYPES):
+            raise InvalidArgumentError(
+                f"column {names[0]!r} has type {candidates[names[0]]}; save it as a plain list of"
+                " numbers"
             )
         return names[0]
 
@@ -237,6 +242,13 @@ def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:
 
 def _is_number(column_type: pa.DataType) -> bool:
     return pa.types.is_floating(column_type) or pa.types.is_integer(column_type)
+
+
+def _is_list_of_numbers(column_type: pa.DataType) -> bool:
+    """Includes views, and extension types such as tensors."""
+    storage_type: Any = getattr(column_type, "storage_type", column_type)
+    is_list = isinstance(storage_type, (*LIST_TYPES, pa.ListViewType, pa.LargeListViewType))
+    return is_list and _is_number(storage_type.value_type)
 
 
 def _is_integer(column_type: pa.DataType) -> bool:

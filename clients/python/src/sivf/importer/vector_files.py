@@ -2,7 +2,7 @@
 
 import math
 import posixpath
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 
 from sivf._validation import check_matrix
 from sivf.errors import InvalidArgumentError
-from sivf.importer.hdf5_storage import check_storage
+from sivf.importer.hdf5_storage import check_storage, read_rows
 from sivf.importer.parquet import ParquetFile, convert_vector_column, is_parquet_file
 
 SUFFIXES = (".npy", ".parquet", ".hdf5", ".h5")
+ID_DATASET_NAMES = ("id", "ids")
 
 
 class VectorFile(Protocol):
@@ -89,8 +90,7 @@ class Hdf5Vectors:
 
     Attributes:
         distance: The metric's name in ann-benchmarks, if the file states one.
-        id_datasets: The names of the datasets beside it that look like IDs, which are not read.
-        source_versions: Those of the files that store the vectors.
+        storage: The files and datasets that store the vectors.
     """
 
     def __init__(self, path: Path, dataset_name: str) -> None:
@@ -105,9 +105,7 @@ class Hdf5Vectors:
                 )
             self.shape: tuple[int, ...] = dataset.shape
             check_matrix(self.shape, dataset.dtype)
-            self.source_versions = check_storage(dataset)
-            group = file[posixpath.dirname(dataset_name) or "/"]
-            self.id_datasets = [name for name in group if name.lower() in ("id", "ids")]
+            self.storage = check_storage(dataset)
             distance = file.attrs.get("distance")
         distance = distance.decode() if isinstance(distance, bytes) else distance
         self.distance = None if distance is None else str(distance)
@@ -115,4 +113,33 @@ class Hdf5Vectors:
     def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
         with h5py.File(self.path, "r") as file:
             for begin in range(0, self.shape[0], row_count):
-                yield file[self.column][begin : begin + row_count]
+                end = min(begin + row_count, self.shape[0])
+                yield read_rows(file, self.column, self.storage, begin, end)
+
+    def find_id_dataset(self) -> str | None:
+        """Returns a dataset named like IDs that is beside the vectors or has their row count."""
+        with h5py.File(self.path, "r") as file:
+            for name in file[posixpath.dirname(self.column) or "/"]:
+                if name.lower() in ID_DATASET_NAMES:
+                    return str(name)
+            names: list[str] = []
+            file.visit(names.append)
+            # A name that is not UTF-8 has the type bytes.
+            for name in filter(lambda name: isinstance(name, str), names):
+                is_id_name = posixpath.basename(name).lower() in ID_DATASET_NAMES
+                if is_id_name and self.shape[0] in (getattr(file[name], "shape", None) or ()):
+                    return name
+        return None
+
+
+def check_distinct_storage(files: Sequence[VectorFile]) -> None:
+    """Refuses an HDF5 dataset that another file reaches through a link or a virtual dataset."""
+    hdf5_files = [file for file in files if isinstance(file, Hdf5Vectors)]
+    owners = {file.storage.datasets[0]: file for file in hdf5_files}
+    for file in hdf5_files:
+        for dataset in file.storage.datasets:
+            if (owner := owners.get(dataset, file)) is not file:
+                raise InvalidArgumentError(
+                    f"{file.path} has the rows of {owner.path}, which would be imported twice;"
+                    " name only one of them"
+                )

@@ -1,0 +1,13 @@
+# `sivf-import` ignored HDF5 IDs in another group
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** A file with `/ids` and `/features/clip` was imported with IDs from 0.
+
+**Cause.** The check for IDs listed only the group of the vectors.
+
+**Fix.** A dataset `id` or `ids` in any group counts too, if it has the vectors' row count.
+
+**Cost.** Without an ID column or `--first-id`, all names in the file are listed.
+
+**Test.** `test_ids_in_another_group_are_not_ignored`.
