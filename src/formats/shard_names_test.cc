@@ -74,6 +74,16 @@ TEST(CheckShardOrderTest, ReportsAmbiguityIfOneWordContradictsThePositions) {
                             {"batch=1/part-0.npy", "batch=0/part-1.npy"}));
 }
 
+TEST(CheckShardOrderTest, RefusesTheOrderOfAGlobBesideUnnumberedNames) {
+  const std::vector<Path> lettered = {"aa.npy", "ab.npy", "ac.npy"};
+  const std::vector<Path> globbed = {"x_1.npy", "x_10.npy", "x_2.npy"};
+  const auto is_refused =
+      IsError(absl::StatusCode::kInvalidArgument, "x_10.npy precedes x_2.npy");
+  EXPECT_THAT(CheckShardOrder(globbed, lettered), is_refused);
+  EXPECT_THAT(CheckShardOrder(lettered, globbed), is_refused);
+  EXPECT_OK(CheckShardOrder({"x_1.npy", "x_2.npy", "x_10.npy"}, lettered));
+}
+
 TEST(CheckShardOrderTest, RefusesNumberedNamesWithoutCommonNumbers) {
   EXPECT_THAT(
       CheckShardOrder({"emb-0.npy", "emb-1.npy"}, {"ids-2.npy", "ids-3.npy"}),

@@ -82,6 +82,14 @@ def test_words_distinguish_shards_with_equal_indexes():
     assert read_rows(vector_paths, metadata_paths[::-1]) == {0: (0,), 1: (1,), 2: (2,)}
 
 
+def test_order_of_a_glob_is_refused_beside_unnumbered_names():
+    globbed, lettered = ["x_1", "x_10", "x_2"], ["aa", "ab", "ac"]
+    for stems in ((globbed, lettered), (lettered, globbed)):
+        with pytest.raises(sivf.InvalidArgumentError, match=r"x_10\.\w+ precedes .*x_2\."):
+            open_dataset(*write_pairs(*stems))
+    assert len(read_rows(*write_pairs(["x_1", "x_2", "x_10"], lettered))) == 3
+
+
 def test_unrelated_names_are_paired_only_in_an_explicit_order():
     assert read_rows(*write_pairs(["shoes", "bags"], ["first", "second"])) == {0: (0,), 1: (1,)}
     with pytest.raises(sivf.InvalidArgumentError, match=r"bags\.npy: .* 0 metadata files"):

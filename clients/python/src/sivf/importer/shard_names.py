@@ -118,6 +118,8 @@ def _match_names(
     )
     are_numbered = all(any(key.numbers for key in keys) for keys in (vector_keys, metadata_keys))
     if is_order_explicit and not are_numbered and vector_words.isdisjoint(metadata_words):
+        _check_no_text_order(vector_paths, vector_keys)
+        _check_no_text_order(metadata_paths, metadata_keys)
         return list(metadata_paths)
     path, key = next(
         (path, key)
@@ -129,6 +131,17 @@ def _match_names(
         f" {vector_keys.count(key)} vector files and {metadata_keys.count(key)} metadata files,"
         " expected 1 of each; give the two files of each pair the same shard index"
     )
+
+
+def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
+    """A shell's glob puts 10 before 2, whereas it lists unnumbered shards in their true order."""
+    for (path, key), (next_path, next_key) in itertools.pairwise(zip(paths, keys, strict=True)):
+        texts, next_texts = (list(map(str, item.numbers)) for item in (key, next_key))
+        if key.numbers > next_key.numbers and texts < next_texts:
+            raise InvalidArgumentError(
+                f"{path} precedes {next_path}, and the files to pair them with have no numbers;"
+                " name the files in the order of their numbers"
+            )
 
 
 def _list_number_orders(

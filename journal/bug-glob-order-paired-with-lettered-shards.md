@@ -1,0 +1,11 @@
+# Both importers paired a glob's order with lettered shards
+
+**Found by** an independent model-run test of the clients.
+
+**Symptom.** `emb_*.npy` expands to 0, 1, 10, 11, 2, and the files of `split` to `aa`, `ab`, `ac`. Ten of twelve shards got other shards' IDs.
+
+**Cause.** If only one list was numbered, the files were paired by position without a check.
+
+**Fix.** Such a list is refused if a larger number precedes a smaller one as in the order of text.
+
+**Test.** `CheckShardOrderTest.RefusesTheOrderOfAGlobBesideUnnumberedNames` and `test_order_of_a_glob_is_refused_beside_unnumbered_names`.
