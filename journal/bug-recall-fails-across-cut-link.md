@@ -6,6 +6,9 @@
 
 **Cause.** `SampleStoredRows` calls only the first holder that has a lease.
 
-**State.** Open. No fix was attempted. It could try the other holders.
+**Fix.** It pings the live holders, and prefers those that answer within 1 s and have no stalled disk. If a call still fails, it repeats the
+sampling with other holders. A timeout per call would instead have failed the request on slow disks.
 
-**Test.** `tests/known_bugs/history/recall_fails_across_cut_link.py`, expected to fail.
+**Cost.** One ping per holder, and up to 1 s while a live holder is unreachable. A link that is cut after the ping can still fail that one request.
+
+**Tests.** `OperationsTest.RecallSamplesStoredRowsAcrossACutLink` and `RecallSamplesStoredRowsIfOneHolderReturnsAnError`, which both fail without the fix.

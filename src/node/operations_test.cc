@@ -417,6 +417,30 @@ TEST_P(OperationsTest, RecallEqualsTheOverlapWithBruteForce) {
   EXPECT_LT(result.mean_recall, 1);
 }
 
+TEST_P(OperationsTest, RecallSamplesStoredRowsAcrossACutLink) {
+  const auto holder_ids = collection_.GetManifest().segments(0).node_ids();
+  const size_t first_holder = GetNodeIndex(holder_ids[0]);
+  const size_t coordinator =
+      FindOtherNode({first_holder, GetNodeIndex(holder_ids[1])});
+  nodes_.CutLink(coordinator, first_holder);
+  nodes_.RunFor(10s);
+  ASSERT_OK_AND_ASSIGN(const RecallResult result,
+                       nodes_.Call(coordinator, &Service::MeasureRecall, kName,
+                                   RecallRequest{.query_count = 20}));
+  EXPECT_GE(result.query_count, 10);
+}
+
+TEST_P(OperationsTest, RecallSamplesStoredRowsIfOneHolderReturnsAnError) {
+  const size_t first_holder =
+      GetNodeIndex(collection_.GetManifest().segments(0).node_ids(0));
+  nodes_.GetContext(first_holder)
+      .transport.RegisterHandler(kSampleRows, [](Transport::IncomingCall call) {
+        call.respond(absl::UnavailableError("injected read error"));
+      });
+  EXPECT_OK(collection_.Call(&Service::MeasureRecall, kName,
+                             RecallRequest{.query_count = 20}));
+}
+
 TEST(LargeWriteTest, NodesAgreeOnWritesAndFlushesThatRunOffTheLoop) {
   constexpr size_t kLargeRowCount = 40'000;
   MaintainedCollection collection({.segment_rows = 100'000});

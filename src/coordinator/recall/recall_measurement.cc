@@ -4,6 +4,7 @@
 #include <iterator>
 #include <map>
 #include <ranges>
+#include <set>
 #include <span>
 #include <utility>
 #include <vector>
@@ -16,6 +17,7 @@
 #include "coordinator/search/search_executor.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
+#include "metadata/worker_methods.h"
 #include "probing/trial_replay.h"
 
 namespace sivf {
@@ -39,10 +41,38 @@ constexpr std::array<DeepTruth, 2> kDeepTruths = {
     {{1000, 4}, {kReplayedKs.back(), 16}}};
 constexpr uint64_t kMinRowsPerTruthHit = 8;
 
+// Yields the live holders that have a stalled disk or do not answer a ping, as
+// across a cut link. A request to one of them could block until the deadline.
+Task<std::set<NodeId>> FindUnresponsiveHolders(const NodeContext& node,
+                                               const ClusterView& view,
+                                               const Snapshot& snapshot) {
+  constexpr Duration kPingTimeout = 1s;
+  std::set<NodeId> holder_ids;
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    for (const NodeId& node_id : segment.node_ids()) {
+      if (view.IsLive(node_id)) holder_ids.insert(node_id);
+    }
+  }
+  std::vector<Task<absl::StatusOr<proto::Ping>>> calls;
+  calls.reserve(holder_ids.size());
+  for (const NodeId& node_id : holder_ids) {
+    calls.push_back(node.GetRpc().Call(node_id, kPing, {},
+                                       node.loop.GetTime() + kPingTimeout));
+  }
+  const auto pings = co_await WaitForAll(node.loop, std::move(calls));
+  std::set<NodeId> unresponsive_ids;
+  for (size_t index = 0; const NodeId& node_id : holder_ids) {
+    const auto& ping = pings[index++];
+    if (!ping.ok() || ping->is_disk_stalled()) unresponsive_ids.insert(node_id);
+  }
+  co_return unresponsive_ids;
+}
+
 // Returns a request per node. Each `row_count` is the size of its sources.
+// Prefers live holders, and among them those outside `suspected_ids`.
 std::map<NodeId, proto::SampleRowsRequest> AssignSources(
     const NodeId& own_node_id, const ClusterView& view,
-    const Snapshot& snapshot) {
+    const Snapshot& snapshot, const std::set<NodeId>& suspected_ids) {
   std::map<NodeId, proto::SampleRowsRequest> requests;
   const auto add_source = [&](const NodeId& node_id, uint64_t row_count) {
     proto::SampleRowsRequest& request = requests[node_id];
@@ -53,8 +83,10 @@ std::map<NodeId, proto::SampleRowsRequest> AssignSources(
       ->set_tail_max_index(snapshot.index);
   for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
     const auto holder = std::ranges::max_element(
-        segment.node_ids(), {},
-        [&](const NodeId& node_id) { return view.IsLive(node_id); });
+        segment.node_ids(), {}, [&](const NodeId& node_id) {
+          return std::pair(view.IsLive(node_id),
+                           !suspected_ids.contains(node_id));
+        });
     add_source(*holder, segment.row_count() - segment.deleted_row_count())
         ->set_segment_id(segment.segment_id());
   }
@@ -64,12 +96,13 @@ std::map<NodeId, proto::SampleRowsRequest> AssignSources(
   return requests;
 }
 
-// Yields about `row_count` stored rows, and no more.
-Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
-                                                const ClusterView& view,
-                                                const ReadScope& scope,
-                                                uint64_t row_count) {
-  auto requests = AssignSources(node.node_id, view, scope.snapshot);
+// One attempt of SampleStoredRows. Adds the nodes whose calls fail to
+// `suspected_ids`.
+Task<absl::StatusOr<RowBatch>> TrySampleStoredRows(
+    const NodeContext& node, const ClusterView& view, const ReadScope& scope,
+    uint64_t row_count, std::set<NodeId>& suspected_ids) {
+  auto requests =
+      AssignSources(node.node_id, view, scope.snapshot, suspected_ids);
   uint64_t total_row_count = 0;
   for (const auto& [node_id, request] : requests) {
     total_row_count += request.row_count();
@@ -86,6 +119,9 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
         node.GetRpc().Call(node_id, kSampleRows, request, scope.deadline));
   }
   const auto responses = co_await WaitForAll(node.loop, std::move(calls));
+  for (size_t index = 0; const auto& [node_id, request] : requests) {
+    if (!responses[index++].ok()) suspected_ids.insert(node_id);
+  }
   RowBatch rows{scope.snapshot.manifest->settings().dimension()};
   const size_t row_bytes = rows.dimension * sizeof(float);
   std::map<uint64_t, std::pair<RowId, std::string_view>> shuffled_rows;
@@ -107,6 +143,25 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
     rows.AppendRow(row.first, CopyFromBytes<float>(row.second));
   }
   co_return rows;
+}
+
+// Yields about `row_count` stored rows, and no more. Retries with other holders
+// as long as each attempt fails on a node that was not yet suspected.
+Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
+                                                const ClusterView& view,
+                                                const ReadScope& scope,
+                                                uint64_t row_count) {
+  std::set<NodeId> suspected_ids =
+      co_await FindUnresponsiveHolders(node, view, scope.snapshot);
+  while (true) {
+    const size_t suspected_count = suspected_ids.size();
+    absl::StatusOr<RowBatch> rows = co_await TrySampleStoredRows(
+        node, view, scope, row_count, suspected_ids);
+    if (rows.ok() || suspected_ids.size() == suspected_count ||
+        node.loop.GetTime() >= scope.deadline) {
+      co_return rows;
+    }
+  }
 }
 
 // Yields the results of all queries, or the first refusal.
