@@ -6,9 +6,37 @@
 
 **Cause.** The provisional calibration of a new model discarded the margins of each `k`.
 
-**Fix.** It keeps them until they are measured again. The lowest recall@1 was then 0.990 in two runs. A first model has no margins to keep.
+**First fix.** It kept them until they were measured again. In an independent model-run test, recall@1 still fell to 0.80 after a first training, which has no
+margins to keep, and after one from 40 to 316 lists.
 
-**Test.** `CalibrationPolicyTest.ProvisionalCalibrationKeepsTheMarginOfEachK`.
+**Second cause.** The margin that hits in arbitrary lists need grows with the list count, by 1.2 per doubling on average in the first four rows of this table. It has
+recall@1 and the scanned share of 1,000 queries, in one run each. The fixed margins were measured without list summaries, as a new model has none.
 
-**Still open.** In an independent model-run test of the fix, recall@1 fell to 0.80 after a first training, and after one from 40 to 316 lists. A high
-margin until the calibration was not tried. `tests/known_bugs/search/recall_falls_after_training_with_more_lists.py` is expected to fail.
+| Rows | Lists | Calibrated margin of `k` = 1 | With it | Margin 1.5, the former default | Margin 8 |
+|---|---|---|---|---|---|
+| 100,000 × 32 under `dot`, 20 long rows | 40 | 2.9 | 0.988 (52%) | 0.982 (51%) | 1.000 (90%) |
+| | 100 | 3.9 | 0.972 (48%) | 0.915 (35%) | 0.999 (86%) |
+| | 316 | 5.7 | 0.978 (46%) | 0.873 (23%) | 1.000 (77%) |
+| | 1,000 | 8.5 | 0.975 (49%) | 0.602 (11%) | 0.992 (66%) |
+| 40,000 × 64, four views of each item | 25 | 5.2 | 0.991 (83%) | 0.920 (59%) | 0.999 (96%) |
+| | 200 | 7.0 | 0.989 (72%) | 0.785 (23%) | 0.992 (80%) |
+| | 800 | 6.7 | 0.986 (57%) | 0.722 (14%) | 0.997 (75%) |
+| Control: 100,000 × 32, clustered | 316 | 0 | 1.000 (2%) | 1.000 (3%) | 1.000 (18%) |
+| | 1,000 | 0 | 0.998 (1%) | 0.999 (1%) | 1.000 (10%) |
+| Control: 100,000 × 16, Gaussian | 316 | 0.4 | 0.984 (12%) | 0.997 (18%) | 1.000 (80%) |
+
+**Fix.** Until its calibration, a model without a measured predecessor has the margin 8 for every `k`. Any other has the margins of its predecessor, plus 1.5 per doubling
+of the lists and at most plus 8. A uniform margin of 8 would multiply the load of a large, busy collection at every retraining.
+
+**Cost.** Between the commit of a first model and its calibration, searches of ordinary rows scan 4 to 10 times the rows that they did; before that commit they were exact. An automatic
+retraining after growth has 2.8 times the lists, which adds 2.25 to the margins. Nothing changes after the calibration.
+
+**What remains.** These margins are estimates, so rows that need more than 8 are below the target until the calibration. Calibrating a model before its commit was not tried.
+A first model gets no such margins during a rolling upgrade.
+
+**A wrong guess.** `sivf bench` on a million rows had recall 0.965 to 0.967 with 42 lists after the first fix, and 0.971 to 0.972 with 45 before it. By reading, that fix
+is not the cause: calibration's trials ignore the provisional margins, its result replaces them, and the benchmark searches only after that. The probable cause is
+calibration's random sample of 512 queries. Two imports of equal rows with one build gave 8 and 9 lists, and 11 and 12. The benchmark was not repeated.
+
+**Tests.** `CalibrationTest.NewModelHasRaisedMarginsUntilItIsCalibrated`, which fails without the fix, `CalibrationPolicyTest.ProvisionalCalibrationKeepsTheMarginOfEachK`,
+`ProvisionalMarginsGrowWithTheListCount` and `ProvisionalMarginsAreHighWithoutAMeasurement`.

@@ -9,6 +9,7 @@
 #include "controller/policy/compaction_policy.h"
 #include "metadata/manifest.h"
 #include "node/maintained_collection.h"
+#include "probing/probe_rule.h"
 
 namespace sivf {
 namespace {
@@ -326,6 +327,32 @@ TEST(CalibrationTest, JobDoesNotWaitForABackgroundCalibration) {
   EXPECT_EQ(collection.GetManifest().calibration().row_count(), 8000);
   ASSERT_OK(collection.WaitForJob(job_id));
   EXPECT_EQ(collection.GetManifest().calibration().row_count(), 6000);
+}
+
+TEST(CalibrationTest, NewModelHasRaisedMarginsUntilItIsCalibrated) {
+  MaintainedCollection collection({.segment_rows = 8000});
+  collection.UpsertRows(0, 8000);
+  for (const uint32_t list_count : {8, 128}) {
+    const auto job_id =
+        collection.Call(&Service::StartTraining, kName, list_count);
+    ASSERT_TRUE(collection.WaitForManifest(
+        [&](const proto::Manifest& manifest) {
+          return manifest.models_size() == 1 &&
+                 manifest.models(0).list_count() == list_count;
+        },
+        1min));
+    const proto::Calibration provisional =
+        collection.GetManifest().calibration();
+    EXPECT_FALSE(provisional.has_margin());
+    EXPECT_THAT(provisional.replayed_margins(),
+                testing::AllOf(SizeIs(kReplayedKs.size()),
+                               testing::Each(testing::Ge(6))))
+        << "list_count=" << list_count;
+    ASSERT_OK(collection.WaitForJob(job_id));
+    EXPECT_THAT(collection.GetManifest().calibration().replayed_margins(),
+                testing::Each(testing::Lt(kMaxReliableMargin)))
+        << "list_count=" << list_count;
+  }
 }
 
 // A fault can stall a calibration for long enough that this happens.

@@ -34,6 +34,12 @@ constexpr double kShrinkFactor = 0.75;
 // Times the square root of the list count.
 constexpr double kProvisionalProbeFactor = 3;
 
+// Hits in arbitrary lists need a margin that grows with the list count. See
+// journal/bug-recall-falls-after-training-commit.md.
+constexpr float kMarginPerDoublingOfLists = 1.5;
+// For a model without a measured predecessor, and the limit of an increase.
+constexpr float kUnmeasuredMargin = 8;
+
 std::set<std::string> GetSegmentFingerprints(const proto::Manifest& manifest) {
   std::set<std::string> fingerprints;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
@@ -116,6 +122,30 @@ bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
          HasGainedLongRows(list_histogram, CombineListNorms(manifest));
 }
 
+// Returns the replayed margins of a new model of `list_count` lists.
+std::vector<float> EstimateReplayedMargins(const proto::Manifest& manifest,
+                                           uint32_t list_count) {
+  const proto::Calibration& previous = manifest.calibration();
+  const bool was_exhaustive =
+      previous.has_margin() && previous.row_count() <= kMaxExhaustiveRowCount;
+  std::vector<float> margins;
+  if (manifest.segments().empty() || previous.replayed_margins().empty() ||
+      was_exhaustive) {
+    margins.resize(kReplayedKs.size(), kUnmeasuredMargin);
+    return margins;
+  }
+  const float doubling_count =
+      std::log2(static_cast<float>(list_count) /
+                static_cast<float>(GetLargestModel(manifest).list_count()));
+  const float increase = std::clamp(kMarginPerDoublingOfLists * doubling_count,
+                                    0.0F, kUnmeasuredMargin);
+  for (const float margin : previous.replayed_margins()) {
+    margins.push_back(std::min(std::max(margin, previous.margin()) + increase,
+                               kExhaustiveMargin));
+  }
+  return margins;
+}
+
 }  // namespace
 
 const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest) {
@@ -180,16 +210,21 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
 }
 
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
-                                              uint32_t list_count) {
+                                              uint32_t list_count,
+                                              bool are_nodes_upgraded) {
   const uint32_t estimate = std::min<uint32_t>(
       list_count, std::ceil(kProvisionalProbeFactor * std::sqrt(list_count)));
   proto::Calibration calibration;
   calibration.set_probe_count(
       std::max(estimate, manifest.calibration().probe_count()));
-  // Until they are measured again, the rows are as hard to find as before.
-  for (const float margin : manifest.calibration().replayed_margins()) {
-    calibration.add_replayed_margins(
-        std::max(margin, manifest.calibration().margin()));
+  // A controller of an older release would retain these margins as an unknown
+  // field when it calibrates.
+  if (are_nodes_upgraded ||
+      !manifest.calibration().replayed_margins().empty()) {
+    const std::vector<float> margins =
+        EstimateReplayedMargins(manifest, list_count);
+    calibration.mutable_replayed_margins()->Assign(margins.begin(),
+                                                   margins.end());
   }
   return calibration;
 }

@@ -30,8 +30,11 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
                                      size_t worker_count);
 
 // Returns the calibration of a commit that starts to use a model of
-// `list_count` lists. It has no margin, and a generous probe count.
+// `list_count` lists. It has no `margin`, and upper estimates of the probe
+// count and the replayed margins. `are_nodes_upgraded` refers to
+// kVerifiedStateVersion.
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
-                                              uint32_t list_count);
+                                              uint32_t list_count,
+                                              bool are_nodes_upgraded);
 
 }  // namespace sivf

@@ -106,20 +106,57 @@ TEST(CalibrationPolicyTest, RecalibratesForLongRowsInOtherLists) {
 
 TEST(CalibrationPolicyTest, ProvisionalCalibrationKeepsTheMarginOfEachK) {
   proto::Manifest manifest = MakeTestManifest();
-  AddTestSegment(manifest, 1000);
+  manifest.mutable_models(0)->set_list_count(4);
+  AddTestSegment(manifest, 10'000);
   *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {8, 1}});
-  *manifest.mutable_calibration() = MakeProvisionalCalibration(manifest, 4);
+  *manifest.mutable_calibration() =
+      MakeProvisionalCalibration(manifest, 4, /*are_nodes_upgraded=*/true);
   EXPECT_THAT(manifest.calibration().replayed_margins(),
               testing::ElementsAre(8, 2));
   EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
+TEST(CalibrationPolicyTest, ProvisionalMarginsGrowWithTheListCount) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(16);
+  AddTestSegment(manifest, 10'000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {8, 1}});
+  const auto get_margins = [&](uint32_t list_count) {
+    return MakeProvisionalCalibration(manifest, list_count,
+                                      /*are_nodes_upgraded=*/true)
+        .replayed_margins();
+  };
+  EXPECT_THAT(get_margins(4), testing::ElementsAre(8, 2));
+  EXPECT_THAT(get_margins(64), testing::ElementsAre(11, 5));
+  EXPECT_THAT(get_margins(4096), testing::ElementsAre(kExhaustiveMargin, 10));
+}
+
+TEST(CalibrationPolicyTest, ProvisionalMarginsAreHighWithoutAMeasurement) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(16);
+  const auto get_margins = [&](bool are_nodes_upgraded) {
+    return MakeProvisionalCalibration(manifest, 16, are_nodes_upgraded)
+        .replayed_margins();
+  };
+  const std::vector<float> expected(kReplayedKs.size(), 8);
+  EXPECT_THAT(get_margins(false), testing::IsEmpty());
+  EXPECT_THAT(get_margins(true), testing::ElementsAreArray(expected));
+  AddTestSegment(manifest, kMaxExhaustiveRowCount);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {2, 2}});
+  EXPECT_THAT(get_margins(true), testing::ElementsAreArray(expected));
+}
+
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
-  EXPECT_EQ(MakeProvisionalCalibration(manifest, 4).probe_count(), 4);
-  EXPECT_EQ(MakeProvisionalCalibration(manifest, 1024).probe_count(), 96);
+  const auto get_probe_count = [&](uint32_t list_count) {
+    return MakeProvisionalCalibration(manifest, list_count,
+                                      /*are_nodes_upgraded=*/true)
+        .probe_count();
+  };
+  EXPECT_EQ(get_probe_count(4), 4);
+  EXPECT_EQ(get_probe_count(1024), 96);
   manifest.mutable_calibration()->set_probe_count(200);
-  EXPECT_EQ(MakeProvisionalCalibration(manifest, 1024).probe_count(), 200);
+  EXPECT_EQ(get_probe_count(1024), 200);
 }
 
 TEST(CalibrationPolicyTest, RecalibratesWhenAQuarterOfTheRowsIsRewritten) {

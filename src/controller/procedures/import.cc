@@ -193,7 +193,7 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
     edit.set_current_fingerprint(model.fingerprint());
   }
   if (!imported.empty() || manifest->current_fingerprint().empty()) {
-    AddModelToEdit(*manifest, model, edit);
+    AddModelToEdit(job, *manifest, model, edit);
   }
   transaction->AddSegments(imported, edit);
   edit.set_job_id(job.job_id);

@@ -9,6 +9,7 @@
 #include "controller/steps/install_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -231,14 +232,17 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
   });
 }
 
-void AddModelToEdit(const proto::Manifest& manifest,
+void AddModelToEdit(const Scope& scope, const proto::Manifest& manifest,
                     const proto::ModelInfo& model,
                     proto::CommitTransactions& edit) {
   *edit.add_added_models() = model;
   const auto& calibrated = manifest.calibration().fingerprints();
   if (std::ranges::find(calibrated, model.fingerprint()) == calibrated.end()) {
-    *edit.mutable_calibration() =
-        MakeProvisionalCalibration(manifest, model.list_count());
+    *edit.mutable_calibration() = MakeProvisionalCalibration(
+        manifest, model.list_count(),
+        CheckNodesUpgraded(scope.term.GetContext().directory,
+                           kVerifiedStateVersion)
+            .ok());
   }
 }
 
