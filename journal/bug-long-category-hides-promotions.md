@@ -16,8 +16,23 @@ In the test, searches scan 44% of the rows instead of 25%.
 **Second attempt.** The second trigger first ignored norms that over 25% of the rows exceed. An independent model-run test then had recall@1 0.90 with
 12,000 long rows. It now applies a binomial bound at every norm, and recall@1 is 0.977 to 0.993 for 5, 10 and 20 promotions.
 
-**Still open.** Three promotions beside those 12,000 rows look like a random sample by their norms, and recall@1 is 0.904
-(`tests/known_bugs/search/large_category_hides_few_promotions.py`). Comparing each new row with the greatest norm of its own list was not tried.
+**Third attempt.** Three promotions beside those 12,000 rows still looked like a random sample by their norms. Each `dot` segment now also records the 32 lists whose
+longest row is the longest relative to the list's centroid, and 25% more lists above some ratio cause a calibration. A trained category has long centroids, so its
+ratios are near 1 whatever its size. That takes about 500 further bytes per segment, whereas a maximum for every list would grow with the list count.
+Recall@1 and the scanned share of 1,500 queries, in one run each and on different random rows:
+
+| Promoted rows | Norm of the category | Before | After |
+|---|---|---|---|
+| 3 | 3.2 | 0.896 (39%) | 0.985 (65%) |
+| 3 | 3.2 | 0.861 (29%) | 0.983 (51%) |
+| 2 | 3.2 | 0.961 (38%) | 0.976 (39%) |
+| 1 | 3.2 | 0.959 (33%) | 0.969 (42%) |
+| 3 | 10 | 0.947 (40%) | 0.982 (59%) |
+
+Nineteen flushes of 100 ordinary rows caused as many calibrations as before: none for unit norms, and one for log-normal norms.
+
+**What remains.** By reading: a few promotions stay masked if over 25 lists have longer rows and over 25 lists have greater ratios. Recall is low between the flush and the end of its calibration.
 
 **Tests.** `test_dot_search_finds_rows_promoted_beside_a_long_category` (0.912 without the fix, 0.972 with it),
-`CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists` and `RecalibratesIfUnusuallyManyNewRowsAreLong`.
+`test_dot_search_finds_few_rows_promoted_beside_a_large_long_category` (0.910 to 0.949 without the third attempt, 0.965 to 0.981 with it),
+`CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists`, `RecalibratesIfUnusuallyManyNewRowsAreLong` and `RecalibratesForARowThatIsLongRelativeToItsList`.

@@ -86,6 +86,20 @@ def test_dot_search_finds_rows_promoted_beside_a_long_category(collection):
     assert_reaches_target(RecallMeter(collection, BruteForce("dot", rows), queries, 10))
 
 
+def test_dot_search_finds_few_rows_promoted_beside_a_large_long_category(collection):
+    rows, queries = generate_unit_vectors()
+    category_row_count = 6000
+    noise = np.random.default_rng(2).standard_normal((category_row_count, rows.shape[1]))
+    category = rows[-1] + 0.03 * noise
+    rows[-category_row_count:] = 3.2 * category / np.linalg.norm(category, axis=1, keepdims=True)
+    collection.create(rows.shape[1], metric="dot", auto_compaction=False)
+    import_vectors(collection, rows)
+    rows[:3] *= 3
+    datasets.insert_and_compact(collection, 0, rows[:3])
+
+    assert_reaches_target(RecallMeter(collection, BruteForce("dot", rows), queries, 1), 0.8)
+
+
 @pytest.mark.parametrize("is_promoted_later", [False, True])
 def test_dot_search_finds_few_long_rows(collection, is_promoted_later):
     unit_rows, queries = generate_unit_vectors()

@@ -92,11 +92,15 @@ NormHistogram CombineNormHistograms(const proto::Manifest& manifest) {
   return histogram;
 }
 
-NormHistogram CombineListNorms(const proto::Manifest& manifest) {
+enum class NormUnit : uint8_t { kAbsolute, kRelativeToCentroid };
+
+NormHistogram CombineListNorms(const proto::Manifest& manifest, NormUnit unit) {
   std::map<std::string, ListNorms> model_list_norms;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     ListNorms& list_norms = model_list_norms[segment.fingerprint()];
-    for (const proto::ListNorm& entry : segment.list_norms()) {
+    for (const proto::ListNorm& entry : unit == NormUnit::kAbsolute
+                                            ? segment.list_norms()
+                                            : segment.relative_list_norms()) {
       double& max_norm = list_norms[entry.list_id()];
       max_norm = std::max(max_norm, entry.max_norm());
     }
@@ -116,10 +120,16 @@ bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
   AddNormBins(calibration.norm_bins(), row_histogram);
   NormHistogram list_histogram;
   AddNormBins(calibration.list_norm_bins(), list_histogram);
+  NormHistogram relative_histogram;
+  AddNormBins(calibration.relative_list_norm_bins(), relative_histogram);
   return HasGainedLongRows(calibration.soft_max_norm(),
                            CombineSoftMaxNorms(manifest)) ||
          HasGainedLongRows(row_histogram, CombineNormHistograms(manifest)) ||
-         HasGainedLongRows(list_histogram, CombineListNorms(manifest));
+         HasGainedLongRows(list_histogram,
+                           CombineListNorms(manifest, NormUnit::kAbsolute)) ||
+         HasGainedLongRows(
+             relative_histogram,
+             CombineListNorms(manifest, NormUnit::kRelativeToCentroid));
 }
 
 // Returns the replayed margins of a new model of `list_count` lists.
@@ -182,7 +192,9 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   *calibration.mutable_norm_bins() =
       EncodeNormBins(CombineNormHistograms(manifest));
   *calibration.mutable_list_norm_bins() =
-      EncodeNormBins(CombineListNorms(manifest));
+      EncodeNormBins(CombineListNorms(manifest, NormUnit::kAbsolute));
+  *calibration.mutable_relative_list_norm_bins() =
+      EncodeNormBins(CombineListNorms(manifest, NormUnit::kRelativeToCentroid));
   return calibration;
 }
 

@@ -104,6 +104,26 @@ TEST(CalibrationPolicyTest, RecalibratesForLongRowsInOtherLists) {
   EXPECT_TRUE(add_long_rows({2}));
 }
 
+TEST(CalibrationPolicyTest, RecalibratesForARowThatIsLongRelativeToItsList) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_lists = [&](ListId list_count, double relative_norm) {
+    proto::SegmentInfo& segment = AddTestSegment(manifest, 100);
+    for (ListId list_id = 0; list_id < list_count; ++list_id) {
+      proto::ListNorm& entry = *segment.add_relative_list_norms();
+      entry.set_list_id(list_id);
+      entry.set_max_norm(relative_norm);
+    }
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  AddTestSegment(manifest, 100'000);
+  EXPECT_TRUE(add_lists(32, 1.2));
+  EXPECT_FALSE(add_lists(32, 1.2));
+  EXPECT_TRUE(add_lists(1, 3));
+  EXPECT_FALSE(add_lists(1, 3));
+}
+
 TEST(CalibrationPolicyTest, ProvisionalCalibrationKeepsTheMarginOfEachK) {
   proto::Manifest manifest = MakeTestManifest();
   manifest.mutable_models(0)->set_list_count(4);

@@ -21,8 +21,19 @@ namespace {
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
 
+google::protobuf::RepeatedPtrField<proto::ListNorm> EncodeLongestLists(
+    const ListNorms& list_norms) {
+  google::protobuf::RepeatedPtrField<proto::ListNorm> entries;
+  for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
+    proto::ListNorm& entry = *entries.Add();
+    entry.set_list_id(list_id);
+    entry.set_max_norm(max_norm);
+  }
+  return entries;
+}
+
 // Returns the fields that summarize the norms of `rows`.
-proto::SegmentInfo MeasureNorms(MatrixView rows,
+proto::SegmentInfo MeasureNorms(const RoutingModel& model, MatrixView rows,
                                 std::span<const ListId> list_ids) {
   std::vector<double> norms(rows.GetRowCount());
   ListNorms list_norms;
@@ -34,11 +45,16 @@ proto::SegmentInfo MeasureNorms(MatrixView rows,
   proto::SegmentInfo info;
   info.set_soft_max_norm(ComputeSoftMaxNorm(norms));
   *info.mutable_norm_bins() = EncodeNormBins(ComputeNormHistogram(norms));
-  for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
-    proto::ListNorm& entry = *info.add_list_norms();
-    entry.set_list_id(list_id);
-    entry.set_max_norm(max_norm);
+  *info.mutable_list_norms() = EncodeLongestLists(list_norms);
+  // A category of long rows has long centroids, so it does not mask a long row
+  // in another list here.
+  ListNorms relative_norms;
+  for (const auto& [list_id, max_norm] : list_norms) {
+    const double centroid_norm =
+        ComputeNorm(model.GetCentroids().GetRow(list_id));
+    if (centroid_norm > 0) relative_norms[list_id] = max_norm / centroid_norm;
   }
+  *info.mutable_relative_list_norms() = EncodeLongestLists(relative_norms);
   return info;
 }
 
@@ -142,7 +158,8 @@ class SegmentBuilder {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
         if (measures_norms) {
-          norm_fields = MeasureNorms(input.rows.GetVectors(), input.list_ids);
+          norm_fields =
+              MeasureNorms(*model_, input.rows.GetVectors(), input.list_ids);
         }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
