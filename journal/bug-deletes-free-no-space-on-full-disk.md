@@ -23,6 +23,5 @@ copies until repair finds space.
 **Tests.** `DiskSpaceTest.DeletingAllRowsRemovesTheSegmentsBesideAFullDisk` and `DeletedRowsAreDroppedBesideAFullDisk` fail without the fix.
 `deletes_never_free_one_full_disk.py` passes, also with `--compact` and `--control`.
 
-**Still open.** In an independent model-run test of the fix, with two of five disks full, 36 and 39 of 40 empty segments remained after 80 s. The failed fold
-of a segment whose holders are all full keeps the others locked. `tests/known_bugs/storage/empty_segment_stays_on_two_full_disks.py`, expected to fail.
-That test also measured 11 s for the drain of a full node, against 0 s before the fix.
+An independent model-run test measured 11 s for the drain of a full node, against 0 s before the fix. It also found
+[a case with two full disks](bug-empty-segment-stays-on-full-disks.md).

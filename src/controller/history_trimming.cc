@@ -152,6 +152,10 @@ Task<absl::Status> ChangeFolder::operator()(Term& term) {
           co_await EndBlockingTransaction(term, transaction_id));
     }
   }
+  if (disk_failures_.has_value()) {
+    // The locks of a failed fold would hide its segments from the round robin.
+    SIVF_CO_RETURN_IF_ERROR(co_await AbortOrphanedTransactions(term));
+  }
   co_return co_await FoldNextSegments(term);
 }
 

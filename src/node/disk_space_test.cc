@@ -288,6 +288,41 @@ TEST_F(DiskSpaceTest, FullDiskFailsReadinessOnlyWhileOthersHaveSpace) {
   collection_.VerifyRows();
 }
 
+TEST(FullHoldersTest, SegmentsWithoutLiveRowsAreRemovedFromFullHolders) {
+  SetMinimumSeverity(Severity::kError);
+  MaintainedCollection collection(
+      {.node_count = 5, .segment_rows = 100, .auto_compaction = true});
+  SimulatedNodes& nodes = collection.GetNodes();
+  ASSERT_OK(collection.WaitForJob(collection.StartImport(
+      {collection.GenerateRows(0, 4000)}, collection.GenerateRows(0, 2))));
+  nodes.RunFor(10s);
+  const std::vector<NodeId> replica_ids =
+      collection.GetCollection().GetLog().GetStatus().replica_node_ids;
+  std::vector<NodeId> full_ids;
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    if (std::ranges::count(replica_ids, nodes.GetNodeId(node)) > 0) continue;
+    nodes.GetFileSystem(node).SetDiskFull(true);
+    full_ids.push_back(nodes.GetNodeId(node));
+  }
+  ASSERT_TRUE(std::ranges::any_of(
+      collection.GetManifest().segments(), [&](const auto& segment) {
+        return std::ranges::is_permutation(segment.node_ids(), full_ids);
+      }));
+  // Half of the segments keep live rows, so their folds may keep failing.
+  collection.DeleteRows(0, 2000);
+  for (RowId first_id = 2000; first_id < 4000; first_id += 100) {
+    collection.DeleteRows(first_id, 1);
+  }
+  EXPECT_TRUE(collection.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return std::ranges::none_of(
+            manifest.segments(),
+            [](const auto& segment) { return segment.max_row_id() < 2000; });
+      },
+      2min));
+  collection.VerifyRows();
+}
+
 TEST(FailingDisksTest,
      HealthyNodesStayReadyBesideAReplacementThatCannotCommit) {
   SetMinimumSeverity(Severity::kError);

@@ -52,9 +52,11 @@ Task<absl::Status> FoldWithoutFullHolders(Term& term, SegmentId segment_id) {
   Scope scope = transaction->GetScope();
   scope.allows_fewer_holders = true;
   const BitmapPlan plan{.targets = transaction->GetSegments()};
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::vector<SegmentCopy> copies,
-      co_await RetryStep(scope, [&] { return BuildBitmaps(scope, plan); }));
+  const BitmapPlan count_plan{.targets = plan.targets, .is_count_only = true};
+  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SegmentCopy> copies,
+                           co_await RetryStep(scope, [&] {
+                             return BuildBitmaps(scope, count_plan);
+                           }));
   proto::CommitTransactions edit;
   if (CountUnmarkedRows(copies.front().segment) == 0) {
     RemoveSegments(plan.targets, edit);

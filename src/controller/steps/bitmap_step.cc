@@ -24,6 +24,7 @@ proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
   request.set_import_job_id(plan.import_job_id);
   request.set_skipped_record_file_count(plan.skipped_record_file_count);
   request.set_replaces_no_rows(plan.replaces_no_rows);
+  request.set_is_count_only(plan.is_count_only);
   return request;
 }
 
@@ -98,6 +99,7 @@ Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
 
 Task<absl::StatusOr<Segments>> ReplaceBitmaps(const Scope& scope,
                                               BitmapPlan plan) {
+  SIVF_CHECK(!plan.is_count_only);
   co_return co_await RetryStep(scope,
                                [&] { return TryReplaceBitmaps(scope, plan); });
 }

@@ -25,6 +25,9 @@ struct BitmapPlan {
   LogIndex import_job_id = 0;
   uint32_t skipped_record_file_count = 0;
   bool replaces_no_rows = false;
+  // Only for BuildBitmaps. The resulting segments must not be committed, since
+  // their bitmaps may disagree with their counts.
+  bool is_count_only = false;
 };
 
 // Makes one attempt to write each bitmap on one holder of its segment. Yields

@@ -82,7 +82,7 @@ class BitmapBuilder {
           return WriteBitmap(targets_[index], *response_.mutable_segments(
                                                   static_cast<int>(index)));
         }));
-    if (!targets_.empty()) {
+    if (!targets_.empty() && !request_.is_count_only()) {
       SIVF_CO_RETURN_IF_ERROR(co_await task_.context.store.SyncDirectory());
     }
     co_return std::move(response_);
@@ -255,8 +255,9 @@ class BitmapBuilder {
     }
     const auto& old_bitmap = target.live.bitmap;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
-    if (result.deleted_row_count() ==
-        (old_bitmap ? old_bitmap->GetDeletedCount() : 0)) {
+    if (request_.is_count_only() ||
+        result.deleted_row_count() ==
+            (old_bitmap ? old_bitmap->GetDeletedCount() : 0)) {
       co_return absl::OkStatus();
     }
     SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
