@@ -85,7 +85,7 @@ class ControllerImpl final : public Controller {
                  ControllerOptions options)
       : state_limits_(std::move(options.state_limits)),
         routes_(node, directory, registry.GetLogService()),
-        nodes_(node, directory, routes_, options.repair_delay),
+        nodes_(node, directory, registry, routes_, options.repair_delay),
         context_{node.node_id,
                  node.loop,
                  routes_,

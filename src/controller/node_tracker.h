@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <map>
+#include <memory>
 #include <optional>
 
 #include "base/event_loop.h"
@@ -16,10 +17,19 @@ namespace sivf {
 class NodeTracker {
  public:
   NodeTracker(const NodeContext& node, ClusterDirectory& directory,
-              const WorkerRoutes& routes, Duration repair_delay);
+              const CollectionRegistry& registry, const WorkerRoutes& routes,
+              Duration repair_delay);
+
+  // Shares the observations of `cluster_tracker`, which must outlive it. A node
+  // that cannot follow the log of `collection_id` is absent only in this
+  // tracker.
+  NodeTracker(const NodeTracker& cluster_tracker, CollectionId collection_id);
+
+  NodeTracker(const NodeTracker&) = delete;
+  NodeTracker& operator=(const NodeTracker&) = delete;
 
   // Returns whether the node has a lease, responds to pings and has no stalled
-  // disk. Any other node is absent.
+  // disk or log. Any other node is absent.
   bool IsLive(const NodeId& node_id) const;
 
   // Requires that `node_id` is a member.
@@ -61,16 +71,22 @@ class NodeTracker {
     ZoneMap log_hosts;
   };
 
+  struct Observations {
+    std::map<NodeId, MonotonicTime> absence_start_times;
+    std::map<NodeId, MonotonicTime> failure_times;
+    std::optional<Zones> zones;  // Of the current view, on demand.
+  };
+
+  std::optional<MonotonicTime> FindLogStallTime(const NodeId& node_id) const;
   const Zones& GetZones() const;
   void UpdateAbsences();
 
   EventLoop& loop_;
   ClusterDirectory& directory_;
   const Duration repair_delay_;
-  ReachabilityMonitor reachability_;
-  std::map<NodeId, MonotonicTime> absence_start_times_;
-  std::map<NodeId, MonotonicTime> failure_times_;
-  mutable std::optional<Zones> zones_;  // Of the current view, on demand.
+  const std::shared_ptr<ReachabilityMonitor> reachability_;
+  const std::shared_ptr<Observations> observations_;
+  const std::optional<CollectionId> collection_id_;
 };
 
 }  // namespace sivf

@@ -16,6 +16,10 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kPingTimeout = 2s;
 constexpr int kMaxFailureCount = 3;
 
+// A log is stalled on a node after this many responses without progress. That
+// exceeds the time for an election or for applying the largest entry.
+constexpr int kLogStallPingCount = 10;
+
 // Lets every node of a minority resign before the first is a candidate again.
 constexpr Duration kResignationDuration = 30s;
 
@@ -23,10 +27,12 @@ constexpr Duration kResignationDuration = 30s;
 
 ReachabilityMonitor::ReachabilityMonitor(const NodeContext& node,
                                          ClusterDirectory& directory,
+                                         const CollectionRegistry& registry,
                                          const WorkerRoutes& routes,
                                          std::function<void()> on_change)
     : node_(node),
       directory_(directory),
+      registry_(registry),
       routes_(routes),
       on_change_(std::move(on_change)) {
   directory_.Subscribe([this] { StartMissingPings(); });
@@ -40,6 +46,22 @@ bool ReachabilityMonitor::IsUnreachable(const NodeId& node_id) const {
 bool ReachabilityMonitor::IsStalled(const NodeId& node_id) const {
   return stalled_node_ids_.contains(node_id) &&
          2 * stalled_node_ids_.size() < failure_counts_.size();
+}
+
+std::optional<MonotonicTime> ReachabilityMonitor::FindLogStallTime(
+    CollectionId collection_id, const NodeId& node_id) const {
+  const auto get_stall_time = [&](const LogLags& lags) {
+    const auto lag = lags.find(collection_id);
+    return lag == lags.end() ? std::nullopt : lag->second.stall_time;
+  };
+  const auto entry = log_lags_.find(node_id);
+  if (entry == log_lags_.end()) return std::nullopt;
+  const size_t stalled_count =
+      std::ranges::count_if(log_lags_, [&](const auto& other) {
+        return get_stall_time(other.second).has_value();
+      });
+  if (2 * stalled_count >= failure_counts_.size()) return std::nullopt;
+  return get_stall_time(entry->second);
 }
 
 bool ReachabilityMonitor::ShouldPing(const NodeId& node_id) const {
@@ -67,17 +89,24 @@ Task<> ReachabilityMonitor::PingRepeatedly(NodeId node_id) {
         node_id, kPing, {}, start_time + kPingTimeout);
     const bool is_reachable = response.ok() || node_id == node_.node_id;
     SetFailureCount(node_id, is_reachable ? 0 : failure_counts_[node_id] + 1);
-    if (response.ok()) SetStalled(node_id, response->is_disk_stalled());
+    if (response.ok()) {
+      SetStalled(node_id, response->is_disk_stalled());
+      UpdateLogLags(node_id, *response);
+    }
     if (LacksDirectLink(node_id) && IsInMinority()) {
       Spawn(loop, ResignTemporarily("most nodes are unreachable"));
     } else if (node_id == node_.node_id && IsStalled(node_id) &&
                HasOtherCandidate()) {
       Spawn(loop, ResignTemporarily("the disk is stalled"));
+    } else if (node_id == node_.node_id && HasStalledLog(node_id) &&
+               HasCandidateWithoutLag()) {
+      Spawn(loop, ResignTemporarily("this node cannot follow a log"));
     }
     co_await SleepFor(loop, start_time + kPingInterval - loop.GetTime());
   }
   SetFailureCount(node_id, 0);
   SetStalled(node_id, false);
+  log_lags_.erase(node_id);
   failure_counts_.erase(node_id);
   if (!stalled_node_ids_.empty()) on_change_();
 }
@@ -103,6 +132,55 @@ void ReachabilityMonitor::SetStalled(const NodeId& node_id, bool is_stalled) {
     stalled_node_ids_.erase(node_id);
   }
   on_change_();
+}
+
+void ReachabilityMonitor::UpdateLogLags(const NodeId& node_id,
+                                        const proto::Ping& response) {
+  LogLags previous_lags = std::exchange(log_lags_[node_id], {});
+  LogLags& lags = log_lags_[node_id];
+  for (const proto::Ping::LaggingLog& log : response.lagging_logs()) {
+    const auto collection =
+        registry_.GetCollections().find(log.collection_id());
+    if (collection == registry_.GetCollections().end()) continue;
+    LogLag& lag = lags[log.collection_id()] =
+        previous_lags[log.collection_id()];
+    // A node that is not behind this one delays none of this controller's
+    // tasks.
+    const bool is_current =
+        node_id != node_.node_id &&
+        log.applied_index() >= collection->second->GetLatestSnapshot().index;
+    if (is_current || log.applied_index() != lag.applied_index) {
+      lag = {.applied_index = log.applied_index()};
+    } else if (!lag.stall_time.has_value() &&
+               ++lag.ping_count == kLogStallPingCount) {
+      LogWarning(
+          "node %s cannot follow the log of collection %s beyond index %d",
+          node_id, collection->second->GetName(), lag.applied_index);
+      lag.stall_time = node_.loop.GetTime();
+    }
+  }
+  if (lags.empty()) log_lags_.erase(node_id);
+}
+
+bool ReachabilityMonitor::HasStalledLog(const NodeId& node_id) const {
+  const auto entry = log_lags_.find(node_id);
+  return entry != log_lags_.end() &&
+         std::ranges::any_of(entry->second, [](const auto& lag) {
+           return lag.second.stall_time.has_value();
+         });
+}
+
+// Each change of controller restarts the jobs of all collections, so the role
+// must not circulate among nodes that each lack some log.
+bool ReachabilityMonitor::HasCandidateWithoutLag() const {
+  return std::ranges::any_of(
+      directory_.GetView()->members, [&](const auto& entry) {
+        const auto& [node_id, member] = entry;
+        return member.is_live && member.registration.is_controller() &&
+               !member.IsRemovedOrIncompatible() && !LacksDirectLink(node_id) &&
+               !stalled_node_ids_.contains(node_id) &&
+               !log_lags_.contains(node_id);
+      });
 }
 
 bool ReachabilityMonitor::HasOtherCandidate() const {

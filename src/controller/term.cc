@@ -15,7 +15,10 @@ bool ControllerContext::IsElected() const {
 
 Term::Term(ControllerContext& context, std::shared_ptr<Collection> collection,
            LogIndex token)
-    : context_(context), collection_(std::move(collection)), token_(token) {}
+    : context_(context),
+      collection_(std::move(collection)),
+      token_(token),
+      nodes_(context.nodes, collection_->GetId()) {}
 
 bool Term::IsActive() {
   is_active_ = is_active_ && context_.IsElected() && !collection_->IsClosed() &&

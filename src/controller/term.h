@@ -41,7 +41,8 @@ class Term {
 
   ControllerContext& GetContext() const { return context_; }
   EventLoop& GetLoop() const { return context_.loop; }
-  NodeTracker& GetNodes() const { return context_.nodes; }
+  const NodeTracker& GetNodes() const { return nodes_; }
+  NodeTracker& GetNodes() { return nodes_; }
   const std::shared_ptr<Collection>& GetCollection() const {
     return collection_;
   }
@@ -84,6 +85,7 @@ class Term {
   ControllerContext& context_;
   const std::shared_ptr<Collection> collection_;
   const LogIndex token_;
+  NodeTracker nodes_;
   bool is_active_ = true;
   LogIndex refreshed_restart_index_ = 0;
   LogIndex address_index_ = 0;

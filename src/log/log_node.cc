@@ -210,6 +210,7 @@ LogStatus LogNode::GetStatus() const {
   status.has_been_caught_up = has_been_caught_up_;
   status.is_instance_stored = is_instance_stored_ || !IsMemberNode();
   status.can_write = context_.storage_status.ok();
+  status.has_load_failed = !context_.is_loaded && !status.can_write;
   status.is_disk_full = IsMemberNode() && IsDiskFull(context_.disk_space);
   if (IsMemberNode() && IsAdmissionRecent() &&
       context_.GetTime() < context_.leader_expiry_time) {

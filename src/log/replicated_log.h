@@ -97,6 +97,8 @@ struct LogStatus {
   bool is_instance_stored = false;
   bool can_write = false;     // Whether the last access to the files succeeded.
   bool is_disk_full = false;  // False unless this node is a replica.
+  // Whether every attempt of this process to load the files has failed.
+  bool has_load_failed = false;
   // Whether a quorum of replicas have disks that are neither full nor failing.
   // Unset unless this node is a replica that has a leader and a read index.
   std::optional<bool> is_quorum_writable;

@@ -125,7 +125,8 @@ void SimulatedTransport::DeliverRequest(
     const std::shared_ptr<const Request>& request) {
   SimulatedNetwork& network = request->network;
   if (request->source != request->target &&
-      network.blocked_call_targets_.contains(request->target)) {
+      (network.blocked_call_sources_.contains(request->source) ||
+       network.blocked_call_targets_.contains(request->target))) {
     return;
   }
   const auto entry = network.transports_.find(request->target);

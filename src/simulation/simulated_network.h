@@ -52,6 +52,14 @@ class SimulatedNetwork {
     blocked_call_targets_.insert(target);
   }
 
+  // Loses the requests of `source` to other hosts, but no response.
+  void BlockOutgoingCalls(const HostName& source) {
+    blocked_call_sources_.insert(source);
+  }
+  void UnblockOutgoingCalls(const HostName& source) {
+    blocked_call_sources_.erase(source);
+  }
+
   // Returns the size of the largest request or response so far, by method ID.
   const std::map<uint16_t, size_t>& GetMaxMessageByteCounts() const {
     return max_message_byte_counts_;
@@ -70,6 +78,7 @@ class SimulatedNetwork {
   NetworkConditions conditions_;
   std::map<uint16_t, size_t> max_message_byte_counts_;
   std::set<std::pair<HostName, HostName>> blocked_links_;
+  std::set<HostName> blocked_call_sources_;
   std::set<HostName> blocked_call_targets_;
   std::map<HostName, class SimulatedTransport*> transports_;
 };

@@ -48,6 +48,7 @@ struct CollectionContext {
   FileTransfer transfer;
   FileCache cache;
   LoadCounter load_counter{node.loop.GetTime()};
+  LogIndex required_index = 0;  // The highest `min_index` of any task.
 };
 
 }  // namespace sivf

@@ -209,6 +209,17 @@ class WorkerImpl final : public Worker {
   Task<absl::StatusOr<proto::Ping>> AnswerPing() const {
     proto::Ping response;
     response.set_is_disk_stalled(disk_monitor_.IsStalled());
+    for (const auto& [collection_id, opened] : collections_) {
+      const Collection& collection = *opened.context->collection;
+      const LogIndex applied_index = collection.GetLatestSnapshot().index;
+      if (applied_index < opened.context->required_index ||
+          (!collection.HasFencedEarlierProcess() &&
+           collection.GetLog().GetStatus().has_load_failed)) {
+        proto::Ping::LaggingLog& log = *response.add_lagging_logs();
+        log.set_collection_id(collection_id);
+        log.set_applied_index(applied_index);
+      }
+    }
     co_return response;
   }
 
@@ -271,6 +282,8 @@ class WorkerImpl final : public Worker {
     SIVF_CO_ASSIGN_OR_RETURN(const OpenedCollection opened,
                              co_await Resolve(scope.collection_id(), deadline));
     CollectionContext& context = *opened.context;
+    context.required_index =
+        std::max(context.required_index, scope.min_index());
     SIVF_CO_RETURN_IF_ERROR(
         co_await context.collection->GetLog().WaitUntilApplied(
             std::max(scope.min_index(), scope.owner_id()), deadline));
