@@ -12,6 +12,8 @@ the drop is a later entry of the same log.
 |---|---|
 | Size `disk_reserve` for the upserts in progress | Up to 160 MiB per file system, and small disks cannot spare that. |
 | Let two replicas allocate a large entry's space before the leader appends it | Preferred: the upsert gets 429 instead. It costs a round trip per large write and a new request. |
+| Measure the free space again before a large entry | It would pass the test, but only shortens the race. Several smaller upserts can also exceed the reserve together. |
+| Record the drop in the catalog alone | A node with a stale catalog could serve the collection after the drop was acknowledged. |
 | Discard the entry | Unsafe without a new epoch, since a replica may have stored it. |
 
 **Test.** `tests/known_bugs/storage/large_write_blocks_drop_on_full_disks.py`, expected to fail.
