@@ -1,6 +1,6 @@
 # Untrained tails exceed the memory budget
 
-**Known from** [the fix for permanent 429](bug-untrained-tails-refuse-upserts.md), and reproduced by a model-run test on real processes. **Open.**
+**Known from** [the fix for permanent 429](bug-untrained-tails-refuse-upserts.md), and reproduced by a model-run test on real processes.
 
 **Symptom.** With a budget of 512 MiB, 80 collections get 2,500 rows of dimension 768 each. No upsert is refused, and a node has 586 MiB of tails and uses
 1,361 MiB. With one collection, 44 of the 80 upserts got 429, and the node used 281 MiB at the end.
@@ -9,7 +9,15 @@
 
 **Failed attempt.** c95d53e counted all tails. Nothing freed the small ones, so ordinary upserts got 429 permanently.
 
-**Fix to try.** Above the limit, train the largest untrained tails early, and count those whose training is due. The controller needs the total of all
-collections for that. Their searches would become approximate, and a collection with a `list_count` would keep a model of too few rows.
+**Fix.** An upsert into an untrained collection sums the other untrained tails. From the limit, its coordinator submits the first training of the largest
+ones, and from twice the limit it answers 429. The node that refuses also submits the jobs that end the refusal; the controller might have a larger budget and
+never act. The target's own tail is exempt, so a lone first load is trained at the usual size.
 
-**Test.** `tests/known_bugs/storage/untrained_tails_exceed_memory_budget.py`, expected to fail.
+**Cost.** Above the limit, collections are trained earlier, so their searches become approximate. One with a `list_count` may keep a model of few rows, so those
+are trained only if they reach the limit by themselves. Each upsert into an untrained collection iterates over all collections.
+
+**Tests.** `TailBudgetTest.BoundsManyUntrainedTailsAndAdmitsEveryUpsertAfterRetries` and `RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow` fail without the
+fix. `untrained_tails_exceed_memory_budget.py` passes.
+
+**Measured.** The script ends with 168 MiB of tails and no 429. The process still uses 945 MiB directly after the load, since the budget is no cap. With 200
+collections, it used 778 MiB then, and 624 MiB 20 s later.

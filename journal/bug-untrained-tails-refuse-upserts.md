@@ -11,6 +11,6 @@ writes, because it ran before the session table.
 `auto_compaction` off also count for such collections. Before a write with a session is refused, the coordinator takes a fresh snapshot and looks the
 write up in the session table.
 
-**Cost.** As in 0695b4c, many untrained tails can exceed the budget. Trained tails can still cause 429 until their flush, which is due after 30 or 60 s.
+**Cost.** Untrained tails needed [a limit of their own](bug-untrained-tails-exceed-budget.md). Trained tails can still cause 429 until their flush, which is due after 30 or 60 s.
 
 **Tests.** `TailBudgetTest.AdmitsUpsertsIntoTailWhoseTrainingIsNotDue`, `TailBudgetTest.AcknowledgesRetryOfAppliedWriteAtTheLimit`.

@@ -235,7 +235,7 @@ class Coordinator final : public Service {
   std::optional<std::set<CollectionId>> initial_collection_ids_;
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;
-  const TailBudget tail_budget_;
+  TailBudget tail_budget_;
   TailPassQueue tail_passes_{context_.loop, context_.query_executor};
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;

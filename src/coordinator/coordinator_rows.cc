@@ -58,11 +58,11 @@ Service::Result<T> ConfirmRefusal(Collection& collection,
 
 // Exempts a write that adds no rows because its session answers it, such as the
 // retry of an applied write.
-Task<absl::Status> CheckTailBudget(const TailBudget& tail_budget,
+Task<absl::Status> CheckTailBudget(TailBudget& tail_budget,
                                    Collection& collection,
                                    const proto::WriteRows& write,
                                    MonotonicTime deadline) {
-  const absl::Status status = tail_budget.CheckUpsert(collection);
+  const absl::Status status = tail_budget.AdmitUpsert(collection);
   if (status.ok() || write.session_id() == 0) co_return status;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       write.session_id(), write.sequence_number(), deadline);
@@ -71,10 +71,9 @@ Task<absl::Status> CheckTailBudget(const TailBudget& tail_budget,
 
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
-    const NodeContext& context, const TailBudget& tail_budget,
-    Collection& collection, proto::Command& command,
-    const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
-    MonotonicTime deadline) {
+    const NodeContext& context, TailBudget& tail_budget, Collection& collection,
+    proto::Command& command, const RequestVectors& vectors,
+    const std::optional<WriteIdentity>& identity, MonotonicTime deadline) {
   if (identity.has_value()) {
     const auto session = EntryHandle::Parse(identity->session_id);
     if (!session || session->collection_id != collection.GetId()) {

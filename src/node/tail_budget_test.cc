@@ -1,6 +1,8 @@
 // The memory limit of the tails, in a simulation.
 
+#include <algorithm>
 #include <numeric>
+#include <string>
 #include <vector>
 
 #include "base/test_support.h"
@@ -30,6 +32,49 @@ class TailBudgetTest : public testing::Test {
                   std::vector<float>(kBatchRowCount * kDimension, 1)};
     std::iota(rows.ids.begin(), rows.ids.end(), batch_index * kBatchRowCount);
     return nodes_.UpsertRows(0, name, rows);
+  }
+
+  // Creates collections with auto_compaction, and returns their names.
+  std::vector<std::string> CreateCollections(int count, uint32_t list_count) {
+    proto::CollectionSettings settings;
+    settings.set_dimension(kDimension);
+    settings.set_auto_compaction(true);
+    settings.set_list_count(list_count);
+    std::vector<std::string> names;
+    for (int i = 0; i < count; ++i) {
+      names.push_back(absl::StrFormat("untrained-%d-%d", list_count, i));
+      EXPECT_OK(
+          nodes_.Call(0, &Service::CreateCollection, names.back(), settings));
+    }
+    return names;
+  }
+
+  // Retries each ResourceExhausted for up to a minute.
+  absl::Status UpsertBatchWithRetries(const std::string& name) {
+    absl::Status status = UpsertBatch(name.c_str(), 0);
+    for (int i = 0; i < 60 && absl::IsResourceExhausted(status); ++i) {
+      nodes_.RunFor(1s);
+      status = UpsertBatch(name.c_str(), 0);
+    }
+    return status;
+  }
+
+  uint64_t CountStoredTailBytes() {
+    uint64_t byte_count = 0;
+    for (const auto& [id, collection] :
+         nodes_.GetNode(0).GetRegistry().GetCollections()) {
+      byte_count += collection->GetLatestSnapshot().tail.GetStoredByteCount();
+    }
+    return byte_count;
+  }
+
+  bool IsTrained(const std::string& name) {
+    return std::ranges::any_of(
+        nodes_.GetNode(0).GetRegistry().GetCollections(),
+        [&](const auto& entry) {
+          return entry.second->GetName() == name &&
+                 entry.second->GetLatestSnapshot().manifest->models_size() > 0;
+        });
   }
 
   SimulatedNodes nodes_{/*seed=*/1,
@@ -68,6 +113,40 @@ TEST_F(TailBudgetTest, AdmitsUpsertsIntoTailWhoseTrainingIsNotDue) {
   settings.set_auto_compaction(true);
   ASSERT_OK(nodes_.Call(0, &Service::CreateCollection, "untrained", settings));
   for (int i = 0; i < 30; ++i) ASSERT_OK(UpsertBatch("untrained", i));
+}
+
+TEST_F(TailBudgetTest,
+       BoundsManyUntrainedTailsAndAdmitsEveryUpsertAfterRetries) {
+  for (const uint32_t list_count : {0, 1000}) {
+    for (const std::string& name : CreateCollections(40, list_count)) {
+      ASSERT_OK(UpsertBatchWithRetries(name));
+      ASSERT_LT(CountStoredTailBytes(), 2.2 * kLimitBytes);
+    }
+  }
+}
+
+TEST_F(TailBudgetTest, RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow) {
+  const std::vector<std::string> names =
+      CreateCollections(40, /*list_count=*/0);
+  const auto delays = nodes_.GetExecutorDelays();
+  nodes_.GetExecutorDelays().background = {10s, 10s};
+  absl::Status status;
+  for (const std::string& name : names) status = UpsertBatch(name.c_str(), 0);
+  EXPECT_THAT(status,
+              IsError(absl::StatusCode::kResourceExhausted, "tails occupy"));
+  nodes_.GetExecutorDelays() = delays;
+  EXPECT_OK(UpsertBatchWithRetries(names.back()));
+}
+
+TEST_F(TailBudgetTest, TrainsNoTailWithListCountBecauseOfOtherTails) {
+  const std::string fixed_name =
+      CreateCollections(1, /*list_count=*/1000).front();
+  for (int i = 0; i < 5; ++i) ASSERT_OK(UpsertBatch(fixed_name.c_str(), i));
+  for (const std::string& name : CreateCollections(20, /*list_count=*/0)) {
+    ASSERT_OK(UpsertBatchWithRetries(name));
+  }
+  nodes_.RunFor(10s);
+  EXPECT_FALSE(IsTrained(fixed_name));
 }
 
 TEST_F(TailBudgetTest, AcknowledgesRetryOfAppliedWriteAtTheLimit) {

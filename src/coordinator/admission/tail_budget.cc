@@ -2,6 +2,11 @@
 
 #include <algorithm>
 #include <memory>
+#include <utility>
+#include <vector>
+
+#include "base/logging.h"
+#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -9,6 +14,12 @@ namespace {
 // Only a write compacts a tail, so its removed rows must not by themselves
 // cause refusals.
 constexpr uint64_t kRemovedBytesDivisor = 4;
+
+// More first trainings at once would only wait for the workers' build slots.
+constexpr size_t kMaxEarlyTrainingCount = 8;
+
+// Also the least interval between two submissions for one collection.
+constexpr Duration kSubmissionTimeout = 5s;
 
 // Returns whether the tail will be flushed without any further request.
 bool IsFlushExpected(const Snapshot& snapshot) {
@@ -26,6 +37,50 @@ bool HasAutoCompaction(const Collection& collection) {
   return collection.GetLatestSnapshot().manifest->settings().auto_compaction();
 }
 
+bool AwaitsFirstTraining(const Collection& collection) {
+  return HasAutoCompaction(collection) &&
+         collection.GetLatestSnapshot().manifest->current_fingerprint().empty();
+}
+
+uint64_t GetStoredTailBytes(const Collection& collection) {
+  return collection.GetLatestSnapshot().tail.GetStoredByteCount();
+}
+
+// Returns the fewest of `collections` without which the tails of the others
+// store less than `limit_bytes`, the largest first.
+std::vector<std::shared_ptr<Collection>> SelectExcessTails(
+    std::vector<std::shared_ptr<Collection>> collections,
+    uint64_t limit_bytes) {
+  uint64_t total_bytes = 0;
+  for (const auto& collection : collections)
+    total_bytes += GetStoredTailBytes(*collection);
+  if (total_bytes < limit_bytes) return {};
+  // The ID breaks ties, so that all nodes select the same collections.
+  std::ranges::sort(
+      collections, std::ranges::greater(), [](const auto& collection) {
+        return std::pair(GetStoredTailBytes(*collection), collection->GetId());
+      });
+  size_t count = 0;
+  while (count < collections.size() && total_bytes >= limit_bytes) {
+    total_bytes -= GetStoredTailBytes(*collections[count++]);
+  }
+  collections.resize(count);
+  return collections;
+}
+
+// A later upsert repeats a proposal that has failed.
+Task<> ProposeOnce(std::shared_ptr<Collection> collection,
+                   proto::Command command, MonotonicTime deadline) {
+  (co_await collection->Propose(command, deadline)).IgnoreError();
+}
+
+absl::Status MakeRefusal(uint64_t total_bytes, uint64_t max_bytes) {
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the tails occupy %d bytes of this node's memory and their limit is %d; "
+      "retry after compaction, or raise --memory-budget-mib",
+      total_bytes, max_bytes));
+}
+
 // Returns the tail memory of `owner` that counts for an upsert into `target`.
 uint64_t CountTailBytes(Collection& owner, const Collection& target) {
   const uint64_t byte_count = owner.EstimateTailBytes();
@@ -39,15 +94,26 @@ uint64_t CountTailBytes(Collection& owner, const Collection& target) {
 
 }  // namespace
 
-TailBudget::TailBudget(CollectionRegistry& registry, uint64_t limit_bytes)
-    : registry_(registry), limit_bytes_(limit_bytes) {
+TailBudget::TailBudget(EventLoop& loop, const ClusterDirectory& directory,
+                       CollectionRegistry& registry, uint64_t limit_bytes)
+    : loop_(loop),
+      directory_(directory),
+      registry_(registry),
+      limit_bytes_(limit_bytes) {
   registry.AddListener(
       {.on_open = [limit_bytes](const std::shared_ptr<Collection>& collection) {
         collection->SetMaxRemovedTailBytes(limit_bytes / kRemovedBytesDivisor);
       }});
 }
 
-absl::Status TailBudget::CheckUpsert(Collection& collection) const {
+absl::Status TailBudget::AdmitUpsert(Collection& collection) {
+  if (AwaitsFirstTraining(collection)) {
+    SIVF_RETURN_IF_ERROR(LimitUntrainedTails(collection));
+  }
+  return CheckFlushableTails(collection);
+}
+
+absl::Status TailBudget::CheckFlushableTails(Collection& collection) const {
   const auto& collections = registry_.GetCollections();
   const uint64_t own_bytes = CountTailBytes(collection, collection);
   // A smaller tail may have to grow until its flush is due.
@@ -61,10 +127,62 @@ absl::Status TailBudget::CheckUpsert(Collection& collection) const {
   }
   const uint64_t max_bytes = is_large ? limit_bytes_ : 2 * limit_bytes_;
   if (total_bytes < max_bytes) return absl::OkStatus();
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "the tails occupy %d bytes of this node's memory and their limit is %d; "
-      "retry after compaction, or raise --memory-budget-mib",
-      total_bytes, max_bytes));
+  return MakeRefusal(total_bytes, max_bytes);
+}
+
+// The tail of `target` is exempt, so a lone first load reaches its ordinary
+// training. A model of too few rows for a `list_count` is never replaced, so
+// the tails with that setting are trained only if they reach the limit by
+// themselves. At twice the limit, one of the two groups has reached it, so a
+// refusal ends.
+absl::Status TailBudget::LimitUntrainedTails(const Collection& target) {
+  std::erase_if(submission_deadlines_,
+                [now = loop_.GetTime()](const auto& entry) {
+                  return entry.second <= now;
+                });
+  std::vector<std::shared_ptr<Collection>> with_list_count;
+  std::vector<std::shared_ptr<Collection>> without_list_count;
+  uint64_t total_bytes = 0;
+  size_t training_count = 0;
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    const Snapshot& snapshot = collection->GetLatestSnapshot();
+    if (id == target.GetId() || !AwaitsFirstTraining(*collection) ||
+        snapshot.tail.GetRowCount() == 0) {
+      continue;
+    }
+    total_bytes += GetStoredTailBytes(*collection);
+    if (IsFlushExpected(snapshot) || submission_deadlines_.contains(id)) {
+      ++training_count;
+    } else if (snapshot.manifest->settings().list_count() == 0) {
+      without_list_count.push_back(collection);
+    } else {
+      with_list_count.push_back(collection);
+    }
+  }
+  for (auto* group : {&without_list_count, &with_list_count}) {
+    for (const auto& collection :
+         SelectExcessTails(std::move(*group), limit_bytes_)) {
+      if (training_count++ < kMaxEarlyTrainingCount)
+        SubmitFirstTraining(collection);
+    }
+  }
+  if (total_bytes < 2 * limit_bytes_) return absl::OkStatus();
+  return MakeRefusal(total_bytes, 2 * limit_bytes_);
+}
+
+void TailBudget::SubmitFirstTraining(
+    const std::shared_ptr<Collection>& collection) {
+  const MonotonicTime deadline = loop_.GetTime() + kSubmissionTimeout;
+  submission_deadlines_[collection->GetId()] = deadline;
+  LogInfo(
+      "collection %s: training early, because the untrained tails exceed %d "
+      "bytes",
+      collection->GetName(), limit_bytes_);
+  proto::Command command;
+  command.mutable_submit_job()->mutable_job()->set_kind(proto::Job::COMPACT);
+  command.mutable_submit_job()->set_may_use_reserved_slot(
+      CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
+  Spawn(loop_, ProposeOnce(collection, std::move(command), deadline));
 }
 
 }  // namespace sivf

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 
 #include "base/status.h"
 #include "metadata/collection_registry.h"
@@ -13,7 +15,8 @@ namespace sivf {
 class TailBudget {
  public:
   // Requires that the loop has not run since `registry` was constructed.
-  TailBudget(CollectionRegistry& registry, uint64_t limit_bytes);
+  TailBudget(EventLoop& loop, const ClusterDirectory& directory,
+             CollectionRegistry& registry, uint64_t limit_bytes);
 
   // Returns ResourceExhausted if the total has reached the limit and
   // `collection` holds half of the limit, or if the total has reached twice the
@@ -22,11 +25,23 @@ class TailBudget {
   // Only memory that is freed without a further request counts, so a refusal
   // ends by itself. If `collection` has auto_compaction off, the tails of all
   // such collections count too.
-  absl::Status CheckUpsert(Collection& collection) const;
+  //
+  // If `collection` awaits its first training, the other such tails have a
+  // limit of their own: from the limit, this submits the first trainings of the
+  // largest ones, and from twice the limit, it returns ResourceExhausted.
+  absl::Status AdmitUpsert(Collection& collection);
 
  private:
+  absl::Status CheckFlushableTails(Collection& collection) const;
+  absl::Status LimitUntrainedTails(const Collection& target);
+  void SubmitFirstTraining(const std::shared_ptr<Collection>& collection);
+
+  EventLoop& loop_;
+  const ClusterDirectory& directory_;
   const CollectionRegistry& registry_;
   const uint64_t limit_bytes_;
+  // The deadlines of the recent calls of SubmitFirstTraining.
+  std::map<CollectionId, MonotonicTime> submission_deadlines_;
 };
 
 }  // namespace sivf
