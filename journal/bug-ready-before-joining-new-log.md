@@ -7,17 +7,16 @@
 **Cause.** Readiness skipped a new collection until 10 s after the node had learned of the log's first leader.
 
 **Fix.** A replica that has not joined is exempt for only 1 s after the log's first commit. Until it knows of that commit, it reads the log's record in etcd every 250 ms.
-A creation waits 2 s for the third replica, so that one has joined or is unready when the creation is acknowledged. The first commit needs two joined replicas,
-so this rule fails at most one node per creation.
+A creation waits at least 2 s for the third replica, so that one has joined, awaits only syncs, or is unready when the creation is acknowledged. The first commit needs
+two joined replicas, so this rule fails at most one node per creation.
 
 **Rejected.** Without any delay, the slowest replica would be unready for some milliseconds of most creations.
 
-**Cost.** A replica that needs over 1 s more than the other two is unready until it has joined. Each replica of a log that never had a leader reads etcd four times per second.
+**Cost.** A replica that does not follow the leader 1 s after the first commit is unready until it has joined. Each replica of a log that never had a leader reads etcd four times per second.
 
 **Limit.** A replica that reaches neither its peers nor etcd cannot know of the collection. `sivf ready` fails there.
 
 **Test.** `ReadinessTest.CutOffReplicaIsUnreadyOnceACreationIsAcknowledged` fails without the fix. The original script and its control pass.
 
 **A bug that the fix caused.** In an independent model-run test, 100 concurrent creations with syncs of 300 ms made all three nodes unready for about 1 s.
-The fix stays, because the old bug could end in a forced recovery. Keeping the limit of 10 s while a replica hears from its leader was not tried.
-`tests/known_bugs/log/concurrent_creations_fail_readiness_of_all_nodes.py` is expected to fail.
+That is [fixed too](bug-concurrent-creations-fail-readiness.md).

@@ -16,8 +16,9 @@ constexpr Duration kRecoveryPollInterval = 10ms;
 // How long all nodes may need, on slow disks, to join a log that has a leader.
 constexpr Duration kStartDuration = 10s;
 
-// How long a replica may join a new log after the other two. With the interval
-// at which it reads the store, this is less than a creation waits for it.
+// How long a replica may join a new log after the other two, unless it awaits
+// only syncs. With the interval at which it reads the store, this is less than
+// a creation waits for it.
 constexpr Duration kJoinTimeout = 1s;
 constexpr Duration kStartPollInterval = 250ms;
 
@@ -334,13 +335,28 @@ Task<> LogNode::RecordEndOfStart() {
   const auto has_joined = [&] {
     return !IsMemberNode() || (replica.IsRecovered() && replica.IsAdmitted());
   };
-  if (co_await context_.WaitUntil(start_time + kJoinTimeout, has_joined)) {
-    co_await context_.WaitUntil(start_time + kStartDuration, [&] {
-      return GetExcludedNodeId(replica.GetCommittedConfiguration()) ==
-             context_.node.node_id;
-    });
+  const auto is_excluded = [&] {
+    return GetExcludedNodeId(replica.GetCommittedConfiguration()) ==
+           context_.node.node_id;
+  };
+  const MonotonicTime end_time = start_time + kStartDuration;
+  bool is_joined =
+      co_await context_.WaitUntil(start_time + kJoinTimeout, has_joined);
+  while (!is_joined && IsJoining() && !is_excluded() &&
+         context_.GetTime() < end_time) {
+    is_joined = co_await context_.WaitUntil(
+        context_.GetTime() + kHeartbeatInterval, has_joined);
   }
+  if (is_joined) co_await context_.WaitUntil(end_time, is_excluded);
   is_starting_ = false;
+}
+
+bool LogNode::IsJoining() const {
+  const Replica& replica = context_.replica;
+  const MonotonicTime now = context_.GetTime();
+  return !context_.is_dropped && context_.storage_status.ok() &&
+         !replica.NeedsRecoveryTarget() && now < context_.leader_expiry_time &&
+         (replica.IsLeader() || now < context_.replication_expiry_time);
 }
 
 Task<> LogNode::WaitUntilStarted() {

@@ -74,6 +74,9 @@ class LogNode final : public ReplicatedLog,
   Task<> RecordEndOfStart();
   Task<> WaitUntilStarted();
   bool IsStarted() const;
+  // Whether this replica follows a confirmed leader that reaches a quorum, so
+  // that it needs only syncs to be recovered and admitted.
+  bool IsJoining() const;
   // Polls the store on a replica until it names no earlier instance.
   Task<> ConfirmInstanceIsStored();
   bool IsMemberNode() const;

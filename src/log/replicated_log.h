@@ -85,7 +85,8 @@ struct LogStatus {
   // Whether this node knows that the log has had a leader.
   bool is_started = false;
   // True until some seconds after that, or until this node's exclusion. On a
-  // replica that has not joined the log, it lasts only one second.
+  // replica that has not joined the log and awaits more than syncs, it lasts
+  // only one second.
   bool is_starting = false;
   // Whether this process has applied a read index obtained after it started.
   bool has_applied_read_index = false;

@@ -139,6 +139,41 @@ TEST_P(ReadinessTest, CutOffReplicaIsUnreadyOnceACreationIsAcknowledged) {
   EXPECT_TRUE(nodes.WaitUntilReady());
 }
 
+TEST_P(ReadinessTest, NodesStayReadyDuringConcurrentCreationsOnSlowDisks) {
+  constexpr size_t kCollectionCount = 30;
+  SimulatedNodes nodes(GetParam(), 3);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  nodes.GetExecutorDelays().disk = {10ms, 1200ms};
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  for (size_t i = 0; i < kCollectionCount; ++i) {
+    Spawn(nodes.GetContext(i % 3).loop,
+          nodes.GetService(i % 3).CreateCollection(
+              absl::StrFormat("items%d", i), settings),
+          [](const auto& /*description*/) {});
+  }
+  for (Duration elapsed = 0s; elapsed < 20s; elapsed += 50ms) {
+    nodes.RunFor(50ms);
+    for (size_t i = 0; i < 3; ++i) {
+      ASSERT_OK(nodes.GetService(i).CheckReadiness()) << "node " << i;
+    }
+  }
+  EXPECT_EQ(nodes.GetService(0).DescribeCluster()->collections.size(),
+            kCollectionCount);
+}
+
+TEST_P(ReadinessTest, UnwritableReplicaIsUnreadyOnceACreationIsAcknowledged) {
+  SimulatedNodes nodes(GetParam(), 3);
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  nodes.RunFor(1s);
+  nodes.GetFileSystem(2).SetSyncFailing(true);
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, "items", settings));
+  EXPECT_FALSE(nodes.GetService(2).CheckReadiness().ok());
+}
+
 TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
   const std::vector<size_t> replicas = GetReplicaIndexes();
   size_t restarted = 0;
