@@ -304,6 +304,31 @@ TEST_P(LogInstancesTest, ExcludedReplicaCountsOnlyAfterBothOthersRevoke) {
   ExpectFreshRead(other_follower_);
 }
 
+// The former leader, the excluded replica and the store end in the same states
+// as if the follower had merely failed. The two losses of state do not overlap.
+TEST_P(LogInstancesTest, FormerLeaderCannotRevokeAnExclusionWithAnOlderStore) {
+  StartCluster(3);
+  ExcludeOtherFollower();
+  cluster_->RunFor(5s);
+  const SimulatedStore::Image image = cluster_->GetStore().GetImage();
+  cluster_->PauseNode(leader_);
+  const size_t replacement = StartReplacement(leader_, {follower_});
+  AppendEntries(replacement, 3);
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  cluster_->RunFor(5s);
+  ASSERT_TRUE(cluster_->GetLog(replacement).GetStatus().is_instance_stored);
+
+  cluster_->IsolateNode(replacement);
+  cluster_->IsolateNode(follower_);
+  cluster_->GetStore().RestoreImage(image);
+  cluster_->StartNode(other_follower_);
+  cluster_->GetContext(other_follower_)
+      .transport.SetAddress(cluster_->GetNodeId(leader_),
+                            cluster_->GetAddress(leader_));
+  cluster_->ResumeNode(leader_);
+  ExpectNoReadOrWrite(leader_);
+}
+
 TEST_P(LogInstancesTest, ExcludedReplicaIsNotCaughtUpBeforeItLearnsOfThat) {
   StartCluster(3);
   for (const size_t node : {follower_, leader_}) {

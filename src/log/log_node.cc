@@ -110,6 +110,23 @@ Task<absl::Status> LogNode::WaitUntilReplicasRecover(MonotonicTime deadline) {
   co_return context_.MakeWaitError("all replicas to recover");
 }
 
+Task<absl::Status> LogNode::WaitUntilSuspensionsEnd(MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  const auto have_ended = [this] {
+    const Configuration& committed =
+        context_.replica.GetCommittedConfiguration();
+    return std::ranges::none_of(
+        committed.replica_node_ids(), [&](const NodeId& node_id) {
+          return IsSuspended(committed, node_id) &&
+                 node_id != GetExcludedNodeId(committed);
+        });
+  };
+  if (co_await context_.WaitUntil(deadline, have_ended)) {
+    co_return absl::OkStatus();
+  }
+  co_return context_.MakeWaitError("the admission or exclusion of a replica");
+}
+
 Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
                                            NodeId new_node_id,
                                            MonotonicTime deadline,

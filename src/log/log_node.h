@@ -39,6 +39,7 @@ class LogNode final : public ReplicatedLog,
   Task<absl::Status> WaitUntilApplied(LogIndex index,
                                       MonotonicTime deadline) override;
   Task<absl::Status> WaitUntilReplicasRecover(MonotonicTime deadline) override;
+  Task<absl::Status> WaitUntilSuspensionsEnd(MonotonicTime deadline) override;
   Task<absl::Status> ReplaceReplica(NodeId old_node_id, NodeId new_node_id,
                                     MonotonicTime deadline,
                                     ReplacementCheck check) override;

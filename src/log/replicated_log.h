@@ -147,6 +147,12 @@ class ReplicatedLog {
   virtual Task<absl::Status> WaitUntilReplicasRecover(
       MonotonicTime deadline) = 0;
 
+  // Yields OK once each replica is counted or excluded in the committed
+  // configuration. The other two can recover without an excluded replica, but
+  // not without one that is only suspended.
+  virtual Task<absl::Status> WaitUntilSuspensionsEnd(
+      MonotonicTime deadline) = 0;
+
   using ReplacementCheck = std::function<Task<absl::Status>()>;
 
   // Replaces one replica. Yields OK once the new configuration is stable. Calls

@@ -174,6 +174,35 @@ TEST_P(ReadinessTest, UnwritableReplicaIsUnreadyOnceACreationIsAcknowledged) {
   EXPECT_FALSE(nodes.GetService(2).CheckReadiness().ok());
 }
 
+TEST_P(ReadinessTest, NewLogSurvivesALostDiskIfAReplicaMissedTheCreation) {
+  for (const bool is_paused : {false, true}) {
+    SimulatedNodes nodes(GetParam(), 3);
+    ASSERT_TRUE(nodes.WaitUntilReady());
+    nodes.RunFor(1s);
+    is_paused ? nodes.PauseNode(2) : nodes.CrashNode(2);
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    ASSERT_OK(nodes.Call(0, &Service::CreateCollection, "items", settings));
+    RowBatch rows;
+    rows.dimension = 2;
+    rows.ids = {7};
+    rows.values = {1, 2};
+    ASSERT_OK(nodes.UpsertRows(0, "items", rows));
+    ASSERT_OK_AND_ASSIGN(CollectionDescription description,
+                         nodes.Call(0, &Service::DescribeCollection, "items"));
+    const size_t leader = std::stoul(description.log_node_ids[0].substr(1));
+
+    nodes.CrashNode(leader);
+    nodes.GetFileSystem(leader).Wipe();
+    nodes.StartNode(leader);
+    nodes.RestartNode(2);
+    ASSERT_TRUE(nodes.WaitUntilReady(30s)) << "is_paused=" << is_paused;
+    ASSERT_OK_AND_ASSIGN(description,
+                         nodes.Call(2, &Service::DescribeCollection, "items"));
+    EXPECT_EQ(description.row_count, 1);
+  }
+}
+
 TEST_P(ReadinessTest, RestartedNodeIsUnreadyWhilePeersHaveAStaleAddress) {
   const std::vector<size_t> replicas = GetReplicaIndexes();
   size_t restarted = 0;

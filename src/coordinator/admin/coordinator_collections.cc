@@ -23,8 +23,10 @@ namespace {
 // Bounds the delay that the check for a deleted collection adds to a refusal.
 constexpr Duration kDeletionCheckTimeout = 200ms;
 
-// Bounds the delay that a failed log replica adds to a collection's creation.
+// Bound how long a creation waits for all log replicas to join, and for the
+// exclusion of one that has not, which takes 3 to 4 s.
 constexpr Duration kNewReplicaTimeout = 2s;
+constexpr Duration kExclusionTimeout = 4500ms;
 
 constexpr Duration kQuorumReadTimeout = 3s;
 
@@ -237,11 +239,15 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
     const auto collection =
         co_await registry_.ResolveId(entry.collection_id(), deadline);
     if (collection.ok()) {
-      (co_await (*collection)
-           ->GetLog()
-           .WaitUntilReplicasRecover(std::min(
-               deadline, context_.loop.GetTime() + kNewReplicaTimeout)))
-          .IgnoreError();
+      ReplicatedLog& log = (*collection)->GetLog();
+      const MonotonicTime start_time = context_.loop.GetTime();
+      absl::Status status = co_await log.WaitUntilReplicasRecover(
+          std::min(deadline, start_time + kNewReplicaTimeout));
+      if (!status.ok()) {
+        status = co_await log.WaitUntilSuspensionsEnd(
+            std::min(deadline, start_time + kExclusionTimeout));
+      }
+      status.IgnoreError();
     }
   }
 
