@@ -20,9 +20,31 @@ states. The second must serve without an operator, as after any power loss, so t
 before each acknowledgment would stop writes whenever one replica and etcd are down, although writes must continue without etcd while the leader
 lives. It would not even help if whole machines are restored, since their etcd members are rolled back with them.
 
-**Cost.** While a replica is excluded, one entry and one write to etcd per 3 s for each log that receives writes.
+**Failed attempts.** With an intact etcd, the leader can delay each commit until the third replica has synced it or etcd has stored its position. A first attempt waited up to
+500 ms for either. It passed the script, and was withheld for its load on etcd. A second one stored only positions that two replicas had synced, so that a power loss
+cannot look like a rollback. It bypassed etcd for 10 s once that had taken 100 ms, which limits a slow or absent etcd to one delayed write in 10 s (104 ms measured).
+
+The table has the median upsert of one sequential writer over 5 s, and the revisions that etcd received. Each row is one run of three nodes and three members on
+one overloaded machine, so differences of a few milliseconds are noise. The lag timeout is how long the leader waits for a responding third replica before it uses etcd. The last column is
+the result when both replicas are rolled back by one write, with the third down.
+
+| Variant | All replicas up | Third replica's syncs take 50 ms | Third replica down | Rollback |
+|---|---|---|---|---|
+| Unchanged | 5.8 ms, 0 revisions | 5.7 ms, 0 | 3.7 ms, 1 | Silent loss |
+| Lag timeout 500 ms | 6.3 ms, 0 | 57.6 ms, 0 | 16.5 ms, 280 for 277 writes | Refused; the script passes |
+| Lag timeout 5 ms | 6.7 ms, 27 | 22.4 ms, 201 for 201 writes | 12.8 ms, 354 for 351 writes | Run with etcd down: silent loss |
+| The same, at most one revision per 3 s | 5.0 ms, 1 | 5.1 ms, 2 | 4.2 ms, 3 | Silent loss |
+
+None was kept. When two replicas have synced a write, the leader cannot tell a slow third replica from a failed one, and has three choices:
+
+- It waits. One slow disk then sets the latency of all writes, here tenfold.
+- It writes to etcd. That was 56 to 71 revisions per second for one collection with a replica down, and 5 in a healthy cluster. At about 190 bytes of key and value, they fill
+  etcd's default quota of 2 GiB in about two days unless it compacts, which an external etcd does not by default. A full etcd refuses every election, of all collections.
+- It acknowledges. Every limit on the rate or the wait does so for some writes, and the last column shows their loss.
+
+**Cost of the present detection.** While a replica is excluded, one entry and one write to etcd per 3 s for each log that receives writes.
 
 **Test.** `tests/known_bugs/known/k16_two_rolled_back_replicas_lose_writes.py`, expected to fail.
 
 **Independent check.** A model-run review found the argument sound only for three nodes whose etcd is unreachable or rolled back too. With an intact etcd, the leader
-could record each write there while only two replicas have it, at a cost in latency. That fix was not attempted. A fourth node also has evidence, which only it uses.
+could record each write there while only two replicas have it, at a cost in latency. The attempts above followed it, and have had no independent review. A fourth node also has evidence, which only it uses.
