@@ -98,8 +98,12 @@ Task<> LogStorage::Run() {
   while (is_checkpoint_in_use_) {
     co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
   }
-  SetStorageStatus(
-      co_await RunOnDisk([this] { return files_.RemoveDirectory(); }));
+  while (true) {
+    SetStorageStatus(
+        co_await RunOnDisk([this] { return files_.RemoveDirectory(); }));
+    if (context_.storage_status.ok()) co_return;
+    co_await SleepFor(context_.node.loop, kDirectoryRemovalRetryDelay);
+  }
 }
 
 Result<StoredLog> LogStorage::LoadReviewedFiles() {

@@ -9,6 +9,9 @@ namespace sivf::replication {
 
 Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
 
+// The interval between two attempts to remove a dropped log's directory.
+inline constexpr Duration kDirectoryRemovalRetryDelay = 5s;
+
 // Keeps the files up to date with the replica in memory. Each write syncs all
 // that has accumulated during the previous one; a failed write is repeated. The
 // files are loaded only at the start. Periodically verifies them, and replaces

@@ -45,12 +45,8 @@ class LogServiceImpl final : public LogService {
   }
 
   void DeleteLogFiles(CollectionId collection_id) override {
-    context_.disk_executor.Submit(
-        [&file_system = context_.file_system,
-         directory = GetLogDirectory(context_, collection_id)] {
-          const absl::Status status = file_system.RemovePath(directory);
-          if (!status.ok()) LogWarning("%s", GetMessage(status));
-        });
+    Spawn(context_.loop,
+          RemoveDirectory(GetLogDirectory(context_, collection_id)));
   }
 
   void ProbeStorage() override {
@@ -78,6 +74,19 @@ class LogServiceImpl final : public LogService {
   }
 
  private:
+  Task<> RemoveDirectory(Path directory) {
+    const auto remove_directory = [&] {
+      return context_.file_system.RemovePath(directory);
+    };
+    while (true) {
+      const absl::Status status = co_await RunOn(
+          context_.loop, context_.disk_executor, remove_directory);
+      if (status.ok()) co_return;
+      LogWarning("%s", GetMessage(status));
+      co_await SleepFor(context_.loop, kDirectoryRemovalRetryDelay);
+    }
+  }
+
   template <typename Request, typename Response>
   void Serve(Method<Request, Response> method) {
     context_.GetRpc().Serve(

@@ -388,6 +388,23 @@ TEST_P(ReplicatedLogTest, DropFailsCallsAndRemovesFiles) {
               ::testing::IsEmpty());
 }
 
+TEST_P(ReplicatedLogTest, RetriesAFailedRemovalOfDroppedLogs) {
+  StartCluster(3);
+  MemoryFileSystem& disk = cluster_->GetFileSystem(0);
+  ASSERT_OK(disk.CreateDirectories("/data/logs/8"));
+  disk.SetRemovalFailing(true);
+  cluster_->GetLog(0).Drop();
+  cluster_->GetService(0).DeleteLogFiles(8);
+  cluster_->RunFor(3s);
+  ASSERT_GT(GetStoredByteCount(0), 0);
+  ASSERT_TRUE(disk.SaveImage().contains("/data/logs/8"));
+
+  disk.SetRemovalFailing(false);
+  cluster_->RunFor(10s);
+  EXPECT_EQ(GetStoredByteCount(0), 0);
+  EXPECT_FALSE(disk.SaveImage().contains("/data/logs/8"));
+}
+
 TEST_P(ReplicatedLogTest, FeedsDescendantsOfPausedNodes) {
   constexpr size_t kNodeCount = 60;
   StartCluster(kNodeCount);

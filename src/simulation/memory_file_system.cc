@@ -240,6 +240,9 @@ absl::Status MemoryFileSystem::RemovePath(const Path& path) {
   const std::lock_guard lock(mutex_);
   const std::string removed_path = NormalizePath(path);
   if (!entries_.contains(removed_path)) return absl::OkStatus();
+  if (is_removal_failing_) {
+    return MakeError("remove", path, std::errc::io_error);
+  }
   // Operations within a removed tree must not affect a later one at its path.
   std::erase_if(unsynced_operations_, [&](const DirectoryOperation& operation) {
     return (operation.GetDirectory() + '/').starts_with(removed_path + '/');
@@ -399,6 +402,11 @@ void MemoryFileSystem::SetCapacity(uint64_t capacity_bytes) {
 void MemoryFileSystem::SetDiskFull(bool is_full) {
   const std::lock_guard lock(mutex_);
   is_disk_full_ = is_full;
+}
+
+void MemoryFileSystem::SetRemovalFailing(bool is_failing) {
+  const std::lock_guard lock(mutex_);
+  is_removal_failing_ = is_failing;
 }
 
 void MemoryFileSystem::SetSyncFailing(bool is_failing) {

@@ -65,6 +65,9 @@ class MemoryFileSystem final : public FileSystem {
   // While file descriptors are exhausted, OpenFile fails.
   void SetDescriptorsExhausted(bool are_exhausted);
 
+  // While removals fail, RemovePath changes nothing.
+  void SetRemovalFailing(bool is_failing);
+
   // While the disk is full, a write that extends a file stores a random prefix
   // and fails with ResourceExhausted.
   void SetDiskFull(bool is_full);
@@ -117,6 +120,7 @@ class MemoryFileSystem final : public FileSystem {
   bool are_descriptors_exhausted_ = false;
   bool is_disk_full_ = false;
   bool is_sync_failing_ = false;
+  bool is_removal_failing_ = false;
 };
 
 }  // namespace sivf
