@@ -13,6 +13,6 @@ revision to etcd's present one, so that an old node can still change it afterwar
 **Rejected.** Letting version 0 lose once no old node is left. A rollback to before the upgrade restores the old registrations too, and a node that was down
 would revert what an old node changed meanwhile.
 
-**Limits.** States that `0695b4c` wrote have no revision, and lose as before. A rollback still reverts a change that a node of 0.1.0 acknowledged.
+**Limits.** States that `0695b4c` wrote have no revision, and lose as before.
 
 **Test.** `ClusterDirectoryTest.OrdersUnversionedStatesAcrossARollback`.

@@ -25,6 +25,10 @@ void RenameCollection(proto::CatalogEntry& entry) {
 // version, so the store's revision orders its intents.
 bool IsAtLeastAsRecent(const proto::NodeIntent& intent,
                        const proto::NodeIntent& other) {
+  if (intent.version() == 0 && other.version() == 0) {
+    return intent.state() == other.state() ||
+           intent.store_revision() >= other.store_revision();
+  }
   return intent.version() >= other.version() ||
          (intent.version() == 0 &&
           intent.store_revision() > other.store_revision());
@@ -279,6 +283,11 @@ void CatalogCopy::MergeIntents(const StoredCluster& stored,
   }
   for (auto [node_id, intent] : intents_) {
     if (current_node_ids.contains(node_id)) continue;
+    // Without a version, an earlier state with a higher revision than the
+    // store's would replace this one.
+    if (intent.version() == 0) {
+      intent.set_version(static_cast<uint64_t>(intent.store_revision()));
+    }
     // The store's revision has fallen, and later writes must still exceed this.
     intent.set_store_revision(stored.revision);
     repairs.push_back({{MakeClusterKey(KeyKind::kIntent, node_id),

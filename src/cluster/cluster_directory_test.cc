@@ -553,6 +553,33 @@ TEST(ClusterDirectoryTest, OrdersUnversionedStatesAcrossARollback) {
             proto::NodeIntent::REMOVED);
 }
 
+TEST(ClusterDirectoryTest, RestoresTheLaterOfTwoUnversionedStates) {
+  DirectoryCluster cluster;
+  const auto expect_state = [&](proto::NodeIntent::State state) {
+    cluster.RunFor(5s);
+    for (size_t i = 0; i < cluster.GetNodeCount(); ++i) {
+      EXPECT_EQ(cluster.GetView(i).members.at("n2").state, state) << i;
+    }
+  };
+  const SimulatedStore::Image first_image = cluster.GetStore().GetImage();
+  for (int i = 0; i < 10; ++i) cluster.Create(0, std::to_string(i));
+  SetUnversionedState(cluster, proto::NodeIntent::DRAINING);
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  SetUnversionedState(cluster, proto::NodeIntent::ACTIVE);
+  cluster.GetStore().RestoreImage(image);
+  expect_state(proto::NodeIntent::ACTIVE);
+
+  // The file of node 1 misses a change, but has a revision above the store's.
+  SetUnversionedState(cluster, proto::NodeIntent::DRAINING);
+  expect_state(proto::NodeIntent::DRAINING);
+  cluster.CrashNode(1);
+  SetUnversionedState(cluster, proto::NodeIntent::ACTIVE);
+  cluster.GetStore().RestoreImage(first_image);
+  cluster.RunFor(5s);
+  cluster.StartNode(1);
+  expect_state(proto::NodeIntent::ACTIVE);
+}
+
 TEST(ClusterDirectoryTest,
      ReturningNodeAdoptsStatesThatFollowAnUnversionedOne) {
   for (const auto state :

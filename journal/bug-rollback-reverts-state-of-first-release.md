@@ -1,0 +1,13 @@
+# A rollback of etcd reverted a node state that 0.1.0 had acknowledged
+
+**Found by** an independent model-run test of the operator's tools.
+
+**Symptom.** Under 0.1.0, a node was drained and then activated. After the upgrade, etcd was restored from between the two changes, and the node was
+drained again.
+
+**Cause.** Neither state had a version, so the stored one won.
+
+**Fix.** etcd's revisions order two such states. The later one is written back with its revision as its version, since a node that was down would
+otherwise replace it with an earlier one. A node that was down can still revert a change that 0.1.0 makes after a loss of etcd's data.
+
+**Test.** `ClusterDirectoryTest.RestoresTheLaterOfTwoUnversionedStates`.
