@@ -334,6 +334,7 @@ class Catalog {
 
   uint64_t loss_count_ = 0;    // The merges that found the store to lack data.
   uint64_t expiry_count_ = 0;  // The calls of ExpireCompleteness.
+  uint64_t lost_connection_count_ = 0;  // The store's, at the last check.
   MonotonicTime gap_start_time_ = loop_.GetTime();  // Last renewal or expiry.
   const MonotonicTime start_time_ = loop_.GetTime();
   MonotonicTime observation_start_time_ = start_time_;

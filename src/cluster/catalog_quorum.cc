@@ -183,7 +183,12 @@ void Catalog::ExpireCompleteness() {
 }
 
 void Catalog::ExpireCompletenessAfterRenewalGap() {
-  if (loop_.GetTime() > gap_start_time_ + kMaxRenewalGap) ExpireCompleteness();
+  // The clock of a suspended machine shows no gap.
+  const uint64_t count = context_.store.GetLostConnectionCount();
+  if (std::exchange(lost_connection_count_, count) != count ||
+      loop_.GetTime() > gap_start_time_ + kMaxRenewalGap) {
+    ExpireCompleteness();
+  }
 }
 
 void Catalog::HandleLeaseRenewal(const absl::Status& status) {

@@ -303,6 +303,24 @@ TEST(ClusterDirectoryTest, ConfirmsCompletenessAgainAfterAPause) {
   EXPECT_NE(cluster.GetView(2).FindCollection("items"), nullptr);
 }
 
+// A node whose clock was suspended with it measures no pause.
+TEST(ClusterDirectoryTest, ConfirmsCompletenessAgainAfterALostConnection) {
+  DirectoryCluster cluster;
+  const auto confirm_completeness = [&] {
+    return cluster.RunTask(
+        2, cluster.GetDirectory(2).GetCatalog().ConfirmCompleteness(
+               cluster.GetDeadline(2)));
+  };
+  ASSERT_OK(confirm_completeness());
+  cluster.IsolateNodeFromPeers(2);
+  EXPECT_OK(confirm_completeness());
+  cluster.GetStore().CloseConnections();
+  EXPECT_FALSE(confirm_completeness().ok());
+  cluster.HealPartitions();
+  cluster.RunFor(5s);
+  EXPECT_OK(confirm_completeness());
+}
+
 TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {
   DirectoryCluster cluster;
   std::vector<CollectionId> ids;

@@ -99,6 +99,12 @@ Task<absl::StatusOr<json::value>> EtcdGateway::ReadStream(
                       deadline, message_count);
 }
 
+uint64_t EtcdGateway::GetLostConnectionCount() const {
+  uint64_t count = 0;
+  for (const auto& member : members_) count += member->GetLostConnectionCount();
+  return count;
+}
+
 Task<absl::StatusOr<json::value>> EtcdGateway::SendToMember(
     size_t member_index, HttpRequest request, MonotonicTime deadline,
     size_t message_count) {

@@ -44,6 +44,9 @@ class EtcdGateway {
       std::string target, const boost::json::value& request,
       size_t message_count, MonotonicTime deadline);
 
+  // Sums HttpClient::GetLostConnectionCount over the members.
+  uint64_t GetLostConnectionCount() const;
+
  private:
   struct HedgedCall;
 

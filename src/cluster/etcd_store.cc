@@ -176,6 +176,10 @@ class EtcdStore final : public KeyValueStore {
         absl::StrFormat("lease %x has expired", lease_id));
   }
 
+  uint64_t GetLostConnectionCount() const override {
+    return gateway_.GetLostConnectionCount();
+  }
+
  private:
   Task<absl::StatusOr<int64_t>> WriteKeyIf(json::array comparisons,
                                            KeyValue entry, LeaseId lease_id,

@@ -83,6 +83,10 @@ class KeyValueStore {
   // Yields NotFound if the lease has expired.
   virtual Task<absl::Status> RenewLease(LeaseId lease_id,
                                         MonotonicTime deadline) = 0;
+
+  // Counts the lost connections, also those that failed no operation. The
+  // store may have been replaced by an older one at each.
+  virtual uint64_t GetLostConnectionCount() const = 0;
 };
 
 }  // namespace sivf

@@ -66,10 +66,12 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
 
   bool IsOpen() const { return stream_.IsOpen(); }
 
-  // Returns false if the server has closed the connection, or may do so soon.
-  bool IsReusable() {
-    return loop_.GetTime() - idle_time_ < kMaxIdleDuration &&
-           buffer_.size() == 0 && !stream_.HasUnreadInput();
+  // Both require an idle connection.
+  bool MayExpireSoon() const {
+    return loop_.GetTime() - idle_time_ >= kMaxIdleDuration;
+  }
+  bool IsClosedByServer() {
+    return buffer_.size() != 0 || stream_.HasUnreadInput();
   }
 
  private:
@@ -173,7 +175,9 @@ struct ConnectionPool {
     while (!idle_connections.empty()) {
       auto connection = std::move(idle_connections.back());
       idle_connections.pop_back();
-      if (connection->IsReusable()) return connection;
+      if (connection->MayExpireSoon()) continue;
+      if (!connection->IsClosedByServer()) return connection;
+      ++lost_connection_count;
     }
     return nullptr;
   }
@@ -222,6 +226,7 @@ struct ConnectionPool {
   std::vector<std::shared_ptr<HttpConnection>> idle_connections;
   size_t connecting_count = 0;
   std::deque<Promise<bool>> waiters;
+  uint64_t lost_connection_count = 0;
 };
 
 Task<absl::StatusOr<HttpResponse>> SendWithPool(
@@ -239,6 +244,7 @@ Task<absl::StatusOr<HttpResponse>> SendWithPool(
   } else if (absl::IsUnavailable(response.status())) {
     // After the server's host has restarted, all its connections are dead.
     pool->idle_connections.clear();
+    ++pool->lost_connection_count;
   }
   pool->WakeNewestWaiter();
   co_return response;
@@ -252,6 +258,10 @@ class PooledHttpClient final : public HttpClient {
   Task<absl::StatusOr<HttpResponse>> Send(HttpRequest request,
                                           MonotonicTime deadline) override {
     return SendWithPool(pool_, std::move(request), deadline);
+  }
+
+  uint64_t GetLostConnectionCount() const override {
+    return pool_->lost_connection_count;
   }
 
  private:

@@ -50,6 +50,10 @@ class HttpClient {
   // the client.
   virtual Task<absl::StatusOr<HttpResponse>> Send(HttpRequest request,
                                                   MonotonicTime deadline) = 0;
+
+  // Counts the connections that were found to have failed or to be closed by
+  // the server, as after its restart.
+  virtual uint64_t GetLostConnectionCount() const { return 0; }
 };
 
 }  // namespace sivf

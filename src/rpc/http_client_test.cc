@@ -62,6 +62,7 @@ TEST_F(HttpClientTest, SendsSmallAndLargeBodiesOnOneConnection) {
   });
   for (const size_t size : {0, 20'000'000, 1})
     ExpectEcho(std::string(size, 'a'));
+  EXPECT_EQ(client_->GetLostConnectionCount(), 0);
 }
 
 TEST_F(HttpClientTest, ReplacesAPooledConnectionThatTheServerClosed) {
@@ -77,6 +78,7 @@ TEST_F(HttpClientTest, ReplacesAPooledConnectionThatTheServerClosed) {
   ExpectEcho("first");
   first_closed.wait();
   ExpectEcho("second");
+  EXPECT_EQ(client_->GetLostConnectionCount(), 1);
 }
 
 TEST_F(HttpClientTest, ReportsTimeoutAndRefusedConnection) {
@@ -94,6 +96,7 @@ TEST_F(HttpClientTest, ReportsAConnectionClosedBeforeTheResponse) {
   });
   EXPECT_THAT(Send({"GET", "/"}),
               IsError(StatusCode::kUnavailable, "connection failed"));
+  EXPECT_EQ(client_->GetLostConnectionCount(), 1);
 }
 
 TEST_F(HttpClientTest, CompletesAStreamOnceItsBodyIsSufficient) {

@@ -12,6 +12,10 @@ class SimulatedStore::Client final : public KeyValueStore {
   Client(SimulatedStore& store, SimulatedEventLoop& loop, HostName host)
       : store_(store), loop_(loop), host_(std::move(host)) {}
 
+  uint64_t GetLostConnectionCount() const override {
+    return store_.lost_connection_count_;
+  }
+
   Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
       std::string key, MonotonicTime deadline) override {
     return SendRequest<absl::StatusOr<std::optional<KeyValue>>>(

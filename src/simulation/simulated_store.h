@@ -58,6 +58,9 @@ class SimulatedStore {
   const Image& GetImage() const { return image_; }
   void RestoreImage(Image image);
 
+  // Makes each client count a lost connection. No operation fails.
+  void CloseConnections() { ++lost_connection_count_; }
+
   // Returns the number of requests so far.
   uint64_t GetRequestCount() const { return request_count_; }
   // Returns the number of those that read a whole prefix.
@@ -97,6 +100,7 @@ class SimulatedStore {
   bool is_available_ = true;
   std::set<HostName> unreachable_hosts_;
   KeyValueStore::LeaseId last_lease_id_ = 0;
+  uint64_t lost_connection_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t prefix_read_count_ = 0;
 };
