@@ -10,9 +10,13 @@
 the first attempt usually fails, because a process gets their addresses only with its registration. So the test failed once in CI, and in 18 of 96 runs on a
 loaded machine. The simulated transport needs no addresses, which hid this. The first guess was a slow peer; logging each call showed the cause.
 
-**Fix.** No process records the end before it has confirmed its catalog with its peers, since its start and since the last loss. An attempt before the
-registration no longer ends the wait for readiness. The test then passed 72 of 72 runs under the same load.
+The second fix made every process confirm its catalog with its peers first. The test then passed 72 of 72 runs under the same load. An independent model-run
+test found a regression: with half of the nodes down, the end was never recorded although new commands were permitted, so an older node joined and answered
+wrongly. It also found that two new nodes on an emptied etcd confirmed each other.
 
-**Cost.** One round of calls to all nodes at the end of an upgrade, by each process that has made none.
+**Fix.** A process that has seen an older member records the end at once. Any other first confirms its catalog, in a round that starts after it has seen the
+collection. An attempt before the registration no longer ends the wait for readiness.
+
+**Cost.** One round of calls to all nodes, by each process that has seen no older member.
 
 **Tests.** `UnfinishedUpgradeTest`, and `test_joining_node_ends_no_upgrade_after_etcd_has_lost_the_older_node`.

@@ -222,8 +222,8 @@ class Catalog {
   void UpdateView();
   Task<> RepairStore();
 
-  // Records the end of an upgrade in the copy, once the completeness is
-  // confirmed: other nodes may know of an older member that the store has lost.
+  // Records the end of an upgrade in the copy. A node that has seen no older
+  // member first asks the others, which may know one that the store has lost.
   void RaiseMinStateVersions(const ClusterView& stored_view);
 
   // Writes each min_state_version that is higher in the copy than in the store.
@@ -321,6 +321,7 @@ class Catalog {
   std::deque<CatalogCopy::Repair> repairs_;  // Those not attempted yet.
   bool is_store_current_ = false;  // Whether the last merge needed no repair.
   bool is_confirming_state_versions_ = false;
+  bool are_state_versions_confirmed_ = false;
   bool is_storing_state_versions_ = false;
   int64_t merged_revision_ = 0;
 

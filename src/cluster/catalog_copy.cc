@@ -156,6 +156,10 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
       lost_generations_[node_id] =
           std::max(GetLostGeneration(node_id), known.generation());
     }
+    if (!known.node_id().empty()) {
+      lowest_replaced_version_ =
+          std::min(lowest_replaced_version_, known.state_version());
+    }
     known = member.registration;
   }
   MergeIntents(stored, repairs);
@@ -191,11 +195,24 @@ void CatalogCopy::CompleteMembers(ClusterView& view) const {
   }
 }
 
-bool CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
+uint32_t CatalogCopy::GetMaxStateVersion() const {
   uint32_t max_version = 0;
   for (const auto& [node_id, registration] : members_) {
     max_version = std::max(max_version, registration.state_version());
   }
+  return max_version;
+}
+
+bool CatalogCopy::HasSeenUpgrade() const {
+  uint32_t min_version = lowest_replaced_version_;
+  for (const auto& [node_id, registration] : members_) {
+    min_version = std::min(min_version, registration.state_version());
+  }
+  return min_version < GetMaxStateVersion();
+}
+
+bool CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
+  const uint32_t max_version = GetMaxStateVersion();
   // Outside an upgrade, this spares each merge a copy of the members.
   if (std::ranges::all_of(collections_, [&](const auto& entry) {
         return entry.second.min_state_version() >= max_version;

@@ -52,6 +52,9 @@ class CatalogCopy {
   // Takes the view of the last merged StoredCluster. Returns whether one rose.
   bool RaiseMinStateVersions(const ClusterView& stored_view);
 
+  // Returns whether a member has had a lower state version than one has now.
+  bool HasSeenUpgrade() const;
+
   // Returns an entry of `stored` with the higher min_state_version of this
   // copy.
   std::optional<proto::CatalogEntry> FindUnstoredStateVersion(
@@ -92,6 +95,7 @@ class CatalogCopy {
   }
 
  private:
+  uint32_t GetMaxStateVersion() const;
   void CompleteMembers(ClusterView& view) const;
   void MergeCollections(const StoredCluster& stored);
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
@@ -106,6 +110,8 @@ class CatalogCopy {
   std::map<NodeId, uint64_t> lost_generations_;
   std::map<NodeId, proto::NodeIntent> intents_;
   proto::VoterSet voters_;
+  // The lowest state version of a registration that a merge has replaced.
+  uint32_t lowest_replaced_version_ = UINT32_MAX;
 };
 
 }  // namespace sivf

@@ -14,14 +14,16 @@ constexpr Duration kMaxDelayPerMember = 50ms;
 }  // namespace
 
 void Catalog::RaiseMinStateVersions(const ClusterView& stored_view) {
-  if (confirmed_loss_count_ == loss_count_) {
+  if (copy_.HasSeenUpgrade() || are_state_versions_confirmed_) {
     copy_.RaiseMinStateVersions(stored_view);
   } else if (!is_confirming_state_versions_ &&
              CatalogCopy(copy_).RaiseMinStateVersions(stored_view)) {
     is_confirming_state_versions_ = true;
+    // An earlier confirmation may have reached only other new nodes.
+    ExpireCompleteness();
     Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
           [this](const absl::Status& /*status*/) {
-            is_confirming_state_versions_ = false;
+            are_state_versions_confirmed_ = true;
             UpdateView();
           });
   }

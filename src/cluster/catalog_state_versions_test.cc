@@ -18,6 +18,7 @@ class UnfinishedUpgradeTest : public testing::Test {
     cluster_.RunFor(1s);
     proto::CatalogEntry entry;
     entry.set_name("items");
+    entry.add_initial_log_node_ids(SimulatedCluster::GetNodeId(0));
     ASSERT_OK(cluster_.RunTask(0, GetDirectory(0).GetCatalog().CreateCollection(
                                       entry, GetDeadline())));
     cluster_.CrashNode(kOlderIndex);
@@ -41,14 +42,16 @@ class UnfinishedUpgradeTest : public testing::Test {
     return GetDirectory(node_index).GetView()->min_state_version;
   }
 
+  bool is_upgraded_ = false;
   SimulatedCluster cluster_{
       /*seed=*/1, kOlderIndex + 1,
-      [](size_t node_index, const NodeContext& context) {
+      [this](size_t node_index, const NodeContext& context) {
         proto::NodeRegistration registration;
         registration.set_node_id(context.node_id);
         registration.set_rpc_address(SimulatedCluster::GetAddress(node_index));
         registration.set_state_version(
-            node_index == kOlderIndex ? kNewerVersion - 1 : kNewerVersion);
+            node_index == kOlderIndex && !is_upgraded_ ? kNewerVersion - 1
+                                                       : kNewerVersion);
         return ClusterDirectory::Start(context, registration);
       }};
 };
@@ -89,6 +92,28 @@ TEST_F(UnfinishedUpgradeTest, JoiningNodeAsksItsPeersAfterASlowRegistration) {
         SimulatedCluster::GetNodeId(kOlderIndex)));
   }
   EXPECT_EQ(GetMinStateVersion(0), 0);
+}
+
+// The view permits the commands of the new release from then on.
+TEST_F(UnfinishedUpgradeTest, EndsWithoutAMajorityOnceTheOlderNodeIsUpgraded) {
+  for (size_t i = 0; i < kOlderIndex; ++i) cluster_.CrashNode(i);
+  is_upgraded_ = true;
+  cluster_.StartNode(kOlderIndex);
+  cluster_.RunFor(10s);
+  EXPECT_EQ(GetMinStateVersion(kOlderIndex), kNewerVersion);
+}
+
+TEST_F(UnfinishedUpgradeTest, StaysOpenIfNewNodesStartFirstOnAnEmptiedStore) {
+  for (size_t i = 0; i < kOlderIndex; ++i) cluster_.CrashNode(i);
+  cluster_.GetStore().RestoreImage({});
+  const size_t new_index = cluster_.AddNode();
+  cluster_.AddNode();
+  cluster_.RunFor(10s);
+  for (size_t i = 0; i < kOlderIndex; ++i) cluster_.StartNode(i);
+  cluster_.RunFor(20s);
+  ASSERT_NE(GetDirectory(new_index).GetView()->FindCollection("items"),
+            nullptr);
+  EXPECT_EQ(GetMinStateVersion(new_index), 0);
 }
 
 TEST_F(UnfinishedUpgradeTest, EndsOnceTheOlderNodeIsRemoved) {
