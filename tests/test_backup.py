@@ -551,6 +551,52 @@ def test_restore_is_refused_after_a_write_between_its_collection_and_its_job(
     assert "exists with 1 rows" in run_sivf("restore", *arguments, check=False).stderr
 
 
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_repeated_restore_undoes_no_delete_that_preceded_its_first_job(
+    collection, target, tmp_path, is_killed
+):
+    populate_mirror(collection)
+    run_client_command("backup", collection, tmp_path)
+    is_created, is_deleted = threading.Event(), threading.Event()
+
+    def delay_creation_response(method: str, path: str) -> bool:
+        if (method, path) == ("PUT", target.path):
+            is_created.set()
+            is_deleted.wait(COMMAND_TIMEOUT_S)
+        return False
+
+    with HttpProxy(target.client) as proxy:
+        proxy.drops_response = delay_creation_response
+        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name, tmp_path]
+        with subprocess.Popen([BINARY, "restore", *arguments]) as process:
+            try:
+                assert is_created.wait(COMMAND_TIMEOUT_S)
+                target.delete([7])
+                if is_killed:
+                    process.kill()
+            finally:
+                is_deleted.set()
+    assert process.returncode != 0
+
+    result = run_client_command("restore", target, tmp_path, check=False)
+
+    assert result.returncode == 1
+    assert "exists with upserts or deletes" in result.stderr
+    assert target.describe()["row_count"] == 0
+
+
+def test_restore_accepts_a_target_whose_rows_were_deleted(collection, target, tmp_path):
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
+    run_client_command("backup", collection, tmp_path)
+    target.create(DIMENSION, attributes=SCHEMA, **SOURCE_SETTINGS)
+    target.upsert([7], generate_vectors(1, DIMENSION, seed=1))
+    target.delete([7])
+
+    run_client_command("restore", target, tmp_path)
+
+    assert_stored_rows_equal(target, expected_rows)
+
+
 def test_restore_fails_once_another_restore_is_published(collection, target, tmp_path):
     mirror = populate_mirror(collection)
     run_client_command("backup", collection, tmp_path / "first")

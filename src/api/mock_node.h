@@ -25,6 +25,10 @@ class MockService : public Service {
   MOCK_METHOD(Result<CollectionDescription>, CreateSessionCollection,
               (std::string, proto::CollectionSettings, std::string),
               (override));
+  MOCK_METHOD(Result<CollectionDescription>, CreateRestoreTarget,
+              (std::string, proto::CollectionSettings, std::string,
+               std::string),
+              (override));
   MOCK_METHOD(Result<CollectionIdentity>, GetCollectionId, (std::string),
               (override));
   MOCK_METHOD(Result<std::string>, StartSessionJob,

@@ -434,7 +434,8 @@ std::string FindRunningRestoreId(const absl::Status& status) {
 
 absl::Status ExplainImportRefusal(const absl::Status& status) {
   if (!absl::IsInvalidArgument(status) ||
-      !absl::StrContains(status.message(), "require_unwritten")) {
+      !(absl::StrContains(status.message(), "require_unwritten") ||
+        absl::StrContains(status.message(), "restore_token"))) {
     return status;
   }
   return absl::UnavailableError(

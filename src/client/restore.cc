@@ -122,9 +122,16 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
     SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path).status());
   }
   const json::object body = GetSettings(backup, settings.replication_factor);
-  SIVF_ASSIGN_OR_RETURN(const json::value collection,
-                        CreateCollection(endpoints, collection_path, body));
-  SIVF_RETURN_IF_ERROR(CheckCurrentSettings(collection, body));
+  json::object request = body;
+  // If this attempt gets no job, the token keeps a repetition from undoing the
+  // writes since the creation.
+  if (!has_existed && (centroids.GetRowCount() > 0 || rows.GetRowCount() > 0)) {
+    request["restore_token"] = MakeRestoreToken(backup);
+  }
+  const absl::StatusOr<json::value> collection =
+      CreateCollection(endpoints, collection_path, request);
+  SIVF_RETURN_IF_ERROR(ExplainImportRefusal(collection.status()));
+  SIVF_RETURN_IF_ERROR(CheckCurrentSettings(*collection, body));
   return BackupReaders{std::move(centroids), std::move(rows)};
 }
 

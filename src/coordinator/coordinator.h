@@ -70,6 +70,9 @@ class Coordinator final : public Service {
   Result<CollectionDescription> CreateSessionCollection(
       std::string name, proto::CollectionSettings settings,
       std::string session_id) override;
+  Result<CollectionDescription> CreateRestoreTarget(
+      std::string name, proto::CollectionSettings settings,
+      std::string session_id, std::string restore_token) override;
   Result<CollectionIdentity> GetCollectionId(std::string name) override;
   Result<CollectionDescription> DescribeCollection(std::string name) override;
   Result<CollectionDescription> UpdateCollection(
@@ -194,7 +197,8 @@ class Coordinator final : public Service {
   // Has the contract of Catalog::CreateCollection for `placeholder_revision`.
   Result<CollectionDescription> AddCollection(
       std::string name, proto::CollectionSettings settings,
-      std::optional<int64_t> placeholder_revision);
+      std::optional<int64_t> placeholder_revision,
+      std::string restore_token = "");
 
   Result<JobReference> ResolveJob(const std::string& job_id,
                                   MonotonicTime deadline);

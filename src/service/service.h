@@ -325,6 +325,11 @@ class Service {
   virtual Result<CollectionDescription> CreateSessionCollection(
       std::string name, proto::CollectionSettings settings,
       std::string session_id) = 0;
+  // The same. If this call creates the collection, its imports with
+  // `restore_token` have the condition `requires_unwritten`.
+  virtual Result<CollectionDescription> CreateRestoreTarget(
+      std::string name, proto::CollectionSettings settings,
+      std::string session_id, std::string restore_token) = 0;
   // Yields a value that no other collection, also of the same name, ever has.
   virtual Result<CollectionIdentity> GetCollectionId(std::string name) = 0;
   virtual Result<CollectionDescription> DescribeCollection(

@@ -220,6 +220,21 @@ JsonField MakeNodeIdField(NodeId& node_id) {
           kRequired};
 }
 
+JsonDecoder MakeTokenDecoder(std::string& destination) {
+  return {.expected_type = "a string",
+          .decode_string = [&destination](std::string_view text) {
+            constexpr size_t kMaxTokenBytes = 256;
+            if (text.empty() || text.size() > kMaxTokenBytes ||
+                !std::ranges::all_of(text, absl::ascii_isgraph)) {
+              return absl::InvalidArgumentError(absl::StrFormat(
+                  "is %s, expected 1 to %d visible ASCII characters",
+                  QuoteText(text), kMaxTokenBytes));
+            }
+            destination = text;
+            return absl::OkStatus();
+          }};
+}
+
 }  // namespace
 
 absl::StatusOr<bool> DecodeSessionRequest(std::string_view body) {
@@ -236,8 +251,10 @@ absl::StatusOr<NodeId> DecodeNodeSessionRequest(std::string_view body) {
 }
 
 absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
-    std::string_view body, std::optional<std::string>* session_id) {
+    std::string_view body, std::optional<std::string>* session_id,
+    std::string* restore_token) {
   std::optional<std::string> decoded_session_id;
+  std::string decoded_restore_token;
   uint32_t dimension = 0;
   Metric metric = Metric::kL2;
   std::optional<uint32_t> replication_factor;
@@ -258,8 +275,15 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
              {"layout", MakeLayoutDecoder(layout)},
              MakeTargetRecallField(target_recall),
              {"auto_compaction", MakeBoolDecoder(auto_compaction)},
-             MakeSessionIdField(decoded_session_id)}));
+             MakeSessionIdField(decoded_session_id),
+             {"restore_token", MakeTokenDecoder(decoded_restore_token)}}));
+  if (!decoded_restore_token.empty() && !decoded_session_id.has_value()) {
+    return absl::InvalidArgumentError("restore_token requires session_id");
+  }
   if (session_id != nullptr) *session_id = std::move(decoded_session_id);
+  if (restore_token != nullptr) {
+    *restore_token = std::move(decoded_restore_token);
+  }
   proto::CollectionSettings settings;
   settings.set_dimension(dimension);
   settings.set_metric(static_cast<proto::Metric>(metric));
@@ -399,27 +423,13 @@ absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
 }
 
 absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
-  const auto make_token_decoder = [](std::string& destination) -> JsonDecoder {
-    return {.expected_type = "a string",
-            .decode_string = [&destination](std::string_view text) {
-              constexpr size_t kMaxTokenBytes = 256;
-              if (text.empty() || text.size() > kMaxTokenBytes ||
-                  !std::ranges::all_of(text, absl::ascii_isgraph)) {
-                return absl::InvalidArgumentError(absl::StrFormat(
-                    "is %s, expected 1 to %d visible ASCII characters",
-                    QuoteText(text), kMaxTokenBytes));
-              }
-              destination = text;
-              return absl::OkStatus();
-            }};
-  };
   ImportConditions conditions;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body,
       {{"require_unwritten", MakeBoolDecoder(conditions.requires_unwritten)},
        {"require_empty", MakeBoolDecoder(conditions.requires_empty)},
-       {"restore_token", make_token_decoder(conditions.restore_token)},
-       {"rank_job_id", make_token_decoder(conditions.rank_job_id)}}));
+       {"restore_token", MakeTokenDecoder(conditions.restore_token)},
+       {"rank_job_id", MakeTokenDecoder(conditions.rank_job_id)}}));
   return conditions;
 }
 

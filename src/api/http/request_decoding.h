@@ -25,9 +25,10 @@ struct JobRequest {
   std::optional<WriteIdentity> identity;
 };
 
-// Sets `session_id`, unless it is null, to that of the body.
+// Sets `session_id` and `restore_token`, unless null, to those of the body.
 absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
-    std::string_view body, std::optional<std::string>* session_id = nullptr);
+    std::string_view body, std::optional<std::string>* session_id = nullptr,
+    std::string* restore_token = nullptr);
 
 // Returns the value of `for_creation`.
 absl::StatusOr<bool> DecodeSessionRequest(std::string_view body);

@@ -246,10 +246,17 @@ BoundCall BindListCollections(CallArguments /*arguments*/) {
 
 BoundCall BindCreateCollection(CallArguments arguments) {
   std::optional<std::string> session_id;
-  SIVF_ASSIGN_OR_RETURN(const proto::CollectionSettings settings,
-                        DecodeCreateRequest(arguments.body, &session_id));
+  std::string restore_token;
+  SIVF_ASSIGN_OR_RETURN(
+      const proto::CollectionSettings settings,
+      DecodeCreateRequest(arguments.body, &session_id, &restore_token));
   return MakeCall(
-      [name = arguments.name, settings, session_id](Service& service) {
+      [name = arguments.name, settings, session_id,
+       restore_token](Service& service) {
+        if (session_id.has_value() && !restore_token.empty()) {
+          return service.CreateRestoreTarget(name, settings, *session_id,
+                                             restore_token);
+        }
         return session_id.has_value()
                    ? service.CreateSessionCollection(name, settings,
                                                      *session_id)

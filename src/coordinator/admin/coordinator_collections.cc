@@ -206,7 +206,7 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
 
 Service::Result<CollectionDescription> Coordinator::AddCollection(
     std::string name, proto::CollectionSettings settings,
-    std::optional<int64_t> placeholder_revision) {
+    std::optional<int64_t> placeholder_revision, std::string restore_token) {
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
@@ -219,8 +219,16 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
     SIVF_CO_RETURN_IF_ERROR(
         CheckNodesUpgraded(directory_, kStateLimitsVersion));
   }
+  // The checkpoint of an older release would count as a write.
+  if (is_new && !restore_token.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        CheckNodesUpgraded(directory_, kVerifiedStateVersion));
+  }
   const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
-    return PlanCollection(name, settings, view);
+    absl::StatusOr<proto::CatalogEntry> planned =
+        PlanCollection(name, settings, view);
+    if (planned.ok()) planned->set_restore_token(restore_token);
+    return planned;
   };
   // A repeated request succeeds although the cluster may have shrunk since.
   if (is_new) SIVF_CO_RETURN_IF_ERROR(plan(*directory_.GetView()).status());

@@ -87,6 +87,13 @@ Service::Result<std::string> Coordinator::OpenCreationSession(
 Service::Result<CollectionDescription> Coordinator::CreateSessionCollection(
     std::string name, proto::CollectionSettings settings,
     std::string session_id) {
+  return CreateRestoreTarget(std::move(name), std::move(settings),
+                             std::move(session_id), /*restore_token=*/"");
+}
+
+Service::Result<CollectionDescription> Coordinator::CreateRestoreTarget(
+    std::string name, proto::CollectionSettings settings,
+    std::string session_id, std::string restore_token) {
   const std::optional<EntryHandle> session = EntryHandle::Parse(session_id);
   if (!session.has_value() || session->collection_id != 0) {
     co_return absl::InvalidArgumentError(
@@ -94,7 +101,8 @@ Service::Result<CollectionDescription> Coordinator::CreateSessionCollection(
         "for_creation");
   }
   co_return co_await AddCollection(std::move(name), std::move(settings),
-                                   static_cast<int64_t>(session->index));
+                                   static_cast<int64_t>(session->index),
+                                   std::move(restore_token));
 }
 
 Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(

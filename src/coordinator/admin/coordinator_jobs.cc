@@ -44,6 +44,14 @@ absl::Status MakeRunningRestoreError(const Collection& collection,
                       EntryHandle{collection.GetId(), job->job_id()}.Format()));
 }
 
+// Returns whether a restore with `restore_token` has created `collection`.
+bool IsCreatedByRestore(const ClusterView& view, const Collection& collection,
+                        const std::string& restore_token) {
+  const auto entry = view.collections.find(collection.GetId());
+  return !restore_token.empty() && entry != view.collections.end() &&
+         entry->second.restore_token() == restore_token;
+}
+
 // Yields this node if it is a worker, or else a live worker. Avoids stalled
 // disks, and this node if it lacks a lease, since the controller takes their
 // parts for lost.
@@ -187,16 +195,19 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
       *rank_collection_id != job.collection->GetId()) {
     status = MakeUnknownJobError(conditions.rank_job_id);
   }
-  if (status.ok() && conditions.requires_unwritten) {
+  const bool is_created_by_restore = IsCreatedByRestore(
+      *directory_.GetView(), *job.collection, conditions.restore_token);
+  if (status.ok() && (conditions.requires_unwritten || is_created_by_restore)) {
     const absl::StatusOr<Snapshot> snapshot =
         co_await job.collection->GetFreshSnapshot(deadline);
     status = snapshot.status();
     if (snapshot.ok() && snapshot->first_write_index < rank_index) {
       status = absl::AlreadyExistsError(absl::StrFormat(
           "collection %s exists with upserts or deletes that followed the "
-          "start of this import, which could undo them; create the collection "
-          "first, or stop its writers until the import has started",
-          name));
+          "start of this import, which could undo them; %screate the "
+          "collection first, or stop its writers until the import has started",
+          name,
+          is_created_by_restore ? "delete the collection, and then " : ""));
     }
   }
   if (status.ok() && conditions.requires_empty) {
