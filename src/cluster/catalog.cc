@@ -89,8 +89,15 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
   entry.set_is_dropped(false);
   // The key's revision before a write that may have applied.
   std::optional<int64_t> replaced_revision;
+  CollectionId refused_id = 0;
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
+    // A proxy may have repeated the write, and relayed only the second result.
+    if (const CollectionId id = std::exchange(refused_id, 0);
+        id != 0 && !view_.collections.contains(id) &&
+        !view_.dropped_ids.Contains(id)) {
+      unused_collection_ids_.insert(id);
+    }
     if (const auto* existing = view_.FindCollection(entry.name())) {
       entry = *existing;
       // A log starts only after its entry is saved, except on older releases.
@@ -137,7 +144,11 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     if (next_collection_id_ == 0) {
       next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
     }
-    entry.set_collection_id(next_collection_id_++);
+    entry.set_collection_id(
+        unused_collection_ids_.empty()
+            ? next_collection_id_++
+            : unused_collection_ids_.extract(unused_collection_ids_.begin())
+                  .value());
     entry.set_min_state_version(GetCommonStateVersion(view_));
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
@@ -148,7 +159,11 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
         .value = SerializeMessage(entry).value(),
         .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
     const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
-    if (!is_refused) replaced_revision = revision;
+    if (is_refused) {
+      refused_id = entry.collection_id();
+    } else {
+      replaced_revision = revision;
+    }
   }
 }
 

@@ -298,6 +298,9 @@ class Catalog {
   const std::function<ClaimState(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
   CollectionId next_collection_id_ = 0;
+  // Assigned to writes that the store has refused. Left unused, each would
+  // separate two ranges of dropped IDs.
+  std::set<CollectionId> unused_collection_ids_;
 
   std::function<bool(CollectionId, MonotonicTime)> was_live_at_;
   Duration repair_delay_ = Duration::max();

@@ -333,6 +333,25 @@ TEST(ClusterDirectoryTest, ConcurrentCreatesOfOneNameYieldOneCollection) {
   EXPECT_EQ(cluster.GetView(0).collections.size(), 1);
 }
 
+TEST(ClusterDirectoryTest, RefusedCreationsSeparateNoRangesOfDroppedIds) {
+  DirectoryCluster cluster;
+  std::set<CollectionId> distinct_ids;
+  constexpr size_t kRoundCount = 30;
+  for (size_t round = 0; round < kRoundCount; ++round) {
+    std::vector<CollectionId> ids;
+    for (size_t i = 0; i < 3; ++i) {
+      Spawn(cluster.GetContext(i).loop, cluster.StartCreate(i, "a"),
+            [&](const auto& entry) { ids.push_back(entry->collection_id()); });
+    }
+    ASSERT_TRUE(cluster.RunUntil([&] { return ids.size() == 3; }, 10s));
+    distinct_ids.insert(ids.begin(), ids.end());
+    ASSERT_OK(cluster.Drop(0, ids[0]));
+  }
+  EXPECT_EQ(distinct_ids.size(), kRoundCount);
+  // Each node has assigned one range.
+  EXPECT_LE(cluster.GetView(0).dropped_ids.ToProto().ranges_size(), 3);
+}
+
 TEST(ClusterDirectoryTest, DropFreesTheNameAndKeepsTheTombstone) {
   DirectoryCluster cluster;
   const CollectionId first_id = cluster.Create(0, "a");
