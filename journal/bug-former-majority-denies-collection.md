@@ -26,3 +26,16 @@ A rollback that lists all voters but lacks something in these nodes' files is op
 Closing all three means that `sivf node remove` and `sivf node recover` never regain a quorum, so a cluster that has lost most voters could never change its catalog again. That was not attempted.
 
 **Tests.** `CatalogRecoveryTest.FormerMajorityDeniesNoCollectionOnAnEmptiedStore` fails without the fix. `RemovalEndsTheWaitForVotersOnAnEmptiedStore` checks the remedy. The script and its control pass.
+
+**Independent check.** A model that had not written the argument above checked it.
+
+| Claim | Verdict |
+|---|---|
+| The former majority cannot tell its situation from the equal one | Correct. Its files predate the removal, etcd has no trace of it, and every node that knows is down. |
+| So no fix exists | Only if the equal cluster must list its collections, or `sivf node remove` must regain a quorum. Release `0695b4c` documents the first: a majority suffices after a loss. |
+| The rollback of etcd | No fix keeps both. The nodes cannot detect it, so they would have to await all voters after every restart. |
+
+**Failed attempt.** `GetRestorationQuorumSize` returned all voters. With that, `removed_majority_denies_created_collection.py --grow` got 503 and then its row. It was not kept, because it
+harms a far more ordinary fault and leaves the rollback open. Of three nodes one was down and etcd was emptied: the list then got 503, as creations and unknown names do, and the advised
+`sivf node remove` got 400, since only two log hosts would remain. It also brings back the first symptom of [the withheld drops](bug-catalog-review-withholds-real-drops.md), and failed five tests of `CatalogRecoveryTest`.
+Requiring all voters only in processes that started after the loss was not run; `OneNodeRestoresADropThatItsOnlyPeerMissed` has such processes, and would fail too.
