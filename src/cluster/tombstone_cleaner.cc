@@ -95,6 +95,12 @@ bool HasLegacyMember(const ClusterView& view) {
 
 }  // namespace
 
+Task<absl::Status> DeletePlaceholders(const NodeContext& context,
+                                      const StoreMirror& mirror) {
+  return DeleteInBatches(
+      context, ParseStoredCluster(mirror.GetEntries()).placeholder_keys);
+}
+
 Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
   const std::string controller_key = MakeClusterKey(KeyKind::kController, "");
   MonotonicTime sweep_time = context.loop.GetTime() + kLogRecordSweepInterval;

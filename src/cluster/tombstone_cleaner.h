@@ -11,4 +11,9 @@ namespace sivf {
 // node of release 0.1.0 is live. Concurrent cleaners are harmless. Never ends.
 Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror);
 
+// Deletes the placeholders that `mirror` has, which ends their creation
+// sessions. Yields Aborted if one has changed in the store.
+Task<absl::Status> DeletePlaceholders(const NodeContext& context,
+                                      const StoreMirror& mirror);
+
 }  // namespace sivf

@@ -352,6 +352,33 @@ TEST_P(CatalogRecoveryTest, ReturningNodeDeletesFilesBeyondTheRangeLimit) {
                           "ListLogDirectories");
 }
 
+TEST_P(CatalogRecoveryTest, RollbackRevivesNoSessionOfADroppedCollection) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  for (const bool restarts_nodes : {false, true}) {
+    ASSERT_OK_AND_ASSIGN(
+        const std::string session_id,
+        nodes_.Call(0, &Service::OpenCreationSession, "items"));
+    const auto create_in_session = [&] {
+      return nodes_.Call(0, &Service::CreateSessionCollection, "items",
+                         settings, session_id);
+    };
+    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+    ASSERT_OK(create_in_session());
+    Drop("items");
+    if (restarts_nodes) {
+      CrashAllAndRestoreStore(image);
+      StartStoppedNodes();
+    } else {
+      nodes_.GetStore().RestoreImage(image);
+    }
+    EXPECT_THAT(create_in_session(),
+                IsError(StatusCode::kInvalidArgument, "open a new session"));
+    ASSERT_THAT(ListNames(0).value(), IsEmpty());
+    nodes_.RunFor(5s);
+  }
+}
+
 TEST_P(CatalogRecoveryTest, EmptyNodeAwaitsTheCatalogOfAnEmptiedStore) {
   CreateWithRows(0, "items", 2);
   nodes_.RunFor(1s);
