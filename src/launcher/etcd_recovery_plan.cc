@@ -75,6 +75,25 @@ void ApplyExclusions(EtcdMemberStates& states) {
   }
 }
 
+// Treats a member as having no log if that predates a forced restart after
+// which both others got theirs. Its terms may exceed theirs.
+void IgnoreAbandonedLog(EtcdMemberStates& states) {
+  const uint64_t latest_count =
+      std::ranges::max(states, {}, &EtcdMemberState::forced_restart_count)
+          .forced_restart_count;
+  const auto has_latest_log = [&](const EtcdMemberState& state) {
+    return state.position.has_value() &&
+           state.forced_restart_count == latest_count;
+  };
+  if (std::cmp_less(std::ranges::count_if(states, has_latest_log),
+                    kEtcdQuorumSize)) {
+    return;
+  }
+  for (EtcdMemberState& state : states) {
+    if (state.forced_restart_count < latest_count) state = {};
+  }
+}
+
 // With fewer than three voters, each write is in the log of every voter. The
 // member with the only usable log is undamaged, since its partner is not.
 bool HasAllWrites(const EtcdMemberState& survivor,
@@ -95,6 +114,7 @@ EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
   if (!awaited.empty()) return {Action::kAwaitStates, awaited};
   const EtcdMemberIndexes unordered = FindUnorderedRestarts(states);
   if (!unordered.empty()) return {Action::kAwaitChoice, unordered};
+  IgnoreAbandonedLog(states);
   ApplyExclusions(states);
   EtcdMemberIndexes running;
   EtcdMemberIndexes stopped;

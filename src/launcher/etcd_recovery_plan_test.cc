@@ -79,6 +79,16 @@ TEST(EtcdRecoveryPlanTest, ForcedRestartOutranksTheLogsThatItGaveUp) {
   ExpectPlan({holder, holder, forced}, Action::kContinueAlone, {2});
 }
 
+TEST(EtcdRecoveryPlanTest, IgnoresALogThatPredatesAForcedRestartOfBothOthers) {
+  EtcdMemberState forced = kOlder;
+  forced.forced_restart_count = 1;
+  ExpectPlan({kNewer, forced, forced}, Action::kRestart, {1, 2});
+  // The partner of a forced member may not have recorded the restart yet.
+  ExpectPlan({kNewer, kEmpty, forced}, Action::kRestart, {0, 2});
+  forced.has_moved = true;
+  ExpectPlan({kNewer, forced, forced}, Action::kContinueAlone, {1});
+}
+
 TEST(EtcdRecoveryPlanTest, NeverRestartsASoleMemberThatWasGivenUp) {
   EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
   sole.forced_restart_count = 1000;
