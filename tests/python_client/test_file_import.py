@@ -349,6 +349,19 @@ def test_interrupted_upload_resumes_without_repeating_parts(
     assert_imported(client.get_collection(name))
 
 
+def test_resumed_import_reports_a_row_that_a_later_write_hides(
+    interrupt_import, start_import, client, name
+):
+    interrupt_import("/parts/12")
+    (products := client.get_collection(name)).delete(IDS[-1:])
+    process = start_import(*SHARD_ARGUMENTS)
+    output, _ = process.communicate(timeout=COMMAND_TIMEOUT_S)
+
+    assert process.returncode == 1
+    assert f"row {IDS[-1]} was changed or deleted since" in output
+    assert products.describe()["row_count"] == len(IDS) - 1
+
+
 def test_import_interrupted_after_its_commit_uploads_nothing(
     interrupt_import, run_import, proxy, client, name
 ):

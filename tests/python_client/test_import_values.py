@@ -435,3 +435,11 @@ def test_tensor_column_makes_the_vector_column_ambiguous():
     with pytest.raises(sivf.InvalidArgumentError, match="save it as a plain list"):
         open_dataset("data.parquet", vector_column="embedding", attribute_columns=[])
     assert open_dataset("data.parquet", vector_column="box", attribute_columns=[]).dimension == 2
+
+
+def test_column_of_the_vector_file_precedes_a_partition_key():
+    Path("vectors/x=path").mkdir(parents=True)
+    pq.write_table(pa.table({"embedding": [[1.0]], "x": ["file"]}), "vectors/x=path/0.parquet")
+    Path("ids.csv").write_text("id\n7")
+    for metadata_paths in ([], ["ids.csv"]):
+        assert read_column(open_dataset("vectors", metadata_paths)) == ["'file'"]

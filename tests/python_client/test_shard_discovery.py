@@ -90,6 +90,11 @@ def test_order_of_a_glob_is_refused_beside_unnumbered_names():
     assert len(read_rows(*write_pairs(["x_1", "x_2", "x_10"], lettered))) == 3
 
 
+def test_order_of_words_distinguishes_shards():
+    vector_paths, metadata_paths = write_pairs(["en-de", "de-en"], ["en-de", "de-en"])
+    assert read_rows(vector_paths, metadata_paths[::-1]) == {0: (0,), 1: (1,)}
+
+
 def test_unrelated_names_are_paired_only_in_an_explicit_order():
     assert read_rows(*write_pairs(["shoes", "bags"], ["first", "second"])) == {0: (0,), 1: (1,)}
     with pytest.raises(sivf.InvalidArgumentError, match=r"bags\.npy: .* 0 metadata files"):

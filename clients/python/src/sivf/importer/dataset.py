@@ -79,7 +79,7 @@ class Shard:
     def sources(self) -> list[ColumnSource]:
         """In the order of precedence for a column that several have."""
         vector_file = self.vectors.file if isinstance(self.vectors, ParquetVectors) else None
-        return list(dict.fromkeys(filter(None, [self.metadata, *self.partitions, vector_file])))
+        return list(dict.fromkeys(filter(None, [self.metadata, vector_file, *self.partitions])))
 
     def find_source(self, column: str) -> ColumnSource | None:
         sources = [*self.sources, self.path_partition]

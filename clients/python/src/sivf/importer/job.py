@@ -3,7 +3,6 @@
 import collections
 import contextlib
 import hashlib
-import logging
 import os
 import time
 from collections.abc import Callable, Iterator
@@ -35,8 +34,6 @@ CONCURRENT_UPLOAD_COUNT = 4
 PART_SERVER_TIMEOUT_S = 60.0
 # A job expires after an hour without a part, and checking the rows may take longer.
 JOB_RENEWAL_INTERVAL_S = 600.0
-
-_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -177,14 +174,10 @@ class _Importer:
         if state is not None and state.input_digest == digest and self._is_published(state):
             self._delete_state()
             return
-        if state is None or not self._resume_job(state, digest):
+        is_resumed = state is not None and self._resume_job(state, digest)
+        if state is None or not is_resumed:
             state = self._start_job(digest)
             state.status_digest = self._compute_status_digest()
-        else:
-            _logger.warning(
-                "Resuming job %s. Rows written or deleted since it began are not replaced.",
-                state.job_id,
-            )
         self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
             self._job.close()  # A resumed import keeps its own job.
@@ -202,6 +195,9 @@ class _Importer:
             else:
                 error.add_note(self._cancel_job(state))
             raise
+        # The job ranks below every write since the interrupted run, which may hide all its rows.
+        if is_resumed and not self._is_published(state):
+            raise NotFoundError(f"collection {self._name} was dropped after the import")
         self._delete_state()
 
     def _call(self, method: str, path: str, body: bytes | None = None, **options: Any) -> Any:
@@ -266,8 +262,8 @@ class _Importer:
         if row_id is not None:
             raise InvalidArgumentError(
                 f"an interrupted run {'has' if job_state else 'may have'} published this import,"
-                f" and row {row_id} was changed or deleted since; to import all rows again, delete"
-                f" {self._options.state_file}"
+                f" and row {row_id} was changed or deleted since that run began; to import all"
+                f" rows again, delete {self._options.state_file}"
             )
         return True
 

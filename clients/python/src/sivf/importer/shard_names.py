@@ -118,6 +118,8 @@ def _match_names(
     )
     are_numbered = all(any(key.numbers for key in keys) for keys in (vector_keys, metadata_keys))
     if is_order_explicit and not are_numbered and vector_words.isdisjoint(metadata_words):
+        if pairing := _match_word_sequences(vector_paths, metadata_paths):
+            return pairing
         _check_no_text_order(vector_paths, vector_keys)
         _check_no_text_order(metadata_paths, metadata_keys)
         return list(metadata_paths)
@@ -131,6 +133,29 @@ def _match_names(
         f" {vector_keys.count(key)} vector files and {metadata_keys.count(key)} metadata files,"
         " expected 1 of each; give the two files of each pair the same shard index"
     )
+
+
+def _match_word_sequences(
+    vector_paths: Sequence[Path], metadata_paths: Sequence[Path]
+) -> list[Path] | None:
+    """Pairs names that differ only in the order of their words, as en-de and de-en do."""
+    vector_words, metadata_words = (
+        [_list_words(remove_extension(os.path.abspath(path)).lower()) for path in paths]
+        for paths in (vector_paths, metadata_paths)
+    )
+    shared_words = set(vector_words[0]).intersection(*vector_words, *metadata_words)
+    vector_keys, metadata_keys = (
+        [tuple(word for word in words if word in shared_words) for words in word_lists]
+        for word_lists in (vector_words, metadata_words)
+    )
+    paths_by_key = dict(zip(metadata_keys, metadata_paths, strict=True))
+    if sorted(vector_keys) != sorted(paths_by_key):
+        return None
+    return [paths_by_key[key] for key in vector_keys]
+
+
+def _list_words(name: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+", name)
 
 
 def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
@@ -183,7 +208,7 @@ def _reorder_numbers(key: _ShardKey, order: tuple[int, ...]) -> _ShardKey:
 
 def _compute_keys(paths: Sequence[Path], normalize: Callable[[str], str]) -> _ShardKeys:
     names = [normalize(remove_extension(os.path.abspath(path)).lower()) for path in paths]
-    word_lists = [re.findall(r"[^\W\d_]+", name) for name in names]
+    word_lists = list(map(_list_words, names))
     common_words = set(word_lists[0]).intersection(*word_lists)
     number_lists = list(map(list_numbers, names))
     labels = []
