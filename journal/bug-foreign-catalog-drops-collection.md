@@ -29,6 +29,7 @@ name of an original renames that, and deletes nothing. While a node of 0.1.0 is 
 **Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`,
 `CloneDropsNoCollectionWhenAllNodesStartTogether`, `CloneDropsNoCollectionOfAStoppedOriginal`. `OwnDirectoryRefutesNoDropThatItHasMissed` combines random restarts and pauses with a rolled-back
 or emptied etcd; it passed with 200 seeds, and fails if the mistake below is put back.
+`tests/known_bugs/log/two_foreign_directories_drop_collection.py` starts the foreign nodes first, and is expected to fail.
 
 **Failed attempt.** Commit e0a99ac was the first fix of the last case. It was undone: in an independent model-run test, a rollback of etcd alone then left all three nodes unready for good, because a node's present process
 counted as a clone's while that node was still under review. The review now uses the members that its copy had at the start, and exempts the present process and those that etcd lists.

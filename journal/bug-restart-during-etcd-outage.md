@@ -12,7 +12,8 @@ command. Plain `/readyz` is unchanged, so a rolling update by Kubernetes, which 
 `k28_ready_while_etcd_is_down.py`, which polls plain `/readyz`, still fails.
 
 **Why plain `/readyz` stays.** The manual of 0695b4c promises that it is "Unchanged, so a load balancer keeps the nodes through an outage of etcd. Take down no
-machine then." That script demands either the opposite, or that a node starts and its log elects a leader without etcd.
+machine then." That script demands either the opposite, or that a node starts and its log elects a leader without etcd. An independent model-run review
+confirmed that it demands more than that release promises. It also noted that the second way is a redesign which nobody has shown to be impossible.
 
 **Cost.** One read from etcd per check. `sivf ready` waits 5 s for a node instead of 2 s.
 

@@ -16,6 +16,9 @@ keeps its data whenever its count differs from the others'.
 
 **Remaining.** The other side still wins, and the loser keeps its data as `abandoned-member-*`, if a clock was wrong by more than the time between the
 two restarts and has been corrected since, if both supervisors die between the first write and their record, or if the given-up member already serves when the others start.
+An independent model-run test also saw it win with a clock that is ahead, if the power fails within 3 s of the later restart, and saw etcd wait for an operator after an earlier
+forced restart, a later one and a wrong clock. Without a common observer, only clocks can order two restarts that were unaware of each other.
+`tests/known_bugs/operations/returning_forced_member_rolls_back_etcd.py` has the corrected clock, and is expected to fail.
 
 **Tests.** `test_sole_member_that_was_given_up_joins_the_two_that_continued`, `EtcdRecoveryPlanTest.NeverRestartsASoleMemberThatWasGivenUp` and
 `WaitsIfClockOffsetsExceedTheTimeBetweenRestarts`. Differing clocks are tested only on the plan.

@@ -1,18 +1,32 @@
 """An etcd member that was given up replaces the cluster that continued without it.
 
-Trigger: etcd0 continues alone with --accept-data-loss, and its machine fails. etcd1 and etcd2 are
-restarted once with that flag, as they ask, and serve. Later, all three start after a power loss.
+Trigger: etcd0 continues alone with --accept-data-loss while its clock is an hour ahead, and its
+machine fails. etcd1 and etcd2 are restarted once with that flag, as they ask, and serve. Later, all
+three start with correct clocks after a power loss.
 Observed: etcd0 continues alone with its old log, and the others give up theirs.
 Expected: etcd0 joins the cluster that continued, which keeps its acknowledged writes (P80).
---control: etcd0 fails without having continued alone.
+--control: the clock of etcd0 is always correct.
 """
 
+import os
+import subprocess
 import time
+from unittest import mock
 
 from operations_cluster import IS_CONTROL, HarnessError, call_port, run_scenario, wait_until
 
 FORCE_ARGUMENTS = ["--accept-data-loss"]
 KEY = {"key": "aw=="}
+FAST_CLOCK_SOURCE = r"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* now) {
+  const int result = syscall(SYS_clock_gettime, clock, now);
+  if (clock == CLOCK_REALTIME) now->tv_sec += 3600;
+  return result;
+}
+"""
 
 
 def call_member(cluster, index, verb, body):
@@ -45,10 +59,13 @@ def start_members(cluster):
 def run(cluster):
     start_members(cluster)
     stop_members(cluster)
-    if not IS_CONTROL:
+    library_path = str(cluster.get_path("fast_clock.so"))
+    command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library_path]
+    subprocess.run(command, input=FAST_CLOCK_SOURCE, text=True, check=True)
+    with mock.patch.dict(os.environ, {} if IS_CONTROL else {"LD_PRELOAD": library_path}):
         cluster.start_etcd(0, arguments=FORCE_ARGUMENTS)
-        wait_until_voting(cluster, [0])
-        stop_members(cluster)
+    wait_until_voting(cluster, [0])
+    stop_members(cluster)
     for index in (1, 2):
         cluster.start_etcd(index)
     for index in (1, 2):
