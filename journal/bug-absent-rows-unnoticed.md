@@ -12,7 +12,7 @@ Both are gaps in the fix for [emptied lists](bug-emptied-lists-mislead-probe-rul
 (38% scanned) with one node upgraded, 0.999 (41%) with two, and 0.996 (30%) with all. Until then, filtered searches and those of collections with deletes
 scan at least twice their lists, in a further round. A coordinator of the old release keeps the old recall.
 
-Restored and supplied centroids now always count as lacking rows, at that check's cost. An older release's restore has no mark, and is recognized only if the model was trained on more rows than were restored.
+Restored and supplied centroids now always count as lacking rows, at that check's cost. An older release's restore has no mark, which was [another bug](bug-older-restore-misses-recall.md).
 
 **Tests.** `test_recall_holds_during_an_upgrade_and_small_k_is_calibrated_after_it`, `ProbeRuleTest.DoublesUntilTheSampleConvergesIfItsListsAreUnknown`, and
 `test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists[True]`.

@@ -1,5 +1,8 @@
 """Default searches for the neighbors of rows that are deleted or filtered out."""
 
+import os
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -44,10 +47,8 @@ def test_queries_of_an_absent_category_reach_target_recall(collection, removal):
         assert measurement.scanned_share < 0.6, f"k={k}"
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(
-    collection, tmp_path, is_restored
-):
+def generate_heavy_tailed_categories() -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Returns rows, their categories, and queries of the categories below 3."""
     random = np.random.default_rng(12)
     centers = 0.9 * random.standard_normal((25, 14))
     scales = random.uniform(0.6, 1.4, (len(centers), 1))
@@ -59,6 +60,14 @@ def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(
     shares = random.dirichlet(np.full(len(centers), 2))
     categories = random.choice(len(centers), ROW_COUNT, p=shares)
     rows, queries = generate_rows(categories), generate_rows(random.integers(3, size=QUERY_COUNT))
+    return rows, categories, queries
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(
+    collection, tmp_path, is_restored
+):
+    rows, categories, queries = generate_heavy_tailed_categories()
     import_vectors(collection, rows)
     collection.delete(np.flatnonzero(categories < 3).tolist())
     collection.post("compact", full=True)
@@ -69,6 +78,49 @@ def test_recalibration_keeps_recall_if_other_rows_remain_in_the_thinned_lists(
 
     meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)
     measurement = meter.measure_recall()
+    assert measurement.recall >= 0.95
+    assert measurement.scanned_share < 0.6
+
+
+def test_recall_holds_after_an_import_replaces_whole_segments(collection):
+    rows, categories, queries = generate_heavy_tailed_categories()
+    import_vectors(collection, rows)
+    is_replaced = categories < 3
+    replacements = rows[~is_replaced][: is_replaced.sum()]
+    noise = np.random.default_rng(1).standard_normal(replacements.shape, np.float32)
+    rows[is_replaced] = replacements + 0.3 * noise
+    import_vectors(collection, rows, "--first-id", 0)
+
+    measurement = RecallMeter(collection, BruteForce("l2", rows), queries, 10).measure_recall()
+    print(measurement)
+    assert measurement.recall >= 0.95
+    assert measurement.scanned_share < 0.6
+
+
+def test_recall_holds_in_a_collection_that_the_previous_release_restored(
+    start_cluster, monkeypatch, tmp_path
+):
+    if "SIVF_PREVIOUS_BINARY" not in os.environ:
+        pytest.skip("SIVF_PREVIOUS_BINARY is not set")
+    rows, categories, queries = generate_heavy_tailed_categories()
+    trained_row_count = 40_000
+    with monkeypatch.context() as patch:
+        patch.setattr("support.cluster.BINARY", Path(os.environ["SIVF_PREVIOUS_BINARY"]))
+        cluster = start_cluster()
+        collection = cluster.get_collection("products")
+        import_vectors(collection, rows[:trained_row_count])
+        import_vectors(collection, rows[trained_row_count:], "--first-id", trained_row_count)
+        collection.delete(np.flatnonzero(categories < 3).tolist())
+        run_client_command("backup", collection, tmp_path / "backup")
+        collection.client.call("DELETE", collection.path)
+        run_client_command("restore", collection, tmp_path / "backup")
+    for node_id in cluster.node_ids:
+        cluster.restart(node_id)
+
+    collection = cluster.get_collection("products")
+    meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)
+    measurement = meter.measure_recall()
+    print(measurement)
     assert measurement.recall >= 0.95
     assert measurement.scanned_share < 0.6
 

@@ -105,6 +105,24 @@ class CollectionStateTest : public testing::Test {
   LogIndex index_ = 0;
 };
 
+TEST_F(CollectionStateTest, CountsNewRowsThatReplaceRemovedSegmentsAsAdded) {
+  const auto replace_segments = [&](int row_count, std::string fields) {
+    for (const proto::SegmentInfo& segment : GetManifest().segments()) {
+      fields +=
+          absl::StrFormat(" removed_segment_ids: %d", segment.segment_id());
+    }
+    const LogIndex id = BeginTransaction("lock_all_segments: true");
+    EXPECT_OK(CommitSegment(
+        id, absl::StrFormat("added_segments { fingerprint: 'f' base_index: %d "
+                            "node_ids: ['a', 'b'] row_count: %d } %s",
+                            id, row_count, fields)));
+    return GetManifest().added_row_count();
+  };
+  EXPECT_EQ(replace_segments(100, ""), 100);
+  EXPECT_EQ(replace_segments(100, ""), 100);
+  EXPECT_EQ(replace_segments(110, "new_row_count: 30"), 130);
+}
+
 TEST_F(CollectionStateTest, ChangesRecallParametersOnlyToValidValues) {
   struct Case {
     std::string command;

@@ -238,9 +238,10 @@ absl::StatusOr<LogIndex> CommitTransactions(
   SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(AddSegments(command, locks, manifest));
   SIVF_RETURN_IF_ERROR(UpdateModels(command, manifest));
-  manifest.set_added_row_count(
-      manifest.added_row_count() +
-      std::max(CountStoredRows(manifest), old_row_count) - old_row_count);
+  const uint64_t net_gain =
+      std::max(CountStoredRows(manifest), old_row_count) - old_row_count;
+  manifest.set_added_row_count(manifest.added_row_count() +
+                               std::max(net_gain, command.new_row_count()));
   if (command.flush_tail()) {
     manifest.set_flushed_index(locks.tail_transaction_id);
   }

@@ -326,7 +326,7 @@ class ProbeRule {
     const CheckContext context{
         .hit_count = progress_.sample_list_indexes.size(),
         .allowed_miss_share = goal_.allowed_miss_share,
-        .may_lack_rows = MayLackRows(),
+        .may_lack_rows = MayLackRows() || goal_.has_incomplete_row_history,
         .has_emptied_list = std::ranges::any_of(
             list_ids.first(std::min(list_ids.size(), kLocalListCount)),
             [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); })};

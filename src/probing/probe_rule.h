@@ -54,6 +54,10 @@ struct ProbeGoal {
   float calibrated_margin = kUncalibratedMargin;
   // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
+  // Whether `may_lack_rows` may be wrongly false. The hits are then checked as
+  // if it were true, but hits without a list do not double the lists: that
+  // would double the load of every collection during a rolling upgrade.
+  bool has_incomplete_row_history = false;
   // Empty, or for each of kReplayedKs a lower limit of `calibrated_margin`.
   std::span<const float> replayed_margins;
   // The mean lists of calibration's top-50 searches, or 0 if it is unknown.

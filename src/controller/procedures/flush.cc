@@ -105,6 +105,14 @@ Task<absl::StatusOr<std::vector<TaskInput>>> PlanFlushTasks(
       const auto partitions, co_await RetryStep(scope, [&] {
         return TryAssignTail(scope, model, tail.row_count, pacing);
       }));
+  if (CheckNodesUpgraded(scope.term.GetContext().directory,
+                         kVerifiedStateVersion)
+          .ok()) {
+    // `tail.row_count` also counts rows that follow the transaction.
+    for (const proto::AssignedTailRows& partition : partitions) {
+      edit.set_new_row_count(edit.new_row_count() + partition.ids_size());
+    }
+  }
   co_return co_await RunOn(
       scope.term.GetLoop(), scope.term.GetContext().executor, [&] {
         return SplitByShard(partitions, layout, transaction.GetSegments(),

@@ -195,6 +195,10 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   if (!imported.empty() || manifest->current_fingerprint().empty()) {
     AddModelToEdit(job, *manifest, model, edit);
   }
+  if (CheckNodesUpgraded(job.term.GetContext().directory, kVerifiedStateVersion)
+          .ok()) {
+    edit.set_new_row_count(CountUnmarkedRows(imported));
+  }
   transaction->AddSegments(imported, edit);
   edit.set_job_id(job.job_id);
   co_return co_await transaction->Commit(std::move(edit));

@@ -64,7 +64,11 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
                               kTrainingPassCount * list_count)));
   if (!response.has_model()) co_return std::nullopt;
 
-  const proto::ModelInfo& model = response.model();
+  proto::ModelInfo model = response.model();
+  model.set_has_complete_row_history(
+      list_count != 0 && CheckNodesUpgraded(scope.term.GetContext().directory,
+                                            kVerifiedStateVersion)
+                             .ok());
   const auto manifest = scope.term.GetManifest();
   if (model.fingerprint() == manifest->current_fingerprint()) {
     co_return *FindModel(*manifest, model.fingerprint());

@@ -61,4 +61,9 @@ bool MayHaveRemovedRows(const Snapshot& snapshot) {
          counts.unmarked_count + (counts.unmarked_count / list_count);
 }
 
+bool HasIncompleteRowHistory(const proto::Manifest& manifest) {
+  return !std::ranges::all_of(manifest.models(),
+                              &proto::ModelInfo::has_complete_row_history);
+}
+
 }  // namespace sivf

@@ -14,4 +14,8 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot);
 // stay. Imported centroids may have been trained on rows that are absent too.
 bool MayHaveRemovedRows(const Snapshot& snapshot);
 
+// Returns whether MayHaveRemovedRows may overlook removals: older releases left
+// no record of a restore, or of an import that replaced whole segments.
+bool HasIncompleteRowHistory(const proto::Manifest& manifest);
+
 }  // namespace sivf

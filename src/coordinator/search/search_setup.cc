@@ -53,6 +53,7 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
   } else {
     rule.goal.allowed_miss_share /= GetMissFactor(manifest);
     rule.goal.may_lack_rows = MayHaveRemovedRows(snapshot);
+    rule.goal.has_incomplete_row_history = HasIncompleteRowHistory(manifest);
     rule.goal.replayed_margins = {
         calibration.replayed_margins().data(),
         static_cast<size_t>(calibration.replayed_margins_size())};
