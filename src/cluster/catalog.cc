@@ -30,13 +30,11 @@ StoreMirror::Write MakePlaceholderWrite(const std::string& name) {
 
 }  // namespace
 
-Catalog::Catalog(const NodeContext& context, uint64_t incarnation_id,
-                 StoreMirror& mirror,
+Catalog::Catalog(const NodeContext& context, StoreMirror& mirror,
                  std::function<ClaimState(const ClusterView&)> claim_node_id,
                  std::function<void(ClusterView)> publish_view)
     : context_(context),
       loop_(context.loop),
-      incarnation_id_(incarnation_id),
       mirror_(mirror),
       claim_node_id_(std::move(claim_node_id)),
       publish_view_(std::move(publish_view)),
@@ -337,11 +335,6 @@ Task<> Catalog::LoadAndSaveFile() {
     if (member.node_id() == context_.node_id) {
       saved_generation_ = member.generation();
       accepted_incarnation_id_ = member.incarnation_id();
-      // Otherwise the file may have copied `member` from a rolled-back store.
-      if (member.incarnation_id() == saved.accepted_incarnation_id() &&
-          member.directory_id() != 0) {
-        previous_process_ = member;
-      }
     }
   }
   // An older release saved only accepted copies.

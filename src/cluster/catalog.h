@@ -33,8 +33,7 @@ class Catalog {
   // kRefused, neither the file nor the store changes, since the file of a
   // refused process may come from a clone of the cluster that has dropped
   // collections. The same holds until CatalogReview accepts the file.
-  Catalog(const NodeContext& context, uint64_t incarnation_id,
-          StoreMirror& mirror,
+  Catalog(const NodeContext& context, StoreMirror& mirror,
           std::function<ClaimState(const ClusterView&)> claim_node_id,
           std::function<void(ClusterView)> publish_view);
 
@@ -293,7 +292,6 @@ class Catalog {
 
   const NodeContext context_;
   EventLoop& loop_;
-  const uint64_t incarnation_id_;
   StoreMirror& mirror_;
   const std::function<ClaimState(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
@@ -312,10 +310,9 @@ class Catalog {
   bool is_polling_ = false;
   // The dropped collections that this process has never opened.
   DroppedIds revocable_drop_ids_;
-  // See CatalogFile for these three.
+  // See CatalogFile for these two.
   uint64_t accepted_incarnation_id_ = 0;
   std::vector<uint64_t> earlier_incarnation_ids_;
-  std::optional<proto::NodeRegistration> previous_process_;
   uint64_t saved_generation_ = 0;
   uint64_t lost_generation_ = 0;
   uint64_t directory_id_ = 0;   // 0 until the file is loaded.

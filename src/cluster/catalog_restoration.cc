@@ -125,12 +125,6 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() {
   }
   copy.mutable_earlier_incarnation_ids()->Add(earlier_incarnation_ids_.begin(),
                                               earlier_incarnation_ids_.end());
-  if (previous_process_.has_value()) {
-    proto::ProcessHistory& history = *copy.mutable_process_history();
-    *history.mutable_previous_process() = *previous_process_;
-    history.set_present_incarnation_id(incarnation_id_);
-    history.set_was_previous_process_stored(has_read_store_);
-  }
   ExpireCompletenessAfterRenewalGap();
   for (const auto& [id, entry] : view_.collections) {
     if (has_view_ && was_live_at_ &&
@@ -144,10 +138,6 @@ Task<absl::StatusOr<proto::CatalogFile>> Catalog::GetCopy() {
 void Catalog::UpdateView() {
   StoredCluster stored = ParseStoredCluster(mirror_.GetEntries());
   const NodeId& node_id = context_.node_id;
-  if (!has_read_store_ && previous_process_.has_value() &&
-      !IsProcessStored(*previous_process_, stored)) {
-    previous_process_.reset();
-  }
   if (!std::exchange(has_read_store_, true) &&
       !stored.view.members.contains(node_id)) {
     awaits_initial_completeness_ = true;

@@ -35,13 +35,6 @@ bool HasRemovedNode(const StoredCluster& stored) {
   });
 }
 
-// Returns whether `process` neither precedes nor equals `known`.
-bool IsLaterProcess(const proto::NodeRegistration& process,
-                    const proto::NodeRegistration& known) {
-  return process.generation() >= known.generation() &&
-         process.incarnation_id() != known.incarnation_id();
-}
-
 // Returns whether `stored` has a process of `node_id` that does not precede or
 // equal the one in `file`.
 bool HasMissedProcess(const NodeId& node_id, const proto::CatalogFile& file,
@@ -52,14 +45,15 @@ bool HasMissedProcess(const NodeId& node_id, const proto::CatalogFile& file,
   if (known == file.members().end() || member == stored.view.members.end()) {
     return false;
   }
-  return IsLaterProcess(member->second.registration, *known);
+  const proto::NodeRegistration& registration = member->second.registration;
+  return registration.generation() >= known->generation() &&
+         registration.incarnation_id() != known->incarnation_id();
 }
 
 absl::Status MakeRefutationError(CollectionId id) {
   return absl::FailedPreconditionError(absl::StrFormat(
       "etcd lacks the drop of collection %d, which another node has served "
-      "since etcd can last have lost data, or has kept in a directory that "
-      "agrees with etcd and contradicts this one",
+      "since etcd can last have lost data",
       id));
 }
 
@@ -67,14 +61,6 @@ absl::Status MakeRefutationError(CollectionId id) {
 
 size_t GetDurableCopyCount(size_t node_count) {
   return std::min(node_count, std::max<size_t>(2, (node_count + 1) / 2));
-}
-
-bool IsProcessStored(const proto::NodeRegistration& process,
-                     const StoredCluster& stored) {
-  const auto member = stored.view.members.find(process.node_id());
-  return member != stored.view.members.end() &&
-         member->second.registration.incarnation_id() ==
-             process.incarnation_id();
 }
 
 CatalogReview::CatalogReview(NodeId node_id, uint64_t accepted_incarnation_id,
@@ -96,7 +82,6 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
   peer_ids_ = ListPeerIds(node_id_, file, stored);
   if (!has_diverged_.has_value()) {
     has_diverged_ = HasMissedProcess(node_id_, file, stored);
-    initial_members_.assign(file.members().begin(), file.members().end());
   }
   const auto awaits_this_node = [this](const proto::CatalogFile& copy) {
     return std::ranges::count(copy.members(), node_id_,
@@ -170,24 +155,6 @@ bool CatalogReview::IsCopyAuthentic() const {
          }) > 1;
 }
 
-bool CatalogReview::HasForeignProcess(const proto::CatalogFile& peer_copy,
-                                      const StoredCluster& stored) const {
-  if (!peer_copy.has_process_history()) return false;
-  const proto::ProcessHistory& history = peer_copy.process_history();
-  const proto::NodeRegistration& previous = history.previous_process();
-  if (!history.was_previous_process_stored() &&
-      !IsProcessStored(previous, stored)) {
-    return false;
-  }
-  return std::ranges::any_of(initial_members_, [&](const auto& member) {
-    return member.node_id() == previous.node_id() &&
-           member.directory_id() == previous.directory_id() &&
-           IsLaterProcess(member, previous) &&
-           member.incarnation_id() != history.present_incarnation_id() &&
-           !IsProcessStored(member, stored);
-  });
-}
-
 absl::Status CatalogReview::CheckChange(const std::string& change,
                                         size_t min_count,
                                         CopyPredicate has_change) const {
@@ -232,12 +199,6 @@ absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
         return absl::c_linear_search(copy.live_collection_ids(), id);
       }) > 1) {
     return is_loss_confirmed_ ? DropOutcome::kVoid : DropOutcome::kRefuted;
-  }
-  if (!is_loss_confirmed_ && CountNodes([&](const proto::CatalogFile& copy) {
-                               return !HasDrop(copy, id) &&
-                                      HasForeignProcess(copy, stored);
-                             }) > 1) {
-    return DropOutcome::kRefuted;
   }
   const size_t node_count = peer_ids_.size() + 1;
   const std::string change =

@@ -20,10 +20,6 @@ namespace sivf {
 // survives one lost disk, and every majority includes one of them.
 size_t GetDurableCopyCount(size_t node_count);
 
-// Returns whether `process` is the registration of its node in `stored`.
-bool IsProcessStored(const proto::NodeRegistration& process,
-                     const StoredCluster& stored);
-
 // Compares one node's copy with the store and with the copies of other nodes.
 // Performs no I/O. See journal/foreign-catalog-files.md.
 class CatalogReview {
@@ -67,12 +63,6 @@ class CatalogReview {
   // saved this copy's drops. No process of a clone was ever a member here.
   bool IsCopyAuthentic() const;
 
-  // Returns whether this node knew a process of the directory that sent
-  // `peer_copy` which both that directory and the store lack. That process ran
-  // in a clone, unless both were rolled back together.
-  bool HasForeignProcess(const proto::CatalogFile& peer_copy,
-                         const StoredCluster& stored) const;
-
   absl::Status CheckChange(const std::string& change, size_t min_count,
                            CopyPredicate has_change) const;
 
@@ -97,8 +87,6 @@ class CatalogReview {
   // has missed. A store that was only rolled back precedes the copy's lost
   // drops.
   std::optional<bool> has_diverged_;
-  // The members at the first evaluation. None started after a peer's response.
-  std::vector<proto::NodeRegistration> initial_members_;
   bool is_admitted_ = false;
 };
 

@@ -47,7 +47,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
         registration_(claim_.GetRegistration()),
         state_changed_(loop_),
         mirror_(loop_, store_),
-        catalog_(context, registration_.incarnation_id(), mirror_,
+        catalog_(context, mirror_,
                  std::bind_front(&StoreBackedDirectory::ClaimNodeId, this),
                  std::bind_front(&StoreBackedDirectory::HandleView, this)) {
     context.GetRpc().Serve(

@@ -5,7 +5,6 @@
 #include <functional>
 #include <map>
 #include <optional>
-#include <random>
 #include <string>
 #include <vector>
 
@@ -850,69 +849,6 @@ TEST_P(CatalogRecoveryTest,
   nodes_.RunFor(20s);
   ASSERT_OK_AND_ASSIGN(const auto names, ListNames(6));
   EXPECT_THAT(names, IsEmpty());
-}
-
-TEST_P(CatalogRecoveryTest, CloneDropsNoCollectionOfAStoppedOriginal) {
-  CreateWithRows(0, "items", 2);
-  nodes_.RunFor(1s);
-  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
-  CrashAllAndRestoreStore(image);
-  const auto disk = nodes_.GetFileSystem(0).SaveImage();
-  StartStoppedNodes();
-  Drop("items");
-  nodes_.RunFor(1s);
-  CrashAllAndRestoreStore(image);
-  nodes_.GetFileSystem(0).RestoreImage(disk);
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
-    nodes_.RunFor(15s);
-    ASSERT_EQ(ListLogDirectories(0).size(), 1);
-    EXPECT_FALSE(absl::IsNotFound(CountRows(0, "items").status()));
-    EXPECT_FALSE(nodes_.GetService(1).CheckReadiness().ok());
-  }
-
-  // The states are the same if node 0 and the store were rolled back together.
-  nodes_.CrashNode(1);
-  auto trusted_disk = nodes_.GetFileSystem(1).SaveImage();
-  trusted_disk["/data/trust-catalog"] = "";
-  nodes_.GetFileSystem(1).RestoreImage(trusted_disk);
-  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
-  EXPECT_THAT(ListNames(0).value(), IsEmpty());
-}
-
-TEST_P(CatalogRecoveryTest, OwnDirectoryRefutesNoDropThatItHasMissed) {
-  std::mt19937_64 random(GetParam());
-  const auto restart_random_nodes = [&] {
-    for (size_t count = random() % 4; count > 0; --count) {
-      const size_t index = random() % 3;
-      nodes_.IsRunning(index) ? nodes_.RestartNode(index)
-                              : nodes_.StartNode(index);
-      nodes_.RunFor(1ms * (int64_t{1} << (random() % 12)));
-    }
-  };
-  for (int round = 0; round < 6; ++round) {
-    SCOPED_TRACE(round);
-    CreateWithRows(0, "items", 2);
-    nodes_.RunFor(1s);
-    const SimulatedStore::Image image = nodes_.GetStore().GetImage();
-    restart_random_nodes();
-    ASSERT_TRUE(nodes_.WaitUntilReady());
-    // Node 2 must await its admission after the rollback.
-    CreateWithRows(0, "later", 1);
-    const bool is_paused = random() % 3 == 0;
-    is_paused ? nodes_.PauseNode(2) : nodes_.CrashNode(2);
-    nodes_.RunFor(10s);
-    Drop("items");
-    for (const size_t index : {0, 1}) nodes_.CrashNode(index);
-    nodes_.GetStore().RestoreImage(random() % 4 == 0 ? SimulatedStore::Image{}
-                                                     : image);
-    if (is_paused) nodes_.ResumeNode(2);
-    restart_random_nodes();
-    ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
-    nodes_.RunFor(5s);
-    ASSERT_THAT(ListNames(2).value(), ElementsAre("later"));
-    Drop("later");
-  }
 }
 
 TEST_P(CatalogRecoveryTest, CloneDropsNoCollectionWhenAllNodesStartTogether) {

@@ -1,7 +1,7 @@
 """Two directories of a clone delete a collection of an original that has not run since the copy.
 
-Trigger: a clone drops the collection. The original's intact etcd then starts with n1 and n2 on the
-clone's directories, and n0 starts later.
+Trigger: a clone drops the collection. All machines then start together, with the original's intact
+etcd, and n1 and n2 with the clone's directories.
 Observed: n0 deletes the log.
 Expected: n0 keeps the files.
 --control keeps the original directories.
@@ -36,9 +36,7 @@ def check_foreign_drop(cluster, is_control):
     copy_directories(cluster.directory / "original", cluster.directory, names)
     if not is_control:
         copy_directories(cluster.directory / "clone", cluster.directory, ("n1", "n2"))
-    cluster.start_processes(*ETCD_NAMES, "n1", "n2")
-    time.sleep(15)
-    cluster.start_processes("n0")
+    cluster.start_processes(*names)
     time.sleep(12)
     log_count = len(list((cluster.get_data_directory("n0") / "logs").iterdir()))
     status = cluster.send_request("n0", "GET", PATH)[0]
