@@ -16,6 +16,10 @@ never act. The target's own tail is exempt, so a lone first load is trained at t
 **Cost.** Above the limit, collections are trained earlier, so their searches become approximate. One with a `list_count` may keep a model of few rows, so those
 are trained only if they reach the limit by themselves. Each upsert into an untrained collection iterates over all collections.
 
+**Regression.** An independent model-run test of the fix stopped one of three nodes beside collections with `replication_factor` 3. Their trainings could not end, so every
+untrained collection got 429. Such tails now count only for each other, and a tail below an equal share is never refused. `TailsWithTooFewWorkersRefuseNoUpsertIntoOthers` and
+`AdmitsASmallUpsertWhileTrainingsAreSlow` fail without that.
+
 **Tests.** `TailBudgetTest.BoundsManyUntrainedTailsAndAdmitsEveryUpsertAfterRetries` and `RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow` fail without the
 fix. `untrained_tails_exceed_memory_budget.py` passes.
 

@@ -61,8 +61,9 @@ Service::Result<T> ConfirmRefusal(Collection& collection,
 Task<absl::Status> CheckTailBudget(TailBudget& tail_budget,
                                    Collection& collection,
                                    const proto::WriteRows& write,
+                                   uint64_t added_bytes,
                                    MonotonicTime deadline) {
-  const absl::Status status = tail_budget.AdmitUpsert(collection);
+  const absl::Status status = tail_budget.AdmitUpsert(collection, added_bytes);
   if (status.ok() || write.session_id() == 0) co_return status;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       write.session_id(), write.sequence_number(), deadline);
@@ -87,7 +88,8 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(co_await CheckTailBudget(
-        tail_budget, collection, command.write_rows(), deadline));
+        tail_budget, collection, command.write_rows(),
+        vectors.values.size() * sizeof(float), deadline));
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);

@@ -35,11 +35,13 @@ class TailBudgetTest : public testing::Test {
   }
 
   // Creates collections with auto_compaction, and returns their names.
-  std::vector<std::string> CreateCollections(int count, uint32_t list_count) {
+  std::vector<std::string> CreateCollections(int count, uint32_t list_count,
+                                             uint32_t replication_factor = 2) {
     proto::CollectionSettings settings;
     settings.set_dimension(kDimension);
     settings.set_auto_compaction(true);
     settings.set_list_count(list_count);
+    settings.set_replication_factor(replication_factor);
     std::vector<std::string> names;
     for (int i = 0; i < count; ++i) {
       names.push_back(absl::StrFormat("untrained-%d-%d", list_count, i));
@@ -136,6 +138,33 @@ TEST_F(TailBudgetTest, RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow) {
               IsError(absl::StatusCode::kResourceExhausted, "tails occupy"));
   nodes_.GetExecutorDelays() = delays;
   EXPECT_OK(UpsertBatchWithRetries(names.back()));
+}
+
+TEST_F(TailBudgetTest, AdmitsASmallUpsertWhileTrainingsAreSlow) {
+  const std::vector<std::string> names =
+      CreateCollections(40, /*list_count=*/0);
+  nodes_.GetExecutorDelays().background = {10s, 10s};
+  for (const std::string& name : names) {
+    UpsertBatch(name.c_str(), 0).IgnoreError();
+  }
+  EXPECT_FALSE(UpsertBatch(names.back().c_str(), 0).ok());
+  const RowBatch row{kDimension, {1}, std::vector<float>(kDimension, 1)};
+  EXPECT_OK(nodes_.UpsertRows(0, names.back(), row));
+}
+
+TEST_F(TailBudgetTest, TailsWithTooFewWorkersRefuseNoUpsertIntoOthers) {
+  const std::vector<std::string> blocked_names =
+      CreateCollections(40, /*list_count=*/1, /*replication_factor=*/3);
+  const std::vector<std::string> names =
+      CreateCollections(40, /*list_count=*/0);
+  nodes_.CrashNode(2);
+  nodes_.RunFor(15s);
+  absl::Status status;
+  for (const std::string& name : blocked_names) {
+    status = UpsertBatch(name.c_str(), 0);
+  }
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  for (const std::string& name : names) ASSERT_OK(UpsertBatchWithRetries(name));
 }
 
 TEST_F(TailBudgetTest, TrainsNoTailWithListCountBecauseOfOtherTails) {

@@ -42,6 +42,14 @@ bool AwaitsFirstTraining(const Collection& collection) {
          collection.GetLatestSnapshot().manifest->current_fingerprint().empty();
 }
 
+size_t CountLiveWorkers(const ClusterDirectory& directory) {
+  const auto view = directory.GetView();
+  if (view == nullptr) return 0;
+  return std::ranges::count_if(view->members, [](const auto& entry) {
+    return entry.second.is_live && entry.second.AcceptsSegments();
+  });
+}
+
 uint64_t GetStoredTailBytes(const Collection& collection) {
   return collection.GetLatestSnapshot().tail.GetStoredByteCount();
 }
@@ -106,9 +114,10 @@ TailBudget::TailBudget(EventLoop& loop, const ClusterDirectory& directory,
       }});
 }
 
-absl::Status TailBudget::AdmitUpsert(Collection& collection) {
+absl::Status TailBudget::AdmitUpsert(Collection& collection,
+                                     uint64_t added_bytes) {
   if (AwaitsFirstTraining(collection)) {
-    SIVF_RETURN_IF_ERROR(LimitUntrainedTails(collection));
+    SIVF_RETURN_IF_ERROR(LimitUntrainedTails(collection, added_bytes));
   }
   return CheckFlushableTails(collection);
 }
@@ -134,8 +143,16 @@ absl::Status TailBudget::CheckFlushableTails(Collection& collection) const {
 // training. A model of too few rows for a `list_count` is never replaced, so
 // the tails with that setting are trained only if they reach the limit by
 // themselves. At twice the limit, one of the two groups has reached it, so a
-// refusal ends.
-absl::Status TailBudget::LimitUntrainedTails(const Collection& target) {
+// refusal ends unless the trainings fail. The tails that lack the workers for
+// one therefore count only for each other.
+absl::Status TailBudget::LimitUntrainedTails(const Collection& target,
+                                             uint64_t added_bytes) {
+  const size_t worker_count = CountLiveWorkers(directory_);
+  const auto has_workers = [worker_count](const Collection& collection) {
+    return collection.GetLatestSnapshot()
+               .manifest->settings()
+               .replication_factor() <= worker_count;
+  };
   std::erase_if(submission_deadlines_,
                 [now = loop_.GetTime()](const auto& entry) {
                   return entry.second <= now;
@@ -147,7 +164,8 @@ absl::Status TailBudget::LimitUntrainedTails(const Collection& target) {
   for (const auto& [id, collection] : registry_.GetCollections()) {
     const Snapshot& snapshot = collection->GetLatestSnapshot();
     if (id == target.GetId() || !AwaitsFirstTraining(*collection) ||
-        snapshot.tail.GetRowCount() == 0) {
+        snapshot.tail.GetRowCount() == 0 ||
+        has_workers(*collection) != has_workers(target)) {
       continue;
     }
     total_bytes += GetStoredTailBytes(*collection);
@@ -166,7 +184,12 @@ absl::Status TailBudget::LimitUntrainedTails(const Collection& target) {
         SubmitFirstTraining(collection);
     }
   }
-  if (total_bytes < 2 * limit_bytes_) return absl::OkStatus();
+  const uint64_t share_bytes =
+      limit_bytes_ / std::max<size_t>(registry_.GetCollections().size(), 1);
+  if (total_bytes < 2 * limit_bytes_ ||
+      GetStoredTailBytes(target) + added_bytes < share_bytes) {
+    return absl::OkStatus();
+  }
   return MakeRefusal(total_bytes, 2 * limit_bytes_);
 }
 

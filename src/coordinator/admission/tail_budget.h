@@ -28,12 +28,14 @@ class TailBudget {
   //
   // If `collection` awaits its first training, the other such tails have a
   // limit of their own: from the limit, this submits the first trainings of the
-  // largest ones, and from twice the limit, it returns ResourceExhausted.
-  absl::Status AdmitUpsert(Collection& collection);
+  // largest ones, and from twice the limit, it returns ResourceExhausted
+  // unless `collection` stays below an equal share with `added_bytes`.
+  absl::Status AdmitUpsert(Collection& collection, uint64_t added_bytes);
 
  private:
   absl::Status CheckFlushableTails(Collection& collection) const;
-  absl::Status LimitUntrainedTails(const Collection& target);
+  absl::Status LimitUntrainedTails(const Collection& target,
+                                   uint64_t added_bytes);
   void SubmitFirstTraining(const std::shared_ptr<Collection>& collection);
 
   EventLoop& loop_;
