@@ -215,7 +215,7 @@ Task<absl::Status> Collection::ApplyEntry(LogIndex index,
   }
   // Only the latest list of parts is read, and a retained copy per part would
   // take memory quadratic in their number.
-  if (command.ok() && command->has_add_import_part() &&
+  if (command.ok() && command->has_add_import_part() && snapshots_.size() > 1 &&
       GetLatestSnapshot().index == index) {
     auto retained = std::next(snapshots_.rbegin());
     for (const auto replaced = retained->snapshot.manifest;
