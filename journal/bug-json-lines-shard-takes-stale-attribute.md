@@ -8,4 +8,7 @@
 
 **Fix.** If any shard's metadata has the column, a JSON Lines file is its only source in every shard.
 
+**Regression.** The first version also hid the partition keys and the vector file's IDs from such a shard, as an independent model-run test of the fix found.
+Both count again; see `test_json_lines_shard_without_a_key_keeps_its_partition_and_its_ids`.
+
 **Test.** `test_json_lines_shard_without_a_key_keeps_its_precedence`.

@@ -276,13 +276,17 @@ absl::Status CheckNoBetterSibling(const Path& vector_path, const Path& id_path,
 // A shell's glob puts 10 before 2, whereas it lists unnumbered shards in their
 // true order.
 absl::Status CheckNoTextOrder(const std::vector<Path>& paths,
-                              const std::vector<Column>& number_columns) {
+                              const std::vector<Column>& number_columns,
+                              const ShardKeys& keys) {
   for (size_t row = 1; row < paths.size(); ++row) {
+    if (keys.of_vectors[row] != keys.of_vectors[row - 1]) continue;
     for (size_t i = number_columns.size(); i > 0; --i) {
       const std::string& previous = number_columns[i - 1].values[row - 1];
       const std::string& number = number_columns[i - 1].values[row];
       if (previous == number) continue;
-      if (previous > number || previous.size() <= number.size()) break;
+      if (previous.size() <= number.size() || number.empty() ||
+          previous.substr(0, number.size()) > number)
+        break;
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s precedes %s, and the files to pair them with have no numbers; "
           "name the files in the order of their numbers",
@@ -314,9 +318,9 @@ absl::Status CheckShardOrder(const std::vector<Path>& vector_paths,
     if (id_words.contains(word)) keys.AddColumns(column, id_words.at(word));
   }
   const bool are_numbered = !vector_numbers.empty() && !id_numbers.empty();
-  if (!are_numbered && keys.of_ids[0].empty()) {
-    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(vector_paths, vector_numbers));
-    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(id_paths, id_numbers));
+  if (!are_numbered) {
+    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(vector_paths, vector_numbers, keys));
+    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(id_paths, id_numbers, keys));
   }
   std::set<std::vector<std::string>> previous_keys;
   for (size_t i = 0; i < id_paths.size(); ++i) {

@@ -82,6 +82,12 @@ TEST(CheckShardOrderTest, RefusesTheOrderOfAGlobBesideUnnumberedNames) {
   EXPECT_THAT(CheckShardOrder(globbed, lettered), is_refused);
   EXPECT_THAT(CheckShardOrder(lettered, globbed), is_refused);
   EXPECT_OK(CheckShardOrder({"x_1.npy", "x_2.npy", "x_10.npy"}, lettered));
+  EXPECT_FALSE(
+      CheckShardOrder({"10_x.npy", "1_x.npy", "2_x.npy"}, lettered).ok());
+  const std::vector<Path> splits = {"a_aa.npy", "a_ab.npy", "b_aa.npy"};
+  EXPECT_FALSE(
+      CheckShardOrder({"a_10.npy", "a_2.npy", "b_1.npy"}, splits).ok());
+  EXPECT_OK(CheckShardOrder({"a_2.npy", "a_10.npy", "b_1.npy"}, splits));
 }
 
 TEST(CheckShardOrderTest, RefusesNumberedNamesWithoutCommonNumbers) {

@@ -272,6 +272,7 @@ def test_times_that_would_change_are_refused(client, name):
     nanoseconds = np.array(["2024-01-02T03:04:05.123456789"], "datetime64[ns]")
     for attributes in (
         periods,
+        pl.from_arrow(periods),
         pa.table([[648]], pa.schema([field])),
         pl.DataFrame({"category": nanoseconds}),
         pl.DataFrame({"category": pl.Series(nanoseconds).dt.time()}),

@@ -443,3 +443,15 @@ def test_column_of_the_vector_file_precedes_a_partition_key():
     Path("ids.csv").write_text("id\n7")
     for metadata_paths in ([], ["ids.csv"]):
         assert read_column(open_dataset("vectors", metadata_paths)) == ["'file'"]
+
+
+def test_json_lines_shard_without_a_key_keeps_its_partition_and_its_ids():
+    for index, text in enumerate(['{"x": "a0", "id": 7}', "{}"]):
+        for directory in ("vectors", "metadata"):
+            Path(f"{directory}/x=a{index}").mkdir(parents=True)
+        table = pa.table({"embedding": [[1.0]], "id": [7 + index]})
+        pq.write_table(table, f"vectors/x=a{index}/part.parquet")
+        Path(f"metadata/x=a{index}/part.jsonl").write_text(text)
+    dataset = open_dataset("vectors", "metadata")
+    assert read_column(dataset) == ["'a0'", "'a1'"]
+    assert [rows.ids[0] for _, _, rows in dataset.read_batches(1)] == [7, 8]

@@ -87,6 +87,8 @@ def test_order_of_a_glob_is_refused_beside_unnumbered_names():
     for stems in ((globbed, lettered), (lettered, globbed)):
         with pytest.raises(sivf.InvalidArgumentError, match=r"x_10\.\w+ precedes .*x_2\."):
             open_dataset(*write_pairs(*stems))
+    with pytest.raises(sivf.InvalidArgumentError, match="precedes"):
+        open_dataset(*write_pairs(["10_x", "1_x", "2_x"], lettered))
     assert len(read_rows(*write_pairs(["x_1", "x_2", "x_10"], lettered))) == 3
 
 

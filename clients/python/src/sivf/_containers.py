@@ -137,7 +137,8 @@ def _split_columns(table: Any) -> list[tuple[Any, Any]] | None:
         for field in table.schema:
             # An extension type that no imported module registers appears as its storage type.
             extension_name = (field.metadata or {}).get(b"ARROW:extension:name", b"")
-            _check_extension_type(extension_name.decode(errors="replace"), field.type)
+            is_integer = sys.modules["pyarrow"].types.is_integer(field.type)
+            _check_extension_type(extension_name.decode(errors="replace"), is_integer)
         return list(zip(table.column_names, table.columns, strict=True))
     if _has_type(getattr(table, "type", None), "pyarrow", "StructType"):
         return list(zip((field.name for field in table.type), table.flatten(), strict=True))
@@ -157,18 +158,20 @@ def _check_exact_conversion(column: Any) -> None:
     if _has_type(column, "polars", "Series"):
         if _has_type(column.dtype, "polars", "Datetime", "Time"):
             nanoseconds = column.dt.nanosecond().drop_nulls()
+        elif _has_type(column.dtype, "polars", "Extension"):
+            _check_extension_type(column.dtype.ext_name(), column.dtype.ext_storage().is_integer())
     elif _has_type(column, "pyarrow", "Array", "ChunkedArray"):
         if _has_type(column.type, "pyarrow", "BaseExtensionType"):
-            _check_extension_type(column.type.extension_name, column.type.storage_type)
+            is_integer = sys.modules["pyarrow"].types.is_integer(column.type.storage_type)
+            _check_extension_type(column.type.extension_name, is_integer)
         elif column.type == sys.modules["pyarrow"].time64("ns"):
             nanoseconds = column.cast("int64").drop_null()
     if nanoseconds is not None and (np.asarray(nanoseconds) % 1000).any():
         raise TypeError("it has a time with nanoseconds; convert it to strings or microseconds")
 
 
-def _check_extension_type(extension_name: str, storage_type: Any) -> None:
+def _check_extension_type(extension_name: str, is_integer: bool) -> None:
     """The integer that stores a value of an Arrow extension, such as a period, is not the value."""
-    is_integer = sys.modules["pyarrow"].types.is_integer(storage_type)
     if is_integer and extension_name not in ("", "arrow.bool8"):
         raise TypeError(f"it has a column of type {extension_name}; convert that to strings")
 

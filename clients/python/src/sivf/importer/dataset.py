@@ -84,7 +84,7 @@ class Shard:
     def find_source(self, column: str) -> ColumnSource | None:
         sources = [*self.sources, self.path_partition]
         if self.metadata and self.metadata.omits_empty_columns and column in self.metadata_columns:
-            sources = [self.metadata]
+            sources = [self.metadata, *self.partitions, self.path_partition]
         return next((source for source in sources if column in source.column_types), None)
 
     def get_source(self, column: str) -> ColumnSource:
@@ -329,7 +329,8 @@ def open_dataset(
     elif id_column is None:
         id_column = _find_id_column(shards)
     for shard in shards if id_column else ():
-        source = shard.get_source(id_column or "")
+        id_files = (source for source in shard.sources if id_column in source.column_types)
+        source = next(id_files, None) or shard.get_source(id_column or "")
         with report_file_errors(source.path):
             source.check_id_column(id_column or "")
         # The other file of a pair may have a stale pandas index.

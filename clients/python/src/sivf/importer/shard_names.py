@@ -161,8 +161,9 @@ def _list_words(name: str) -> list[str]:
 def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
     """A shell's glob puts 10 before 2, whereas it lists unnumbered shards in their true order."""
     for (path, key), (next_path, next_key) in itertools.pairwise(zip(paths, keys, strict=True)):
-        texts, next_texts = (list(map(str, item.numbers)) for item in (key, next_key))
-        if key.numbers > next_key.numbers and texts < next_texts:
+        pairs = zip(map(str, key.numbers), map(str, next_key.numbers), strict=False)
+        text, next_text = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
+        if len(text) > len(next_text) and text[: len(next_text)] <= next_text:
             raise InvalidArgumentError(
                 f"{path} precedes {next_path}, and the files to pair them with have no numbers;"
                 " name the files in the order of their numbers"
