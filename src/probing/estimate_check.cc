@@ -1,6 +1,7 @@
 #include "probing/estimate_check.h"
 
 #include <cmath>
+#include <vector>
 
 namespace sivf {
 namespace {
@@ -55,10 +56,19 @@ HitCounts CountLateHits(std::span<const ScannedList> lists,
   return counts;
 }
 
-}  // namespace
+// Returns `lists` with their mean as the row count of each.
+std::vector<ScannedList> EqualizeRowCounts(std::span<const ScannedList> lists) {
+  double row_count = 0;
+  for (const ScannedList& list : lists) row_count += list.row_count;
+  std::vector<ScannedList> equal_lists(lists.begin(), lists.end());
+  for (ScannedList& list : equal_lists) {
+    list.row_count = row_count / static_cast<double>(lists.size());
+  }
+  return equal_lists;
+}
 
-bool NeedsMoreLists(std::span<const ScannedList> lists,
-                    const CheckContext& context) {
+bool HasTooManyLateHits(std::span<const ScannedList> lists,
+                        const CheckContext& context) {
   const auto hit_count = static_cast<double>(context.hit_count);
   // Each doubling of the rows yields fewer hits than the one before.
   const HitCounts half = CountLateHits(lists, 0.5);
@@ -79,6 +89,17 @@ bool NeedsMoreLists(std::span<const ScannedList> lists,
          late.observed > kMaxLateHitShare * hit_count *
                              std::sqrt(std::sqrt(context.allowed_miss_share /
                                                  kReferenceMissShare));
+}
+
+}  // namespace
+
+bool NeedsMoreLists(std::span<const ScannedList> lists,
+                    const CheckContext& context) {
+  // One large list without matches can be the whole last half of the rows, so
+  // the check under a filter also divides the lists by their number.
+  return HasTooManyLateHits(lists, context) ||
+         (context.has_filter &&
+          HasTooManyLateHits(EqualizeRowCounts(lists), context));
 }
 
 }  // namespace sivf

@@ -25,6 +25,8 @@ struct CheckContext {
   // Whether a list near the query has lost its rows. The network was not fitted
   // on such lists, so its estimate is then no reason to stop.
   bool has_emptied_list = false;
+  // Under a filter, a list's row count may say nothing about its matches.
+  bool has_filter = false;
 };
 
 // Returns whether the last of `lists`, which are ordered from the most

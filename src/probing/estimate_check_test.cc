@@ -52,5 +52,18 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
   }
 }
 
+TEST(EstimateCheckTest, LargeListWithoutMatchesDoesNotHideLateHits) {
+  std::vector<ScannedList> lists = {
+      {100, 0.75, 40}, {100, 0.17, 20}, {100, 0.05, 40}, {10'000, 0.03, 0}};
+  const CheckContext context{.hit_count = 100,
+                             .allowed_miss_share = 0.05,
+                             .may_lack_rows = true,
+                             .has_filter = true};
+  EXPECT_TRUE(NeedsMoreLists(lists, context));
+  lists[0].hit_count = 74;
+  lists[2].hit_count = 6;
+  EXPECT_FALSE(NeedsMoreLists(lists, context));
+}
+
 }  // namespace
 }  // namespace sivf

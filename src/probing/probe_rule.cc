@@ -329,7 +329,8 @@ class ProbeRule {
         .may_lack_rows = MayLackRows() || goal_.has_incomplete_row_history,
         .has_emptied_list = std::ranges::any_of(
             list_ids.first(std::min(list_ids.size(), kLocalListCount)),
-            [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); })};
+            [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); }),
+        .has_filter = goal_.has_filter};
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
       std::vector<ScannedList> lists;
       for (const uint32_t rank : ranks) {
