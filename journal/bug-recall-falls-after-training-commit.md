@@ -31,7 +31,20 @@ of the lists and at most plus 8. A uniform margin of 8 would multiply the load o
 **Cost.** Between the commit of a first model and its calibration, searches of ordinary rows scan 4 to 10 times the rows that they did; before that commit they were exact. An automatic
 retraining after growth has 2.8 times the lists, which adds 2.25 to the margins. Nothing changes after the calibration.
 
-**What remains.** These margins are estimates, so rows that need more than 8 are below the target until the calibration. Calibrating a model before its commit was not tried.
+**Third fix.** An independent model-run test had recall@1 0.88 to 0.93 after a first training of 1,000 lists, on 60,000 `dot` rows of which 5 are long. Under `dot`, the margin 8 now
+grows by 1.5 per doubling above 256 lists, up to 12. The table above shows no such growth for several views of an item, so other metrics keep 8.
+The lowest recall@1 of 1,000 queries from the training to the end of its calibration, and the scanned share of that batch, in one run each:
+
+| Data seed | Lists | Before | After |
+|---|---|---|---|
+| 5 | 1,000 | 0.895 (39%) | 0.982 (57%) |
+| 7 | 1,000 | 0.919 (41%) | 0.957 (63%) |
+| 8 | 500 | 0.977 (47%) | 0.967 (47%) |
+| 9 | 3,000 | 0.959 (40%) | 0.979 (48%) |
+
+Without long rows, searches of 1,000 lists scan up to 55% of the rows instead of 36% until the calibration, and 3% after it.
+
+**What remains.** These margins are estimates, so rows that need more are below the target until the calibration. Calibrating a model before its commit was not tried.
 A first model gets no such margins during a rolling upgrade.
 
 **A wrong guess.** `sivf bench` on a million rows had recall 0.965 to 0.967 with 42 lists after the first fix, and 0.971 to 0.972 with 45 before it. By reading, that fix
@@ -39,4 +52,4 @@ is not the cause: calibration's trials ignore the provisional margins, its resul
 calibration's random sample of 512 queries. Two imports of equal rows with one build gave 8 and 9 lists, and 11 and 12. The benchmark was not repeated.
 
 **Tests.** `CalibrationTest.NewModelHasRaisedMarginsUntilItIsCalibrated`, which fails without the fix, `CalibrationPolicyTest.ProvisionalCalibrationKeepsTheMarginOfEachK`,
-`ProvisionalMarginsGrowWithTheListCount` and `ProvisionalMarginsAreHighWithoutAMeasurement`.
+`ProvisionalMarginsGrowWithTheListCount`, `MarginOfAFirstDotModelGrowsWithTheListCount` and `ProvisionalMarginsAreHighWithoutAMeasurement`.

@@ -39,6 +39,10 @@ constexpr double kProvisionalProbeFactor = 3;
 constexpr float kMarginPerDoublingOfLists = 1.5;
 // For a model without a measured predecessor, and the limit of an increase.
 constexpr float kUnmeasuredMargin = 8;
+// Under kDot, that suffices up to this list count. The greater margin of a
+// model with more lists stays below kExhaustiveMargin.
+constexpr float kUnmeasuredDotListCount = 256;
+constexpr float kMaxUnmeasuredDotMargin = 12;
 
 std::set<std::string> GetSegmentFingerprints(const proto::Manifest& manifest) {
   std::set<std::string> fingerprints;
@@ -129,7 +133,23 @@ bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
                            CombineListNorms(manifest, NormUnit::kAbsolute)) ||
          HasGainedLongRows(
              relative_histogram,
-             CombineListNorms(manifest, NormUnit::kRelativeToCentroid));
+             CombineListNorms(manifest, NormUnit::kRelativeToCentroid)) ||
+         HasGainedLongRows(
+             excess_histogram,
+             CombineListNorms(manifest, NormUnit::kExcessOverCentroid));
+}
+
+// Returns the margin of a model without a measured predecessor.
+float GetUnmeasuredMargin(const proto::Manifest& manifest,
+                          uint32_t list_count) {
+  if (manifest.settings().metric() != proto::METRIC_DOT) {
+    return kUnmeasuredMargin;
+  }
+  const float doubling_count =
+      std::log2(static_cast<float>(list_count) / kUnmeasuredDotListCount);
+  return std::clamp(
+      kUnmeasuredMargin + (kMarginPerDoublingOfLists * doubling_count),
+      kUnmeasuredMargin, kMaxUnmeasuredDotMargin);
 }
 
 // Returns the replayed margins of a new model of `list_count` lists.
@@ -141,7 +161,8 @@ std::vector<float> EstimateReplayedMargins(const proto::Manifest& manifest,
   std::vector<float> margins;
   if (manifest.segments().empty() || previous.replayed_margins().empty() ||
       was_exhaustive) {
-    margins.resize(kReplayedKs.size(), kUnmeasuredMargin);
+    margins.resize(kReplayedKs.size(),
+                   GetUnmeasuredMargin(manifest, list_count));
     return margins;
   }
   const float doubling_count =

@@ -166,6 +166,21 @@ TEST(CalibrationPolicyTest, ProvisionalMarginsAreHighWithoutAMeasurement) {
   EXPECT_THAT(get_margins(true), testing::ElementsAreArray(expected));
 }
 
+TEST(CalibrationPolicyTest, MarginOfAFirstDotModelGrowsWithTheListCount) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto get_margin = [&](uint32_t list_count) {
+    return MakeProvisionalCalibration(manifest, list_count,
+                                      /*are_nodes_upgraded=*/true)
+        .replayed_margins(0);
+  };
+  manifest.mutable_settings()->set_metric(proto::METRIC_L2);
+  EXPECT_EQ(get_margin(1024), 8);
+  manifest.mutable_settings()->set_metric(proto::METRIC_DOT);
+  EXPECT_EQ(get_margin(16), 8);
+  EXPECT_EQ(get_margin(1024), 11);
+  EXPECT_EQ(get_margin(65536), 12);
+}
+
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
   const auto get_probe_count = [&](uint32_t list_count) {
