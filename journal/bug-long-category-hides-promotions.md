@@ -31,8 +31,22 @@ Recall@1 and the scanned share of 1,500 queries, in one run each and on differen
 
 Nineteen flushes of 100 ordinary rows caused as many calibrations as before: none for unit norms, and one for log-normal norms.
 
-**What remains.** By reading: a few promotions stay masked if over 25 lists have longer rows and over 25 lists have greater ratios. Recall is low between the flush and the end of its calibration.
+**Fourth attempt.** An independent model-run test gave the other rows log-normal norms, clipped to 1. Lists of short rows then have the greatest ratios, and recall@1 after
+3 promotions was 0.906 to 0.919 in 11 of 16 collections. Each `dot` segment now also records the 32 lists whose longest row exceeds the centroid's norm by the most, with the
+same trigger and about 500 further bytes. Short rows cannot have a great excess. The test's 8 collections then had 0.966 to 0.982. Recall@1 and the scanned share in 4 further collections per seed:
+
+| Data seed | Before | After |
+|---|---|---|
+| 6, the test's | 0.922 to 0.955 (30%) | 0.968 to 0.980 (40% to 48%) |
+| 7 | 0.975 to 0.980 (37%) | 0.977 to 0.986 (36% to 38%) |
+| 8 | 0.955 to 0.980 (32% to 48%) | 0.969 to 0.979 (31% to 46%) |
+
+Nineteen compactions of 100 ordinary rows caused as many calibrations as before: none for unit or clipped norms, and one for log-normal norms.
+
+**What remains.** By reading: a few promotions stay masked if over 25 lists have longer rows, over 25 have greater ratios and over 25 have a greater excess, as a category
+of long rows with widely varying norms could cause. Comparing each new row with the greatest norm of its own list would need a value per list, and was not tried. Recall is low between the flush and the end of its calibration.
 
 **Tests.** `test_dot_search_finds_rows_promoted_beside_a_long_category` (0.912 without the fix, 0.972 with it),
 `test_dot_search_finds_few_rows_promoted_beside_a_large_long_category` (0.910 to 0.949 without the third attempt, 0.965 to 0.981 with it),
-`CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists`, `RecalibratesIfUnusuallyManyNewRowsAreLong` and `RecalibratesForARowThatIsLongRelativeToItsList`.
+`CalibrationPolicyTest.RecalibratesForLongRowsInOtherLists`, `RecalibratesIfUnusuallyManyNewRowsAreLong`, `RecalibratesForARowThatIsLongRelativeToItsList` and
+`RecalibratesForARowThatFarExceedsItsCentroidNorm`.

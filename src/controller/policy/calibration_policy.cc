@@ -96,15 +96,24 @@ NormHistogram CombineNormHistograms(const proto::Manifest& manifest) {
   return histogram;
 }
 
-enum class NormUnit : uint8_t { kAbsolute, kRelativeToCentroid };
+enum class NormUnit : uint8_t {
+  kAbsolute,
+  kRelativeToCentroid,
+  kExcessOverCentroid
+};
+
+const google::protobuf::RepeatedPtrField<proto::ListNorm>& GetListNorms(
+    const proto::SegmentInfo& segment, NormUnit unit) {
+  if (unit == NormUnit::kAbsolute) return segment.list_norms();
+  return unit == NormUnit::kRelativeToCentroid ? segment.relative_list_norms()
+                                               : segment.excess_list_norms();
+}
 
 NormHistogram CombineListNorms(const proto::Manifest& manifest, NormUnit unit) {
   std::map<std::string, ListNorms> model_list_norms;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     ListNorms& list_norms = model_list_norms[segment.fingerprint()];
-    for (const proto::ListNorm& entry : unit == NormUnit::kAbsolute
-                                            ? segment.list_norms()
-                                            : segment.relative_list_norms()) {
+    for (const proto::ListNorm& entry : GetListNorms(segment, unit)) {
       double& max_norm = list_norms[entry.list_id()];
       max_norm = std::max(max_norm, entry.max_norm());
     }
@@ -126,6 +135,8 @@ bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
   AddNormBins(calibration.list_norm_bins(), list_histogram);
   NormHistogram relative_histogram;
   AddNormBins(calibration.relative_list_norm_bins(), relative_histogram);
+  NormHistogram excess_histogram;
+  AddNormBins(calibration.excess_list_norm_bins(), excess_histogram);
   return HasGainedLongRows(calibration.soft_max_norm(),
                            CombineSoftMaxNorms(manifest)) ||
          HasGainedLongRows(row_histogram, CombineNormHistograms(manifest)) ||
@@ -216,6 +227,8 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
       EncodeNormBins(CombineListNorms(manifest, NormUnit::kAbsolute));
   *calibration.mutable_relative_list_norm_bins() =
       EncodeNormBins(CombineListNorms(manifest, NormUnit::kRelativeToCentroid));
+  *calibration.mutable_excess_list_norm_bins() =
+      EncodeNormBins(CombineListNorms(manifest, NormUnit::kExcessOverCentroid));
   return calibration;
 }
 

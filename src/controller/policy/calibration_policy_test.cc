@@ -124,6 +124,26 @@ TEST(CalibrationPolicyTest, RecalibratesForARowThatIsLongRelativeToItsList) {
   EXPECT_FALSE(add_lists(1, 3));
 }
 
+TEST(CalibrationPolicyTest, RecalibratesForARowThatFarExceedsItsCentroidNorm) {
+  proto::Manifest manifest = MakeTestManifest();
+  const auto add_lists = [&](ListId list_count, double excess_norm) {
+    proto::SegmentInfo& segment = AddTestSegment(manifest, 100);
+    for (ListId list_id = 0; list_id < list_count; ++list_id) {
+      proto::ListNorm& entry = *segment.add_excess_list_norms();
+      entry.set_list_id(list_id);
+      entry.set_max_norm(excess_norm);
+    }
+    const bool needs_calibration = NeedsCalibration(manifest, 0.1);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {0, 5});
+    return needs_calibration;
+  };
+  AddTestSegment(manifest, 100'000);
+  EXPECT_TRUE(add_lists(32, 0.4));
+  EXPECT_FALSE(add_lists(32, 0.4));
+  EXPECT_TRUE(add_lists(1, 2));
+  EXPECT_FALSE(add_lists(1, 2));
+}
+
 TEST(CalibrationPolicyTest, ProvisionalCalibrationKeepsTheMarginOfEachK) {
   proto::Manifest manifest = MakeTestManifest();
   manifest.mutable_models(0)->set_list_count(4);

@@ -49,12 +49,18 @@ proto::SegmentInfo MeasureNorms(const RoutingModel& model, MatrixView rows,
   // A category of long rows has long centroids, so it does not mask a long row
   // in another list here.
   ListNorms relative_norms;
+  // Lists of short rows have great ratios, but do not mask a long row here.
+  ListNorms excess_norms;
   for (const auto& [list_id, max_norm] : list_norms) {
     const double centroid_norm =
         ComputeNorm(model.GetCentroids().GetRow(list_id));
     if (centroid_norm > 0) relative_norms[list_id] = max_norm / centroid_norm;
+    if (max_norm > centroid_norm) {
+      excess_norms[list_id] = max_norm - centroid_norm;
+    }
   }
   *info.mutable_relative_list_norms() = EncodeLongestLists(relative_norms);
+  *info.mutable_excess_list_norms() = EncodeLongestLists(excess_norms);
   return info;
 }
 
