@@ -19,4 +19,7 @@ collection. An attempt before the registration no longer ends the wait for readi
 
 **Cost.** One round of calls to all nodes, by each process that has seen no older member.
 
+**Gap.** In a further independent model-run test, a new node saw the registrations of a rolled-back etcd being replaced, and ended the upgrade at once. It now awaits a confirmation by its peers first.
+Awaiting only its readiness did not suffice, since the revived leases of stopped nodes end that wait.
+
 **Tests.** `UnfinishedUpgradeTest`, and `test_joining_node_ends_no_upgrade_after_etcd_has_lost_the_older_node`.

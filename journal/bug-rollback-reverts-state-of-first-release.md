@@ -10,4 +10,7 @@ drained again.
 **Fix.** etcd's revisions order two such states. The later one is written back with its revision as its version, since a node that was down would
 otherwise replace it with an earlier one. A node that was down can still revert a change that 0.1.0 makes after a loss of etcd's data.
 
+**Regression.** The first version did not write back a later state that equaled the stored one. In an independent model-run test of the fix, a node that had missed it then
+stayed unready. See `RestoresTheRevisionOfAnEqualUnversionedState`.
+
 **Test.** `ClusterDirectoryTest.RestoresTheLaterOfTwoUnversionedStates`.

@@ -347,6 +347,8 @@ class Catalog {
   // Whether the next confirmation needs GetRestorationQuorumSize voters.
   bool is_store_emptied_ = false;
   bool has_read_store_ = false;
+  bool is_new_node_ =
+      false;  // Neither the store nor the copy knew it at first.
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;
   absl::Status completeness_;

@@ -26,8 +26,7 @@ void RenameCollection(proto::CatalogEntry& entry) {
 bool IsAtLeastAsRecent(const proto::NodeIntent& intent,
                        const proto::NodeIntent& other) {
   if (intent.version() == 0 && other.version() == 0) {
-    return intent.state() == other.state() ||
-           intent.store_revision() >= other.store_revision();
+    return intent.store_revision() >= other.store_revision();
   }
   return intent.version() >= other.version() ||
          (intent.version() == 0 &&
@@ -52,7 +51,8 @@ bool HasIntent(const proto::CatalogFile& file,
                const proto::NodeIntent& intent) {
   return std::ranges::any_of(file.intents(), [&](const auto& known) {
     return known.node_id() == intent.node_id() &&
-           IsAtLeastAsRecent(known, intent);
+           (IsAtLeastAsRecent(known, intent) ||
+            (intent.version() == 0 && known.state() == intent.state()));
   });
 }
 

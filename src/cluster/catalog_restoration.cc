@@ -141,6 +141,7 @@ void Catalog::UpdateView() {
   if (!std::exchange(has_read_store_, true) &&
       !stored.view.members.contains(node_id)) {
     awaits_initial_completeness_ = true;
+    is_new_node_ = !copy_.HasMember(node_id);
     Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
           [this](const absl::Status& /*status*/) {
             awaits_initial_completeness_ = false;

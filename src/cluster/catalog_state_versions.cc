@@ -14,7 +14,10 @@ constexpr Duration kMaxDelayPerMember = 50ms;
 }  // namespace
 
 void Catalog::RaiseMinStateVersions(const ClusterView& stored_view) {
-  if (copy_.HasSeenUpgrade() || are_state_versions_confirmed_) {
+  // A new node may have seen only the registrations of a rolled-back store.
+  if ((copy_.HasSeenUpgrade() &&
+       (!is_new_node_ || confirmed_loss_count_.has_value())) ||
+      are_state_versions_confirmed_) {
     copy_.RaiseMinStateVersions(stored_view);
   } else if (!is_confirming_state_versions_ &&
              CatalogCopy(copy_).RaiseMinStateVersions(stored_view)) {

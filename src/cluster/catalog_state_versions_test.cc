@@ -2,6 +2,7 @@
 #include "cluster/catalog.h"
 #include "cluster/cluster_directory.h"
 #include "cluster/cluster_keys.h"
+#include "rpc/serialization.h"
 #include "simulation/simulated_cluster.h"
 
 namespace sivf {
@@ -113,6 +114,25 @@ TEST_F(UnfinishedUpgradeTest, StaysOpenIfNewNodesStartFirstOnAnEmptiedStore) {
   cluster_.RunFor(20s);
   ASSERT_NE(GetDirectory(new_index).GetView()->FindCollection("items"),
             nullptr);
+  EXPECT_EQ(GetMinStateVersion(new_index), 0);
+}
+
+TEST_F(UnfinishedUpgradeTest, StaysOpenIfANewNodeSeesAnOlderStoreUpgraded) {
+  for (size_t i = 0; i < kOlderIndex; ++i) cluster_.CrashNode(i);
+  SimulatedStore::Image image = cluster_.GetStore().GetImage();
+  std::string& value =
+      image.entries
+          .at(MakeClusterKey(KeyKind::kMember, SimulatedCluster::GetNodeId(0)))
+          .key_value.value;
+  auto registration = ParseMessage<proto::NodeRegistration>(value).value();
+  registration.set_state_version(kNewerVersion - 1);
+  value = SerializeMessage(registration).value();
+  // This revives the leases, so the new node first sees a live majority.
+  cluster_.GetStore().RestoreImage(image);
+  const size_t new_index = cluster_.AddNode();
+  cluster_.RunFor(10s);
+  for (size_t i = 0; i < kOlderIndex; ++i) cluster_.StartNode(i);
+  cluster_.RunFor(20s);
   EXPECT_EQ(GetMinStateVersion(new_index), 0);
 }
 

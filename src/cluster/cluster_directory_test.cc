@@ -617,6 +617,23 @@ TEST(ClusterDirectoryTest, RestoresTheLaterOfTwoUnversionedStates) {
   expect_state(proto::NodeIntent::ACTIVE);
 }
 
+TEST(ClusterDirectoryTest, RestoresTheRevisionOfAnEqualUnversionedState) {
+  DirectoryCluster cluster;
+  SetUnversionedState(cluster, proto::NodeIntent::ACTIVE);
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  SetUnversionedState(cluster, proto::NodeIntent::DRAINING);
+  cluster.RunFor(1s);
+  cluster.CrashNode(1);
+  SetUnversionedState(cluster, proto::NodeIntent::ACTIVE);
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(5s);
+  cluster.StartNode(1);
+  cluster.RunFor(10s);
+  ASSERT_OK(cluster.Refresh(1));
+  EXPECT_EQ(cluster.GetView(1).members.at("n2").state,
+            proto::NodeIntent::ACTIVE);
+}
+
 TEST(ClusterDirectoryTest,
      ReturningNodeAdoptsStatesThatFollowAnUnversionedOne) {
   for (const auto state :
