@@ -18,7 +18,8 @@ are trained only if they reach the limit by themselves. Each upsert into an untr
 
 **Regression.** An independent model-run test of the fix stopped one of three nodes beside collections with `replication_factor` 3. Their trainings could not end, so every
 untrained collection got 429. Such tails now count only for each other, and a tail below an equal share is never refused. `TailsWithTooFewWorkersRefuseNoUpsertIntoOthers` and
-`AdmitsASmallUpsertWhileTrainingsAreSlow` fail without that.
+`AdmitsASmallUpsertWhileTrainingsAreSlow` fail without that. It also found that a backlog from an earlier release shrank only by 8 collections per refused upsert. A refusal
+now keeps submitting trainings until it would end; see `OneRefusalTrainsABacklogOfUntrainedTails`. Its third find, [unpaced calibrations](bug-small-calibrations-delay-searches.md), is open.
 
 **Tests.** `TailBudgetTest.BoundsManyUntrainedTailsAndAdmitsEveryUpsertAfterRetries` and `RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow` fail without the
 fix. `untrained_tails_exceed_memory_budget.py` passes.

@@ -140,6 +140,27 @@ TEST_F(TailBudgetTest, RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow) {
   EXPECT_OK(UpsertBatchWithRetries(names.back()));
 }
 
+TEST_F(TailBudgetTest, OneRefusalTrainsABacklogOfUntrainedTails) {
+  const std::vector<std::string> names =
+      CreateCollections(60, /*list_count=*/0);
+  // An earlier release proposes its writes without this limit.
+  proto::Command command;
+  proto::WriteRows& write = *command.mutable_write_rows();
+  for (RowId id = 0; id < kBatchRowCount; ++id) write.add_upsert_ids(id);
+  write.mutable_upsert_vectors()->resize(kBatchRowCount * kDimension *
+                                         sizeof(float));
+  for (const auto& [id, collection] :
+       nodes_.GetNode(0).GetRegistry().GetCollections()) {
+    if (!collection->GetName().starts_with("untrained")) continue;
+    ASSERT_OK(nodes_.RunTask(
+        0, collection->Propose(command,
+                               nodes_.GetContext(0).loop.GetTime() + 5s)));
+  }
+  ASSERT_TRUE(absl::IsResourceExhausted(UpsertBatch(names[0].c_str(), 0)));
+  nodes_.RunFor(1min);
+  EXPECT_OK(UpsertBatch(names[0].c_str(), 0));
+}
+
 TEST_F(TailBudgetTest, AdmitsASmallUpsertWhileTrainingsAreSlow) {
   const std::vector<std::string> names =
       CreateCollections(40, /*list_count=*/0);

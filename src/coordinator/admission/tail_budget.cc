@@ -20,6 +20,7 @@ constexpr size_t kMaxEarlyTrainingCount = 8;
 
 // Also the least interval between two submissions for one collection.
 constexpr Duration kSubmissionTimeout = 5s;
+constexpr Duration kSubmissionInterval = 1s;
 
 // Returns whether the tail will be flushed without any further request.
 bool IsFlushExpected(const Snapshot& snapshot) {
@@ -117,7 +118,13 @@ TailBudget::TailBudget(EventLoop& loop, const ClusterDirectory& directory,
 absl::Status TailBudget::AdmitUpsert(Collection& collection,
                                      uint64_t added_bytes) {
   if (AwaitsFirstTraining(collection)) {
-    SIVF_RETURN_IF_ERROR(LimitUntrainedTails(collection, added_bytes));
+    const absl::Status status = LimitUntrainedTails(collection, added_bytes);
+    if (!status.ok()) {
+      if (refused_ids_.insert(collection.GetId()).second) {
+        Spawn(loop_, SubmitTrainingsUntilAdmitted(collection.GetId()));
+      }
+      return status;
+    }
   }
   return CheckFlushableTails(collection);
 }
@@ -191,6 +198,21 @@ absl::Status TailBudget::LimitUntrainedTails(const Collection& target,
     return absl::OkStatus();
   }
   return MakeRefusal(total_bytes, 2 * limit_bytes_);
+}
+
+// A backlog may need more rounds of trainings than a client has retries.
+Task<> TailBudget::SubmitTrainingsUntilAdmitted(CollectionId collection_id) {
+  while (true) {
+    co_await SleepFor(loop_, kSubmissionInterval);
+    const auto found = registry_.GetCollections().find(collection_id);
+    if (found == registry_.GetCollections().end() ||
+        !AwaitsFirstTraining(*found->second) ||
+        LimitUntrainedTails(*found->second, /*added_bytes=*/limit_bytes_)
+            .ok()) {
+      break;
+    }
+  }
+  refused_ids_.erase(collection_id);
 }
 
 void TailBudget::SubmitFirstTraining(

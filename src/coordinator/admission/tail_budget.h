@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "base/status.h"
 #include "metadata/collection_registry.h"
@@ -36,6 +37,7 @@ class TailBudget {
   absl::Status CheckFlushableTails(Collection& collection) const;
   absl::Status LimitUntrainedTails(const Collection& target,
                                    uint64_t added_bytes);
+  Task<> SubmitTrainingsUntilAdmitted(CollectionId collection_id);
   void SubmitFirstTraining(const std::shared_ptr<Collection>& collection);
 
   EventLoop& loop_;
@@ -44,6 +46,7 @@ class TailBudget {
   const uint64_t limit_bytes_;
   // The deadlines of the recent calls of SubmitFirstTraining.
   std::map<CollectionId, MonotonicTime> submission_deadlines_;
+  std::set<CollectionId> refused_ids_;  // In SubmitTrainingsUntilAdmitted.
 };
 
 }  // namespace sivf
