@@ -10,4 +10,6 @@
 
 **Cost.** Without an ID column or `--first-id`, all names in the file are listed.
 
+**Gap.** An independent model-run test of the fix evaded it with a soft link. See `test_soft_links_hide_neither_ids_nor_sources`.
+
 **Test.** `test_ids_in_another_group_are_not_ignored`.

@@ -8,4 +8,6 @@
 
 **Fix.** A file is refused if another one reaches its dataset through a link or a virtual dataset.
 
+**Gap.** An independent model-run test of the fix evaded it with a soft link. See `test_soft_links_hide_neither_ids_nor_sources`.
+
 **Test.** `test_dataset_beside_its_sources_is_refused`.

@@ -81,3 +81,20 @@ def test_ids_in_another_group_are_not_ignored(id_path):
         file[id_path] = [7, 8]
     with pytest.raises(sivf.InvalidArgumentError, match=f"has the dataset '{id_path}'"):
         open_dataset("data.h5", vector_column="features/clip")
+
+
+def test_soft_links_hide_neither_ids_nor_sources():
+    with h5py.File("data.h5", "w") as file:
+        file["features/clip"], file["keys"] = np.ones((1, 2), np.float32), [7]
+        file["ids"] = h5py.SoftLink("/keys")
+    with pytest.raises(sivf.InvalidArgumentError, match="has the dataset 'ids'"):
+        open_dataset("data.h5", vector_column="features/clip")
+
+    with h5py.File("data.h5", "a") as file:
+        file["train"] = h5py.SoftLink("/features/clip")
+    layout = h5py.VirtualLayout((1, 2), np.float32)
+    layout[:] = h5py.VirtualSource("data.h5", "features/clip", (1, 2))
+    with h5py.File("all.h5", "w") as file:
+        file.create_virtual_dataset("train", layout)
+    with pytest.raises(sivf.InvalidArgumentError, match="imported twice"):
+        open_dataset(".", first_id=0)

@@ -24,14 +24,16 @@ class Storage:
     """The files and datasets that store a dataset. Its own, after any link, come first."""
 
     versions: list[FileVersion]
-    datasets: list[tuple[Path, str]]  # Each has a resolved path and a name in that file.
+    datasets: list[tuple[Path, int]]  # Each has a resolved path and an address in that file.
     # For each virtual source: its first row, its last row, and the files that reading it opens.
     sources: list[tuple[int, int, set[Path]]] = field(default_factory=list)
 
 
 def check_storage(dataset: h5py.Dataset, depth: int = 0) -> Storage:
     path = Path(dataset.file.filename)
-    storage = Storage([read_file_version(path)], [(path.resolve(), dataset.name)])
+    storage = Storage(
+        [read_file_version(path)], [(path.resolve(), h5py.h5o.get_info(dataset.id).addr)]
+    )
     if dataset.size == 0:
         return storage
     if dataset.is_virtual:

@@ -123,11 +123,11 @@ class Hdf5Vectors:
                 if name.lower() in ID_DATASET_NAMES:
                     return str(name)
             names: list[str] = []
-            file.visit(names.append)
+            file.visit_links(names.append)
             # A name that is not UTF-8 has the type bytes.
             for name in filter(lambda name: isinstance(name, str), names):
                 is_id_name = posixpath.basename(name).lower() in ID_DATASET_NAMES
-                if is_id_name and self.shape[0] in (getattr(file[name], "shape", None) or ()):
+                if is_id_name and self.shape[0] in (getattr(file.get(name), "shape", None) or ()):
                     return name
         return None
 
