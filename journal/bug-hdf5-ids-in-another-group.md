@@ -10,6 +10,7 @@
 
 **Cost.** Without an ID column or `--first-id`, all names in the file are listed.
 
-**Gap.** An independent model-run test of the fix evaded it with a soft link. See `test_soft_links_hide_neither_ids_nor_sources`.
+**Gap.** An independent model-run test of the fix evaded it with a soft link, and a further one with a linked group. See `test_soft_links_hide_neither_ids_nor_sources` and
+`test_ids_in_a_linked_group_are_not_ignored`.
 
 **Test.** `test_ids_in_another_group_are_not_ignored`.

@@ -9,6 +9,6 @@ Polars and Arrow times lost their nanoseconds.
 
 **Fix.** A pandas column of an Arrow type is read through Arrow. Extension types over integers, and times with nanoseconds, are refused.
 
-**Gap.** An independent model-run test of the fix found the same ordinal in a Polars column. It is refused too.
+**Gap.** An independent model-run test of the fix found the same ordinal in a Polars column, and a further one in an Arrow dictionary. Both are refused too.
 
 **Test.** `test_arrow_columns_of_pandas_keep_their_precision` and `test_times_that_would_change_are_refused`.

@@ -6,7 +6,9 @@
 
 **Cause.** Words that all names contain were ignored.
 
-**Fix.** Before pairing by position, the sequences of those words are compared. The test also named `train.npy --metadata test.csv`, which stays
+**Fix.** Before pairing by position, the sequences of those words are compared, and an order that they contradict is refused. The test also named `train.npy --metadata test.csv`, which stays
 accepted: both files are named explicitly, and unrelated names are permitted.
 
-**Test.** `test_order_of_words_distinguishes_shards`.
+**Regression.** The first version paired the files by those sequences. In an independent model-run test, that gave `en_to_de` the metadata `en_from_de`.
+
+**Test.** `test_order_of_words_must_agree_with_the_explicit_order`.

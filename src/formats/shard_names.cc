@@ -276,10 +276,14 @@ absl::Status CheckNoBetterSibling(const Path& vector_path, const Path& id_path,
 // A shell's glob puts 10 before 2, whereas it lists unnumbered shards in their
 // true order.
 absl::Status CheckNoTextOrder(const std::vector<Path>& paths,
-                              const std::vector<Column>& number_columns,
-                              const ShardKeys& keys) {
+                              const std::vector<Column>& number_columns) {
+  const std::map<std::string, Column> words = ListWordColumns(paths);
   for (size_t row = 1; row < paths.size(); ++row) {
-    if (keys.of_vectors[row] != keys.of_vectors[row - 1]) continue;
+    if (std::ranges::any_of(words, [row](const auto& entry) {
+          return entry.second.values[row] != entry.second.values[row - 1];
+        })) {
+      continue;
+    }
     for (size_t i = number_columns.size(); i > 0; --i) {
       const std::string& previous = number_columns[i - 1].values[row - 1];
       const std::string& number = number_columns[i - 1].values[row];
@@ -319,8 +323,8 @@ absl::Status CheckShardOrder(const std::vector<Path>& vector_paths,
   }
   const bool are_numbered = !vector_numbers.empty() && !id_numbers.empty();
   if (!are_numbered) {
-    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(vector_paths, vector_numbers, keys));
-    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(id_paths, id_numbers, keys));
+    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(vector_paths, vector_numbers));
+    SIVF_RETURN_IF_ERROR(CheckNoTextOrder(id_paths, id_numbers));
   }
   std::set<std::vector<std::string>> previous_keys;
   for (size_t i = 0; i < id_paths.size(); ++i) {

@@ -84,6 +84,7 @@ TEST(CheckShardOrderTest, RefusesTheOrderOfAGlobBesideUnnumberedNames) {
   EXPECT_OK(CheckShardOrder({"x_1.npy", "x_2.npy", "x_10.npy"}, lettered));
   EXPECT_FALSE(
       CheckShardOrder({"10_x.npy", "1_x.npy", "2_x.npy"}, lettered).ok());
+  EXPECT_OK(CheckShardOrder({"x_09.npy", "x_10.npy", "y_01.npy"}, lettered));
   const std::vector<Path> splits = {"a_aa.npy", "a_ab.npy", "b_aa.npy"};
   EXPECT_FALSE(
       CheckShardOrder({"a_10.npy", "a_2.npy", "b_1.npy"}, splits).ok());

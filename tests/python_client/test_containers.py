@@ -273,6 +273,7 @@ def test_times_that_would_change_are_refused(client, name):
     for attributes in (
         periods,
         pl.from_arrow(periods),
+        pa.table(periods.to_pandas().astype("category")),
         pa.table([[648]], pa.schema([field])),
         pl.DataFrame({"category": nanoseconds}),
         pl.DataFrame({"category": pl.Series(nanoseconds).dt.time()}),

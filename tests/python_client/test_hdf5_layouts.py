@@ -98,3 +98,14 @@ def test_soft_links_hide_neither_ids_nor_sources():
         file.create_virtual_dataset("train", layout)
     with pytest.raises(sivf.InvalidArgumentError, match="imported twice"):
         open_dataset(".", first_id=0)
+
+
+def test_ids_in_a_linked_group_are_not_ignored():
+    with h5py.File("metadata.h5", "w") as file:
+        file["group/ids"] = [7]
+    with h5py.File("data.h5", "w") as file:
+        file["train"] = np.ones((1, 2))
+        file["cycle/ids"] = h5py.SoftLink("/cycle/ids")
+        file["metadata"] = h5py.ExternalLink("metadata.h5", "group")
+    with pytest.raises(sivf.InvalidArgumentError, match="has the dataset 'metadata/ids'"):
+        open_dataset("data.h5")

@@ -89,12 +89,15 @@ def test_order_of_a_glob_is_refused_beside_unnumbered_names():
             open_dataset(*write_pairs(*stems))
     with pytest.raises(sivf.InvalidArgumentError, match="precedes"):
         open_dataset(*write_pairs(["10_x", "1_x", "2_x"], lettered))
+    assert len(read_rows(*write_pairs(["x_09", "x_10", "y_01"], lettered))) == 3
     assert len(read_rows(*write_pairs(["x_1", "x_2", "x_10"], lettered))) == 3
 
 
-def test_order_of_words_distinguishes_shards():
+def test_order_of_words_must_agree_with_the_explicit_order():
     vector_paths, metadata_paths = write_pairs(["en-de", "de-en"], ["en-de", "de-en"])
-    assert read_rows(vector_paths, metadata_paths[::-1]) == {0: (0,), 1: (1,)}
+    assert read_rows(vector_paths, metadata_paths) == {0: (0,), 1: (1,)}
+    with pytest.raises(sivf.InvalidArgumentError, match="one pair at a time"):
+        open_dataset(vector_paths, metadata_paths[::-1])
 
 
 def test_unrelated_names_are_paired_only_in_an_explicit_order():

@@ -161,9 +161,11 @@ def _check_exact_conversion(column: Any) -> None:
         elif _has_type(column.dtype, "polars", "Extension"):
             _check_extension_type(column.dtype.ext_name(), column.dtype.ext_storage().is_integer())
     elif _has_type(column, "pyarrow", "Array", "ChunkedArray"):
-        if _has_type(column.type, "pyarrow", "BaseExtensionType"):
-            is_integer = sys.modules["pyarrow"].types.is_integer(column.type.storage_type)
-            _check_extension_type(column.type.extension_name, is_integer)
+        is_dictionary = _has_type(column.type, "pyarrow", "DictionaryType")
+        value_type = column.type.value_type if is_dictionary else column.type
+        if _has_type(value_type, "pyarrow", "BaseExtensionType"):
+            is_integer = sys.modules["pyarrow"].types.is_integer(value_type.storage_type)
+            _check_extension_type(value_type.extension_name, is_integer)
         elif column.type == sys.modules["pyarrow"].time64("ns"):
             nanoseconds = column.cast("int64").drop_null()
     if nanoseconds is not None and (np.asarray(nanoseconds) % 1000).any():

@@ -118,8 +118,12 @@ def _match_names(
     )
     are_numbered = all(any(key.numbers for key in keys) for keys in (vector_keys, metadata_keys))
     if is_order_explicit and not are_numbered and vector_words.isdisjoint(metadata_words):
-        if pairing := _match_word_sequences(vector_paths, metadata_paths):
-            return pairing
+        if _match_word_sequences(vector_paths, metadata_paths) not in (None, list(metadata_paths)):
+            raise InvalidArgumentError(
+                f"the order of the words in names such as {vector_paths[0]} and"
+                f" {metadata_paths[0]} contradicts the order of the files; correct that order, or"
+                " import one pair at a time"
+            )
         _check_no_text_order(vector_paths, vector_keys)
         _check_no_text_order(metadata_paths, metadata_keys)
         return list(metadata_paths)
@@ -163,7 +167,8 @@ def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
     for (path, key), (next_path, next_key) in itertools.pairwise(zip(paths, keys, strict=True)):
         pairs = zip(map(str, key.numbers), map(str, next_key.numbers), strict=False)
         text, next_text = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
-        if len(text) > len(next_text) and text[: len(next_text)] <= next_text:
+        is_text_order = len(text) > len(next_text) and text[: len(next_text)] <= next_text
+        if is_text_order and key.words == next_key.words:
             raise InvalidArgumentError(
                 f"{path} precedes {next_path}, and the files to pair them with have no numbers;"
                 " name the files in the order of their numbers"

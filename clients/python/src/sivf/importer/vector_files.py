@@ -122,14 +122,29 @@ class Hdf5Vectors:
             for name in file[posixpath.dirname(self.column) or "/"]:
                 if name.lower() in ID_DATASET_NAMES:
                     return str(name)
-            names: list[str] = []
-            file.visit_links(names.append)
-            # A name that is not UTF-8 has the type bytes.
-            for name in filter(lambda name: isinstance(name, str), names):
+            for name, item in _list_hdf5_items(file, follows_links=True):
                 is_id_name = posixpath.basename(name).lower() in ID_DATASET_NAMES
-                if is_id_name and self.shape[0] in (getattr(file.get(name), "shape", None) or ()):
+                if is_id_name and self.shape[0] in (getattr(item, "shape", None) or ()):
                     return name
         return None
+
+
+def _list_hdf5_items(group: h5py.Group, follows_links: bool) -> Iterator[tuple[str, Any]]:
+    """Yields all that is below `group`, by name. Enters a linked group, but none linked from it."""
+    names: list[str | bytes] = []
+    group.visit_links(names.append)
+    for name in names:
+        if isinstance(name, bytes):  # It is not UTF-8.
+            continue
+        try:
+            item = group[name]
+        except (KeyError, RuntimeError):  # The link dangles or is cyclic.
+            continue
+        yield name, item
+        is_link = not isinstance(group.get(name, getlink=True), h5py.HardLink)
+        if follows_links and is_link and isinstance(item, h5py.Group):
+            for inner_name, inner_item in _list_hdf5_items(item, follows_links=False):
+                yield f"{name}/{inner_name}", inner_item
 
 
 def check_distinct_storage(files: Sequence[VectorFile]) -> None:
