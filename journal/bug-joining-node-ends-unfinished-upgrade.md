@@ -22,4 +22,7 @@ collection. An attempt before the registration no longer ends the wait for readi
 **Gap.** In a further independent model-run test, a new node saw the registrations of a rolled-back etcd being replaced, and ended the upgrade at once. It now awaits a confirmation by its peers first.
 Awaiting only its readiness did not suffice, since the revived leases of stopped nodes end that wait.
 
+**Open.** If that new node restarts once before the others start, it still ends the upgrade. Its file could record that it has never been confirmed; that was not attempted.
+`tests/known_bugs/operations/restarted_new_node_ends_upgrade.py` is expected to fail.
+
 **Tests.** `UnfinishedUpgradeTest`, and `test_joining_node_ends_no_upgrade_after_etcd_has_lost_the_older_node`.
