@@ -74,6 +74,14 @@ class Deployment:
         for path in paths:
             path.unlink()
 
+    def kill_etcd_at_once(self) -> None:
+        """Pauses all members first. A node would otherwise see its own fail beside a quorum."""
+        for path in self.directory.glob("etcd*.pid"):
+            pid = int(path.read_text())
+            for member_pid in [pid, *list_child_pids(pid)]:
+                os.kill(member_pid, signal.SIGSTOP)
+        self.kill_hosts(*HOST_INDEXES, prefix="etcd")
+
     def remove_directories(self, *names: str) -> None:
         for name in names:
             shutil.rmtree(self.directory / name)
@@ -251,7 +259,7 @@ def test_readiness_follows_the_local_member_but_not_an_outage_of_etcd(deployment
     assert collection.get_rows([7]) == {7: [1.0, 2.0]}
     assert deployment.start_hosts(0) == [0]
 
-    deployment.kill_hosts(*HOST_INDEXES, prefix="etcd")
+    deployment.kill_etcd_at_once()
     deployment.wait_for_log_line("n0", "cannot read the cluster's state")
     assert [client.is_ready() for client in clients] == [True] * 3
 
