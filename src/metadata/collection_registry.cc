@@ -176,6 +176,11 @@ Task<absl::Status> CollectionRegistry::DropByName(
   // Refuses before the log drops the collection if etcd or the nodes cannot
   // record it.
   SIVF_CO_RETURN_IF_ERROR(co_await RefreshCatalog(deadline));
+  // After a loss of etcd's data, the name may belong to a later collection.
+  // Dropping the earlier one again would succeed, and spare that.
+  if (!expected_id.has_value()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
+  }
   auto collection = co_await ResolveName(name, deadline);
   if (collection.ok() && expected_id.has_value() &&
       *expected_id != (*collection)->GetId()) {

@@ -323,6 +323,29 @@ TEST_P(CatalogRecoveryTest, DropsLeaveNoKeysAndNoFilesOnANodeThatMissedThem) {
   EXPECT_THAT(ListLogDirectories(2), IsEmpty());
 }
 
+TEST_P(CatalogRecoveryTest, StaleNodeAcknowledgesNoDropOfAnEarlierCollection) {
+  CreateWithRows(0, "items", 1);
+  nodes_.RunFor(1s);
+  nodes_.IsolateNode(2);
+  Drop("items");
+  CreateWithRows(0, "items", 2);
+  // The others keep running, but restore the catalog only later.
+  for (const size_t index : {0, 1}) {
+    nodes_.GetStore().SetReachable(SimulatedNodes::GetHostName(index), false);
+  }
+  nodes_.GetStore().RestoreImage({});
+  nodes_.GetStore().SetReachable(SimulatedNodes::GetHostName(2), true);
+  nodes_.RunFor(3s);
+  std::optional<absl::Status> status;
+  Spawn(nodes_.GetContext(2).loop, nodes_.GetService(2).DropCollection("items"),
+        [&](const absl::Status& result) { status = result; });
+  nodes_.RunFor(100ms);
+  nodes_.HealPartitions();
+  nodes_.RunFor(15s);
+  ASSERT_TRUE(status.has_value());
+  EXPECT_TRUE(!status->ok() || !CountRows(0, "items").ok());
+}
+
 TEST_P(CatalogRecoveryTest, ReturningNodeDeletesFilesBeyondTheRangeLimit) {
   CreateWithRows(0, "missed", 1);
   nodes_.RunFor(1s);
