@@ -73,7 +73,7 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
   // Each doubling of the rows yields fewer hits than the one before.
   const HitCounts half = CountLateHits(lists, 0.5);
   if (half.observed <= context.allowed_miss_share * hit_count) return false;
-  if (context.has_emptied_list) return true;
+  if (context.has_emptied_list || context.is_short_query) return true;
   if (!context.may_lack_rows &&
       half.observed <= kMaxCalibratedHitShare * hit_count) {
     return false;
@@ -96,9 +96,10 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
 bool NeedsMoreLists(std::span<const ScannedList> lists,
                     const CheckContext& context) {
   // One large list without matches can be the whole last half of the rows, so
-  // the check under a filter also divides the lists by their number.
+  // the check under a filter or for a short query also divides the lists by
+  // their number.
   return HasTooManyLateHits(lists, context) ||
-         (context.has_filter &&
+         ((context.has_filter || context.is_short_query) &&
           HasTooManyLateHits(EqualizeRowCounts(lists), context));
 }
 

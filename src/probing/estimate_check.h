@@ -27,6 +27,9 @@ struct CheckContext {
   bool has_emptied_list = false;
   // Under a filter, a list's row count may say nothing about its matches.
   bool has_filter = false;
+  // Whether the query has a far lower norm than the rows near it. Neither the
+  // estimate nor a list's row count then says where the hits are.
+  bool is_short_query = false;
 };
 
 // Returns whether the last of `lists`, which are ordered from the most

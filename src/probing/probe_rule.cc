@@ -67,6 +67,10 @@ constexpr size_t kMaxGrowthFactor = 16;
 
 constexpr uint32_t kMinSampleSize = 32;
 
+// A query is short below this multiple of the row norm of its nearest list.
+// journal/bug-short-queries-miss-recall.md has the measurements.
+constexpr double kShortQueryNormRatio = 0.5;
+
 // Returns about 2^`exponent`, with equal bits on every machine. The exponent
 // is clamped to [-100, 100].
 float ComputePowerOfTwo(float exponent) {
@@ -153,6 +157,20 @@ std::optional<ScanEvidence> SummarizeCandidates(
   return ScanEvidence{.first_key = candidates[0].key,
                       .middle_key = candidates[(k - 1) / 2].key,
                       .last_key = candidates[k - 1].key};
+}
+
+// Under kL2, the hits of a short query can be the shortest rows of many lists.
+// A list's summary does not show them, and calibration sees few such queries.
+bool IsShortQuery(const ListRanking& ranking,
+                  const ListStatistics& statistics) {
+  if (statistics.metric != Metric::kL2) return false;
+  const double radius = statistics.HasSummaries()
+                            ? statistics.GetSummary(ranking.list_ids[0]).radius
+                            : 0;
+  const double centroid_norm = ranking.first_centroid_norm;
+  const double row_norm =
+      std::sqrt((centroid_norm * centroid_norm) + (radius * radius));
+  return ranking.query_norm < kShortQueryNormRatio * row_norm;
 }
 
 // Per entry of HitFeatures.
@@ -330,7 +348,8 @@ class ProbeRule {
         .has_emptied_list = std::ranges::any_of(
             list_ids.first(std::min(list_ids.size(), kLocalListCount)),
             [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); }),
-        .has_filter = goal_.has_filter};
+        .has_filter = goal_.has_filter,
+        .is_short_query = IsShortQuery(rankings_[model], statistics)};
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
       std::vector<ScannedList> lists;
       for (const uint32_t rank : ranks) {

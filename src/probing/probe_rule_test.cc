@@ -217,6 +217,30 @@ TEST(ProbeRuleTest, DoublesUntilTheSampleConvergesIfItsListsAreUnknown) {
   }
 }
 
+TEST(ProbeRuleTest, ScansMoreListsIfAShortQueryHasHitsInTheLastList) {
+  constexpr size_t kScannedListCount = 64;
+  TestLists lists;
+  for (float& value : lists.query) value *= 0.25F;
+  ListRanking ranking = lists.Rank(kListCount);
+  const auto decide_action = [&](size_t late_hit_count) {
+    std::vector<Candidate> hits(kGoal.k, {.key = 0.1 * ranking.distances[0],
+                                          .list_index = ranking.list_ids[0]});
+    for (Candidate& hit : std::span(hits).last(late_hit_count)) {
+      hit.list_index = ranking.list_ids[kScannedListCount - 1];
+    }
+    ProbeProgress progress{std::vector(kScannedListCount, true)};
+    progress.RecordCandidates(hits, kGoal.k);
+    return DecideProbes({&ranking, 1}, {&lists.statistics, 1}, kGoal, progress)
+        .action;
+  };
+  EXPECT_EQ(decide_action(/*late_hit_count=*/15), Action::kScan);
+  EXPECT_EQ(decide_action(/*late_hit_count=*/0), Action::kFinish);
+
+  // Calibration allows for the same hits if the query has the rows' norm.
+  ranking.query_norm *= 4;
+  EXPECT_EQ(decide_action(/*late_hit_count=*/15), Action::kFinish);
+}
+
 class ProbeRuleMetricTest : public testing::TestWithParam<Metric> {};
 
 TEST_P(ProbeRuleMetricTest, IgnoresTheScaleOfTheVectors) {
