@@ -31,6 +31,7 @@ of the lists and at most plus 8. A uniform margin of 8 would multiply the load o
 **Cost.** Between the commit of a first model and its calibration, searches of ordinary rows scan 4 to 10 times the rows that they did; before that commit they were exact. An automatic
 retraining after growth has 2.8 times the lists, which adds 2.25 to the margins. Nothing changes after the calibration.
 An independent model-run test measured 18 to 24 times the calibrated rows for a first model. At 60% of a cluster's capacity, a retraining refused 35 to 37% of the searches for 22 to 39 s, against 5 to 7% before the fix (two runs each).
+Another sent 2,000 queries/s after a first `dot` import with 2,000 lists. They scanned 30 to 66% of the rows instead of 0.9%, and 63 to 98% were refused for 17 to 47 s; with the default list count, 8%.
 
 **Third fix.** An independent model-run test had recall@1 0.88 to 0.93 after a first training of 1,000 lists, on 60,000 `dot` rows of which 5 are long. Under `dot`, the margin 8 now
 grows by 1.5 per doubling above 256 lists, up to 12. The table above shows no such growth for several views of an item, so other metrics keep 8.

@@ -96,10 +96,9 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
 bool NeedsMoreLists(std::span<const ScannedList> lists,
                     const CheckContext& context) {
   // One large list without matches can be the whole last half of the rows, so
-  // the check under a filter or for a short query also divides the lists by
-  // their number.
+  // these checks also divide the lists by their number.
   return HasTooManyLateHits(lists, context) ||
-         ((context.has_filter || context.is_short_query) &&
+         ((context.has_unreliable_row_counts || context.is_short_query) &&
           HasTooManyLateHits(EqualizeRowCounts(lists), context));
 }
 

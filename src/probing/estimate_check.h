@@ -25,8 +25,9 @@ struct CheckContext {
   // Whether a list near the query has lost its rows. The network was not fitted
   // on such lists, so its estimate is then no reason to stop.
   bool has_emptied_list = false;
-  // Under a filter, a list's row count may say nothing about its matches.
-  bool has_filter = false;
+  // Under a filter or after deletes, a list's row count may say nothing about
+  // its matches.
+  bool has_unreliable_row_counts = false;
   // Whether the query has a far lower norm than the rows near it. Neither the
   // estimate nor a list's row count then says where the hits are.
   bool is_short_query = false;

@@ -58,7 +58,7 @@ TEST(EstimateCheckTest, LargeListWithoutMatchesDoesNotHideLateHits) {
   const CheckContext context{.hit_count = 100,
                              .allowed_miss_share = 0.05,
                              .may_lack_rows = true,
-                             .has_filter = true};
+                             .has_unreliable_row_counts = true};
   EXPECT_TRUE(NeedsMoreLists(lists, context));
   lists[0].hit_count = 74;
   lists[2].hit_count = 6;

@@ -348,7 +348,7 @@ class ProbeRule {
         .has_emptied_list = std::ranges::any_of(
             list_ids.first(std::min(list_ids.size(), kLocalListCount)),
             [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); }),
-        .has_filter = goal_.has_filter,
+        .has_unreliable_row_counts = MayLackRows(),
         .is_short_query = IsShortQuery(rankings_[model], statistics)};
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
       std::vector<ScannedList> lists;

@@ -217,6 +217,28 @@ TEST(ProbeRuleTest, DoublesUntilTheSampleConvergesIfItsListsAreUnknown) {
   }
 }
 
+TEST(ProbeRuleTest, LargeListOfDeletedRowsHidesNoLateHits) {
+  constexpr size_t kScannedListCount = 64;
+  TestLists lists;
+  const ListRanking ranking = lists.Rank(kListCount);
+  std::vector<ListSummary> summaries(kListCount, {1000, 2.25F});
+  summaries[ranking.list_ids[kScannedListCount - 1]].row_count = 100'000;
+  lists.summaries = EncodeListSummaries(summaries);
+  lists.statistics = {Metric::kL2, kListCount, (1000 * kListCount) + 99'000,
+                      lists.summaries};
+  std::vector<Candidate> hits(kGoal.k, {.key = 0.1 * ranking.distances[0],
+                                        .list_index = ranking.list_ids[0]});
+  for (Candidate& hit : std::span(hits).last(15)) {
+    hit.list_index = ranking.list_ids[kScannedListCount - 10];
+  }
+  ProbeProgress progress{std::vector(kScannedListCount, true)};
+  progress.RecordCandidates(hits, kGoal.k);
+  ProbeGoal goal = kGoal;
+  EXPECT_EQ(lists.Decide(goal, progress).action, Action::kFinish);
+  goal.may_lack_rows = true;
+  EXPECT_EQ(lists.Decide(goal, progress).action, Action::kScan);
+}
+
 TEST(ProbeRuleTest, ScansMoreListsIfAShortQueryHasHitsInTheLastList) {
   constexpr size_t kScannedListCount = 64;
   TestLists lists;
