@@ -9,6 +9,6 @@
 **Fix.** Such a list is refused if a larger number precedes a smaller one as in the order of text.
 
 **Gap.** An independent model-run test of the fix found the order 10, 11, 1, which a glob gives if text follows the number. It is refused too.
-That change refused `train_010, val_001`, as a further test found, so only names with equal words are compared.
+That change refused `train_010, val_001`, as a further test found, and comparing only names with equal words missed `10_toys, 1_art`. Names are now compared unless a word differs before the number.
 
 **Test.** `CheckShardOrderTest.RefusesTheOrderOfAGlobBesideUnnumberedNames` and `test_order_of_a_glob_is_refused_beside_unnumbered_names`.

@@ -6,8 +6,7 @@
 
 **Cause.** Words that all names contain were ignored.
 
-**Fix.** Before pairing by position, the sequences of those words are compared, and an order that they contradict is refused. The test also named `train.npy --metadata test.csv`, which stays
-accepted: both files are named explicitly, and unrelated names are permitted.
+**Fix.** Before pairing by position, the sequences of those words are compared, and an order that they contradict is refused. The test also gave `vectors/train --metadata metadata/test`, which stays accepted: the user has chosen both, and unrelated names are permitted.
 
 **Regression.** The first version paired the files by those sequences. In an independent model-run test, that gave `en_to_de` the metadata `en_from_de`.
 

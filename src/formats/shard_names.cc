@@ -277,13 +277,16 @@ absl::Status CheckNoBetterSibling(const Path& vector_path, const Path& id_path,
 // true order.
 absl::Status CheckNoTextOrder(const std::vector<Path>& paths,
                               const std::vector<Column>& number_columns) {
-  const std::map<std::string, Column> words = ListWordColumns(paths);
   for (size_t row = 1; row < paths.size(); ++row) {
-    if (std::ranges::any_of(words, [row](const auto& entry) {
-          return entry.second.values[row] != entry.second.values[row - 1];
-        })) {
+    // A word that differs before the numbers decides the order, as in train_10
+    // and val_1. Each string ends in a null character.
+    const std::string& left = paths[row - 1].native();
+    const std::string& right = paths[row].native();
+    const auto offset = static_cast<size_t>(
+        std::ranges::mismatch(left, right).in1 - left.begin());
+    if (!absl::ascii_isdigit(left[offset]) &&
+        !absl::ascii_isdigit(right[offset]))
       continue;
-    }
     for (size_t i = number_columns.size(); i > 0; --i) {
       const std::string& previous = number_columns[i - 1].values[row - 1];
       const std::string& number = number_columns[i - 1].values[row];

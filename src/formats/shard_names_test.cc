@@ -85,6 +85,8 @@ TEST(CheckShardOrderTest, RefusesTheOrderOfAGlobBesideUnnumberedNames) {
   EXPECT_FALSE(
       CheckShardOrder({"10_x.npy", "1_x.npy", "2_x.npy"}, lettered).ok());
   EXPECT_OK(CheckShardOrder({"x_09.npy", "x_10.npy", "y_01.npy"}, lettered));
+  EXPECT_FALSE(
+      CheckShardOrder({"10_x.npy", "1_y.npy", "2_z.npy"}, lettered).ok());
   const std::vector<Path> splits = {"a_aa.npy", "a_ab.npy", "b_aa.npy"};
   EXPECT_FALSE(
       CheckShardOrder({"a_10.npy", "a_2.npy", "b_1.npy"}, splits).ok());

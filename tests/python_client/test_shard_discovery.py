@@ -89,6 +89,8 @@ def test_order_of_a_glob_is_refused_beside_unnumbered_names():
             open_dataset(*write_pairs(*stems))
     with pytest.raises(sivf.InvalidArgumentError, match="precedes"):
         open_dataset(*write_pairs(["10_x", "1_x", "2_x"], lettered))
+    with pytest.raises(sivf.InvalidArgumentError, match="precedes"):
+        open_dataset(*write_pairs(["10_x", "1_y", "2_z"], lettered))
     assert len(read_rows(*write_pairs(["x_09", "x_10", "y_01"], lettered))) == 3
     assert len(read_rows(*write_pairs(["x_1", "x_2", "x_10"], lettered))) == 3
 

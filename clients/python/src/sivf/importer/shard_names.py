@@ -168,7 +168,10 @@ def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
         pairs = zip(map(str, key.numbers), map(str, next_key.numbers), strict=False)
         text, next_text = next((pair for pair in pairs if pair[0] != pair[1]), ("", ""))
         is_text_order = len(text) > len(next_text) and text[: len(next_text)] <= next_text
-        if is_text_order and key.words == next_key.words:
+        # A word that differs before the numbers decides the order, as in train_10 and val_1.
+        characters = zip(str(path), str(next_path), strict=False)
+        difference = next((pair for pair in characters if pair[0] != pair[1]), ())
+        if is_text_order and any(map(str.isdigit, difference)):
             raise InvalidArgumentError(
                 f"{path} precedes {next_path}, and the files to pair them with have no numbers;"
                 " name the files in the order of their numbers"

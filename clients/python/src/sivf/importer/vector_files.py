@@ -122,28 +122,28 @@ class Hdf5Vectors:
             for name in file[posixpath.dirname(self.column) or "/"]:
                 if name.lower() in ID_DATASET_NAMES:
                     return str(name)
-            for name, item in _list_hdf5_items(file, follows_links=True):
-                is_id_name = posixpath.basename(name).lower() in ID_DATASET_NAMES
-                if is_id_name and self.shape[0] in (getattr(item, "shape", None) or ()):
+            for name, item in _list_id_items(file, follows_links=True):
+                if self.shape[0] in (getattr(item, "shape", None) or ()):
                     return name
         return None
 
 
-def _list_hdf5_items(group: h5py.Group, follows_links: bool) -> Iterator[tuple[str, Any]]:
-    """Yields all that is below `group`, by name. Enters a linked group, but none linked from it."""
-    names: list[str | bytes] = []
-    group.visit_links(names.append)
-    for name in names:
-        if isinstance(name, bytes):  # It is not UTF-8.
-            continue
+def _list_id_items(group: h5py.Group, follows_links: bool) -> Iterator[tuple[str, Any]]:
+    """Yields what is named like IDs below `group`. Enters a linked group, but none linked there."""
+    links: list[tuple[bytes, int]] = []
+    group.id.links.visit(lambda name, info: links.append((name, info.type)), info=True)
+    for encoded_name, link_type in links:
+        name = encoded_name.decode(errors="replace")
+        is_id_name = posixpath.basename(name).lower() in ID_DATASET_NAMES
+        is_followed = follows_links and link_type != h5py.h5l.TYPE_HARD
         try:
-            item = group[name]
+            item = group[encoded_name] if is_id_name or is_followed else None
         except (KeyError, RuntimeError):  # The link dangles or is cyclic.
             continue
-        yield name, item
-        is_link = not isinstance(group.get(name, getlink=True), h5py.HardLink)
-        if follows_links and is_link and isinstance(item, h5py.Group):
-            for inner_name, inner_item in _list_hdf5_items(item, follows_links=False):
+        if is_id_name:
+            yield name, item
+        if is_followed and isinstance(item, h5py.Group):
+            for inner_name, inner_item in _list_id_items(item, follows_links=False):
                 yield f"{name}/{inner_name}", inner_item
 
 
