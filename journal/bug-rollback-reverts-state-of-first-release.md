@@ -13,4 +13,6 @@ otherwise replace it with an earlier one. A node that was down can still revert 
 **Regression.** The first version did not write back a later state that equaled the stored one. In an independent model-run test of the fix, a node that had missed it then
 stayed unready. See `RestoresTheRevisionOfAnEqualUnversionedState`.
 
+**Lead.** In one random history of a further test, etcd was emptied twice beside a node of 0.1.0, and a returning node reverted an activation by an upgraded node. It was not repeated or traced.
+
 **Test.** `ClusterDirectoryTest.RestoresTheLaterOfTwoUnversionedStates`.

@@ -14,7 +14,7 @@ returns 200 without the rows. These are two losses, beyond the fault model.
 | The third replica was excluded, and the writes are over 3 s old | The leader has repeated its configuration, which etcd stores. The pair waits for `sivf node recover`. | `ForcedRecoveryTest.IsRequiredAfterARollbackOfTheRemainingPair` |
 | The third replica has the writes, and returns after the pair has committed others | It logs an error and serves nothing. At its next start it [sets its files aside](bug-diverged-log-is-accepted.md). | `FileReviewTest.ReplicaKeepsEntriesThatTwoRolledBackOnesHaveReplaced` |
 
-**Why the rest cannot be fixed.** Take two runs in which C is down. In the first, A and B acknowledge a write, stop, and get their earlier disks. In the
+**Why the rest cannot be fixed without etcd.** Take two runs in which C is down. In the first, A and B acknowledge a write, stop, and get their earlier disks. In the
 second, they stop before the write. Unless the write changed durable state outside A and B before its acknowledgment, both runs restart from equal
 states. The second must serve without an operator, as after any power loss, so the first does too. With three nodes, the only other state is etcd. Writing it
 before each acknowledgment would stop writes whenever one replica and etcd are down, although writes must continue without etcd while the leader
@@ -47,4 +47,5 @@ None was kept. When two replicas have synced a write, the leader cannot tell a s
 **Test.** `tests/known_bugs/known/k16_two_rolled_back_replicas_lose_writes.py`, expected to fail.
 
 **Independent check.** A model-run review found the argument sound only for three nodes whose etcd is unreachable or rolled back too. With an intact etcd, the leader
-could record each write there while only two replicas have it, at a cost in latency. The attempts above followed it, and have had no independent review. A fourth node also has evidence, which only it uses.
+could record each write there while only two replicas have it, at a cost in latency. The attempts above followed it. A second review judged them real. It noted that the variant of 500 ms passes the script and was withheld for its
+cost, that the row for 5 ms ran without etcd and is not comparable, and that the quota matters only for an external etcd. That variant has had no independent test. A fourth node also has evidence, which only it uses.

@@ -371,7 +371,8 @@ def test_hosts_restart_at_new_addresses_although_the_latest_database_is_corrupt(
     wait_until(lambda: "leases" not in client.call("POST", "/v3/lease/leases", {}), "leases expire")
     deployment.call_etcd(0, "put", key=b"new")
     path = deployment.directory / "etcd0/member/snap/db"
-    wait_until(lambda: b"\n\x03old" in path.read_bytes(), "etcd0 stores the key in its database")
+    if damage == "record":
+        wait_until(lambda: b"\n\x03old" in path.read_bytes(), "etcd0 stores the key")
     deployment.kill_hosts(*HOST_INDEXES)
     if damage == "truncation":
         os.truncate(path, 8192)
