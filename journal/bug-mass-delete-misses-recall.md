@@ -11,5 +11,7 @@ the late hits. The check by list count applied only under a filter.
 
 **Cost.** None was measurable with 5% of 60,000 rows deleted, in one run each: 1.8 to 2.8% of clustered rows were scanned instead of 1.6 to 2.6%, and
 24 to 30% of Gaussian rows instead of 28 to 31%. The runs had different trainings.
+An independent model-run test on one model found a cost under `dot`: with varying norms, searches scan 14 to 43% more rows after a few rows are replaced, and 18 to 29% more with
+supplied centroids. Under `l2` and `cosine`, it was at most 4%.
 
 **Test.** `ProbeRuleTest.LargeListOfDeletedRowsHidesNoLateHits`.

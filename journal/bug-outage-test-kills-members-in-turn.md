@@ -9,4 +9,6 @@ delay of 0.4 s between the kills made 4 of 4 runs fail.
 
 **Fix.** The test pauses all members before it kills them. With the same delay, 4 of 4 runs passed.
 
+**Independent check.** A model-run review judged it as strict as before. Both versions assert readiness only about 60 ms after the outage began; in the review, it held for 7 s in 8 of 8 runs.
+
 **Test.** That test.
