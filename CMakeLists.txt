@@ -3,6 +3,7 @@ project(sivf VERSION 0.1.0 LANGUAGES CXX)
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)
+include(cmake/PrecompiledHeaders.cmake)
 include(cmake/Module.cmake)
 enable_testing()
 
@@ -14,5 +15,3 @@ foreach(module IN ITEMS
     log metadata service worker controller coordinator api node client bench cli)
   add_subdirectory(src/${module})
 endforeach()
-
-include(cmake/Tidy.cmake)

@@ -7,6 +7,8 @@ set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only")
 # Without contraction, floating-point results are equal on every instruction
 # set. Kernels request fused multiply-add explicitly.
 add_compile_options(-march=x86-64-v2 -ffp-contract=off -fno-math-errno)
+# The default tuning of x86-64-v2 splits each unaligned 32-byte access in two.
+add_compile_options(-mtune=generic)
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers
                     -Wno-missing-designated-field-initializers)
 add_link_options(-fuse-ld=lld-19)
@@ -29,3 +31,11 @@ endif()
 if(SIVF_FUZZERS)
   add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
 endif()
+
+# All checkouts share ccache's directory: paths below the checkout are hashed as
+# relative ones, and a precompiled header is represented by its .sum file.
+find_program(CCACHE ccache REQUIRED)
+set(CMAKE_CXX_COMPILER_LAUNCHER env
+  CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 CCACHE_DEPEND=1
+  CCACHE_PCH_EXTSUM=1 CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE})
+add_compile_options(-fdebug-compilation-dir=.)

@@ -21,11 +21,13 @@ function(sivf_add_module name)
   set_target_properties(sivf_${name} PROPERTIES LINKER_LANGUAGE CXX)
   target_include_directories(sivf_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(sivf_${name} PUBLIC ${argument_DEPENDS})
+  target_precompile_headers(sivf_${name} REUSE_FROM library_headers)
 
   if(test_sources)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test PRIVATE sivf_${name}
       ${argument_TEST_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
+    target_precompile_headers(${name}_test REUSE_FROM test_headers)
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
                          PROPERTIES TIMEOUT 900 LABELS ${name})
   endif()

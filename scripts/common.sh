@@ -14,7 +14,7 @@ readonly LINKED_PACKAGES=(
   libstdc++-12-dev libtomlplusplus-dev
 )
 readonly BUILD_PACKAGES=(
-  "${LINKED_PACKAGES[@]}" clang-19 lld-19 cmake ninja-build protobuf-compiler
+  "${LINKED_PACKAGES[@]}" ccache clang-19 lld-19 cmake ninja-build protobuf-compiler
   libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev
 )
 readonly SANITIZER_PACKAGES=(libclang-rt-19-dev llvm-19)

@@ -1,4 +1,3 @@
-add_compile_options(-mtune=generic) # As in kernels/CMakeLists.txt.
 sivf_add_module(fitting DEPENDS sivf_formats sivf_probing)
 
 add_executable(fit_hit_network main.cc)

@@ -1,3 +1,2 @@
-add_compile_options(-mtune=generic) # As in kernels/CMakeLists.txt.
 sivf_add_module(segment DEPENDS sivf_attributes sivf_routing
                 TEST_DEPENDS sivf_bench sivf_simulation)
