@@ -46,11 +46,11 @@ function(sivf_add_module name)
       set_target_properties(${program} PROPERTIES
         RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/fuzzers)
       target_link_options(${program} PRIVATE -fsanitize=fuzzer)
-      add_dependencies(fuzzers ${program})
     else()
       # Compiled only for clang-tidy.
       add_library(${program} OBJECT EXCLUDE_FROM_ALL ${source})
     endif()
+    add_dependencies(fuzzers ${program})
     target_link_libraries(${program} PRIVATE sivf_${name}
       ${argument_TEST_DEPENDS} GTest::gmock)
   endforeach()

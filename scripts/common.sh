@@ -5,6 +5,8 @@
 REPOSITORY=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 readonly REPOSITORY
 readonly CACHE_DIRECTORY=$REPOSITORY/.cache
+# Holds what all checkouts of this user share.
+readonly USER_CACHE_DIRECTORY=${XDG_CACHE_HOME:-$HOME/.cache}/sivf
 readonly VIRTUAL_ENVIRONMENT=$CACHE_DIRECTORY/venv
 
 # The libraries whose code is in sivf. scripts/package ships their licenses.
@@ -126,7 +128,7 @@ get_job_count() {
 
 # Builds sivf of the released commit $1, and prints its path.
 build_released_binary() {
-  local directory=$CACHE_DIRECTORY/releases/$1
+  local directory=$USER_CACHE_DIRECTORY/releases/$1
   if [[ ! -x $directory/sivf ]]; then
     print_step "Building release $1"
     rm -rf "$directory"
