@@ -107,6 +107,10 @@ class FileSystem {
   // Atomically replaces `target`. Durable after SyncDirectory.
   virtual absl::Status RenameFile(const Path& source, const Path& target) = 0;
 
+  // Gives the file `source` the further name `target`, which must be absent and
+  // on the same file system. Durable after SyncDirectory.
+  virtual absl::Status LinkFile(const Path& source, const Path& target) = 0;
+
   // Removes a file or a directory tree. A missing `path` is no error.
   virtual absl::Status RemovePath(const Path& path) = 0;
 

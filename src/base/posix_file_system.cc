@@ -204,6 +204,12 @@ class PosixFileSystem final : public FileSystem {
     return error ? MakeFileError("rename", source, error) : absl::OkStatus();
   }
 
+  absl::Status LinkFile(const Path& source, const Path& target) override {
+    std::error_code error;
+    std::filesystem::create_hard_link(source, target, error);
+    return error ? MakeFileError("link", source, error) : absl::OkStatus();
+  }
+
   absl::Status RemovePath(const Path& path) override {
     std::error_code error;
     std::filesystem::remove_all(path, error);

@@ -13,6 +13,21 @@ constexpr Duration kIdleTimeout = 60s;
 
 }  // namespace
 
+const std::string& AssemblePayload(const proto::LogEntry& entry,
+                                   std::string& fragments,
+                                   std::string& buffer) {
+  if (entry.remaining_byte_count() > 0) {
+    fragments.reserve(fragments.size() + entry.payload().size() +
+                      entry.remaining_byte_count());
+    fragments += entry.payload();
+    return buffer;
+  }
+  buffer = std::exchange(fragments, {});
+  // The first entry of an epoch discards the fragments of an earlier one.
+  if (buffer.empty() || entry.has_configuration()) return entry.payload();
+  return buffer += entry.payload();
+}
+
 Applier::Applier(LogContext& context, StateMachine& state_machine,
                  Listener listener)
     : context_(context),
@@ -119,7 +134,7 @@ Task<> Applier::ApplyBatch() {
     const LogIndex index = applied_index_ + 1;
     std::string buffer;
     absl::Status outcome = co_await state_machine_.ApplyEntry(
-        index, AssemblePayload(*entry, buffer));
+        index, AssemblePayload(*entry, fragments_, buffer));
     // A checkpoint has superseded the entry.
     if (applied_index_ >= index) co_return;
     applied_index_ = index;
@@ -129,20 +144,6 @@ Task<> Applier::ApplyBatch() {
   last_apply_time_ = context_.GetTime();
   WakeWaiters(applied_index_);
   TrimLog();
-}
-
-const std::string& Applier::AssemblePayload(const proto::LogEntry& entry,
-                                            std::string& buffer) {
-  if (entry.remaining_byte_count() > 0) {
-    fragments_.reserve(fragments_.size() + entry.payload().size() +
-                       entry.remaining_byte_count());
-    fragments_ += entry.payload();
-    return buffer;
-  }
-  buffer = std::exchange(fragments_, {});
-  // The first entry of an epoch discards the fragments of an earlier one.
-  if (buffer.empty() || entry.has_configuration()) return entry.payload();
-  return buffer += entry.payload();
 }
 
 void Applier::TrimLog() {

@@ -15,6 +15,12 @@ struct ParsedCheckpoint {
   StateMachine::RestoreFunction restore;
 };
 
+// Returns the whole payload that `entry` completes, or an empty one. It may
+// refer to `entry` or `buffer`. `fragments` holds the incomplete payload
+// between the calls for consecutive entries.
+const std::string& AssemblePayload(const proto::LogEntry& entry,
+                                   std::string& fragments, std::string& buffer);
+
 // The only caller of the state machine: applies the stable entries in order,
 // captures and restores checkpoints, and trims the entries in memory.
 class Applier {
@@ -64,10 +70,6 @@ class Applier {
 
  private:
   Task<> ApplyBatch();
-  // Returns the whole payload that `entry` completes, or an empty one. It may
-  // refer to `entry` or `buffer`.
-  const std::string& AssemblePayload(const proto::LogEntry& entry,
-                                     std::string& buffer);
   void TrimLog();
   void WakeWaiters(LogIndex max_index);
 

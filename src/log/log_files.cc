@@ -116,7 +116,7 @@ LogFiles::LogFiles(FileSystem& file_system, Path directory, size_t file_bytes)
       file_bytes_(file_bytes) {}
 
 absl::StatusOr<StoredLog> LogFiles::Load(
-    const Configuration& initial_configuration) {
+    const Configuration& initial_configuration, bool is_read_only) {
   StoredLog stored{.log = EntryLog({}, initial_configuration)};
   const auto names = file_system_.ListDirectory(directory_);
   if (absl::IsNotFound(names.status())) return stored;
@@ -138,7 +138,8 @@ absl::StatusOr<StoredLog> LogFiles::Load(
     FileInfo file;
     if (name.starts_with(kLogFilePrefix) &&
         absl::SimpleAtoi(name.substr(kLogFilePrefix.size()), &file.number)) {
-      SIVF_RETURN_IF_ERROR(ReplayFile(file, stored, synced_position));
+      SIVF_RETURN_IF_ERROR(
+          ReplayFile(file, stored, synced_position, is_read_only));
       files_.push_back(file);
     }
   }
@@ -151,6 +152,7 @@ absl::StatusOr<StoredLog> LogFiles::Load(
                synced_position.index);
     stored.state.set_is_complete(false);
   }
+  if (is_read_only) return stored;
   // A killed process leaves unsynced renames in the page cache.
   SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
   return stored;
@@ -377,7 +379,8 @@ absl::StatusOr<std::optional<Checkpoint>> LogFiles::LoadCheckpoint() const {
 }
 
 absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
-                                  Position& synced_position) const {
+                                  Position& synced_position,
+                                  bool is_read_only) const {
   const Path path = GetLogFilePath(file.number);
   SIVF_ASSIGN_OR_RETURN(const std::string bytes,
                         ReadStoredFile(file_system_, path));
@@ -412,6 +415,7 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
     }
   }
   file.byte_count = intact_end;
+  if (is_read_only) return absl::OkStatus();
   // The last record may be only in the page cache, and after a failed sync even
   // count as clean there.
   SIVF_ASSIGN_OR_RETURN(

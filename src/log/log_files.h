@@ -48,8 +48,10 @@ class LogFiles {
   // Returns the longest intact prefix of the log; a missing directory is an
   // empty log. Clears `state.is_complete` if a synced entry is lost. Returns
   // FailedPrecondition for an unknown format version, and DataLoss for a file
-  // that opens but cannot be read. Call it before writing.
-  absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration);
+  // that opens but cannot be read. Call it before writing, and then without
+  // `is_read_only`, so that it syncs what it returns.
+  absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration,
+                                 bool is_read_only = false);
 
   // Moves the checkpoint and the log files to a subdirectory that is named
   // after `unique_id`, and returns it. Call it only between two calls of Load.
@@ -112,7 +114,7 @@ class LogFiles {
   Path GetLogFilePath(uint64_t number) const;
   absl::StatusOr<std::optional<Checkpoint>> LoadCheckpoint() const;
   absl::Status ReplayFile(FileInfo& file, StoredLog& stored,
-                          Position& synced_position) const;
+                          Position& synced_position, bool is_read_only) const;
   absl::Status VerifyFile(const FileInfo& file) const;
   bool IsOverwritten(const FileInfo& file, const FileVersion& version) const;
   absl::Status CreateLogFile();

@@ -6,6 +6,7 @@
 #include "absl/strings/str_join.h"
 #include "log/epoch_store.h"
 #include "log/forced_recovery.h"
+#include "sivf/quarantine.pb.h"
 
 namespace sivf::replication {
 namespace {
@@ -236,6 +237,15 @@ LogStatus LogNode::GetStatus() const {
   }
   status.waiting_reason = GetWaitingReason();
   return status;
+}
+
+proto::LogPrefix LogNode::GetAppliedPrefix() const {
+  const EntryLog& log = context_.replica.GetLog();
+  const LogIndex index = applier_.GetAppliedIndex();
+  proto::LogPrefix prefix;
+  *prefix.mutable_end() = log.GetPositionAt(index).ToProto();
+  *prefix.mutable_configuration() = log.GetConfigurationAt(index);
+  return prefix;
 }
 
 void LogNode::Drop() {

@@ -47,6 +47,7 @@ class LogNode final : public ReplicatedLog,
       std::vector<NodeId> spare_node_ids, ZoneMap zones,
       MonotonicTime deadline) override;
   LogStatus GetStatus() const override;
+  proto::LogPrefix GetAppliedPrefix() const override;
   void Drop() override;
 
   // See LogService::ProbeStorage.

@@ -20,6 +20,9 @@
 #include "log/log_options.h"
 
 namespace sivf {
+namespace proto {
+class LogPrefix;
+}  // namespace proto
 
 inline constexpr size_t kLogReplicaCount = 3;
 
@@ -175,6 +178,9 @@ class ReplicatedLog {
       MonotonicTime deadline) = 0;
 
   virtual LogStatus GetStatus() const = 0;
+
+  // Returns the entries that this node has applied.
+  virtual proto::LogPrefix GetAppliedPrefix() const = 0;
 
   // Fails pending and later calls with Unavailable, stops calling the state
   // machine, and deletes this node's files of the log.

@@ -70,9 +70,16 @@ absl::StatusOr<std::unique_ptr<File>> ReservingFileSystem::OpenFile(
   return std::make_unique<ReservingFile>(*std::move(file), *this, path);
 }
 
+absl::Status ReservingFileSystem::LinkFile(const Path& source,
+                                           const Path& target) {
+  return WriteWithReserve(target, 0,
+                          [&] { return base_.LinkFile(source, target); });
+}
+
 absl::Status ReservingFileSystem::CreateDirectories(const Path& directory) {
   const auto create = [&] { return base_.CreateDirectories(directory); };
-  return IsInDirectory(directory, log_directory_)
+  return IsInDirectory(directory, log_directory_) ||
+                 IsInDirectory(directory, data_directory_ / "quarantine")
              ? WriteWithReserve(directory, 0, create)
              : create();
 }

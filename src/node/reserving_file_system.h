@@ -24,6 +24,7 @@ class ReservingFileSystem final : public FileSystem {
 
   absl::StatusOr<std::unique_ptr<File>> OpenFile(const Path& path,
                                                  OpenMode mode) override;
+  absl::Status LinkFile(const Path& source, const Path& target) override;
   absl::Status CreateDirectories(const Path& directory) override;
 
   absl::StatusOr<FileVersion> GetFileVersion(const Path& path) override {

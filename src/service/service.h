@@ -158,6 +158,7 @@ struct CollectionDescription {
   uint32_t model_list_count = 0;     // Likewise.
   std::vector<SegmentDescription> segments;
   MeasuredRecall recall;
+  bool is_restoring = false;  // As in the manifest.
 };
 
 struct SettingsUpdate {
@@ -166,6 +167,7 @@ struct SettingsUpdate {
   std::optional<proto::Layout> layout;
   std::optional<double> target_recall;
   std::optional<WriteIdentity> identity;
+  bool abandons_restore = false;
 };
 
 // The preconditions of an import. A violated one yields AlreadyExists.
@@ -257,6 +259,17 @@ struct CollectionHealth {
   uint64_t segment_row_count = 0;  // Without those in delete bitmaps.
 };
 
+// An entry of a node's quarantine; see quarantine/quarantine.h.
+struct QuarantineDescription {
+  std::string name;
+  std::string collection_name;
+  std::string cause;
+  uint64_t byte_count = 0;
+  bool has_log = false;
+  std::string creation_time;  // RFC 3339.
+  std::string expiry_time;    // Likewise, or empty if the entry never expires.
+};
+
 struct ClusterDescription {
   NodeId node_id;  // The answering node.
   NodeId controller_node_id;
@@ -267,6 +280,7 @@ struct ClusterDescription {
   std::map<NodeId, NodeId> relay_node_ids;        // Likewise; see LogService.
   // Why the loss of one zone could lose data or stop a collection.
   std::vector<std::string> zone_warnings;
+  std::vector<QuarantineDescription> quarantine;  // Of the answering node.
 };
 
 // One restart of the log, or one removal of segments, by an earlier request.

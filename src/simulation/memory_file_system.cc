@@ -236,6 +236,19 @@ absl::Status MemoryFileSystem::RenameFile(const Path& source,
   return absl::OkStatus();
 }
 
+absl::Status MemoryFileSystem::LinkFile(const Path& source,
+                                        const Path& target) {
+  const std::lock_guard lock(mutex_);
+  SIVF_ASSIGN_OR_RETURN(std::shared_ptr<Inode> inode, FindFile(source));
+  const std::string added_path = NormalizePath(target);
+  SIVF_RETURN_IF_ERROR(CheckDirectory(GetParentPath(added_path)));
+  if (entries_.contains(added_path)) {
+    return MakeError("link", source, std::errc::file_exists);
+  }
+  ApplyOperation({.added_path = added_path, .inode = std::move(inode)});
+  return absl::OkStatus();
+}
+
 absl::Status MemoryFileSystem::RemovePath(const Path& path) {
   const std::lock_guard lock(mutex_);
   const std::string removed_path = NormalizePath(path);
@@ -291,8 +304,11 @@ uint64_t MemoryFileSystem::ComputeAvailableBytes() const {
   if (is_disk_full_) return 0;
   if (capacity_bytes_ == 0) return UINT64_MAX;
   uint64_t used_bytes = 0;
+  std::set<const Inode*> counted_inodes;
   for (const auto& [path, inode] : entries_) {
-    if (inode != nullptr) used_bytes += inode->contents.size();
+    if (inode != nullptr && counted_inodes.insert(inode.get()).second) {
+      used_bytes += inode->contents.size();
+    }
   }
   return capacity_bytes_ - std::min(capacity_bytes_, used_bytes);
 }

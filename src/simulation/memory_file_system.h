@@ -36,6 +36,7 @@ class MemoryFileSystem final : public FileSystem {
   absl::StatusOr<FileVersion> GetFileVersion(const Path& path) override;
   // Requires that `source` is not a directory.
   absl::Status RenameFile(const Path& source, const Path& target) override;
+  absl::Status LinkFile(const Path& source, const Path& target) override;
   absl::Status RemovePath(const Path& path) override;
   absl::Status CreateDirectories(const Path& directory) override;
   absl::StatusOr<std::vector<std::string>> ListDirectory(
