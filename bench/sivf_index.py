@@ -1,4 +1,4 @@
-"""The engine, in the process of src/segment/engine_benchmark.cc."""
+"""The engine, in the process of src/bench/engine/engine_benchmark.cc."""
 
 import os
 import subprocess

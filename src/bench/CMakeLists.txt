@@ -1,2 +1,2 @@
-sivf_add_module(bench DEPENDS sivf_client
+sivf_add_module(bench DEPENDS sivf_client sivf_datasets
                 TEST_DEPENDS sivf_segment sivf_simulation sivf_tail GTest::gmock)

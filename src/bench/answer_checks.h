@@ -6,8 +6,8 @@
 #include "base/status.h"
 #include "bench/messages.h"
 #include "bench/query_source.h"
-#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

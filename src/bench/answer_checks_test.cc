@@ -1,8 +1,8 @@
 #include "bench/answer_checks.h"
 
 #include "base/test_support.h"
-#include "bench/catalog.h"
 #include "bench/test_support.h"
+#include "datasets/catalog.h"
 
 namespace sivf {
 namespace {

@@ -9,7 +9,7 @@
 
 #include "base/temporary_directory.h"
 #include "base/thread_pool.h"
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 #include "kernels/instruction_set.h"
 #include "kernels/prefetch.h"
 #include "kernels/resident_buffer.h"

@@ -7,9 +7,9 @@
 
 #include "base/executor.h"
 #include "bench/messages.h"
-#include "bench/synthetic_dataset.h"
 #include "bench/truth_ids.h"
 #include "bench/write_history.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

@@ -2,9 +2,9 @@
 
 #include "base/test_support.h"
 #include "base/thread_pool.h"
-#include "bench/catalog.h"
 #include "bench/query_source.h"
 #include "bench/test_support.h"
+#include "datasets/catalog.h"
 #include "simulation/memory_file_system.h"
 
 namespace sivf {

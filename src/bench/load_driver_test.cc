@@ -7,10 +7,10 @@
 #include "absl/strings/escaping.h"
 #include "base/bytes.h"
 #include "base/test_support.h"
-#include "bench/catalog.h"
 #include "bench/collection_setup.h"
 #include "bench/exact_comparison.h"
 #include "bench/test_support.h"
+#include "datasets/catalog.h"
 #include "simulation/simulator.h"
 
 namespace sivf {

@@ -10,8 +10,8 @@
 
 #include "base/status.h"
 #include "base/types.h"
-#include "bench/synthetic_dataset.h"
 #include "bench/write_plan.h"
+#include "datasets/synthetic_dataset.h"
 #include "rpc/http_client.h"
 #include "sivf/v1/vector_search.pb.h"
 

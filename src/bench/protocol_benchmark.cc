@@ -8,9 +8,9 @@
 #include <random>
 
 #include "api/mock_node.h"
-#include "bench/catalog.h"
 #include "bench/messages.h"
 #include "client/balanced_client.h"
+#include "datasets/catalog.h"
 #include "grpc/test_socket.h"
 
 namespace sivf {

@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
-#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

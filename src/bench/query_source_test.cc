@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 #include "kernels/distance.h"
 
 namespace sivf {

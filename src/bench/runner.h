@@ -13,7 +13,7 @@
 #include "bench/load_generator.h"
 #include "bench/query_source.h"
 #include "bench/report.h"
-#include "bench/synthetic_dataset.h"
+#include "datasets/synthetic_dataset.h"
 #include "rpc/endpoint.h"
 
 namespace sivf {

@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "bench/messages.h"
-#include "bench/synthetic_dataset.h"
 #include "bench/write_plan.h"
+#include "datasets/synthetic_dataset.h"
 #include "kernels/test_support.h"
 
 namespace sivf {

@@ -5,8 +5,8 @@
 #include "base/test_support.h"
 #include "base/thread_pool.h"
 #include "bench/collection_setup.h"
-#include "bench/embedding.h"
 #include "bench/query_source.h"
+#include "datasets/embedding.h"
 #include "simulation/memory_file_system.h"
 
 namespace sivf {

@@ -14,7 +14,7 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "base/status.h"
-#include "bench/synthetic_dataset.h"
+#include "datasets/synthetic_dataset.h"
 #include "kernels/top_k.h"
 
 namespace sivf {

@@ -7,9 +7,9 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "bench/messages.h"
-#include "bench/synthetic_dataset.h"
 #include "bench/write_history.h"
 #include "client/balanced_client.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

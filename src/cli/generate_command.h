@@ -2,7 +2,7 @@
 
 #include <CLI/App.hpp>
 
-#include "bench/synthetic_dataset.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

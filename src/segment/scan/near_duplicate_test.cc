@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/test_support.h"
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 #include "routing/kmeans.h"
 #include "segment/test_support.h"
 

@@ -1,7 +1,7 @@
 #include "segment/scan/segment_scan.h"
 
 #include "base/test_support.h"
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 #include "kernels/code_basis.h"
 #include "segment/test_support.h"
 

@@ -16,9 +16,9 @@
 #include <string>
 #include <vector>
 
+#include "bench/engine/catalog_segments.h"
 #include "kernels/instruction_set.h"
 #include "kernels/prefetch.h"
-#include "segment/catalog_segments.h"
 
 namespace sivf {
 namespace {

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "bench/synthetic_dataset.h"
+#include "datasets/synthetic_dataset.h"
 
 namespace sivf {
 

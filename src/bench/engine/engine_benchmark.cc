@@ -24,10 +24,10 @@
 
 #include "base/bytes.h"
 #include "base/thread_pool.h"
-#include "bench/synthetic_dataset.h"
+#include "bench/engine/benchmark_support.h"
+#include "datasets/synthetic_dataset.h"
 #include "kernels/instruction_set.h"
 #include "routing/kmeans.h"
-#include "segment/benchmark_support.h"
 
 namespace sivf {
 namespace {

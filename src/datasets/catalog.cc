@@ -1,4 +1,4 @@
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 
 #include <algorithm>
 #include <array>
@@ -6,7 +6,7 @@
 #include <cmath>
 #include <cstring>
 
-#include "bench/random_sequence.h"
+#include "datasets/random_sequence.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {

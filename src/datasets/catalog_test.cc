@@ -1,4 +1,4 @@
-#include "bench/catalog.h"
+#include "datasets/catalog.h"
 
 #include <gtest/gtest.h>
 

@@ -1,8 +1,8 @@
-#include "bench/synthetic_dataset.h"
+#include "datasets/synthetic_dataset.h"
 
 #include "base/quoted_text.h"
-#include "bench/catalog.h"
-#include "bench/embedding.h"
+#include "datasets/catalog.h"
+#include "datasets/embedding.h"
 
 namespace sivf {
 

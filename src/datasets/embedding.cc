@@ -1,7 +1,7 @@
 // All arithmetic before the normalization is on integers, so its order does not
 // affect the result.
 
-#include "bench/embedding.h"
+#include "datasets/embedding.h"
 
 #include <algorithm>
 #include <array>
@@ -11,7 +11,7 @@
 #include <numeric>
 #include <utility>
 
-#include "bench/random_sequence.h"
+#include "datasets/random_sequence.h"
 #include "kernels/distance.h"
 #include "kernels/instruction_set.h"
 #include "kernels/lanes.h"

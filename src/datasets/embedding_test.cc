@@ -1,4 +1,4 @@
-#include "bench/embedding.h"
+#include "datasets/embedding.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

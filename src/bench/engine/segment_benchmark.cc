@@ -18,8 +18,8 @@
 #include <string>
 #include <vector>
 
+#include "bench/engine/catalog_segments.h"
 #include "kernels/instruction_set.h"
-#include "segment/catalog_segments.h"
 
 namespace sivf {
 namespace {

@@ -6,9 +6,9 @@
 #include <memory>
 
 #include "base/thread_pool.h"
-#include "bench/catalog.h"
+#include "bench/engine/benchmark_support.h"
+#include "datasets/catalog.h"
 #include "routing/kmeans.h"
-#include "segment/benchmark_support.h"
 
 namespace sivf {
 

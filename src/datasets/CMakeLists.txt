@@ -1,0 +1,1 @@
+sivf_add_module(datasets DEPENDS sivf_kernels)
