@@ -221,7 +221,7 @@ Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
                      [&] { return checkpoint.Verify(); });
   if (status.ok()) {
     auto parsed = co_await applier_.ParseCheckpoint(std::move(checkpoint));
-    status = parsed.ok() ? applier_.InstallCheckpoint(*std::move(parsed))
+    status = parsed.ok() ? applier_.InstallCheckpoint(std::move(*parsed))
                          : parsed.status();
   }
   if (!status.ok()) {

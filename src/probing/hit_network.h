@@ -100,6 +100,7 @@ struct HitNetwork {
 
 // The fields of a HitNetwork, in order.
 using HitNetworkParameters =
+    // NOLINTNEXTLINE(bugprone-sizeof-expression): all fields are floats.
     std::array<float, sizeof(HitNetwork) / sizeof(float)>;
 
 // Returns the network that src/fitting has fitted.
