@@ -192,6 +192,17 @@ def test_search_prints_attributes_as_they_were_written(collection):
     assert actual == [json.dumps(values, separators=(",", ":")) for values in attributes]
 
 
+def test_import_requires_consent_to_a_missing_shard(collection, tmp_path):
+    paths = [tmp_path / f"vectors-{index}-of-3.npy" for index in (0, 2)]
+    for path in paths:
+        np.save(path, [[1.0]])
+    result = run_client_command("import", collection, *paths, check=False)
+    assert "the shard vectors-1-of-3 is missing" in result.stderr
+    assert collection.client.send("GET", collection.path).status == 404
+    result = run_client_command("import", collection, "--allow-missing-shards", *paths)
+    assert "Imported 2 rows" in result.stdout
+
+
 def test_import_refuses_id_files_in_another_order(collection, tmp_path):
     for index in range(2):
         np.save(tmp_path / f"vectors-{index}.npy", [[index]])

@@ -6,6 +6,7 @@
 #include "cli/terminal.h"
 #include "client/file_row_reader.h"
 #include "client/importer.h"
+#include "formats/shard_sets.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -21,6 +22,7 @@ struct ImportArguments {
   std::optional<uint64_t> list_count;
   std::optional<uint64_t> segment_rows;
   std::optional<std::string> centroid_path;
+  bool allows_missing_shards = false;
 };
 
 // Returns the duration in seconds.
@@ -51,6 +53,10 @@ absl::StatusOr<double> ImportWithProgress(const ImportArguments& arguments,
 }
 
 absl::Status RunImport(const ImportArguments& arguments) {
+  for (const auto* paths : {&arguments.vector_paths, &arguments.id_paths}) {
+    SIVF_RETURN_IF_ERROR(CheckShardSets({paths->begin(), paths->end()},
+                                        arguments.allows_missing_shards));
+  }
   SIVF_ASSIGN_OR_RETURN(
       const FileRowReader rows,
       FileRowReader::Open(
@@ -95,6 +101,8 @@ void AddImportCommand(CLI::App& app) {
       std::numeric_limits<RowId>::max(),
       "Number the rows from N (default: 0, if the collection is empty)")
       ->excludes(ids);
+  command.add_flag("--allow-missing-shards", arguments->allows_missing_shards,
+                   "Accept an incomplete set of names such as 00001-of-00003");
   command.add_option(
       "--metric", arguments->metric_name,
       "l2 (default), cosine or dot; must match an existing collection");

@@ -260,7 +260,9 @@ absl::Status CheckNoBetterSibling(const Path& vector_path, const Path& id_path,
     return absl::OkStatus();
   for (const size_t side : {0, 1}) {
     for (size_t i = 1; i < siblings[side].size(); ++i) {
-      if (!IsSameShard(shards[side][i], shards[1 - side][0], is_exact))
+      // NumPy names the arrays of one archive arr_0.npy and arr_1.npy.
+      if (siblings[side][i] == paths[1 - side] ||
+          !IsSameShard(shards[side][i], shards[1 - side][0], is_exact))
         continue;
       return absl::InvalidArgumentError(absl::StrFormat(
           "%s is given for %s, but the name of %s matches %s; give the two "

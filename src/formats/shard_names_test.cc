@@ -125,6 +125,8 @@ TEST(CheckShardOrderTest, RefusesAPairIfASiblingMatchesInstead) {
   EXPECT_THAT(check_pair("emb_0_1.npy", "keys_1_0.npy"), is_refused);
   EXPECT_THAT(check_pair("run1/emb_0.npy", "keys_1.npy"), is_refused);
   EXPECT_OK(check_pair("emb_0_1.npy", "keys_0_1.npy"));
+  // A file is not its own sibling.
+  EXPECT_OK(check_pair("keys_0.npy", "keys_1.npy"));
   EXPECT_OK(check_pair("run1/emb_0.npy", "keys_0.npy"));
   EXPECT_OK(check_pair("vectors-2.npy", "ids-2.npy"));
   EXPECT_OK(check_pair("shard1/emb.npy", "shard1/ids.npy"));

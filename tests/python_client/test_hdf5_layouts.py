@@ -1,7 +1,7 @@
 """HDF5 files whose rows or IDs are stored in other files or groups."""
 
 import os
-import resource
+from pathlib import Path
 
 import h5py
 import numpy as np
@@ -10,8 +10,7 @@ import pytest
 import sivf
 from sivf.importer import open_dataset
 
-SPARE_FILE_COUNT = 40
-SOURCE_COUNT = 5 * SPARE_FILE_COUNT
+ZSTANDARD_FILTER_ID = 32015
 
 
 @pytest.fixture(autouse=True)
@@ -19,57 +18,74 @@ def working_directory(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
 
 
-@pytest.fixture
-def low_file_limit():
-    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
-    soft_limit = len(os.listdir("/dev/fd")) + SPARE_FILE_COUNT
-    resource.setrlimit(resource.RLIMIT_NOFILE, (soft_limit, limits[1]))
-    yield
-    resource.setrlimit(resource.RLIMIT_NOFILE, limits)
-
-
-def write_virtual_file(path: str, source_paths: list[str], rows_per_source: int = 1) -> None:
-    layout = h5py.VirtualLayout((len(source_paths) * rows_per_source, 2), np.float32)
-    for index, source_path in enumerate(source_paths):
-        rows = slice(index * rows_per_source, (index + 1) * rows_per_source)
-        layout[rows] = h5py.VirtualSource(source_path, "train", (rows_per_source, 2))
+def write_source(path: str, value: int = 1) -> None:
+    Path(path).parent.mkdir(exist_ok=True)
     with h5py.File(path, "w") as file:
+        file["train"] = np.full((1, 2), value, np.float32)
+
+
+def write_link(path: str, source_path: str, dataset_name: str = "train") -> None:
+    with h5py.File(path, "w") as file:
+        file["train"] = h5py.ExternalLink(source_path, dataset_name)
+
+
+def test_virtual_dataset_is_refused_also_through_a_link():
+    write_source("source.h5")
+    layout = h5py.VirtualLayout((1, 2), np.float32)
+    layout[:] = h5py.VirtualSource("source.h5", "train", (1, 2))
+    with h5py.File("virtual.h5", "w") as file:
         file.create_virtual_dataset("train", layout)
+    write_link("link.h5", "virtual.h5")
+    for path in ("virtual.h5", "link.h5"):
+        with pytest.raises(sivf.InvalidArgumentError, match=r"is virtual.*import its source files"):
+            open_dataset(path)
 
 
-def write_sources(source_count: int) -> list[str]:
-    """Source N has one row, whose components are N + 1."""
-    paths = [f"shard_{index}.h5" for index in range(source_count)]
-    for index, path in enumerate(paths):
-        with h5py.File(path, "w") as file:
-            file["train"] = np.full((1, 2), index + 1, np.float32)
-    return paths
+def test_external_storage_is_refused():
+    np.ones(2, np.float32).tofile("rows.bin")
+    with h5py.File("data.h5", "w") as file:
+        file.create_dataset("train", (1, 2), np.float32, external=[("rows.bin", 0, 8)])
+    with pytest.raises(sivf.InvalidArgumentError, match="has external storage"):
+        open_dataset("data.h5")
 
 
-def test_virtual_dataset_may_have_more_sources_than_can_be_open(low_file_limit):
-    write_virtual_file("all.h5", write_sources(SOURCE_COUNT))
-    ((_, _, rows),) = open_dataset("all.h5").read_batches(SOURCE_COUNT)
-    assert rows.vectors[:, 0].tolist() == list(range(1, SOURCE_COUNT + 1))
+def test_external_link_reads_only_the_file_that_was_checked(monkeypatch):
+    write_source("source.h5", 1)
+    write_source("other/source.h5", 2)
+    write_link("link.h5", "source.h5")
+    dataset = open_dataset("link.h5")
+    assert [rows.vectors.sum() for _, _, rows in dataset.read_batches(1)] == [2]
+    monkeypatch.setenv("HDF5_EXT_PREFIX", os.path.abspath("other"))
+    with pytest.raises(sivf.InvalidArgumentError, match="no longer the dataset"):
+        list(dataset.read_batches(1))
+
+    dataset = open_dataset("link.h5")
+    assert [rows.vectors.sum() for _, _, rows in dataset.read_batches(1)] == [4]
+    write_source("other/source.h5", 3)
+    os.utime("other/source.h5", (0, 0))
+    with pytest.raises(sivf.InvalidArgumentError, match=r"other/source\.h5 was modified"):
+        list(dataset.read_batches(1))
 
 
-def test_nested_sources_that_cannot_be_open_at_once_are_refused(low_file_limit):
-    write_virtual_file("inner.h5", write_sources(SOURCE_COUNT))
-    write_virtual_file("outer.h5", ["inner.h5"], SOURCE_COUNT)
-    with pytest.raises(sivf.InvalidArgumentError, match="ulimit -n"):
-        list(open_dataset("outer.h5").read_batches(SOURCE_COUNT))
+def test_missing_compression_filter_is_named():
+    if h5py.h5z.filter_avail(ZSTANDARD_FILTER_ID):
+        pytest.skip("the Zstandard filter is installed")
+    with h5py.File("data.h5", "w") as file:
+        dataset = file.create_dataset(
+            "train", (1, 2), np.float32, compression=ZSTANDARD_FILTER_ID, allow_unknown_filter=True
+        )
+        dataset.id.write_direct_chunk((0, 0), b"a Zstandard frame")
+    with pytest.raises(sivf.InvalidArgumentError, match=r"filter 32015.*not installed"):
+        open_dataset("data.h5")
 
 
-@pytest.mark.parametrize("is_link", [False, True])
-def test_dataset_beside_its_sources_is_refused(is_link):
-    paths = write_sources(2)
-    assert open_dataset(".").row_count == 2
-    if is_link:
-        with h5py.File("all.h5", "w") as file:
-            file["train"] = h5py.ExternalLink(paths[0], "train")
-    else:
-        write_virtual_file("all.h5", paths)
+@pytest.mark.parametrize("is_hard_link", [False, True])
+def test_link_beside_its_source_is_refused(is_hard_link):
+    write_source("data/source.h5")
+    os.link("data/source.h5", "hard_link.h5")
+    write_link("data/link.h5", "../hard_link.h5" if is_hard_link else "source.h5")
     with pytest.raises(sivf.InvalidArgumentError, match="imported twice"):
-        open_dataset(".")
+        open_dataset("data")
 
 
 @pytest.mark.parametrize("id_path", ["ids", "metadata/ID"])
@@ -92,10 +108,7 @@ def test_soft_links_hide_neither_ids_nor_sources():
 
     with h5py.File("data.h5", "a") as file:
         file["train"] = h5py.SoftLink("/features/clip")
-    layout = h5py.VirtualLayout((1, 2), np.float32)
-    layout[:] = h5py.VirtualSource("data.h5", "features/clip", (1, 2))
-    with h5py.File("all.h5", "w") as file:
-        file.create_virtual_dataset("train", layout)
+    write_link("all.h5", "data.h5", "features/clip")
     with pytest.raises(sivf.InvalidArgumentError, match="imported twice"):
         open_dataset(".", first_id=0)
 

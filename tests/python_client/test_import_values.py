@@ -354,14 +354,10 @@ def write_hdf5(path: str, row_count: int) -> None:
         file["train"] = np.ones((row_count, 2), np.float32)
 
 
-def write_virtual_hdf5(row_count: int = 4) -> None:
-    layout = h5py.VirtualLayout((row_count, 2), np.float32)
-    write_hdf5("a.h5", 2)
-    write_hdf5("b.h5", 3)
-    layout[:2] = h5py.VirtualSource("a.h5", "train", (2, 2))
-    layout[2:4] = h5py.VirtualSource("b.h5", "train", (3, 2))[1:]
+def write_linked_hdf5() -> None:
+    write_hdf5("b.h5", 4)
     with h5py.File("all.h5", "w") as file:
-        file.create_virtual_dataset("train", layout)
+        file["train"] = h5py.ExternalLink("b.h5", "train")
 
 
 def write_unfinished_hdf5(path: str, chunks) -> None:
@@ -374,16 +370,13 @@ def write_unfinished_hdf5(path: str, chunks) -> None:
 @pytest.mark.parametrize(
     ("damage", "message"),
     [
-        (Path("b.h5").unlink, r"b\.h5, which does not exist"),
-        (lambda: write_hdf5("a.h5", 1), "lacks rows of its source"),
-        (lambda: write_hdf5("b.h5", 2), "lacks rows of its source"),
-        (lambda: write_virtual_hdf5(5), "has sources for 8 of 10 values"),
+        (Path("b.h5").unlink, "there is no dataset 'train'"),
         (lambda: write_unfinished_hdf5("b.h5", (2, 2)), "never written"),
         (lambda: write_unfinished_hdf5("all.h5", None), "never written"),
     ],
 )
 def test_hdf5_rows_that_would_be_fill_values_are_refused(damage, message):
-    write_virtual_hdf5()
+    write_linked_hdf5()
     assert [rows.vectors.sum() for _, _, rows in open_dataset("all.h5").read_batches(4)] == [8]
     damage()
     with pytest.raises(sivf.InvalidArgumentError, match=message):
@@ -400,7 +393,7 @@ def test_hdf5_ids_are_not_ignored():
 
 @pytest.mark.parametrize("replaced_path", ["all.h5", "b.h5"])
 def test_file_replaced_after_its_header_was_read_is_refused(client, name, replaced_path):
-    write_virtual_hdf5()
+    write_linked_hdf5()
     dataset = open_dataset("all.h5")
     write_hdf5("new.h5", 500)
     Path("new.h5").replace(replaced_path)

@@ -402,3 +402,70 @@ def test_single_pair_is_refused_if_a_sibling_matches_exactly(
 def test_npy_file_that_is_named_after_a_parquet_file_is_no_copy():
     write_pairs(["0.parquet", "1.parquet"], ["0", "1"])
     assert read_rows("v", "m") == {0: (0,), 1: (1,)}
+
+
+def write_vector_shards(*stems: str) -> list[str]:
+    return [write_shard(f"v/{stem}.npy", index) for index, stem in enumerate(stems)]
+
+
+@pytest.mark.parametrize(
+    "stems",
+    [
+        ["a-0-of-2", "a-1-of-2", "b-0-of-1"],
+        ["1_of_2", "2_of_2"],
+        ["a-0-of-2-0f1e2d3c", "a-1-of-2-4b5a6978"],
+        ["a-0-of-2-T1201", "a-1-of-2-T1207"],
+        ["disk0/a-0-of-2", "disk1/a-1-of-2"],
+        ["en/0-of-1", "de/0-of-2", "de/1-of-2"],
+        ["0-of-2/a", "0-of-2/b", "1-of-2/a"],
+    ],
+)
+def test_complete_sets_of_shards_are_read(stems):
+    paths = write_vector_shards(*stems)
+    assert open_dataset("v").row_count == open_dataset(paths).row_count == len(stems)
+
+
+@pytest.mark.parametrize(
+    ("stems", "message"),
+    [
+        (["train-00000-of-00003", "train-00002-of-00003"], "shard train-00001-of-00003 is missing"),
+        (["a-0-of-3", "a-1-of-3"], "shard a-2-of-3 is missing"),
+        (["2_of_3", "3_of_3"], "shard 1_of_3 is missing"),
+        (["a-0-of-2", "b-1-of-2"], "shard a-1-of-2 is missing"),
+        (["a-0-of-2", "a-1-of-2", "a-1-of-2 (1)"], r"beside .*a-1-of-2 \(1\)"),
+        (["en/0-of-2", "de/0-of-2", "de/1-of-2"], "shard 1-of-2 is missing beside .*en/0-of-2"),
+        (["0-of-3/a", "2-of-3/a"], "shard 1-of-3 is missing"),
+    ],
+)
+def test_missing_shard_is_named_for_a_directory_and_a_glob(stems, message):
+    for arguments in ("v", write_vector_shards(*stems)):
+        with pytest.raises(sivf.InvalidArgumentError, match=message):
+            open_dataset(arguments)
+        assert open_dataset(arguments, allow_missing_shards=True).row_count == len(stems)
+
+
+def test_missing_metadata_shard_is_named():
+    write_pairs(["emb_0", "emb_1"], ["train-0-of-3", "train-1-of-3"])
+    with pytest.raises(sivf.InvalidArgumentError, match="shard train-2-of-3 is missing"):
+        open_dataset("v", "m")
+
+
+@pytest.mark.parametrize(
+    "stems", [["a-0-of-1", "a-0-of-2", "a-1-of-2"], ["0-of-1-0f1e2d3c", "0-of-1-4b5a6978"]]
+)
+def test_mixed_sets_of_shards_are_refused(stems):
+    for arguments in ("v", write_vector_shards(*stems)):
+        with pytest.raises(sivf.InvalidArgumentError, match=f"{stems[1]}.* different sets"):
+            open_dataset(arguments, allow_missing_shards=True)
+
+
+def test_one_shard_or_a_part_of_a_complete_set_may_be_named():
+    paths = write_vector_shards("a-0-of-3", "a-1-of-3", "a-2-of-3", "a-0-of-2")
+    assert open_dataset([paths[0], paths[2]]).row_count == 2
+    assert open_dataset(paths[3]).row_count == 1
+
+
+def test_two_shards_of_one_kind_are_no_pair():
+    paths = [write_shard(f"a-{index}.parquet", index, embedding=[[1]]) for index in range(2)]
+    with pytest.raises(sivf.InvalidArgumentError, match="differ only in numbers"):
+        open_dataset(*paths)

@@ -49,6 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--id-column", help="default: 'id', if it exists")
     add("--first-id", type=int, help="use consecutive IDs; default for an empty collection: 0")
     add("--allow-repeated-ids", action="store_true", help="keep the last row of each ID")
+    add("--allow-missing-shards", action="store_true", help="accept an incomplete N-of-M set")
     add(
         "--attributes",
         action="append",
@@ -118,6 +119,7 @@ def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
             id_column=arguments.id_column,
             first_id=arguments.first_id,
             attribute_columns=arguments.attributes,
+            allow_missing_shards=arguments.allow_missing_shards,
         )
 
     display = ProgressDisplay(lambda: get_dataset().row_count)

@@ -1,6 +1,7 @@
 """Pairs vector files with their metadata, and reads them as rows."""
 
 import dataclasses
+import functools
 import itertools
 import os
 import re
@@ -290,6 +291,7 @@ def open_dataset(
     id_column: str | None = None,
     first_id: int | None = None,
     attribute_columns: Sequence[str] | None = None,
+    allow_missing_shards: bool = False,
 ) -> Dataset:
     """Reads the files' headers. Raises InvalidArgumentError if they do not fit together.
 
@@ -302,12 +304,14 @@ def open_dataset(
         id_column: Default: `id` in any letter case, if that column exists and `first_id` is None.
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
+        allow_missing_shards: Accept names such as train-00000-of-00003 without their whole set.
     """
     if id_column == "":
         raise InvalidArgumentError("--id-column is empty, expected the name of a column")
     vector_arguments, metadata_arguments = _list_paths(vector_paths), _list_paths(metadata_paths)
-    metadata_files = list_files(metadata_arguments, [".parquet"], fallback_suffixes=TEXT_SUFFIXES)
-    vector_files = list_files(vector_arguments, SUFFIXES, excluded_files=metadata_files)
+    find_files = functools.partial(list_files, allow_missing_shards=allow_missing_shards)
+    metadata_files = find_files(metadata_arguments, [".parquet"], fallback_suffixes=TEXT_SUFFIXES)
+    vector_files = find_files(vector_arguments, SUFFIXES, excluded_files=metadata_files)
     if metadata_files:
         is_order_explicit = (vector_files, metadata_files) == (vector_arguments, metadata_arguments)
         metadata_files = pair_files(vector_files, metadata_files, is_order_explicit)
@@ -395,7 +399,7 @@ def _open_shards(
             versions = list(map(read_file_version, [path, *metadata_paths[index : index + 1]]))
             vectors = open_vector_file(path, vector_column)
         if isinstance(vectors, Hdf5Vectors):
-            versions += vectors.storage.versions
+            versions.append(vectors.storage.version)
         metadata: ColumnSource | None = (
             vectors.file if isinstance(vectors, ParquetVectors) else None
         )

@@ -7,8 +7,10 @@ from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
 
 from sivf.errors import InvalidArgumentError
+from sivf.importer.file_versions import read_file_identity
 from sivf.importer.parquet import is_parquet_file
 from sivf.importer.shard_names import list_numbers, remove_extension
+from sivf.importer.shard_sets import check_shard_sets
 from sivf.importer.vector_files import SUFFIXES
 
 # A directory with one of these beside its shards would otherwise be imported in part.
@@ -35,6 +37,7 @@ def list_files(
     suffixes: Sequence[str],
     excluded_files: Collection[Path] = (),
     fallback_suffixes: Sequence[str] = (),
+    allow_missing_shards: bool = False,
 ) -> list[Path]:
     """Replaces each directory by the files below it, which must have one of `suffixes`.
 
@@ -59,15 +62,14 @@ def list_files(
             files.append(path)
     _check_no_repeated_file(files)
     _check_no_enclosing_table(files)
+    check_shard_sets(paths, files, allow_missing_shards)
     return files
 
 
 def _check_no_repeated_file(files: Sequence[Path]) -> None:
     paths_by_identity: dict[object, Path] = {}
     for file in files:
-        status = file.stat()
-        # Some network file systems have no inode numbers.
-        identity = status.st_dev, status.st_ino or file.resolve()
+        identity = read_file_identity(file)
         if identity in paths_by_identity:
             raise InvalidArgumentError(
                 f"{file} is the same file as {paths_by_identity[identity]}, so its rows would be"

@@ -30,3 +30,10 @@ def read_file_version(path: Path | str) -> FileVersion:
         status.st_mtime_ns,
         status.st_ctime_ns,
     )
+
+
+def read_file_identity(path: Path) -> tuple[int, object]:
+    """Returns a value that is equal for all links to one file."""
+    status = path.stat()
+    # Some network file systems have no inode numbers.
+    return status.st_dev, status.st_ino or path.resolve()

@@ -76,6 +76,10 @@ def list_numbers(text: str) -> list[int]:
     return [int(digits) for digits in re.findall(r"[0-9]+", text)]
 
 
+def list_words(text: str) -> list[str]:
+    return re.findall(r"[^\W\d_]+", text)
+
+
 def remove_extension(name: str) -> str:
     return EXTENSION.sub("", name)
 
@@ -144,7 +148,7 @@ def _match_word_sequences(
 ) -> list[Path] | None:
     """Pairs names that differ only in the order of their words, as en-de and de-en do."""
     vector_words, metadata_words = (
-        [_list_words(remove_extension(os.path.abspath(path)).lower()) for path in paths]
+        [list_words(remove_extension(os.path.abspath(path)).lower()) for path in paths]
         for paths in (vector_paths, metadata_paths)
     )
     shared_words = set(vector_words[0]).intersection(*vector_words, *metadata_words)
@@ -156,10 +160,6 @@ def _match_word_sequences(
     if sorted(vector_keys) != sorted(paths_by_key):
         return None
     return [paths_by_key[key] for key in vector_keys]
-
-
-def _list_words(name: str) -> list[str]:
-    return re.findall(r"[^\W\d_]+", name)
 
 
 def _check_no_text_order(paths: Sequence[Path], keys: list[_ShardKey]) -> None:
@@ -217,7 +217,7 @@ def _reorder_numbers(key: _ShardKey, order: tuple[int, ...]) -> _ShardKey:
 
 def _compute_keys(paths: Sequence[Path], normalize: Callable[[str], str]) -> _ShardKeys:
     names = [normalize(remove_extension(os.path.abspath(path)).lower()) for path in paths]
-    word_lists = list(map(_list_words, names))
+    word_lists = list(map(list_words, names))
     common_words = set(word_lists[0]).intersection(*word_lists)
     number_lists = list(map(list_numbers, names))
     labels = []
@@ -253,6 +253,11 @@ def _check_no_better_sibling(vector_path: Path, metadata_path: Path, is_exact: b
     vector_shard, metadata_shard = vector_shards.pop(paths[0]), metadata_shards.pop(paths[1])
     if is_same_shard(vector_shard, metadata_shard):
         return
+    if paths[1] in vector_shards:
+        raise InvalidArgumentError(
+            f"the names of {vector_path} and {metadata_path} differ only in numbers, as those of"
+            " two shards do; give the two files of one shard, with a different word in each name"
+        )
     for path, shard, sibling_shards in (
         (vector_path, vector_shard, metadata_shards),
         (metadata_path, metadata_shard, vector_shards),

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from sivf._validation import check_matrix
 from sivf.errors import InvalidArgumentError
-from sivf.importer.hdf5_storage import check_storage, read_rows
+from sivf.importer.file_versions import read_file_identity
+from sivf.importer.hdf5_storage import check_storage, locate_storage
 from sivf.importer.parquet import ParquetFile, convert_vector_column, is_parquet_file
 
 SUFFIXES = (".npy", ".parquet", ".hdf5", ".h5")
@@ -90,7 +91,7 @@ class Hdf5Vectors:
 
     Attributes:
         distance: The metric's name in ann-benchmarks, if the file states one.
-        storage: The files and datasets that store the vectors.
+        storage: The location of the vectors, which a link may put in another file.
     """
 
     def __init__(self, path: Path, dataset_name: str) -> None:
@@ -105,16 +106,23 @@ class Hdf5Vectors:
                 )
             self.shape: tuple[int, ...] = dataset.shape
             check_matrix(self.shape, dataset.dtype)
-            self.storage = check_storage(dataset)
+            self.storage = locate_storage(dataset)
+            check_storage(dataset)
             distance = file.attrs.get("distance")
         distance = distance.decode() if isinstance(distance, bytes) else distance
         self.distance = None if distance is None else str(distance)
 
     def read_batches(self, row_count: int) -> Iterator[NDArray[Any]]:
         with h5py.File(self.path, "r") as file:
+            dataset = file.get(self.column)
+            # HDF5 resolves an external link anew, by searching several directories.
+            if not isinstance(dataset, h5py.Dataset) or locate_storage(dataset) != self.storage:
+                raise InvalidArgumentError(
+                    f"{self.column!r} is no longer the dataset in {self.storage.version.path} that"
+                    " was checked"
+                )
             for begin in range(0, self.shape[0], row_count):
-                end = min(begin + row_count, self.shape[0])
-                yield read_rows(file, self.column, self.storage, begin, end)
+                yield dataset[begin : begin + row_count]
 
     def find_id_dataset(self) -> str | None:
         """Returns a dataset named like IDs that is beside the vectors or has their row count."""
@@ -148,13 +156,12 @@ def _list_id_items(group: h5py.Group, follows_links: bool) -> Iterator[tuple[str
 
 
 def check_distinct_storage(files: Sequence[VectorFile]) -> None:
-    """Refuses an HDF5 dataset that another file reaches through a link or a virtual dataset."""
-    hdf5_files = [file for file in files if isinstance(file, Hdf5Vectors)]
-    owners = {file.storage.datasets[0]: file for file in hdf5_files}
-    for file in hdf5_files:
-        for dataset in file.storage.datasets:
-            if (owner := owners.get(dataset, file)) is not file:
-                raise InvalidArgumentError(
-                    f"{file.path} has the rows of {owner.path}, which would be imported twice;"
-                    " name only one of them"
-                )
+    """Refuses an HDF5 dataset that another file reaches through a link."""
+    owners: dict[tuple[int, object, int], Hdf5Vectors] = {}
+    for file in (file for file in files if isinstance(file, Hdf5Vectors)):
+        key = *read_file_identity(Path(file.storage.version.path)), file.storage.address
+        if (owner := owners.setdefault(key, file)) is not file:
+            raise InvalidArgumentError(
+                f"{file.path} has the rows of {owner.path}, which would be imported twice; name"
+                " only one of them"
+            )
