@@ -71,7 +71,8 @@ Task<absl::Status> Catalog::RefreshName(std::string name,
   const std::string key = MakeClusterKey(KeyKind::kName, name);
   const absl::StatusOr<std::optional<KeyValue>> stored =
       co_await context_.store.ReadKey(
-          key, std::min(deadline, loop_.GetTime() + kStoreTimeout));
+          key, std::min(deadline, loop_.GetTime() + kStoreTimeout),
+          ReadMode::kTransaction);
   if (stored.ok() && has_view_) {
     const KeyValue* mirrored = mirror_.FindKey(key);
     if (mirrored == nullptr ? !stored->has_value() : *stored == *mirrored) {

@@ -143,6 +143,23 @@ class Catalog {
   Task<absl::Status> RemoveDrainingVoter(NodeId node_id,
                                          MonotonicTime deadline);
 
+  const proto::VoterSet& GetVoters() const { return copy_.GetVoters(); }
+
+  // Returns the mirror's entry of `key`, or nullptr.
+  const KeyValue* FindStoredKey(const std::string& key) const {
+    return mirror_.FindKey(key);
+  }
+
+  // Returns the quorums of which any two intersect: a majority of each group of
+  // voters, and two members. See FindUnsatisfiedQuorum.
+  std::vector<CatalogQuorum> ListMajorityQuorums() const {
+    return ListQuorums(GetMajoritySize);
+  }
+  bool HasLiveMajority() const;
+
+  // Needs no quorum, and so abandons the changes that only absent voters have.
+  Task<absl::Status> ReplaceAbsentVoters(MonotonicTime deadline);
+
   // Returns the version of the member's state in the view.
   uint64_t GetIntentVersion(const NodeId& node_id) const {
     return copy_.GetIntent(node_id).version();
@@ -253,7 +270,6 @@ class Catalog {
       const CopyCountRule& get_required_count,
       size_t max_member_count = kMinCopyCount) const;
   NodeIdSet ListLiveNodeIds() const;
-  bool HasLiveMajority() const;
   absl::Status CheckLiveNodeCount() const;
 
   // Yields OK once enough nodes have `change` in their files, or Unavailable.
@@ -269,9 +285,6 @@ class Catalog {
 
   // Attempts to write `next`, a result of PlanVoterChange, once that is safe.
   Task<absl::Status> ChangeVoters(proto::VoterSet next, MonotonicTime deadline);
-
-  // Needs no quorum, and so abandons the changes that only absent voters have.
-  Task<absl::Status> ReplaceAbsentVoters(MonotonicTime deadline);
 
   // The view tells whether the write has applied.
   Task<absl::Status> WriteVoters(proto::VoterSet voters,

@@ -52,8 +52,8 @@ Catalog::NodeIdSet Catalog::ListLiveNodeIds() const {
 }
 
 bool Catalog::HasLiveMajority() const {
-  return FindUnsatisfiedQuorum(ListQuorums(GetMajoritySize),
-                               ListLiveNodeIds()) == nullptr;
+  return FindUnsatisfiedQuorum(ListMajorityQuorums(), ListLiveNodeIds()) ==
+         nullptr;
 }
 
 absl::Status Catalog::CheckLiveNodeCount() const {

@@ -34,6 +34,15 @@ json::object SelectPrefix(const std::string& prefix) {
           {"range_end", absl::Base64Escape(range_end)}};
 }
 
+json::object SelectKeys(const KeyValueStore::RangeRequest& request) {
+  if (request.is_prefix) return SelectPrefix(request.key);
+  return {{"key", absl::Base64Escape(request.key)}};
+}
+
+json::object MakeDeletion(const std::string& key) {
+  return {{"request_delete_range", {{"key", absl::Base64Escape(key)}}}};
+}
+
 absl::StatusOr<std::string> DecodeBytes(const json::value& message,
                                         std::string_view pointer) {
   const std::string_view text = GetJsonString(message, pointer);
@@ -79,18 +88,32 @@ class EtcdStore final : public KeyValueStore {
   EtcdStore(EventLoop& loop, EtcdGateway gateway)
       : loop_(loop), gateway_(std::move(gateway)) {}
 
-  Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
-      std::string key, MonotonicTime deadline) override {
-    json::object request = {{"key", absl::Base64Escape(key)}};
-    SIVF_CO_ASSIGN_OR_RETURN(Range range,
-                             co_await ReadRange(std::move(request), deadline));
-    if (range.entries.empty()) co_return std::nullopt;
-    co_return std::move(range.entries.front());
-  }
-
-  Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
-                                         MonotonicTime deadline) override {
-    return ReadRange(SelectPrefix(prefix), deadline);
+  Task<absl::StatusOr<Range>> ReadRange(RangeRequest request,
+                                        MonotonicTime deadline) override {
+    const Duration page_timeout =
+        std::min<Duration>(deadline - loop_.GetTime(), 1h);
+    json::object selection = SelectKeys(request);
+    selection["limit"] = kPageKeyCount;
+    Range range;
+    // Only the first page determines the revision.
+    for (ReadMode mode = request.mode;; mode = ReadMode::kReadIndex) {
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const json::value page,
+          co_await ReadPage(selection, mode, loop_.GetTime() + page_timeout));
+      if (range.revision == 0) {
+        range.revision = GetJsonInteger(page, "/header/revision");
+      }
+      if (range.revision == 0) {
+        co_return absl::UnavailableError("etcd responded without a revision");
+      }
+      for (const json::value& message : GetJsonArray(page, "/kvs")) {
+        SIVF_CO_ASSIGN_OR_RETURN(range.entries.emplace_back(),
+                                 DecodeKeyValue(message, ""));
+      }
+      if (!GetJsonBool(page, "/more") || range.entries.empty()) co_return range;
+      selection["key"] = absl::Base64Escape(range.entries.back().key + '\0');
+      selection["revision"] = std::to_string(range.revision);
+    }
   }
 
   Task<absl::StatusOr<int64_t>> CompareAndSwap(
@@ -126,8 +149,7 @@ class EtcdStore final : public KeyValueStore {
     json::array deletions;
     for (const KeyValue& entry : entries) {
       comparisons.emplace_back(CompareRevision(entry.key, entry.revision));
-      deletions.emplace_back(json::object{
-          {"request_delete_range", {{"key", absl::Base64Escape(entry.key)}}}});
+      deletions.emplace_back(MakeDeletion(entry.key));
     }
     const json::object request = {{"compare", comparisons},
                                   {"success", deletions}};
@@ -200,32 +222,29 @@ class EtcdStore final : public KeyValueStore {
     co_return MakeComparisonError(response, conflict_message);
   }
 
-  Task<absl::StatusOr<Range>> ReadRange(json::object request,
-                                        MonotonicTime deadline) {
-    const Duration page_timeout =
-        std::min<Duration>(deadline - loop_.GetTime(), 1h);
-    request["limit"] = kPageKeyCount;
-    Range range;
-    while (true) {
+  // Yields etcd's RangeResponse.
+  Task<absl::StatusOr<json::value>> ReadPage(json::object selection,
+                                             ReadMode mode,
+                                             MonotonicTime deadline) {
+    if (mode == ReadMode::kReadIndex) {
       SIVF_CO_ASSIGN_OR_RETURN(
-          const EtcdGateway::Response response,
-          co_await gateway_.Call("/v3/kv/range", request,
-                                 loop_.GetTime() + page_timeout));
-      if (range.revision == 0) {
-        range.revision = GetJsonInteger(response.body, "/header/revision");
-      }
-      if (range.revision == 0) {
-        co_return absl::UnavailableError("etcd responded without a revision");
-      }
-      for (const json::value& message : GetJsonArray(response.body, "/kvs")) {
-        SIVF_CO_ASSIGN_OR_RETURN(range.entries.emplace_back(),
-                                 DecodeKeyValue(message, ""));
-      }
-      if (!GetJsonBool(response.body, "/more") || range.entries.empty())
-        co_return range;
-      request["key"] = absl::Base64Escape(range.entries.back().key + '\0');
-      request["revision"] = std::to_string(range.revision);
+          EtcdGateway::Response response,
+          co_await gateway_.Call("/v3/kv/range", selection, deadline));
+      co_return std::move(response.body);
     }
+    // etcd logs a transaction that has a write in either branch. Without a
+    // comparison, the failure branch never runs.
+    const json::object read = {{"request_range", selection}};
+    const json::object request = {
+        {"success", json::array(1, read)},
+        {"failure", json::array(1, MakeDeletion("/sivf/absent"))}};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        EtcdGateway::Response response,
+        co_await gateway_.Call("/v3/kv/txn", request, deadline));
+    json::error_code error;
+    json::value* page =
+        response.body.find_pointer("/responses/0/response_range", error);
+    co_return page != nullptr ? std::move(*page) : json::value();
   }
 
   EventLoop& loop_;

@@ -13,21 +13,39 @@
 namespace sivf {
 
 struct KeyValue {
+  // See AddChecksums. A corrupt entry has an empty `value`.
+  enum class Integrity : uint8_t { kVerified, kUnchecked, kCorrupt };
+
   bool operator==(const KeyValue&) const = default;
 
   std::string key;
   std::string value;
   int64_t revision = 0;  // The store's revision at the last write of `key`.
+  Integrity integrity = Integrity::kVerified;
 };
 
-// The subset of etcd that the cluster uses. Every operation is linearizable
-// unless the store has lost data. Use it on the node's event loop. Operations
-// fail with Unavailable or DeadlineExceeded; a failed write may still apply.
+enum class ReadMode : uint8_t {
+  // May be stale after a member of etcd was paused (etcd issue 20418).
+  kReadIndex,
+  // Is ordered like a write, which costs a sync on etcd's members, but adds no
+  // revision. Required where a stale result would be unsafe.
+  kTransaction,
+};
+
+// The subset of etcd that the cluster uses. Every write is linearizable unless
+// the store has lost data. Use it on the node's event loop. Operations fail
+// with Unavailable or DeadlineExceeded; a failed write may still apply.
 class KeyValueStore {
  public:
   using LeaseId = int64_t;
 
   static constexpr size_t kMaxDeleteCount = 128;  // etcd's --max-txn-ops.
+
+  struct RangeRequest {
+    std::string key;
+    bool is_prefix = false;
+    ReadMode mode = ReadMode::kReadIndex;
+  };
 
   struct Range {
     int64_t revision = 0;           // The store's revision at the read.
@@ -43,13 +61,17 @@ class KeyValueStore {
 
   virtual ~KeyValueStore() = default;
 
-  virtual Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
-      std::string key, MonotonicTime deadline) = 0;
-
   // Reads a long range in pages, all at one revision. Each page has as much
   // time as `deadline` leaves to the first.
-  virtual Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
-                                                 MonotonicTime deadline) = 0;
+  virtual Task<absl::StatusOr<Range>> ReadRange(RangeRequest request,
+                                                MonotonicTime deadline) = 0;
+
+  Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
+      std::string key, MonotonicTime deadline,
+      ReadMode mode = ReadMode::kReadIndex);
+  Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
+                                         MonotonicTime deadline,
+                                         ReadMode mode = ReadMode::kReadIndex);
 
   // Writes `value` if the revision of `key` is `expected_revision`, where 0
   // means absent. Yields the new revision, or Aborted if the comparison fails.

@@ -44,10 +44,13 @@ void StoreMirror::Start(std::function<void()> on_change) {
   Spawn(loop_, FollowStore());
 }
 
-Task<absl::Status> StoreMirror::Refresh(MonotonicTime deadline) {
+Task<absl::Status> StoreMirror::Refresh(MonotonicTime deadline, ReadMode mode) {
   // A read that has already started may miss the latest changes.
   const uint64_t read_number = started_read_count_ + 1;
   requested_read_number_ = read_number;
+  if (mode == ReadMode::kTransaction) {
+    requested_transaction_number_ = read_number;
+  }
   if (!is_reading_) Spawn(loop_, ReadRanges());
   while (completed_read_number_ < read_number) {
     if (!co_await read_completed_.WaitUntil(deadline)) {
@@ -91,8 +94,17 @@ Task<> StoreMirror::ReadRanges() {
   is_reading_ = true;
   while (completed_read_number_ < requested_read_number_) {
     const uint64_t read_number = ++started_read_count_;
+    const ReadMode mode = completed_read_number_ < requested_transaction_number_
+                              ? ReadMode::kTransaction
+                              : ReadMode::kReadIndex;
     absl::StatusOr<KeyValueStore::Range> range = co_await store_.ReadPrefix(
-        std::string(kClusterKeyPrefix), GetStoreDeadline());
+        std::string(kClusterKeyPrefix), GetStoreDeadline(), mode);
+    // Only a transaction tells a rollback from a stale read.
+    if (range.ok() && range->revision < range_.revision &&
+        mode == ReadMode::kReadIndex) {
+      requested_transaction_number_ = read_number + 1;
+      continue;
+    }
     if (!range.ok() && last_read_status_.ok()) {
       LogWarning("cannot read the cluster's state, retrying: %s",
                  range.status().message());
@@ -129,7 +141,8 @@ int64_t StoreMirror::GetNodeCount() const {
 
 Task<> StoreMirror::FollowStore() {
   while (true) {
-    (co_await Refresh(MonotonicTime::max())).IgnoreError();
+    (co_await Refresh(MonotonicTime::max(), ReadMode::kReadIndex))
+        .IgnoreError();
     // The random part spreads the reads of nodes that started together.
     const Duration interval =
         (kReadIntervalPerNode * (GetNodeCount() + 1)) +

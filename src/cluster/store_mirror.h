@@ -43,7 +43,8 @@ class StoreMirror {
 
   // Yields OK once the entries reflect every change made before this call.
   // Concurrent calls share reads.
-  Task<absl::Status> Refresh(MonotonicTime deadline);
+  Task<absl::Status> Refresh(MonotonicTime deadline,
+                             ReadMode mode = ReadMode::kTransaction);
 
   // Applies `write` unless its key has changed since the last read. Only a new
   // read tells the outcome, because a failed write may have applied. Yields
@@ -70,6 +71,7 @@ class StoreMirror {
   bool is_reading_ = false;
   uint64_t started_read_count_ = 0;
   uint64_t requested_read_number_ = 0;
+  uint64_t requested_transaction_number_ = 0;  // The same, for kTransaction.
   uint64_t completed_read_number_ = 0;
   absl::Status last_read_status_;
   Notifier read_completed_;

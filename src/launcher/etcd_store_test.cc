@@ -3,6 +3,7 @@
 #include "cluster/etcd_store.h"
 
 #include "base/async.h"
+#include "cluster/etcd_gateway.h"
 #include "launcher/test_support.h"
 
 namespace sivf {
@@ -72,6 +73,28 @@ TEST_F(EtcdStoreTest, ReadsSeveralPagesAndDeletesOnlyUnchangedKeys) {
   // A hedged request may report a failure although its other copy succeeded.
   loop_.RunTask(store_->DeleteKeys(keys, GetDeadline())).IgnoreError();
   EXPECT_EQ(read_keys().size(), kKeyCount - keys.size());
+}
+
+TEST_F(EtcdStoreTest, TransactionalReadIsLoggedButAddsNoRevision) {
+  CreateKey("p/a");
+  ASSERT_OK_AND_ASSIGN(
+      EtcdGateway gateway,
+      EtcdGateway::Create(loop_, {{table_->GetCluster().etcd(0).endpoint()}}));
+  const auto get_raft_index = [&] {
+    const auto status = loop_.RunTask(gateway.Call(
+        "/v3/maintenance/status", boost::json::object(), GetDeadline()));
+    return GetJsonInteger(status.value().body, "/raftIndex");
+  };
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::Range expected,
+                       loop_.RunTask(store_->ReadPrefix("p/", GetDeadline())));
+  const int64_t initial_index = get_raft_index();
+  ASSERT_OK_AND_ASSIGN(const KeyValueStore::Range range,
+                       loop_.RunTask(store_->ReadPrefix(
+                           "p/", GetDeadline(), ReadMode::kTransaction)));
+  EXPECT_EQ(range.revision, expected.revision);
+  EXPECT_EQ(range.entries, expected.entries);
+  PollUntil([&] { return get_raft_index() > initial_index; }, GetDeadline());
+  EXPECT_GT(get_raft_index(), initial_index);
 }
 
 TEST_F(EtcdStoreTest, WatchReportsPastAndFutureChangesOfItsPrefixOnly) {

@@ -453,6 +453,23 @@ TEST_P(CatalogRecoveryTest, RestoresANameKeyThatWasDeletedByHand) {
   EXPECT_EQ(CountRows(1, "items").value(), 2);
 }
 
+TEST_P(CatalogRecoveryTest, StaleReadsOfTheStoreDenyNoCollection) {
+  for (size_t i = 0; i < 3; ++i) ASSERT_OK(ListNames(i));
+  nodes_.GetStore().SetStaleImage(nodes_.GetStore().GetImage());
+  proto::CatalogEntry entry;
+  entry.set_name("items");
+  entry.set_collection_id(1);
+  entry.mutable_initial_settings()->set_dimension(2);
+  for (const char* id : {"n0", "n1", "n2"}) entry.add_initial_log_node_ids(id);
+  const NodeContext& context = nodes_.GetContext(0);
+  ASSERT_OK(nodes_.RunTask(
+      0, context.store.CompareAndSwap(MakeClusterKey(KeyKind::kName, "items"),
+                                      0, SerializeMessage(entry).value(), 0,
+                                      MonotonicTime::max())));
+  EXPECT_NE(CountRows(2, "items").status().code(), StatusCode::kNotFound);
+  EXPECT_THAT(ListNames(1).value(), ElementsAre("items"));
+}
+
 TEST_P(CatalogRecoveryTest, LookupsOfAnUnknownNameReadNoPrefix) {
   EXPECT_THAT(CountRows(0, "unknown"),
               IsError(StatusCode::kNotFound, "unknown"));

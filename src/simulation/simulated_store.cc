@@ -16,24 +16,13 @@ class SimulatedStore::Client final : public KeyValueStore {
     return store_.lost_connection_count_;
   }
 
-  Task<absl::StatusOr<std::optional<KeyValue>>> ReadKey(
-      std::string key, MonotonicTime deadline) override {
-    return SendRequest<absl::StatusOr<std::optional<KeyValue>>>(
-        deadline, [key = std::move(key)](SimulatedStore& store, auto respond) {
-          const auto entry = store.image_.entries.find(key);
-          respond(entry == store.image_.entries.end()
-                      ? std::optional<KeyValue>()
-                      : entry->second.key_value);
-        });
-  }
-
-  Task<absl::StatusOr<Range>> ReadPrefix(std::string prefix,
-                                         MonotonicTime deadline) override {
-    ++store_.prefix_read_count_;
+  Task<absl::StatusOr<Range>> ReadRange(RangeRequest request,
+                                        MonotonicTime deadline) override {
+    if (request.is_prefix) ++store_.prefix_read_count_;
     return SendRequest<absl::StatusOr<Range>>(
         deadline,
-        [prefix = std::move(prefix)](SimulatedStore& store, auto respond) {
-          respond(store.ReadPrefix(prefix));
+        [request = std::move(request)](SimulatedStore& store, auto respond) {
+          respond(store.ReadRange(request));
         });
   }
 
@@ -158,11 +147,16 @@ void SimulatedStore::RestoreImage(Image image) {
   RenewAllLeases();
 }
 
-KeyValueStore::Range SimulatedStore::ReadPrefix(
-    const std::string& prefix) const {
-  KeyValueStore::Range range{.revision = image_.revision};
-  for (auto entry = image_.entries.lower_bound(prefix);
-       entry != image_.entries.end() && entry->first.starts_with(prefix);
+KeyValueStore::Range SimulatedStore::ReadRange(
+    const KeyValueStore::RangeRequest& request) const {
+  const Image& image = request.mode == ReadMode::kReadIndex && stale_image_
+                           ? *stale_image_
+                           : image_;
+  KeyValueStore::Range range{.revision = image.revision};
+  for (auto entry = image.entries.lower_bound(request.key);
+       entry != image.entries.end() &&
+       (request.is_prefix ? entry->first.starts_with(request.key)
+                          : entry->first == request.key);
        ++entry) {
     range.entries.push_back(entry->second.key_value);
   }
@@ -193,7 +187,9 @@ absl::StatusOr<int64_t> SimulatedStore::CompareAndSwap(
 absl::StatusOr<int64_t> SimulatedStore::ComparePrefixAndSwap(
     const std::string& prefix, int64_t max_revision, Entry entry,
     int64_t expected_revision) {
-  for (const KeyValue& stored : ReadPrefix(prefix).entries) {
+  const KeyValueStore::RangeRequest request{
+      .key = prefix, .is_prefix = true, .mode = ReadMode::kTransaction};
+  for (const KeyValue& stored : ReadRange(request).entries) {
     if (stored.revision > max_revision) {
       return absl::AbortedError(
           absl::StrFormat("key %s has revision %d, expected at most %d",
@@ -237,7 +233,7 @@ bool SimulatedStore::NotifyWatch(Watch& watch) const {
                                   ? entry->second.key_value
                                   : KeyValue{key});
   }
-  if (changes.entries.empty()) return false;
+  if (changes.entries.empty() || stale_image_) return false;
   watch.notify(std::move(changes));
   return true;
 }

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -58,6 +59,12 @@ class SimulatedStore {
   const Image& GetImage() const { return image_; }
   void RestoreImage(Image image);
 
+  // Serves reads with ReadMode::kReadIndex from `image`, and delays all watch
+  // events, until the argument is nullopt.
+  void SetStaleImage(std::optional<Image> image) {
+    stale_image_ = std::move(image);
+  }
+
   // Makes each client count a lost connection. No operation fails.
   void CloseConnections() { ++lost_connection_count_; }
 
@@ -76,7 +83,8 @@ class SimulatedStore {
     absl::AnyInvocable<void(KeyValueStore::Changes)> notify;
   };
 
-  KeyValueStore::Range ReadPrefix(const std::string& prefix) const;
+  KeyValueStore::Range ReadRange(
+      const KeyValueStore::RangeRequest& request) const;
   absl::StatusOr<int64_t> CompareAndSwap(Entry entry,
                                          int64_t expected_revision);
   absl::StatusOr<int64_t> ComparePrefixAndSwap(const std::string& prefix,
@@ -95,6 +103,7 @@ class SimulatedStore {
 
   Simulator& simulator_;
   Image image_;
+  std::optional<Image> stale_image_;
   std::list<Watch> watches_;
   DurationRange latency_ = {200us, 2ms};
   bool is_available_ = true;
