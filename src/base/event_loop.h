@@ -30,6 +30,10 @@ class EventLoop {
 
   virtual MonotonicTime GetTime() const = 0;
 
+  // Returns the time of a clock that, unlike GetTime, also advances while the
+  // machine is suspended. Leases must use it.
+  virtual Duration GetBootTime() const { return GetTime().time_since_epoch(); }
+
   // Returns 64 random bits, which differ between runs of a real process.
   virtual uint64_t GenerateRandomBits() = 0;
 

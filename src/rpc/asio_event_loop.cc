@@ -4,8 +4,10 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <ctime>
 #include <random>
 
+#include "base/status.h"
 #include "base/timer_queue.h"
 
 namespace sivf {
@@ -62,6 +64,13 @@ void AsioEventLoop::CancelTimer(TimerId timer_id) {
 
 MonotonicTime AsioEventLoop::GetTime() const {
   return std::chrono::steady_clock::now();
+}
+
+Duration AsioEventLoop::GetBootTime() const {
+  timespec time{};
+  SIVF_CHECK(clock_gettime(CLOCK_BOOTTIME, &time) == 0);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::nanoseconds(time.tv_nsec);
 }
 
 uint64_t AsioEventLoop::GenerateRandomBits() { return state_->random_engine(); }

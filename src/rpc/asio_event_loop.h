@@ -28,6 +28,7 @@ class AsioEventLoop final : public EventLoop {
   TimerId StartTimer(MonotonicTime time, Closure closure) override;
   void CancelTimer(TimerId timer_id) override;
   MonotonicTime GetTime() const override;
+  Duration GetBootTime() const override;
   uint64_t GenerateRandomBits() override;
 
   // Runs closures, timers and I/O until Stop. May be called again afterwards.
