@@ -100,6 +100,15 @@ absl::Status MakeQuorumError(const Configuration& configuration,
       absl::StrJoin(descriptions, ", ")));
 }
 
+absl::Status CheckWitness(Position last, const proto::LogEpochRecord& record) {
+  if (last >= Position::FromProto(record.witness())) return absl::OkStatus();
+  return absl::UnavailableError(absl::StrFormat(
+      "etcd has recorded index %d, but the most recent replica ends at index "
+      "%d, so disks were rolled back. Start the replicas with their latest "
+      "disks, or run `sivf node recover --accept-data-loss`",
+      record.witness().index(), last.index));
+}
+
 }  // namespace
 
 Task<> Candidate::Run() {
@@ -197,8 +206,10 @@ Task<absl::Status> Candidate::Campaign() {
   if (can_bootstrap(statuses)) co_await TryBootstrap();
   if (!would_win(statuses)) co_return MakeQuorumError(configuration, statuses);
 
-  absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
+  absl::StatusOr<StoredEpoch> stored =
+      co_await ReadStoredEpoch(context_, ReadMode::kReadIndex);
   SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
+  SIVF_CO_RETURN_IF_ERROR(CheckWitness(last, stored->record));
   const int instance_count = stored->record.initial_instances_size();
   if (configuration.position().index() == 0) {
     AssignInitialInstances(statuses, stored->record, configuration);
@@ -284,8 +295,10 @@ Result<Epoch> Candidate::ClaimEpoch(StoredEpoch stored, bool is_modified,
   const Epoch epoch = std::max(record.epoch(), promised_epoch) + 1;
   record.set_claim_id(context_.incarnation_id ^ epoch);
   const MonotonicTime start_time = context_.GetTime();
-  const absl::Status status = co_await WriteStoredEpoch(
-      context_, stored, epoch, replica.GetCommittedConfiguration());
+  const absl::Status status =
+      (co_await WriteStoredEpoch(context_, stored, epoch,
+                                 replica.GetCommittedConfiguration()))
+          .status();
   if (status.ok()) co_return epoch;
   failed_claim_ = {epoch,
                    std::min(context_.GetTime() - start_time, kMaxStoreTimeout)};

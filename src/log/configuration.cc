@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <limits>
 
 #include "absl/algorithm/container.h"
 #include "absl/container/inlined_vector.h"
@@ -145,6 +146,18 @@ LogIndex GetQuorumIndex(const Configuration& configuration,
   if (!IsJoint(configuration)) return index;
   return std::min(index,
                   get_majority_index(configuration.next_replica_node_ids()));
+}
+
+LogIndex GetLowestIndex(const Configuration& configuration,
+                        absl::FunctionRef<LogIndex(const NodeId&)> get_index) {
+  LogIndex index = std::numeric_limits<LogIndex>::max();
+  for (const ReplicaSet* node_ids : {&configuration.replica_node_ids(),
+                                     &configuration.next_replica_node_ids()}) {
+    for (const NodeId& node_id : *node_ids) {
+      index = std::min(index, get_index(node_id));
+    }
+  }
+  return index;
 }
 
 bool HasRecoveredQuorum(const Configuration& configuration,

@@ -88,6 +88,10 @@ bool HasQuorum(const Configuration& configuration, const StatusMap& statuses,
 LogIndex GetQuorumIndex(const Configuration& configuration,
                         absl::FunctionRef<LogIndex(const NodeId&)> get_index);
 
+// Returns the highest index that `get_index` reaches for all members.
+LogIndex GetLowestIndex(const Configuration& configuration,
+                        absl::FunctionRef<LogIndex(const NodeId&)> get_index);
+
 // Returns whether each replica set has a majority of recovered voters.
 bool HasRecoveredQuorum(const Configuration& configuration,
                         const StatusMap& votes);

@@ -27,9 +27,9 @@ std::invoke_result_t<Function, MonotonicTime> CallStore(LogContext& context,
 
 }  // namespace
 
-Result<StoredEpoch> ReadEpochRecord(LogContext& context) {
+Result<StoredEpoch> ReadEpochRecord(LogContext& context, ReadMode mode) {
   const auto read_key = [&](MonotonicTime deadline) {
-    return context.node.store.ReadKey(GetRecordKey(context), deadline);
+    return context.node.store.ReadKey(GetRecordKey(context), deadline, mode);
   };
   SIVF_CO_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry,
                            co_await CallStore(context, read_key));
@@ -39,18 +39,21 @@ Result<StoredEpoch> ReadEpochRecord(LogContext& context) {
   co_return StoredEpoch{record, entry->revision};
 }
 
-Result<StoredEpoch> ReadStoredEpoch(LogContext& context) {
+Result<StoredEpoch> ReadStoredEpoch(LogContext& context, ReadMode mode) {
   SIVF_CO_ASSIGN_OR_RETURN(StoredEpoch stored,
-                           co_await ReadEpochRecord(context));
+                           co_await ReadEpochRecord(context, mode));
   if (stored.revision == 0) co_return stored;
+  if (context.replica.HasDivergedFrom(GetStoredHistory(stored.record))) {
+    stored.record.clear_witness();
+  }
   context.replica.LearnCommittedConfiguration(
       stored.record.committed_configuration());
   context.changed.NotifyAll();
   co_return stored;
 }
 
-Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
-                                    Epoch epoch, Configuration committed) {
+Result<StoredEpoch> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
+                                     Epoch epoch, Configuration committed) {
   proto::LogEpochRecord& record = stored.record;
   record.set_epoch(epoch);
   record.set_candidate_node_id(context.node.node_id);
@@ -61,7 +64,9 @@ Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
                                              stored.revision, value,
                                              /*lease_id=*/0, deadline);
   };
-  co_return (co_await CallStore(context, write_key)).status();
+  SIVF_CO_ASSIGN_OR_RETURN(stored.revision,
+                           co_await CallStore(context, write_key));
+  co_return stored;
 }
 
 }  // namespace sivf::replication

@@ -14,15 +14,20 @@ struct StoredEpoch {
   int64_t revision = 0;  // 0 if the store has no record.
 };
 
-// Reads the record, and changes nothing.
-Result<StoredEpoch> ReadEpochRecord(LogContext& context);
+// Reads the record, and changes nothing. ReadMode::kReadIndex suits only a
+// hint, or a read that WriteStoredEpoch confirms.
+Result<StoredEpoch> ReadEpochRecord(LogContext& context,
+                                    ReadMode mode = ReadMode::kTransaction);
 
-// Reads the record, and lets the replica learn its committed configuration.
-Result<StoredEpoch> ReadStoredEpoch(LogContext& context);
+// Reads the record, and lets the replica learn its committed configuration. The
+// result has no witness if the record is of a diverged history.
+Result<StoredEpoch> ReadStoredEpoch(LogContext& context,
+                                    ReadMode mode = ReadMode::kTransaction);
 
 // Records this node as the candidate of `epoch`, with the `committed`
-// configuration. Yields Aborted unless the record still has `stored.revision`.
-Task<absl::Status> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
-                                    Epoch epoch, Configuration committed);
+// configuration, and yields the new record. Yields Aborted unless the record
+// still has `stored.revision`.
+Result<StoredEpoch> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
+                                     Epoch epoch, Configuration committed);
 
 }  // namespace sivf::replication

@@ -48,7 +48,9 @@ class FileReviewTest : public LogTestFixture {
 
   // Runs a copy of the cluster through `epoch_count` further epochs, with
   // `entry_count` appends in each, and returns its image.
-  ClusterImage RunClone(size_t epoch_count, size_t entry_count) {
+  // The copy then excludes `absent_node`.
+  ClusterImage RunClone(size_t epoch_count, size_t entry_count,
+                        std::optional<size_t> absent_node = std::nullopt) {
     const ClusterImage image = SaveImage(*cluster_);
     LogTestCluster clone(GetParam() + 1000, kNodeCount, kSmallLogOptions);
     SetMinimumSeverity(Severity::kFatal);
@@ -62,6 +64,10 @@ class FileReviewTest : public LogTestFixture {
       for (size_t i = 0; i < entry_count; ++i) {
         EXPECT_OK(clone.Append(0, "clone " + MakePayload()));
       }
+    }
+    if (absent_node) {
+      clone.CrashNode(*absent_node);
+      clone.RunFor(5s);
     }
     clone.RunFor(1s);
     return SaveImage(clone);
@@ -88,6 +94,15 @@ class FileReviewTest : public LogTestFixture {
       ExpectFreshRead(node);
       EXPECT_EQ(HasSetFilesAside(node), node == damaged_node) << node;
     }
+    ExpectNoEntryOfClone();
+  }
+
+  // Restarts all nodes but `leader_` with the disks of `clone`.
+  void ExpectRefusalOfTwoClonedDisks(const ClusterImage& clone) {
+    RestartWithDisk(*cluster_, follower_, clone);
+    RestartWithDisk(*cluster_, other_follower_, clone);
+    EXPECT_FALSE(cluster_->Read(follower_).ok());
+    EXPECT_THAT(GetWaitingReason(follower_), HasSubstr("have not confirmed"));
     ExpectNoEntryOfClone();
   }
 
@@ -210,6 +225,59 @@ TEST_P(FileReviewTest, TwoClonedDisksWaitUntilAForcedRecovery) {
   ExpectFreshRead(follower_);
   EXPECT_FALSE(HasSetFilesAside(leader_));
   ExpectNoEntryOfClone();
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryOfARestartedReplica) {
+  const ClusterImage clone = RunClone(1, 3);
+  // No later entry records that this one is committed.
+  AppendEntries(leader_, 1);
+  cluster_->RunFor(3500ms);
+  cluster_->RestartNode(leader_);
+  ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksWaitForTheReplicaThatTheyHaveExcluded) {
+  const ClusterImage clone = RunClone(1, 3, /*absent_node=*/leader_);
+  AppendEntries(leader_, 3);
+  cluster_->CrashNode(leader_);
+  ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksWaitBesideAnEmptyOne) {
+  const ClusterImage clone = RunClone(1, 3);
+  AppendEntries(leader_, 3);
+  WipeNode(leader_);
+  ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksDoNotConfirmEachOtherWithoutTheStore) {
+  const ClusterImage clone = RunClone(1, 3, /*absent_node=*/leader_);
+  AppendEntries(leader_, 3);
+  cluster_->CrashNode(leader_);
+  cluster_->GetStore().SetAvailable(false);
+  cluster_->ScheduleAfter(5s,
+                          [this] { cluster_->GetStore().SetAvailable(true); });
+  ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, WitnessContradictsTwoClonedDisksBesideAStaleReplica) {
+  const ClusterImage clone = RunClone(1, 3);
+  cluster_->CrashNode(other_follower_);
+  AppendEntries(leader_, 1);
+  RestartWithDisk(*cluster_, leader_, clone);
+  RestartWithDisk(*cluster_, follower_, clone);
+  cluster_->StartNode(other_follower_);
+  EXPECT_FALSE(cluster_->Read(follower_).ok());
+  ExpectNoEntryOfClone();
+}
+
+TEST_P(FileReviewTest, ServesBesideAStaleReplicaAfterARollbackOfTheStore) {
+  const ClusterImage older = SaveImage(*cluster_);
+  cluster_->CrashNode(leader_);
+  AppendEntries(follower_, 3);
+  cluster_->GetStore().RestoreImage(older.store);
+  RestartAll(*cluster_);
+  ExpectFreshRead(leader_);
 }
 
 TEST_P(FileReviewTest, ReplicasOverruleTheStoreOfAClone) {

@@ -91,13 +91,15 @@ bool CanRecoverSafely(const Replica& replica, const LogSurvey& survey) {
     });
   }
   const bool has_quorum = HasElectionQuorum(configuration, statuses);
+  const Position required =
+      std::max(GetPosition(replica.GetCommittedConfiguration()),
+               Position::FromProto(survey.stored.record.witness()));
   return std::ranges::any_of(statuses, [&](const auto& entry) {
     const auto& [node_id, status] = entry;
     // A restarted replica recovers from a leader without an election.
     return (has_quorum || (status.is_leader() && status.has_live_leader())) &&
            IsMember(configuration, node_id) &&
-           Position::FromProto(status.last()) >=
-               GetPosition(replica.GetCommittedConfiguration());
+           Position::FromProto(status.last()) >= required;
   });
 }
 
@@ -325,7 +327,8 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   // The commit point. It fails if a candidate has claimed an epoch since the
   // survey began, and every later candidate learns that its log is obsolete.
   SIVF_CO_RETURN_IF_ERROR(AddContext(
-      co_await WriteStoredEpoch(context, survey->stored, epoch, configuration),
+      (co_await WriteStoredEpoch(context, survey->stored, epoch, configuration))
+          .status(),
       "cannot claim an epoch in etcd"));
   replica.LearnCommittedConfiguration(configuration);
   const LogIndex last_index = replica.GetLog().GetLastIndex();

@@ -47,9 +47,20 @@ bool CanShareLog(Position first, Position second) {
          std::min(first, second).index < std::max(first, second).index;
 }
 
+// Returns whether the lineage of `history` reaches back to the entries of
+// `peer`.
+bool CanCompare(const History& history, const proto::LogReplicaStatus& peer) {
+  const proto::LogLineage& lineage = history.configuration.lineage();
+  return CountEpochs(lineage) < kMaxLineageEpochCount ||
+         lineage.epochs(0) <= peer.commit().epoch();
+}
+
 // The numbers of peers by what they say about a history.
 struct PeerCounts {
   size_t confirming = 0;
+  size_t confirming_loaded = 0;  // Those of them whose history is confirmed.
+  // The members whose committed entries are known to agree with the history.
+  size_t consistent_members = 0;
   size_t diverged = 0;         // In their committed entries.
   size_t diverged_loaded = 0;  // Those of them whose own history is confirmed.
   size_t conflicting = 0;      // In any of their entries.
@@ -61,20 +72,43 @@ PeerCounts CountPeers(const proto::LogReplicaStatus& own,
   const History history = GetCommittedHistory(own);
   PeerCounts counts;
   for (const auto& [node_id, peer] : peers) {
+    const bool is_member = IsMember(own.configuration(), node_id);
     if (HaveDiverged(history, GetCommittedHistory(peer))) {
       ++counts.diverged;
       ++counts.conflicting;
       if (!peer.is_unconfirmed()) ++counts.diverged_loaded;
     } else if (ConfirmsHistory(peer.configuration(), own)) {
       ++counts.confirming;
+      if (!peer.is_unconfirmed()) ++counts.confirming_loaded;
+      if (is_member) ++counts.consistent_members;
     } else if (!peer.is_complete() && IsMember(peer.configuration(), node_id)) {
       ++counts.incomplete;
-    } else if (HaveDiverged(history, {peer.configuration(),
-                                      Position::FromProto(peer.last())})) {
-      ++counts.conflicting;
+    } else {
+      if (HaveDiverged(history, {peer.configuration(),
+                                 Position::FromProto(peer.last())})) {
+        ++counts.conflicting;
+      }
+      if (is_member && CanCompare(history, peer)) ++counts.consistent_members;
     }
   }
   return counts;
+}
+
+// Decides about a history that nothing contradicts, but whose last epoch the
+// store's record does not confirm.
+bool IsConfirmedByPeers(const proto::LogReplicaStatus& own,
+                        const HistoryEvidence& evidence,
+                        const PeerCounts& peers) {
+  if (peers.confirming_loaded > 0) return true;
+  // Two copies of a clone would confirm each other.
+  if (!evidence.record) return false;
+  if (evidence.record->epoch() == 0) {
+    return peers.confirming > 0 || peers.incomplete > 0;
+  }
+  // Either the store was rolled back, or a clone has claimed that epoch. A
+  // write of the original is then in the witness or on all of its replicas.
+  return peers.confirming > 0 &&
+         peers.consistent_members + 1 >= GetMembers(own.configuration()).size();
 }
 
 }  // namespace
@@ -96,6 +130,11 @@ void ExtendLineage(Configuration& configuration, Position first,
 History GetCommittedHistory(const proto::LogReplicaStatus& status) {
   return {status.committed_configuration(),
           Position::FromProto(status.commit())};
+}
+
+History GetStoredHistory(const proto::LogEpochRecord& record) {
+  return {record.committed_configuration(),
+          Position::FromProto(record.witness())};
 }
 
 bool HaveDiverged(const History& first, const History& second) {
@@ -160,8 +199,8 @@ HistoryVerdict JudgeHistory(const proto::LogReplicaStatus& own,
       record &&
       record->epoch() >= own.committed_configuration().position().epoch();
   const bool has_store_diverged =
-      record && HaveDiverged({record->committed_configuration()},
-                             GetCommittedHistory(own));
+      record &&
+      HaveDiverged(GetStoredHistory(*record), GetCommittedHistory(own));
   const PeerCounts peers = CountPeers(own, evidence.peers);
   // A restarted replica does not know that its last entries were committed.
   const size_t objecting_count =
@@ -179,7 +218,7 @@ HistoryVerdict JudgeHistory(const proto::LogReplicaStatus& own,
       has_store_diverged
           ? evidence.have_all_responded &&
                 peers.confirming == evidence.peers.size()
-          : is_claimed || peers.confirming > 0 || peers.incomplete > 0;
+          : is_claimed || IsConfirmedByPeers(own, evidence, peers);
   return is_confirmed ? kConfirmed : kUnknown;
 }
 

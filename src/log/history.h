@@ -26,6 +26,9 @@ struct History {
 // The result refers to `status`.
 History GetCommittedHistory(const proto::LogReplicaStatus& status);
 
+// The result refers to `record`.
+History GetStoredHistory(const proto::LogEpochRecord& record);
+
 // Returns whether the histories are known to have different entries at one
 // index. A forced recovery continues every earlier history.
 bool HaveDiverged(const History& first, const History& second);

@@ -8,7 +8,6 @@
 #include "absl/algorithm/container.h"
 #include "absl/strings/ascii.h"
 #include "base/logging.h"
-#include "log/epoch_store.h"
 #include "log/node_ping.h"
 
 namespace sivf::replication {
@@ -32,11 +31,9 @@ constexpr size_t kBacklogBytesPerInterval = size_t{24} << 10;
 // How often the leader checks that the store has neither regressed nor recorded
 // a later candidate.
 constexpr Duration kPublishInterval = 2s;
+constexpr Duration kWitnessRetryDelay = 250ms;
 
 constexpr Duration kReplacementTimeout = 3s;
-
-// While a replica is excluded, how old a write is before the store reflects it.
-constexpr Duration kProgressDelay = 3s;
 
 // How long a leader receives no status request before it has its peers ping it.
 constexpr Duration kReachabilityCheckInterval = 2s;
@@ -143,7 +140,6 @@ Task<> Leader::Run() {
     AdvanceIndexes();
     AdvanceInstances();
     AdvanceReplacement();
-    RecordProgress();
     UpdatePeers();
     if (HasResponsiveQuorum()) {
       context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
@@ -154,7 +150,8 @@ Task<> Leader::Run() {
       break;
     }
     MonotonicTime wake_time =
-        std::min(context_.GetTime() + kHeartbeatInterval, ReleaseEntries());
+        std::min({context_.GetTime() + kHeartbeatInterval, ReleaseEntries(),
+                  witness_.GetWakeTime(context_.GetTime())});
     for (const auto& [node_id, peer] : peers_) {
       SendEntries(node_id, *peer);
       SendHeartbeat(node_id, *peer);
@@ -165,29 +162,47 @@ Task<> Leader::Run() {
 }
 
 Task<> Leader::PublishEpoch() {
+  absl::StatusOr<StoredEpoch> stored;
   while (IsActive()) {
-    const absl::StatusOr<StoredEpoch> stored =
-        co_await ReadStoredEpoch(context_);
-    if (!IsActive()) break;
-    is_store_available_ = stored.ok();
+    // A commit waits for a witness, whose write detects an outdated `stored`.
+    if (!stored.ok() || !witness_.IsWriteDue()) {
+      stored = co_await ReadStoredEpoch(context_, ReadMode::kReadIndex);
+      if (!IsActive()) break;
+      is_store_available_ = stored.ok();
+    }
     const Position position = GetPosition(replica_.GetCommittedConfiguration());
     if (stored.ok() && stored->record.epoch() > epoch_) {
       // The store would not confirm this epoch to a restarted replica.
       replica_.Resign();
       context_.changed.NotifyAll();
-    } else if (stored.ok() &&
-               (stored->record.epoch() < epoch_ ||
-                GetPosition(stored->record.committed_configuration()) <
-                    position)) {
-      // The next iteration repeats a failed write.
-      (co_await WriteStoredEpoch(context_, *stored, epoch_,
-                                 replica_.GetCommittedConfiguration()))
-          .IgnoreError();
+    } else if (stored.ok()) {
+      stored = co_await UpdateRecord(*std::move(stored));
+    }
+    if (!stored.ok() && witness_.IsWriteDue()) {
+      co_await SleepFor(context_.node.loop, kWitnessRetryDelay);
     }
     co_await context_.WaitUntil(context_.GetTime() + kPublishInterval, [&] {
-      return GetPosition(replica_.GetCommittedConfiguration()) != position;
+      return witness_.IsWriteDue() ||
+             GetPosition(replica_.GetCommittedConfiguration()) != position;
     });
   }
+}
+
+Result<StoredEpoch> Leader::UpdateRecord(StoredEpoch stored) {
+  proto::LogEpochRecord& record = stored.record;
+  const Configuration committed = replica_.GetCommittedConfiguration();
+  const Position witness{epoch_, witness_.GetRequestedIndex()};
+  const bool lacks_witness =
+      witness.index > 0 && Position::FromProto(record.witness()) < witness;
+  if (lacks_witness) *record.mutable_witness() = witness.ToProto();
+  if (lacks_witness || record.epoch() < epoch_ ||
+      GetPosition(record.committed_configuration()) < GetPosition(committed)) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        stored, co_await WriteStoredEpoch(context_, stored, epoch_, committed));
+  }
+  witness_.MarkStored(witness.index, context_.GetTime());
+  context_.changed.NotifyAll();
+  co_return stored;
 }
 
 // Behind a firewall, a leader receives no proposals, but its own calls still
@@ -223,24 +238,36 @@ Task<> Leader::ResignWhenUnreachable() {
 }
 
 void Leader::AdvanceIndexes() {
-  const auto get_quorum_index = [&](LogIndex own_index,
-                                    LogIndex Peer::* field) {
-    return GetQuorumIndex(
-        replica_.GetConfiguration(), [&](const NodeId& node_id) -> LogIndex {
-          if (!IsCounted(node_id)) return 0;
-          return node_id == context_.node.node_id ? own_index
-                                                  : *peers_.at(node_id).*field;
-        });
+  const Configuration& configuration = replica_.GetConfiguration();
+  const auto get_index = [&](const NodeId& node_id, LogIndex own_index,
+                             LogIndex Peer::* field) -> LogIndex {
+    if (!IsCounted(node_id)) return 0;
+    return node_id == context_.node.node_id ? own_index
+                                            : *peers_.at(node_id).*field;
+  };
+  const auto get_synced_index = [&](const NodeId& node_id) {
+    return get_index(node_id,
+                     replica_.IsRecovered() ? replica_.GetSyncedIndex() : 0,
+                     &Peer::synced_index);
+  };
+  const auto get_commit_index = [&](const NodeId& node_id) {
+    return get_index(node_id, replica_.GetCommitIndex(), &Peer::commit_index);
   };
   const LogIndex old_commit_index = replica_.GetCommitIndex();
   const LogIndex old_stable_index = replica_.GetStableIndex();
-  replica_.AdvanceCommitIndex(
-      get_quorum_index(replica_.IsRecovered() ? replica_.GetSyncedIndex() : 0,
-                       &Peer::synced_index));
+  const LogIndex old_requested_index = witness_.GetRequestedIndex();
+  const LogIndex quorum_index = GetQuorumIndex(configuration, get_synced_index);
+  // An entry of an earlier epoch may still be overwritten.
+  if (replica_.GetLog().Contains({epoch_, quorum_index})) {
+    replica_.AdvanceCommitIndex(witness_.Update(
+        quorum_index, GetLowestIndex(configuration, get_synced_index),
+        context_.GetTime()));
+  }
   replica_.AdvanceStableIndex(
-      get_quorum_index(replica_.GetCommitIndex(), &Peer::commit_index));
+      GetQuorumIndex(replica_.GetConfiguration(), get_commit_index));
   if (replica_.GetCommitIndex() != old_commit_index ||
-      replica_.GetStableIndex() != old_stable_index) {
+      replica_.GetStableIndex() != old_stable_index ||
+      witness_.GetRequestedIndex() != old_requested_index) {
     context_.changed.NotifyAll();
   }
 }
@@ -308,23 +335,6 @@ void Leader::AdvanceReplacement() {
     }
   }
   replica_.AppendConfiguration(std::move(configuration));
-  context_.changed.NotifyAll();
-}
-
-// The remaining pair can restart without the third replica, so only the store
-// can reveal that both disks were rolled back. It receives each configuration.
-void Leader::RecordProgress() {
-  const Configuration& configuration = replica_.GetConfiguration();
-  // A new replica must reach the configuration's index, which must stay fixed.
-  if (replacement_ || GetExcludedNodeId(configuration).empty() ||
-      configuration.position().index() >= replica_.GetCommitIndex()) {
-    progress_time_ = MonotonicTime::max();
-    return;
-  }
-  progress_time_ =
-      std::min(progress_time_, context_.GetTime() + kProgressDelay);
-  if (context_.GetTime() < progress_time_) return;
-  replica_.AppendConfiguration(configuration);
   context_.changed.NotifyAll();
 }
 

@@ -6,7 +6,9 @@
 #include <optional>
 #include <string>
 
+#include "log/commit_witness.h"
 #include "log/disk_admission.h"
+#include "log/epoch_store.h"
 #include "log/instance_changes.h"
 #include "log/log_context.h"
 
@@ -71,12 +73,13 @@ class Leader : public std::enable_shared_from_this<Leader> {
 
   Task<> Run();
   Task<> PublishEpoch();
+  // Writes what `stored` lacks. Yields the record that the store then has.
+  Result<StoredEpoch> UpdateRecord(StoredEpoch stored);
   Task<> ResignWhenUnreachable();
 
   void AdvanceIndexes();
   void AdvanceInstances();
   void AdvanceReplacement();
-  void RecordProgress();
   void UpdatePeers();
   ReplicaObservation ObserveReplica(const NodeId& node_id) const;
   ReplicaObservation ObserveProcess(const NodeId& node_id) const;
@@ -110,8 +113,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   LogIndex released_index_;  // The last entry that may be sent to peers.
   MonotonicTime next_release_time_ = MonotonicTime::min();
   bool is_store_available_ = true;  // At the last read of the log's record.
-  // When RecordProgress appends a configuration.
-  MonotonicTime progress_time_ = MonotonicTime::max();
+  CommitWitness witness_;
   // As in Peer, for this replica.
   MonotonicTime storage_failure_time_ = MonotonicTime::max();
   // Shared with pending calls, which may outlive a peer's membership.

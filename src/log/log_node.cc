@@ -25,6 +25,9 @@ constexpr Duration kStartPollInterval = 250ms;
 
 constexpr Duration kForcedRecoveryRetryDelay = 500ms;
 
+// A log that is written more often needs no sync for its stable index.
+constexpr Duration kStableIndexSyncDelay = 1500ms;
+
 // A replica that is paused or cut off cannot learn of its exclusion, so a read
 // index shows that it counts for less time than an exclusion takes.
 constexpr Duration kAdmissionLifetime = kExclusionDelay - 500ms;
@@ -314,6 +317,7 @@ Task<> LogNode::Run() {
   context_.SpawnTask(feed_client_.Run());
   context_.SpawnTask(CatchUp());
   context_.SpawnTask(RecordFirstCatchUp());
+  context_.SpawnTask(SyncLastStableIndex());
   context_.SpawnTask(RecordEndOfStart());
   context_.SpawnTask(ConfirmInstanceIsStored());
   context_.SpawnTask(StopWhenReplaced());
@@ -355,6 +359,22 @@ Task<> LogNode::RecordFirstCatchUp() {
       MonotonicTime::max(), [this] { return IsCaughtUp(); });
 }
 
+// Each record of the files has the stable index before its own entries. After a
+// restart, the last entries would thus not contradict those of a clone.
+Task<> LogNode::SyncLastStableIndex() {
+  const Replica& replica = context_.replica;
+  LogIndex index = replica.GetStableIndex();
+  while (co_await context_.WaitUntil(MonotonicTime::max(), [&] {
+    return replica.IsStoring() && replica.GetStableIndex() > index;
+  })) {
+    const LogIndex stable_index = replica.GetStableIndex();
+    co_await SleepFor(context_.node.loop, kStableIndexSyncDelay);
+    if (replica.GetStableIndex() > stable_index) continue;
+    index = stable_index;
+    ProbeStorage();
+  }
+}
+
 Task<> LogNode::RecordEndOfStart() {
   co_await WaitUntilStarted();
   const Replica& replica = context_.replica;
@@ -393,7 +413,7 @@ Task<> LogNode::WaitUntilStarted() {
     if (!IsMemberNode()) continue;
     // Only the store can inform a replica that is cut off from the others.
     const absl::StatusOr<StoredEpoch> stored =
-        co_await ReadEpochRecord(context_);
+        co_await ReadEpochRecord(context_, ReadMode::kReadIndex);
     if (stored.ok() &&
         stored->record.committed_configuration().position().index() > 0) {
       break;

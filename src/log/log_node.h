@@ -73,6 +73,7 @@ class LogNode final : public ReplicatedLog,
   // Applies one read index. A replica then obtains one periodically.
   Task<> CatchUp();
   Task<> RecordFirstCatchUp();
+  Task<> SyncLastStableIndex();
   Task<> RecordEndOfStart();
   Task<> WaitUntilStarted();
   bool IsStarted() const;

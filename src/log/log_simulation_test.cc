@@ -105,6 +105,38 @@ class DirectedFaultRun : public FaultRun {
     HealAndCheck();
   }
 
+  // One replica fails or lags in some way, and the other two are rolled back
+  // at a random moment. The log must wait, or serve every acknowledged entry.
+  void RunWithRolledBackPair() {
+    StartRequest();
+    ASSERT_NO_FATAL_FAILURE(HealAndWaitForRepair());
+    const auto [third, first, second] = ShuffleReplicas();
+    const auto degrade_third = [&] {
+      Trace("degrade", third);
+      if (random_.GenerateBool(0.3)) cluster_.IsolateNodeFromPeers(third);
+      if (random_.GenerateBool(0.3)) cluster_.PauseNode(third);
+      if (random_.GenerateBool(0.3)) cluster_.CrashNode(third, PickCrashMode());
+      cluster_.GetFileSystem(third).SetSyncFailing(random_.GenerateBool(0.3));
+      RunForRandomDuration();
+    };
+    degrade_third();
+    SaveImages();
+    if (random_.GenerateBool()) Heal();
+    RunForRandomDuration();
+    if (random_.GenerateBool()) degrade_third();
+    if (random_.GenerateBool()) cluster_.CrashNode(third, PickCrashMode());
+    for (const size_t node : {first, second}) {
+      Trace("roll back", node);
+      cluster_.CrashNode(node, PickCrashMode());
+      cluster_.GetFileSystem(node).RestoreImage(disk_images_[node]);
+    }
+    for (const size_t node : {first, second}) cluster_.StartNode(node);
+    // The reads and the state machines check whatever the log serves.
+    cluster_.RunFor(2s);
+    Heal();
+    cluster_.RunFor(3s);
+  }
+
  private:
   void HealAndWaitForRepair() {
     Heal();
@@ -209,6 +241,14 @@ TEST_P(LogSimulationTest, RetainsEntriesWhenADiskIsDamagedAroundAnExclusion) {
   RunSeeds(
       /*default_count=*/200, GetParam(), [&](uint64_t seed, bool is_verbose) {
         DirectedFaultRun(seed, is_verbose, coverage).RunWithExcludedReplicas();
+      });
+}
+
+TEST_P(LogSimulationTest, LosesNoEntrySilentlyWhenTwoDisksAreRolledBack) {
+  Coverage coverage;
+  RunSeeds(
+      /*default_count=*/200, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        DirectedFaultRun(seed, is_verbose, coverage).RunWithRolledBackPair();
       });
 }
 

@@ -195,6 +195,20 @@ TEST_P(ReplicatedLogTest, DoesNotRecoverFromDeposedLeader) {
   ExpectFreshRead(follower_);
 }
 
+TEST_P(ReplicatedLogTest, StaleReadOfTheStoreConfirmsNoDeposedLeader) {
+  StartCluster(3);
+  cluster_->RunFor(1s);
+  const SimulatedStore::Image stale_image = cluster_->GetStore().GetImage();
+  cluster_->IsolateNode(leader_);
+  AppendEntries(follower_, 1);
+  cluster_->CrashNode(other_follower_);
+  cluster_->GetStore().SetStaleImage(stale_image);
+  WipeNode(follower_, CrashMode::kProcessKill);
+  cluster_->HealPartitions();
+  EXPECT_FALSE(cluster_->Read(follower_).ok());
+  EXPECT_FALSE(cluster_->Append(leader_, MakePayload()).ok());
+}
+
 TEST_P(ReplicatedLogTest, RetainsEntriesWhenAllRestartAndOneDiskIsRolledBack) {
   StartCluster(3, kSmallLogOptions);
   const auto image = cluster_->GetFileSystem(leader_).SaveImage();
