@@ -171,6 +171,19 @@ absl::Status UpdateModels(const proto::CommitTransactions& command,
   return absl::OkStatus();
 }
 
+absl::Status CheckSegmentIsUnchanged(const proto::Manifest& manifest,
+                                     const proto::SegmentInfo& expected) {
+  const proto::SegmentInfo* segment =
+      FindSegment(manifest, expected.segment_id());
+  if (segment != nullptr &&
+      google::protobuf::util::MessageDifferencer::Equals(*segment, expected)) {
+    return absl::OkStatus();
+  }
+  return absl::AbortedError(
+      absl::StrFormat("segment %d has changed since its holders were examined",
+                      expected.segment_id()));
+}
+
 void AddDiscardRecord(const proto::DiscardSegments& command, LogIndex index,
                       proto::Manifest& manifest) {
   auto& records = *manifest.mutable_discard_records();
@@ -256,28 +269,35 @@ absl::StatusOr<LogIndex> CommitTransactions(
 
 absl::Status DiscardSegments(const proto::DiscardSegments& command,
                              LogIndex index, proto::Manifest& manifest) {
-  std::set<SegmentId> ids;
-  for (const proto::SegmentInfo& expected : command.segments()) {
-    const proto::SegmentInfo* segment =
-        FindSegment(manifest, expected.segment_id());
-    if (segment == nullptr ||
-        !google::protobuf::util::MessageDifferencer::Equals(*segment,
-                                                            expected)) {
-      return absl::AbortedError(absl::StrFormat(
-          "segment %d has changed since its holders were examined",
-          expected.segment_id()));
+  std::set<SegmentId> discarded_ids;
+  for (const proto::SegmentInfo& segment : command.segments()) {
+    SIVF_RETURN_IF_ERROR(CheckSegmentIsUnchanged(manifest, segment));
+    discarded_ids.insert(segment.segment_id());
+  }
+  std::map<SegmentId, const proto::DiscardSegments::Adoption*> adoptions;
+  for (const auto& adoption : command.adoptions()) {
+    SIVF_RETURN_IF_ERROR(CheckSegmentIsUnchanged(manifest, adoption.segment()));
+    if (adoption.node_ids().empty()) {
+      return absl::InvalidArgumentError("an adoption has no node_ids");
     }
-    ids.insert(expected.segment_id());
+    adoptions[adoption.segment().segment_id()] = &adoption;
   }
   if (command.is_recorded()) AddDiscardRecord(command, index, manifest);
-  const auto is_discarded = [&](SegmentId id) { return ids.contains(id); };
+  const auto is_changed = [&](SegmentId id) {
+    return discarded_ids.contains(id) || adoptions.contains(id);
+  };
   EraseIf(*manifest.mutable_transactions(),
           [&](const proto::Transaction& transaction) {
-            return std::ranges::any_of(transaction.segment_ids(), is_discarded);
+            return std::ranges::any_of(transaction.segment_ids(), is_changed);
           });
   EraseIf(*manifest.mutable_segments(), [&](const proto::SegmentInfo& segment) {
-    return is_discarded(segment.segment_id());
+    return discarded_ids.contains(segment.segment_id());
   });
+  for (proto::SegmentInfo& segment : *manifest.mutable_segments()) {
+    const auto adoption = adoptions.find(segment.segment_id());
+    if (adoption == adoptions.end()) continue;
+    *segment.mutable_node_ids() = adoption->second->node_ids();
+  }
   return UpdateModels({}, manifest);
 }
 

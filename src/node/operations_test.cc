@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_keys.h"
+#include "metadata/manifest.h"
 #include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 #include "node/maintained_collection.h"
@@ -212,6 +213,49 @@ TEST_P(OperationsTest, RecoveryKeepsSegmentsOfASlowHolderWithoutALease) {
   EXPECT_THAT(recovery.error, IsError(absl::StatusCode::kUnavailable,
                                       "did not report its files"));
   EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+}
+
+TEST_P(OperationsTest, RecoveryAdoptsSegmentsThatTheLostEntriesHadMoved) {
+  // Node 2 is a log replica, and misses that every live node gets each segment.
+  collection_.SetClientIndex(3);
+  const auto is_held_by_node_3 = [](const proto::SegmentInfo& segment) {
+    return IsHolder(segment, "n3");
+  };
+  const auto has_all_segments = [&] {
+    return std::ranges::all_of(collection_.GetManifest().segments(),
+                               is_held_by_node_3);
+  };
+  ASSERT_FALSE(has_all_segments());
+  nodes_.CrashNode(2);
+  nodes_.RunFor(5s);
+  ASSERT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                             SettingsUpdate{.replication_factor = kNodeCount}));
+  ASSERT_TRUE(nodes_.RunUntil(has_all_segments, 10min));
+  for (const size_t node : {0, 1, 3, 4}) nodes_.CrashNode(node);
+  MemoryFileSystem::Image image = nodes_.GetFileSystem(2).SaveImage();
+  std::erase_if(image, [](const auto& file) {
+    return file.first.starts_with("/data/files/");
+  });
+  nodes_.GetFileSystem(2).RestoreImage(image);
+  for (const size_t node : {2, 3}) nodes_.StartNode(node);
+  nodes_.RunFor(10s);
+
+  // The command is interrupted after the restart of the log.
+  ReplicatedLog& log = collection_.GetCollection().GetLog();
+  ASSERT_OK(nodes_.RunTask(
+      3, log.ForceRecovery({"n3"}, {},
+                           nodes_.GetContext(3).loop.GetTime() + 1min)));
+  nodes_.RunFor(30s);
+  const CollectionRecovery recovery = Recover(3);
+  ASSERT_OK(recovery.error);
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  collection_.VerifyRows();
+  nodes_.RunFor(1min);
+  EXPECT_TRUE(has_all_segments());
+  for (const auto& segment : collection_.GetManifest().segments()) {
+    EXPECT_GE(segment.node_ids_size(), 2);
+  }
 }
 
 void RestartWithoutModels(SimulatedNodes& nodes) {

@@ -1,11 +1,13 @@
 #include "coordinator/admin/collection_recovery.h"
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "absl/strings/str_join.h"
 #include "base/async.h"
 #include "base/logging.h"
 #include "cluster/catalog.h"
@@ -25,7 +27,8 @@ constexpr Duration kHolderTimeout = 5min;
 // A longer training continues after the response.
 constexpr Duration kTrainingTimeout = 3min;
 
-using FileNonces = std::set<uint64_t>;
+// The nodes that have an intact copy, by the file's nonce.
+using FileHolders = std::map<uint64_t, std::set<NodeId>>;
 using FileRequests = std::map<NodeId, proto::FindIntactFilesRequest>;
 
 // A drained node may be stopped at any time, so it becomes a log replica only
@@ -67,7 +70,7 @@ Task<absl::StatusOr<proto::FindIntactFilesResponse>> AskHolder(
                       node_id, response.status().message()));
 }
 
-Task<absl::StatusOr<FileNonces>> FindIntactFiles(
+Task<absl::StatusOr<FileHolders>> FindIntactFiles(
     const NodeContext& context, const ClusterDirectory& directory,
     CollectionId collection_id, FileRequests requests) {
   std::vector<Task<absl::StatusOr<proto::FindIntactFilesResponse>>> calls;
@@ -77,46 +80,112 @@ Task<absl::StatusOr<FileNonces>> FindIntactFiles(
     calls.push_back(AskHolder(context, directory, node_id, std::move(request)));
   }
   const auto responses = co_await WaitForAll(context.loop, std::move(calls));
-  FileNonces nonces;
-  for (const auto& response : responses) {
-    SIVF_CO_RETURN_IF_ERROR(response.status());
-    nonces.insert(response->nonces().begin(), response->nonces().end());
+  FileHolders holders;
+  auto response = responses.begin();
+  for (const auto& [node_id, request] : requests) {
+    SIVF_CO_RETURN_IF_ERROR(response->status());
+    for (const uint64_t nonce : (*response++)->nonces()) {
+      holders[nonce].insert(node_id);
+    }
   }
-  co_return nonces;
+  co_return holders;
+}
+
+std::vector<proto::FileReference> ListFiles(const proto::SegmentInfo& segment) {
+  if (!segment.has_delete_bitmap()) return {segment.file()};
+  return {segment.file(), segment.delete_bitmap()};
+}
+
+bool HasAllFiles(const FileHolders& holders,
+                 const proto::SegmentInfo& segment) {
+  return std::ranges::all_of(ListFiles(segment), [&](const auto& file) {
+    return holders.contains(file.nonce());
+  });
+}
+
+// Yields the intact copies of the files of `segments` on the nodes that
+// `list_node_ids` returns for each.
+Task<absl::StatusOr<FileHolders>> FindSegmentFiles(
+    const NodeContext& context, const ClusterDirectory& directory,
+    CollectionId collection_id, const std::vector<proto::SegmentInfo>& segments,
+    absl::FunctionRef<std::vector<NodeId>(const proto::SegmentInfo&)>
+        list_node_ids) {
+  FileRequests requests;
+  for (const proto::SegmentInfo& segment : segments) {
+    const std::vector<proto::FileReference> files = ListFiles(segment);
+    for (const NodeId& node_id : list_node_ids(segment)) {
+      requests[node_id].mutable_files()->Add(files.begin(), files.end());
+    }
+  }
+  return FindIntactFiles(context, directory, collection_id,
+                         std::move(requests));
+}
+
+// Yields a command without segments and adoptions if no segment is lost.
+Task<absl::StatusOr<proto::DiscardSegments>> ExamineSegments(
+    const NodeContext& context, const ClusterDirectory& directory,
+    const Collection& collection) {
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  std::vector segments(manifest->segments().begin(),
+                       manifest->segments().end());
+  const auto list_holders = [](const proto::SegmentInfo& segment) {
+    return std::vector(segment.node_ids().begin(), segment.node_ids().end());
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(
+      FileHolders holders,
+      co_await FindSegmentFiles(context, directory, collection.GetId(),
+                                segments, list_holders));
+  std::erase_if(segments, std::bind_front(HasAllFiles, std::cref(holders)));
+  // Entries that the log has lost may have moved a segment to any node.
+  const auto list_members = [&](const proto::SegmentInfo& /*segment*/) {
+    std::vector<NodeId> node_ids;
+    for (const auto& [node_id, member] : directory.GetView()->members) {
+      if (member.registration.is_worker()) node_ids.push_back(node_id);
+    }
+    return node_ids;
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(
+      holders, co_await FindSegmentFiles(context, directory, collection.GetId(),
+                                         segments, list_members));
+  proto::DiscardSegments command;
+  for (const proto::SegmentInfo& segment : segments) {
+    if (!HasAllFiles(holders, segment)) {
+      *command.add_segments() = segment;
+      continue;
+    }
+    std::set<NodeId> node_ids;
+    for (const proto::FileReference& file : ListFiles(segment)) {
+      const std::set<NodeId>& file_holders = holders.at(file.nonce());
+      node_ids.insert(file_holders.begin(), file_holders.end());
+    }
+    proto::DiscardSegments::Adoption& adoption = *command.add_adoptions();
+    *adoption.mutable_segment() = segment;
+    adoption.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
+  }
+  command.set_is_recorded(!command.segments().empty());
+  co_return command;
 }
 
 Task<absl::Status> DiscardLostSegments(const NodeContext& context,
                                        const ClusterDirectory& directory,
                                        Collection& collection,
                                        CollectionRecovery& recovery) {
-  const auto manifest = collection.GetLatestSnapshot().manifest;
-  FileRequests requests;
-  for (const proto::SegmentInfo& segment : manifest->segments()) {
-    for (const NodeId& node_id : segment.node_ids()) {
-      *requests[node_id].add_files() = segment.file();
-      if (segment.has_delete_bitmap()) {
-        *requests[node_id].add_files() = segment.delete_bitmap();
-      }
-    }
-  }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const FileNonces intact,
-      co_await FindIntactFiles(context, directory, collection.GetId(),
-                               std::move(requests)));
   proto::Command command;
-  for (const proto::SegmentInfo& segment : manifest->segments()) {
-    if (!intact.contains(segment.file().nonce()) ||
-        (segment.has_delete_bitmap() &&
-         !intact.contains(segment.delete_bitmap().nonce()))) {
-      *command.mutable_discard_segments()->add_segments() = segment;
-    }
+  proto::DiscardSegments& discard = *command.mutable_discard_segments();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      discard, co_await ExamineSegments(context, directory, collection));
+  if (discard.segments().empty() && discard.adoptions().empty()) {
+    co_return absl::OkStatus();
   }
-  if (!command.has_discard_segments()) co_return absl::OkStatus();
-  command.mutable_discard_segments()->set_is_recorded(
-      CheckNodesUpgraded(directory, kVerifiedStateVersion).ok());
   const absl::StatusOr<LogIndex> index = co_await collection.Propose(
       command, context.loop.GetTime() + kLogTimeout);
-  for (const auto& segment : command.discard_segments().segments()) {
+  for (const auto& adoption : discard.adoptions()) {
+    LogWarning("collection %s: adopting the copies of segment %d on %s: %s",
+               collection.GetName(), adoption.segment().segment_id(),
+               absl::StrJoin(adoption.node_ids(), ", "),
+               index.status().ToString());
+  }
+  for (const auto& segment : discard.segments()) {
     LogWarning(
         "collection %s: discarding lost segment %d with IDs %d to %d: %s",
         collection.GetName(), segment.segment_id(), segment.min_row_id(),
@@ -139,7 +208,7 @@ Task<absl::Status> CheckModels(const NodeContext& context,
     if (node_id != context.node_id) node_ids.push_back(node_id);
   }
   for (const proto::ModelInfo& model : manifest->models()) {
-    FileNonces intact;
+    FileHolders intact;
     for (auto next = node_ids.begin(); intact.empty() && next != node_ids.end();
          ++next) {
       FileRequests requests;

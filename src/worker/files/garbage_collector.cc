@@ -16,6 +16,10 @@ namespace {
 // Short against the snapshot retention, for which a replaced file stays anyway.
 constexpr Duration kGarbageCollectionPeriod = 1s;
 
+// A forced recovery of the log may undo the move of a segment to this node, and
+// then looks for copies on all nodes. This exceeds its timeouts.
+constexpr Duration kAdoptionPeriod = 10min;
+
 // The transaction that moves a record file locks nothing.
 bool MayMoveRecordFile(const proto::Transaction& transaction) {
   return transaction.segment_ids().empty() && !transaction.locks_tail();
@@ -53,7 +57,25 @@ bool IsNeededByOwner(const proto::Manifest& manifest, FileKey key) {
   return !is_superseded && IsOwnerActive(manifest, key.owner_id);
 }
 
+// Tells whether the log has recently had a forced recovery. The start of the
+// process counts as one if the log has ever had any.
+class RecoveryTracker {
+ public:
+  bool IsRecoveryRecent(LogIndex index, MonotonicTime now) {
+    const uint64_t history_number = index / kForcedRecoveryIndexGap;
+    if (std::exchange(history_number_, history_number) != history_number) {
+      end_time_ = now + kAdoptionPeriod;
+    }
+    return now < end_time_;
+  }
+
+ private:
+  uint64_t history_number_ = 0;
+  MonotonicTime end_time_ = MonotonicTime::min();
+};
+
 std::set<FileKey> SelectGarbage(const CollectionContext& context,
+                                RecoveryTracker& recoveries,
                                 std::set<FileKey> files) {
   Collection& collection = *context.collection;
   // Before that, the manifest may predate a file's assignment to this node.
@@ -67,6 +89,13 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
     return key.owner_id > snapshot.index ||
            IsNeededByOwner(*snapshot.manifest, key);
   });
+  if (recoveries.IsRecoveryRecent(snapshot.index,
+                                  context.node.loop.GetTime())) {
+    for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+      files.erase(GetFileKey(segment.file()));
+      files.erase(GetFileKey(segment.delete_bitmap()));
+    }
+  }
   const bool may_receive_record_files =
       std::ranges::any_of(snapshot.manifest->transactions(), MayMoveRecordFile);
   for (const auto& manifest : std::views::reverse(manifests)) {
@@ -77,7 +106,8 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
   return files;
 }
 
-Task<absl::Status> CollectGarbage(CollectionContext& context) {
+Task<absl::Status> CollectGarbage(CollectionContext& context,
+                                  RecoveryTracker& recoveries) {
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
                            co_await context.store.ListFiles());
   absl::Status status;
@@ -90,7 +120,8 @@ Task<absl::Status> CollectGarbage(CollectionContext& context) {
   // later waits for its removal, then fetches it again.
   listing.files.merge(context.cache.GetKeys());
   std::vector<std::pair<FileKey, FileStore::FileLock>> garbage;
-  for (const FileKey& key : SelectGarbage(context, std::move(listing.files))) {
+  for (const FileKey& key :
+       SelectGarbage(context, recoveries, std::move(listing.files))) {
     if (auto lock = context.store.TryLockFile(key)) {
       garbage.emplace_back(key, *std::move(lock));
     }
@@ -104,9 +135,10 @@ Task<absl::Status> CollectGarbage(CollectionContext& context) {
 }  // namespace
 
 Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context) {
+  RecoveryTracker recoveries;
   absl::Status previous_status;
   while (!context->collection->IsClosed()) {
-    const absl::Status status = co_await CollectGarbage(*context);
+    const absl::Status status = co_await CollectGarbage(*context, recoveries);
     if (!status.ok() && previous_status.ok()) {
       LogWarning("collection %s: garbage collection failed: %s",
                  context->collection->GetName(), GetMessage(status));
