@@ -138,8 +138,21 @@ def test_dashboard_follows_the_cluster(start_cluster, dashboard):
 def test_console_searches_and_shows_user_text_as_text(start_cluster, dashboard, tmp_path):
     cluster = start_cluster()
     collection = cluster.get_collection("items")
-    collection.create(2, attributes={"title": "keyword", "serial": "integer"})
-    attributes = {"serial": 2**62 + 1, "title": MARKUP}
+    collection.create(
+        2,
+        attributes={
+            "title": "keyword",
+            "serial": "integer",
+            "price": "float32",
+            "time": "timestamp",
+        },
+    )
+    attributes = {
+        "serial": 2**62 + 1,
+        "title": MARKUP,
+        "price": 4.099999904632568,
+        "time": "2026-06-01T12:00:00Z",
+    }
     rows = [{"id": str(2**64 - 1), "vector": [1, 2], "attributes": attributes}]
     collection.post("upsert", rows=[*rows, {"id": "7", "vector": [1, 2.5]}])
     with contextlib.ExitStack() as stack:

@@ -322,7 +322,7 @@ def test_invalid_settings_and_batches_are_refused(stub, collection):
         ({"replication_factor": 1}, "replication_factor is 1"),
         ({"list_count": 0}, "list_count is 0"),
         ({"segment_rows": 999}, "segment_rows is 999"),
-        ({"attributes": {"a": 4}}, "attributes['a'] is 4"),
+        ({"attributes": {"a": 6}}, "attributes['a'] is 6"),
         ({"attributes": {"": 0}}, "name of 0 bytes"),
     ]:
         request = {"collection": collection.name, "settings": {"dimension": 2, **settings}}
@@ -483,3 +483,15 @@ def test_bench_gets_right_answers_also_beside_a_dead_endpoint(start_cluster, pro
     run_trial()
     cluster.kill("n3")
     run_trial("--skip-load")
+
+
+def test_write_with_a_used_number_succeeds_only_with_the_same_nonce(stub, collection):
+    collection.create(1)
+    identity = collection.create_write_identity() | {"nonce": 2**64 - 1}
+    collection.post("upsert", rows=[{"id": 1, "vector": [1]}], **identity)
+    request = messages.DeleteRequest(collection=collection.name, ids=[1], identity=identity)
+    stub.Delete(request)
+    request.identity.nonce = 7
+    with expect_error("UNKNOWN", "another nonce"):
+        stub.Delete(request)
+    assert list(collection.get_rows([1])) == [1]

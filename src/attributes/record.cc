@@ -4,6 +4,8 @@
 #include <climits>
 #include <utility>
 
+#include "attributes/timestamp.h"
+
 namespace sivf {
 namespace {
 
@@ -48,9 +50,9 @@ AttributeValue Attribute::DecodeValue() const {
   if (type == proto::ATTRIBUTE_KEYWORD) return std::string(key);
   const uint64_t bits = DecodeBigEndian(key);
   if (type == proto::ATTRIBUTE_BOOL) return bits != 0;
-  if (type == proto::ATTRIBUTE_INTEGER) {
-    return static_cast<int64_t>(bits ^ kSignBit);
-  }
+  const auto integer = static_cast<int64_t>(bits ^ kSignBit);
+  if (type == proto::ATTRIBUTE_INTEGER) return integer;
+  if (type == proto::ATTRIBUTE_TIMESTAMP) return FormatTimestamp(integer);
   return std::bit_cast<double>((bits & kSignBit) != 0 ? bits ^ kSignBit
                                                       : ~bits);
 }
@@ -63,6 +65,13 @@ void AppendAttribute(const Attribute& attribute, std::string& record) {
   record.append(attribute.name).append(attribute.key);
 }
 
+absl::Status CheckAttributeRecordSize(size_t byte_count) {
+  if (byte_count <= kMaxAttributeRecordBytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      absl::StrFormat("exceeds the limit of %d bytes of attributes per row",
+                      kMaxAttributeRecordBytes));
+}
+
 absl::Status AppendAttributeValue(std::string_view name,
                                   const AttributeValue& value,
                                   std::string& record) {
@@ -72,12 +81,8 @@ absl::Status AppendAttributeValue(std::string_view name,
         "has a name of %d bytes and a value of %d, expected at most %d and %d",
         name.size(), key.size(), kMaxAttributeNameBytes, kMaxKeywordBytes));
   }
-  if (record.size() + kAttributeHeaderBytes + name.size() + key.size() >
-      kMaxAttributeRecordBytes) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("exceeds the limit of %d bytes of attributes per row",
-                        kMaxAttributeRecordBytes));
-  }
+  SIVF_RETURN_IF_ERROR(CheckAttributeRecordSize(
+      record.size() + kAttributeHeaderBytes + name.size() + key.size()));
   AppendAttribute({name, GetAttributeType(value), key}, record);
   return absl::OkStatus();
 }

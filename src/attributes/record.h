@@ -25,7 +25,8 @@ inline constexpr size_t kMaxKeywordBytes = 1024;
 inline constexpr size_t kMaxAttributeRecordBytes = 4096;
 inline constexpr size_t kAttributeHeaderBytes = 4;
 
-// The index of an alternative is its proto::AttributeType.
+// A value as requests and responses carry it. The index of an alternative is
+// its proto::AttributeType. A float32 is a double, and a timestamp is a string.
 using AttributeValue = std::variant<std::string, double, int64_t, bool>;
 
 inline proto::AttributeType GetAttributeType(const AttributeValue& value) {
@@ -36,7 +37,7 @@ inline proto::AttributeType GetAttributeType(const AttributeValue& value) {
 std::string EncodeAttributeKey(const AttributeValue& value);
 
 struct Attribute {
-  // The inverse of EncodeAttributeKey.
+  // Returns a value that ConvertToKey converts to `key`.
   AttributeValue DecodeValue() const;
 
   std::string_view name;
@@ -46,6 +47,9 @@ struct Attribute {
 
 // Requires a name and a key within the limits.
 void AppendAttribute(const Attribute& attribute, std::string& record);
+
+// The message of an error continues a sentence about the last attribute.
+absl::Status CheckAttributeRecordSize(size_t byte_count);
 
 // Returns InvalidArgument, with a message that continues a sentence about the
 // attribute, if the name, the value or the record would exceed its limit.

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <vector>
 
+#include "attributes/timestamp.h"
 #include "base/quoted_text.h"
 
 namespace sivf {
@@ -21,6 +22,49 @@ std::string FormatValue(double number) {
 std::string FormatValue(int64_t number) { return std::to_string(number); }
 std::string FormatValue(bool value) { return value ? "true" : "false"; }
 
+std::optional<double> ConvertToDouble(const AttributeValue& value) {
+  if (const auto* number = std::get_if<double>(&value)) return *number;
+  if (const auto* integer = std::get_if<int64_t>(&value)) {
+    return static_cast<double>(*integer);
+  }
+  return std::nullopt;
+}
+
+// Returns nothing if `value` is invalid for `type`.
+std::optional<std::string> EncodeKeyAs(proto::AttributeType type,
+                                       const AttributeValue& value) {
+  if (GetAttributeType(value) == type) return EncodeAttributeKey(value);
+  if (const std::optional<double> number = ConvertToDouble(value)) {
+    if (type == proto::ATTRIBUTE_FLOAT) return EncodeAttributeKey(*number);
+    const double rounded = static_cast<float>(*number);
+    if (type == proto::ATTRIBUTE_FLOAT32 && std::isfinite(rounded)) {
+      return EncodeAttributeKey(rounded);
+    }
+  }
+  const auto* const text = std::get_if<std::string>(&value);
+  if (type == proto::ATTRIBUTE_TIMESTAMP && text != nullptr) {
+    if (const std::optional<int64_t> instant = ParseTimestamp(*text)) {
+      return EncodeAttributeKey(*instant);
+    }
+  }
+  return std::nullopt;
+}
+
+// Continues the name of `type` in an error message.
+std::string_view DescribeValidValues(proto::AttributeType type) {
+  switch (type) {
+    case proto::ATTRIBUTE_INTEGER:
+      return " (signed, 64 bits, without a fraction)";
+    case proto::ATTRIBUTE_FLOAT32:
+      return " (a number from -3.4e38 to 3.4e38)";
+    case proto::ATTRIBUTE_TIMESTAMP:
+      return " (RFC 3339 with an offset, such as 2026-06-01T12:00:00Z, in the "
+             "years 1 to 9999)";
+    default:
+      return "";
+  }
+}
+
 AttributeSchema::const_iterator FindLowerBound(const AttributeSchema& schema,
                                                std::string_view name) {
   return std::partition_point(
@@ -28,15 +72,21 @@ AttributeSchema::const_iterator FindLowerBound(const AttributeSchema& schema,
       [&](const proto::AttributeField& field) { return field.name() < name; });
 }
 
+// `text_byte_count` sums the bytes that timestamps gain as text. They count
+// towards the limit, since a backup must be able to write any stored row again.
 absl::Status AppendConvertedAttribute(const AttributeSchema& schema,
                                       const Attribute& attribute,
-                                      std::string& record) {
+                                      std::string& record,
+                                      size_t& text_byte_count) {
   SIVF_ASSIGN_OR_RETURN(const proto::AttributeField* field,
                         FindAttributeField(schema, attribute.name));
   SIVF_ASSIGN_OR_RETURN(const std::string key,
                         ConvertToKey(*field, attribute.DecodeValue()));
   AppendAttribute({attribute.name, field->type(), key}, record);
-  return absl::OkStatus();
+  if (field->type() == proto::ATTRIBUTE_TIMESTAMP) {
+    text_byte_count += kMaxTimestampBytes - key.size();
+  }
+  return CheckAttributeRecordSize(record.size() + text_byte_count);
 }
 
 }  // namespace
@@ -45,9 +95,10 @@ absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
                               AttributeSchema& schema) {
   const auto* const type = std::ranges::find(kAttributeTypeNames, type_name);
   if (type == kAttributeTypeNames.end()) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "is %s, expected 'keyword', 'float', 'integer' or 'bool'",
-        QuoteText(type_name)));
+    return absl::InvalidArgumentError(
+        absl::StrFormat("is %s, expected 'keyword', 'float', 'float32', "
+                        "'integer', 'bool' or 'timestamp'",
+                        QuoteText(type_name)));
   }
   if (name.empty() || name.size() > kMaxAttributeNameBytes) {
     return absl::InvalidArgumentError(
@@ -93,18 +144,14 @@ AttributeValue MakeExactNumber(double number) {
 
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value) {
-  if (GetAttributeType(value) == field.type()) return EncodeAttributeKey(value);
-  const auto* const integer = std::get_if<int64_t>(&value);
-  if (integer != nullptr && field.type() == proto::ATTRIBUTE_FLOAT) {
-    return EncodeAttributeKey(static_cast<double>(*integer));
+  if (std::optional<std::string> key = EncodeKeyAs(field.type(), value)) {
+    return *std::move(key);
   }
   return absl::InvalidArgumentError(absl::StrFormat(
       "is %s, but %s has the type %s%s",
       std::visit([](const auto& typed) { return FormatValue(typed); }, value),
       QuoteText(field.name()), kAttributeTypeNames[field.type()],
-      field.type() == proto::ATTRIBUTE_INTEGER
-          ? " (signed, 64 bits, without a fraction)"
-          : ""));
+      DescribeValidValues(field.type())));
 }
 
 absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
@@ -117,11 +164,13 @@ absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
   std::ranges::sort(attributes, {}, &Attribute::name);
   std::string normalized;
   normalized.reserve(record.size());
+  size_t text_byte_count = 0;
   for (size_t i = 0; i < attributes.size(); ++i) {
     const absl::Status status =
         i > 0 && attributes[i].name == attributes[i - 1].name
             ? absl::InvalidArgumentError("is given twice")
-            : AppendConvertedAttribute(schema, attributes[i], normalized);
+            : AppendConvertedAttribute(schema, attributes[i], normalized,
+                                       text_byte_count);
     if (status.ok()) continue;
     return absl::InvalidArgumentError(
         absl::StrFormat(".%s %s", attributes[i].name, GetMessage(status)));

@@ -16,8 +16,8 @@ namespace sivf {
 inline constexpr size_t kMaxAttributeCount = 64;
 
 // By proto::AttributeType.
-inline constexpr std::array<std::string_view, 4> kAttributeTypeNames = {
-    "keyword", "float", "integer", "bool"};
+inline constexpr std::array<std::string_view, 6> kAttributeTypeNames = {
+    "keyword", "float", "integer", "bool", "float32", "timestamp"};
 
 // Ordered by name, so that equal declarations compare equal.
 using AttributeSchema =
@@ -35,9 +35,9 @@ absl::StatusOr<const proto::AttributeField*> FindAttributeField(
 // is not the rounding of a fraction.
 AttributeValue MakeExactNumber(double number);
 
-// Returns the key of `value` in the type of `field`. An integer is valid for a
-// float field. A float is invalid for an integer field, because it may be
-// rounded.
+// Returns the key of `value` in the type of `field`. Rows and filters are
+// rounded only here. An integer is valid for a float or float32 field. A float
+// is invalid for an integer field, because it may be rounded.
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value);
 

@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "base/quoted_text.h"
 #include "client/cluster_client.h"
+#include "client/write_nonce.h"
 
 namespace sivf {
 namespace {
@@ -120,9 +121,10 @@ HttpRequest RequestFactory::CreateWriteRequest(const SyntheticDataset& dataset,
                                                PlannedWrite write,
                                                std::string_view session_id,
                                                uint64_t sequence_number) const {
-  const std::string identity = absl::StrFormat(
-      R"("session_id":%s,"sequence_number":%d)",
-      json::serialize(json::string_view(session_id)), sequence_number);
+  const std::string identity =
+      absl::StrFormat(R"("session_id":%s,"sequence_number":%d,"nonce":"%d")",
+                      json::serialize(json::string_view(session_id)),
+                      sequence_number, GenerateWriteNonce());
   if (write.kind == WriteKind::kDelete) {
     return CreatePostRequest(
         "delete", absl::StrFormat(R"({%s,"ids":[%d]})", identity, write.id));
@@ -169,6 +171,7 @@ v1::StreamRequest RequestFactory::CreateWriteMessage(
     message->set_collection(collection_name_);
     message->mutable_identity()->set_session_id(std::string(session_id));
     message->mutable_identity()->set_sequence_number(sequence_number);
+    message->mutable_identity()->set_nonce(GenerateWriteNonce());
   };
   v1::StreamRequest request;
   if (write.kind == WriteKind::kDelete) {

@@ -112,7 +112,8 @@ void AddSettingOptions(CLI::App& command, CollectionArguments& arguments) {
                                            "l2 (default), cosine or dot");
   command
       .add_option("--attribute", arguments.attributes,
-                  "An attribute, such as price=float; repeatable")
+                  "An attribute of type keyword, integer, float, float32, bool "
+                  "or timestamp; repeatable")
       ->type_name("NAME=TYPE")
       ->allow_extra_args(false);
   add_integer("--replication-factor", "replication_factor",

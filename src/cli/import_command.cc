@@ -87,8 +87,9 @@ void AddImportCommand(CLI::App& app) {
   AddClientOptions(command, arguments->client);
   AddCollectionOption(command, arguments->collection_name);
   command
-      .add_option("FILE", arguments->vector_paths,
-                  ".npy, .fvecs, .bvecs, .fbin, .u8bin or .i8bin files")
+      .add_option(
+          "FILE", arguments->vector_paths,
+          ".npy, .fvecs, .bvecs, .fbin, .f16bin, .u8bin or .i8bin files")
       ->required();
   CLI::Option* ids =
       command

@@ -8,6 +8,7 @@
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
 #include "client/session_calls.h"
+#include "client/write_nonce.h"
 #include "rpc/asio_event_loop.h"
 #include "service/service.h"
 
@@ -40,6 +41,7 @@ Task<absl::StatusOr<json::value>> RetrainCollection(
       co_await OpenSessionFields(*client, path + "/sessions", json::object(),
                                  loop.GetTime() + kCallTimeout));
   session_fields["sequence_number"] = 1;
+  session_fields["nonce"] = GenerateWriteNonce();
   const HttpRequest request{"POST", path + "/train"};
   SIVF_CO_ASSIGN_OR_RETURN(
       const json::value job,

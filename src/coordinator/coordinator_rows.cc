@@ -85,6 +85,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     command.mutable_write_rows()->set_session_id(session->index);
     command.mutable_write_rows()->set_sequence_number(
         identity->sequence_number);
+    command.mutable_write_rows()->set_nonce(identity->nonce);
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(co_await CheckTailBudget(

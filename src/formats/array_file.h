@@ -29,8 +29,8 @@ class ArrayFile {
   ArrayLayout layout_;
 };
 
-// A .npy, .fvecs, .bvecs, .fbin, .u8bin or .i8bin file. A one-dimensional .npy
-// array is one vector.
+// A .npy, .fvecs, .bvecs, .fbin, .f16bin, .u8bin or .i8bin file. A
+// one-dimensional .npy array is one vector.
 class VectorFile : public ArrayFile {
  public:
   // Selects the format by the extension, in any letter case. Returns

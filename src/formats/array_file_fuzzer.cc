@@ -22,8 +22,8 @@ std::vector<std::string> GenerateFuzzSeeds() {
 
 void RunFuzzInput(std::string_view input) {
   const TestFiles files;
-  for (const char* name :
-       {"a.npy", "a.fvecs", "a.bvecs", "a.fbin", "a.u8bin", "a.i8bin"}) {
+  for (const char* name : {"a.npy", "a.fvecs", "a.bvecs", "a.fbin", "a.f16bin",
+                           "a.u8bin", "a.i8bin"}) {
     const Path path = files.WriteFile(name, input);
     if (const auto file = VectorFile::Open(path);
         file.ok() && file->GetRowCount() > 0) {

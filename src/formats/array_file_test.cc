@@ -112,6 +112,7 @@ TEST_F(ArrayFileTest, ReadsRawFormats) {
   const std::string half = MakeBytes<float>({0.5});
   const std::vector<std::tuple<std::string, std::string, float>> cases = {
       {"a.fbin", header + half + half, 0.5},
+      {"a.f16bin", header + MakeBytes<uint16_t>({0x3C00, 0xB800}), -0.5},
       {"a.U8BIN", header + "\1\xFF", 255},
       {"a.i8bin", header + "\1\xFF", -1},
       {"a.Fvecs", prefix + half + prefix + half, 0.5},

@@ -34,6 +34,7 @@ constexpr auto kRawFormats = std::to_array<RawFormat>({
     {".fvecs", {Kind::kFloat, 4}, true},
     {".bvecs", {Kind::kUnsigned, 1}, true},
     {".fbin", {Kind::kFloat, 4}},
+    {".f16bin", {Kind::kFloat, 2}},
     {".u8bin", {Kind::kUnsigned, 1}},
     {".i8bin", {Kind::kSigned, 1}},
 });

@@ -104,7 +104,8 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
   if (command.session_id() != 0) {
     SIVF_ASSIGN_OR_RETURN(
         const bool is_applied,
-        sessions_.IsApplied(command.session_id(), command.sequence_number()));
+        sessions_.IsApplied(command.session_id(), command.sequence_number(),
+                            command.nonce()));
     if (is_applied) return absl::OkStatus();
   }
   auto edited = std::make_shared<proto::Manifest>(*manifest_);
@@ -115,7 +116,7 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
   }
   if (command.session_id() != 0) {
     sessions_.MarkApplied(command.session_id(), command.sequence_number(),
-                          index, GetStateLimits(*manifest_));
+                          index, GetStateLimits(*manifest_), command.nonce());
   }
   SetManifest(std::move(edited));
   return absl::OkStatus();
@@ -152,7 +153,8 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
   if (write.session_id() != 0) {
     SIVF_ASSIGN_OR_RETURN(
         const bool is_applied,
-        sessions_.IsApplied(write.session_id(), write.sequence_number()));
+        sessions_.IsApplied(write.session_id(), write.sequence_number(),
+                            write.nonce()));
     if (is_applied) return absl::OkStatus();
   }
   const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
@@ -177,7 +179,7 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
   }
   if (write.session_id() != 0) {
     sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_,
-                          GetStateLimits(*manifest_));
+                          GetStateLimits(*manifest_), write.nonce());
   }
   CompactTail();
   return absl::OkStatus();

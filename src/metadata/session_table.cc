@@ -5,6 +5,16 @@
 #include <utility>
 
 namespace sivf {
+namespace {
+
+// Checkpoints store the result. For one session and number, it is a bijection.
+uint64_t ComputeWriteDigest(uint64_t session_id, uint64_t sequence_number,
+                            uint64_t nonce) {
+  constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+  return (((session_id * kMultiplier) + sequence_number) * kMultiplier) + nonce;
+}
+
+}  // namespace
 
 void SessionTable::OpenSession(LogIndex index,
                                const proto::StateLimits& limits) {
@@ -15,7 +25,27 @@ void SessionTable::OpenSession(LogIndex index,
 }
 
 absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
-                                             uint64_t sequence_number) const {
+                                             uint64_t sequence_number,
+                                             uint64_t nonce) const {
+  SIVF_ASSIGN_OR_RETURN(const bool is_applied,
+                        IsNumberApplied(session_id, sequence_number));
+  if (!is_applied || nonce == 0) return is_applied;
+  // A retry finds its digest near the end.
+  const uint64_t digest =
+      ComputeWriteDigest(session_id, sequence_number, nonce);
+  if (std::find(write_digests_.rbegin(), write_digests_.rend(), digest) !=
+      write_digests_.rend()) {
+    return true;
+  }
+  return absl::UnknownError(absl::StrFormat(
+      "sequence_number %d was applied with another nonce, as by a copy of the "
+      "client process, or over %d writes ago; this request is not applied, and "
+      "further writes need a new session",
+      sequence_number, kMaxWriteDigestCount));
+}
+
+absl::StatusOr<bool> SessionTable::IsNumberApplied(
+    uint64_t session_id, uint64_t sequence_number) const {
   const auto found = sessions_.find(session_id);
   if (found == sessions_.end()) {
     return IsAppliedInExpiredSession(session_id, sequence_number);
@@ -34,8 +64,14 @@ absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
 }
 
 void SessionTable::MarkApplied(uint64_t session_id, uint64_t sequence_number,
-                               LogIndex index,
-                               const proto::StateLimits& limits) {
+                               LogIndex index, const proto::StateLimits& limits,
+                               uint64_t nonce) {
+  if (nonce != 0) {
+    write_digests_.push_back(
+        ComputeWriteDigest(session_id, sequence_number, nonce));
+    if (write_digests_.size() > kMaxWriteDigestCount)
+      write_digests_.pop_front();
+  }
   Session& session = sessions_.at(session_id);
   session.last_used_index = index;
   auto& ranges = session.applied_ranges;
@@ -122,6 +158,8 @@ void SessionTable::SaveSessions(proto::Checkpoint& checkpoint) const {
       state.add_applied_ranges(last);
     }
   }
+  checkpoint.mutable_write_digests()->Add(write_digests_.begin(),
+                                          write_digests_.end());
   proto::ExpiredSessions& expired = *checkpoint.mutable_expired_sessions();
   expired.set_max_forgotten_id(max_forgotten_id_);
   for (const auto& [session_id, session] : expired_sessions_) {
@@ -144,6 +182,8 @@ SessionTable SessionTable::RestoreSessions(
     }
     table.range_count_ += session.applied_ranges.size();
   }
+  table.write_digests_.assign(checkpoint.write_digests().begin(),
+                              checkpoint.write_digests().end());
   const proto::ExpiredSessions& expired = checkpoint.expired_sessions();
   for (int i = 0; i + 2 < expired.entries_size(); i += 3) {
     table.expired_sessions_[expired.entries(i)] = {expired.entries(i + 1),

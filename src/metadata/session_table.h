@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <map>
 
 #include "base/status.h"
@@ -18,19 +19,25 @@ class SessionTable {
   // `max_session_count`.
   static constexpr size_t kExpiredPerOpenSession = 4;
 
+  // The table recognizes the nonces of this many latest writes, which takes
+  // 2 MiB, and covers 40 s of retries at 6,500 write requests per second.
+  static constexpr size_t kMaxWriteDigestCount = size_t{1} << 18;
+
   // Opens the session whose ID is `index`.
   void OpenSession(LogIndex index, const proto::StateLimits& limits);
 
   // Returns whether the write was applied. An error means that it cannot be
   // applied now: InvalidArgument if it never was, and Unknown if the table has
-  // forgotten whether it was.
-  absl::StatusOr<bool> IsApplied(uint64_t session_id,
-                                 uint64_t sequence_number) const;
+  // forgotten whether it was. Unless `nonce` is 0, an applied number counts
+  // only if it was applied with `nonce`, and otherwise yields Unknown.
+  absl::StatusOr<bool> IsApplied(uint64_t session_id, uint64_t sequence_number,
+                                 uint64_t nonce = 0) const;
 
   // Requires that IsApplied returns false. Beyond `limits`, forgets the lowest
   // numbers of the session with the most ranges.
   void MarkApplied(uint64_t session_id, uint64_t sequence_number,
-                   LogIndex index, const proto::StateLimits& limits);
+                   LogIndex index, const proto::StateLimits& limits,
+                   uint64_t nonce = 0);
 
   void SaveSessions(proto::Checkpoint& checkpoint) const;
   static SessionTable RestoreSessions(const proto::Checkpoint& checkpoint);
@@ -49,6 +56,8 @@ class SessionTable {
     uint64_t last_number = 0;
   };
 
+  absl::StatusOr<bool> IsNumberApplied(uint64_t session_id,
+                                       uint64_t sequence_number) const;
   absl::StatusOr<bool> IsAppliedInExpiredSession(
       uint64_t session_id, uint64_t sequence_number) const;
   void ExpireOldestSession(const proto::StateLimits& limits);
@@ -58,9 +67,10 @@ class SessionTable {
 
   std::map<uint64_t, Session> sessions_;
   size_t range_count_ = 0;  // Of all `sessions_`.
-  // These two decide only how a write is answered, never whether it is applied.
+  // These decide only how a write is answered, never whether it is applied.
   std::map<uint64_t, ExpiredSession> expired_sessions_;
   uint64_t max_forgotten_id_ = 0;
+  std::deque<uint64_t> write_digests_;  // Oldest first.
 };
 
 }  // namespace sivf

@@ -39,6 +39,32 @@ class SessionTableTest : public testing::Test {
   LogIndex index_ = 0;
 };
 
+TEST_F(SessionTableTest, AnswersOnlyTheAppliedNonceAsARetry) {
+  limits_.set_max_session_count(1);
+  const uint64_t session_id = OpenSession();
+  table_.MarkApplied(session_id, 1, ++index_, limits_, /*nonce=*/70);
+  table_.MarkApplied(session_id, 2, ++index_, limits_, /*nonce=*/80);
+  EXPECT_EQ(table_.IsApplied(session_id, 3, 70), absl::StatusOr<bool>(false));
+  const SessionTable open_table = table_;
+  OpenSession();  // Expires the first.
+  for (const SessionTable& table : {open_table, SaveAndRestore(table_)}) {
+    EXPECT_EQ(table.IsApplied(session_id, 1, 70), absl::StatusOr<bool>(true));
+    EXPECT_EQ(table.IsApplied(session_id, 1), absl::StatusOr<bool>(true));
+    EXPECT_THAT(table.IsApplied(session_id, 1, 80),
+                IsError(kUnknown, "another nonce"));
+  }
+}
+
+TEST_F(SessionTableTest, ReportsAForgottenNonceAsUnknown) {
+  const uint64_t session_id = OpenSession();
+  for (uint64_t i = 1; i <= SessionTable::kMaxWriteDigestCount + 1; ++i) {
+    table_.MarkApplied(session_id, i, ++index_, limits_, /*nonce=*/i);
+  }
+  EXPECT_THAT(table_.IsApplied(session_id, 1, 1),
+              IsError(kUnknown, "writes ago"));
+  EXPECT_EQ(table_.IsApplied(session_id, 2, 2), absl::StatusOr<bool>(true));
+}
+
 TEST_F(SessionTableTest, MatchesSetOfAppliedNumbersInAnyOrderAndAfterRestore) {
   EXPECT_TRUE(rc::check([&](const std::vector<int8_t>& offsets) {
     SessionTable table;

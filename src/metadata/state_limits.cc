@@ -106,6 +106,7 @@ uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
       (sizeof(RowId) + kMaxVarintBytes);
   const uint64_t session_bytes =
       (limits.max_session_count() * kScalarBytes) +
+      (SessionTable::kMaxWriteDigestCount * sizeof(uint64_t)) +
       (limits.max_sequence_range_count() * 2 * kMaxVarintBytes) +
       (limits.max_session_count() * SessionTable::kExpiredPerOpenSession * 3 *
        kMaxVarintBytes);

@@ -121,6 +121,8 @@ absl::Status AttachMissingSegmentIds(absl::Status status,
 struct WriteIdentity {
   std::string session_id;
   uint64_t sequence_number = 0;
+  // Unless 0, distinguishes a retry from another write with the same number.
+  uint64_t nonce = 0;
 };
 
 struct SegmentDescription {

@@ -92,7 +92,8 @@ absl::StatusOr<WriteRequest> DecodeIdentity(const auto& message) {
         "identity.sequence_number is absent or 0, expected 1, 2, 3 and so on");
   }
   return WriteRequest{.identity = WriteIdentity{identity.session_id(),
-                                                identity.sequence_number()}};
+                                                identity.sequence_number(),
+                                                identity.nonce()}};
 }
 
 // Decodes one filter. Each `path` names its argument in error messages.

@@ -194,13 +194,19 @@ absl::Status DecodeWithIdentity(std::string_view body,
   fields.push_back({"sequence_number", MakeUint64Decoder([&](uint64_t value) {
                       sequence_number = value;
                     })});
+  uint64_t nonce = 0;
+  fields.push_back(
+      {"nonce", MakeUint64Decoder([&](uint64_t value) { nonce = value; })});
   SIVF_RETURN_IF_ERROR(DecodeObject(body, std::move(fields)));
   if (session_id.has_value() && sequence_number.has_value()) {
-    identity = {*std::move(session_id), *sequence_number};
+    identity = {*std::move(session_id), *sequence_number, nonce};
   } else if (session_id.has_value() || sequence_number.has_value()) {
     return absl::InvalidArgumentError(
         "the request body has one of 'session_id' and 'sequence_number', "
         "expected both or neither");
+  } else if (nonce != 0) {
+    return absl::InvalidArgumentError(
+        "nonce requires session_id and sequence_number");
   }
   return absl::OkStatus();
 }

@@ -123,6 +123,7 @@ Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(
   }
   command.set_session_id(session->index);
   command.set_sequence_number(identity.sequence_number);
+  command.set_nonce(identity.nonce);
   if (!command.has_submit_job()) {
     co_return co_await collection.Propose(command, deadline);
   }
