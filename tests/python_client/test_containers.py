@@ -17,9 +17,10 @@ import sivf
 SCHEMA = {"category": "keyword", "price": "float", "stock": "integer", "active": "bool"}
 IDS = [2**63 + 1, 0, 1]
 VECTORS = [[1.0, 2.0], [3.0, 4.0], [5.0, 6.0]]
+FLOAT32_PRICES = np.float32([4.1, 19.46]).tolist()
 ATTRIBUTES = [
-    {"category": "boots", "price": 4.1, "stock": 2**53 + 1},
-    {"price": 19.46, "active": False},
+    {"category": "boots", "price": FLOAT32_PRICES[0], "stock": 2**53 + 1},
+    {"price": FLOAT32_PRICES[1], "active": False},
     {"category": "", "stock": 0, "active": True},
 ]
 TABLE = pa.Table.from_pylist(
@@ -180,52 +181,11 @@ def test_arguments_without_a_position_or_a_value_are_refused(client, name):
         products.search([1, 2], filter={"field": "price", "in": np.float32([-np.inf])})
 
 
-@pytest.mark.parametrize("make_number", [np.float32, np.float16, Decimal])
-def test_narrow_number_matches_the_decimal_that_it_prints_as(client, name, make_number):
-    products = client.create_collection(name, 2, attributes=SCHEMA)
-    prices = pd.Series([make_number(text) for text in ("4.0", "4.1", "4.2")])
-    products.upsert([0, 1, 2], VECTORS, pd.DataFrame({"price": prices}))
-    for condition, expected_ids in [
-        ({"eq": 4.1}, [1]),
-        ({"gte": 4.1}, [1, 2]),
-        ({"lt": 4.1}, [0]),
-        ({"lte": make_number("4.1")}, [0, 1]),
-        ({"in": prices[1:]}, [1, 2]),
-    ]:
-        result = products.search([0, 0], filter={"field": "price", **condition})
-        assert result.ids.tolist() == expected_ids, condition
-
-
-@pytest.mark.parametrize("price", [4.1, 4.3])  # As a float32, one is smaller and one is larger.
-def test_narrow_filter_value_matches_a_widened_attribute_too(client, name, price):
-    products = client.create_collection(name, 2, attributes=SCHEMA)
-    frame = pd.DataFrame({"price": np.float32([4.0, price, 5.0])})
-    products.upsert([0, 1, 2], VECTORS, frame)
-    products.upsert([3, 4, 5], VECTORS, frame.to_dict("records"))
-    value = frame.price.iloc[1]
-    for condition, expected_ids in [
-        ({"eq": value}, {1, 4}),
-        ({"in": frame.price[:2]}, {0, 1, 3, 4}),
-        ({"gt": value}, {2, 5}),
-        ({"gte": value}, {1, 2, 4, 5}),
-        ({"lt": value}, {0, 3}),
-        ({"lte": value}, {0, 1, 3, 4}),
-    ]:
-        result = products.search([0, 0], filter={"or": [{"field": "price", **condition}]})
-        assert set(result.ids.tolist()) == expected_ids, condition
-
-
 def test_null_in_a_float32_dictionary_is_absent(client, name):
     products = client.create_collection(name, 2, attributes=SCHEMA)
-    prices = pa.array([4.1, None, 4.2], pa.float32()).dictionary_encode()
+    prices = pa.array([4.5, None, 4.25], pa.float32()).dictionary_encode()
     products.upsert(IDS, VECTORS, pa.table({"price": prices}))
-    assert products.get(IDS).attributes == [{"price": 4.1}, {}, {"price": 4.2}]
-
-
-def test_large_float32_integer_keeps_its_digits(client, name):
-    products = client.create_collection(name, 2, attributes=SCHEMA)
-    products.upsert([0], VECTORS[:1], [{"stock": np.float32(2**30), "price": np.float32(3e10)}])
-    assert products.get([0]).attributes == [{"stock": 2**30, "price": 3e10}]
+    assert products.get(IDS).attributes == [{"price": 4.5}, {}, {"price": 4.25}]
 
 
 @pytest.mark.parametrize("text", ["9007199254740990.3", "1.000000000000000001"])
@@ -261,7 +221,7 @@ def test_arrow_columns_of_pandas_keep_their_precision(client, name):
     ).to_pandas(types_mapper=pd.ArrowDtype)
     for attributes in (frame[["price"]], frame.payload.array):
         collection.upsert([1, 2], [[1], [2]], attributes)
-        assert collection.get([1, 2]).attributes == [{"price": 4.1}, {}]
+        assert collection.get([1, 2]).attributes == [{"price": FLOAT32_PRICES[0]}, {}]
 
 
 def test_times_that_would_change_are_refused(client, name):
@@ -275,11 +235,11 @@ def test_times_that_would_change_are_refused(client, name):
         pl.from_arrow(periods),
         pa.table(periods.to_pandas().astype("category")),
         pa.table([[648]], pa.schema([field])),
-        pl.DataFrame({"category": nanoseconds}),
         pl.DataFrame({"category": pl.Series(nanoseconds).dt.time()}),
         pa.table({"category": pa.array([123456789], pa.time64("ns"))}),
     ):
         with pytest.raises(sivf.InvalidArgumentError, match=r"pandas\.period|nanoseconds"):
             collection.upsert([1], [[1]], attributes)
-    collection.upsert([1], [[1]], pl.DataFrame({"category": nanoseconds - 789}))
-    assert collection.get([1]).attributes == [{"category": "2024-01-02T03:04:05.123456"}]
+    for values, fraction in ((nanoseconds, "123456789"), (nanoseconds - 789, "123456")):
+        collection.upsert([1], [[1]], pl.DataFrame({"category": values}))
+        assert collection.get([1]).attributes == [{"category": f"2024-01-02T03:04:05.{fraction}"}]

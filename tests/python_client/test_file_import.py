@@ -267,7 +267,8 @@ INVALID_SHARDS = {
     "m_10.parquet: .* CRC checksum": corrupt_last_metadata,
     "m_10.parquet: column 'id' is null in row 99": lambda: replace_last_value("id", None, 1),
     "m_10.parquet: .* not a uint64: .*-1": lambda: replace_last_value("id", -1, 1),
-    "m_10.parquet: the ID column 'id' has type double": lambda: replace_last_value("id", 1.0, 1.0),
+    "m_10.parquet: .* not a uint64: .*1.5": lambda: replace_last_value("id", 1.5, 1.0),
+    "m_10.parquet: the ID column 'id' has type bool": lambda: replace_last_value("id", True, True),
     "m_10.parquet: .* row 99 has 1025 bytes": lambda: replace_last_value(
         "category", "x" * 1025, ""
     ),

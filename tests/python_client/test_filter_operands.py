@@ -30,28 +30,6 @@ def test_table_is_refused_as_the_operand_of_in(client, make_table):
         client.get_collection("absent").search([1], filter=clause)
 
 
-def test_widened_float32_matches_its_row_and_an_exact_fraction_only_itself(client, name):
-    products = client.create_collection(name, 1, attributes=SCHEMA)
-    narrow = np.float32([4.1, 4.3])  # One is smaller than its decimal, and one is larger.
-    prices = [*narrow, 1000000.1, 1000000.125, 1700009984.0, 1700010000.0]
-    products.upsert(range(6), np.ones((6, 1)), [{"price": price} for price in prices])
-    for row_id, price in enumerate(map(float, prices)):
-        for condition in ({"eq": price}, {"in": [price]}, {"gte": price, "lte": price}):
-            clause = {"field": "price", **condition}
-            result = products.search([1], filter=clause, timeout_ms=60_000)
-            assert result.ids.tolist() == [row_id], condition
-
-
-@pytest.mark.parametrize("make_scalar", [pa.scalar, np.array])
-def test_wrapped_float32_operand_matches_both_forms(client, name, make_scalar):
-    products = client.create_collection(name, 1, attributes=SCHEMA)
-    price = np.float32(4.1)
-    products.upsert([0, 1], np.ones((2, 1)), [{"price": price}, {"price": float(price)}])
-    for condition in ({"eq": make_scalar(price)}, {"in": [make_scalar(price)]}):
-        result = products.search([1], filter={"field": "price", **condition}, timeout_ms=60_000)
-        assert sorted(result.ids) == [0, 1], condition
-
-
 def test_date_and_uuid_are_strings_in_an_upsert_of_several_requests(client, name):
     products = client.create_collection(name, 1, attributes=SCHEMA)
     values = [datetime.date(2027, 1, 8), uuid.UUID(int=1)]

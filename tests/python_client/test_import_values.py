@@ -61,7 +61,7 @@ def test_csv_column_gets_the_narrowest_type_that_keeps_all_values(texts, expecte
     [
         ("10115", "keyword", "10115"),
         ("NA", "float", None),
-        ("12E3", "float", 12000.0),
+        ("1.2E4", "float", 12000.0),
         ("9007199254740993.0", "integer", 9007199254740993),
         ("1", "bool", True),
     ],
@@ -76,7 +76,7 @@ def test_text_is_parsed_as_the_declared_type(text, attribute_type, expected):
     [
         ("9007199254740993", "float", "would round"),
         ("4503599627370497.5", "integer", "expected a value of type integer"),
-        ("1e999", "float", "expected a finite number"),
+        ("1.0e999", "float", "expected a finite number"),
         ("yes", "bool", "expected a value of type bool"),
     ],
 )

@@ -14,6 +14,8 @@ from typing import Any
 
 import numpy as np
 
+from sivf._timestamps import format_datetime_array, format_time
+
 _EXACT_TYPES = frozenset({str, int, bool, type(None)})
 _TEXT_TYPES = (str, bytes, bytearray, memoryview)
 
@@ -43,12 +45,11 @@ def convert_value(value: Any) -> Any:
         return {name: convert_value(element) for name, element in value.items()}
     if _is_missing(value):
         return None
-    # orjson omits the leading zero of a microsecond with five digits.
-    if isinstance(value, datetime.time):
-        return value.isoformat()
+    if isinstance(value, datetime.datetime | datetime.time):
+        return format_time(value)
     if isinstance(value, np.datetime64 | np.timedelta64):
         # `item` would return an integer, a date or a datetime, depending on the unit.
-        raise TypeError(f"{value!r} is a time, expected a number or a string")
+        raise TypeError(f"{value!r} is a time without an offset, expected an aware datetime")
     if isinstance(value, np.void | np.ma.mvoid) and value.dtype.names:
         return {name: convert_value(value[name]) for name in value.dtype.names}
     if _has_type(value, "pyarrow", "Scalar"):
@@ -76,39 +77,26 @@ def list_values(container: Any) -> list[Any]:
 
 
 def get_elements(container: Any) -> Any:
-    """Returns an iterable whose elements have the precision of the container's."""
+    """Returns an iterable whose elements have the exact values of the container's."""
     if isinstance(container, (*_TEXT_TYPES, Mapping)):
         raise TypeError(f"its type is {type(container).__name__}")
     # Iterating over a table yields its column names, its columns or its rows, by library.
     if hasattr(type(container), "columns"):
         raise TypeError(f"it is a {type(container).__name__}, expected one of its columns")
     if isinstance(container, np.ndarray):
-        return container.tolist() if container.dtype.kind in "iub" else container
+        return container.tolist() if container.dtype.kind in "iubf" else container
     container = _unwrap_arrow_column(container)
+    # A datetime has no nanoseconds. Both libraries convert an aware column to UTC for NumPy.
+    if _has_type(getattr(container, "type", None), "pyarrow", "TimestampType"):
+        return format_datetime_array(np.asarray(container), container.type.tz is not None)
+    if _has_type(getattr(container, "dtype", None), "polars", "Datetime"):
+        return format_datetime_array(container.to_numpy(), container.dtype.time_zone is not None)
     _check_exact_conversion(container)
+    # These methods keep 64-bit integers exact beside nulls.
     for method_name in ("to_pylist", "to_list", "tolist"):
         if hasattr(container, method_name):
-            values = getattr(container, method_name)()
-            break
-    else:
-        return container
-    # These methods keep 64-bit integers exact beside nulls, but widen float16 and float32.
-    if any(isinstance(value, float) for value in values):
-        # Only the array's type is used, because Arrow fills a dictionary's nulls with other values.
-        # Before pandas 2.2, a nullable column with NA becomes an array of objects.
-        numpy_dtype = getattr(getattr(container, "dtype", None), "numpy_dtype", np.dtype(object))
-        is_float = numpy_dtype.kind == "f"
-        scalar_type = (numpy_dtype if is_float else np.asarray(container).dtype).type
-        if scalar_type in (np.float16, np.float32):
-            return [scalar_type(value) if isinstance(value, float) else value for value in values]
-    return values
-
-
-def unwrap_float(value: Any) -> Any:
-    """Returns the float in an Arrow scalar or an array of no dimensions, with its precision."""
-    if _has_type(value, "pyarrow", "Scalar"):
-        return get_elements(sys.modules["pyarrow"].repeat(value, 1))[0]
-    return value[()] if isinstance(value, np.ndarray) else value
+            return getattr(container, method_name)()
+    return container
 
 
 def has_null(container: Any) -> bool:
@@ -156,7 +144,7 @@ def _check_exact_conversion(column: Any) -> None:
     """Refuses a column whose library would convert its values to other ones."""
     nanoseconds = None
     if _has_type(column, "polars", "Series"):
-        if _has_type(column.dtype, "polars", "Datetime", "Time"):
+        if _has_type(column.dtype, "polars", "Time"):
             nanoseconds = column.dt.nanosecond().drop_nulls()
         elif _has_type(column.dtype, "polars", "Extension"):
             _check_extension_type(column.dtype.ext_name(), column.dtype.ext_storage().is_integer())
@@ -179,7 +167,7 @@ def _check_extension_type(extension_name: str, is_integer: bool) -> None:
 
 
 def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | float | None:
-    """Converts a float16 or float32 to the decimal that it prints as: 4.1, not 4.0999999."""
+    """Keeps the exact value of a float of any width, since only an attribute's type rounds."""
     if math.isnan(number):
         return None
     if math.isinf(number):
@@ -190,13 +178,7 @@ def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | fl
         fraction = RoundedFraction(number)
         fraction.decimal = number
         return fraction
-    if not isinstance(number, np.float16 | np.float32):
-        return float(number)
-    text = np.format_float_scientific(number, unique=True)
-    digit_count = sum(map(str.isdigit, text.partition("e")[0]))
-    # An integer such as 2**30 is exact, whereas its shortest decimal would replace digits by zeros.
-    is_exact = float(number).is_integer() and digit_count > np.finfo(number.dtype).precision
-    return float(number if is_exact else text)
+    return float(number)
 
 
 def _is_missing(value: object) -> bool:

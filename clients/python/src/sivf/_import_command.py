@@ -16,7 +16,7 @@ from sivf._state_path import reserve_state_path
 from sivf._validation import make_collection_path
 from sivf.client import Client
 from sivf.errors import SivfError, UnauthenticatedError
-from sivf.types import Metric
+from sivf.types import AttributeType, Metric
 
 try:
     from tqdm import tqdm
@@ -55,6 +55,14 @@ def parse_arguments() -> argparse.Namespace:
         action="append",
         help="columns separated by commas; default: all but vectors and IDs",
     )
+    add(
+        "--type",
+        action="append",
+        default=[],
+        metavar="COLUMN=TYPE",
+        help=f"one of {', '.join(get_args(AttributeType))}; repeatable; default: inferred",
+    )
+    add("--time-zone", help="of timestamps without an offset, such as UTC or Europe/Berlin")
     add("--metric", choices=get_args(Metric), help="default: the file's or collection's, or l2")
     add("--list-count", type=int, help="number of lists, if a model is trained")
     add("--segment-rows", type=int, help="maximum rows per segment")
@@ -68,6 +76,9 @@ def parse_arguments() -> argparse.Namespace:
     if arguments.attributes is not None:
         names = ",".join(arguments.attributes).split(",")
         arguments.attributes = list(filter(None, map(str.strip, names)))
+    arguments.attribute_types = dict(text.rsplit("=", 1) for text in arguments.type if "=" in text)
+    if len(arguments.attribute_types) < len(arguments.type):
+        parser.error(f"--type is {arguments.type}, expected COLUMN=TYPE with unique columns")
     return arguments
 
 
@@ -120,6 +131,8 @@ def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
             first_id=arguments.first_id,
             attribute_columns=arguments.attributes,
             allow_missing_shards=arguments.allow_missing_shards,
+            attribute_types=arguments.attribute_types,
+            time_zone=arguments.time_zone,
         )
 
     display = ProgressDisplay(lambda: get_dataset().row_count)

@@ -9,7 +9,7 @@ from sivf import _encoding as encoding
 from sivf import _validation as validation
 from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, INVALID_SESSION_SUFFIX, Dispatcher, Operation
 from sivf._filters import convert_filter
-from sivf._process import ProcessIdentity, get_process_identity
+from sivf._process import ProcessIdentity, generate_write_nonce, get_process_identity
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
 from sivf.types import (
     AttributeRows,
@@ -140,8 +140,8 @@ def wait_for_job(
 class _Session:
     """A write session, whose counter must exist only once.
 
-    The server would acknowledge the writes of a second counter as retries, without applying them.
-    So a forked process does not use an inherited session, and a copy or pickle of one is None.
+    The server refuses the numbers of a second counter by their nonces. To avoid that error, a
+    forked process does not use an inherited session, and a copy or pickle of one is None.
     """
 
     session_id: str
@@ -361,9 +361,17 @@ class CollectionOperations:
     def _write_in_session(
         self, session: _Session, method: str, path: str, fields: Mapping[str, object]
     ) -> Operation[Any]:
-        number = next(session.sequence_numbers)
-        identity = {"session_id": session.session_id, "sequence_number": number}
-        return _call_in_session(self._dispatcher, method, path, fields, identity)
+        identity = {
+            "session_id": session.session_id,
+            "sequence_number": next(session.sequence_numbers),
+            "nonce": str(generate_write_nonce()),
+        }
+        try:
+            return (yield from _call_in_session(self._dispatcher, method, path, fields, identity))
+        except SivfError as error:
+            # A copy of this process has used the number, or the session has forgotten it.
+            session.is_invalid |= error.code == "UNKNOWN"
+            raise
 
 
 def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> dict[str, Any]:

@@ -1,6 +1,8 @@
-"""Identifies the running process, so that it does not use state that it inherited in a fork."""
+"""Identifies the running process, so that its writes differ from those of its copies."""
 
 import os
+import secrets
+import time
 
 ProcessIdentity = tuple[int, int]
 
@@ -14,6 +16,12 @@ def get_process_identity() -> ProcessIdentity:
     fork depth alone does not, since a fork in a C library runs no hook.
     """
     return os.getpid(), _fork_depth
+
+
+def generate_write_nonce() -> int:
+    """Returns a nonzero uint64, which differs among copies that resume from one memory snapshot."""
+    # A virtual machine's snapshot may include the state of the kernel's generator.
+    return (secrets.randbits(63) ^ time.time_ns()) | (1 << 63)
 
 
 def _increment_fork_depth() -> None:

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 
 from sivf._containers import RoundedFraction, has_null, list_values
 from sivf._encoding import encode_json
+from sivf._timestamps import MIN_TIMESTAMP_BYTES, is_valid_timestamp
 from sivf.errors import InvalidArgumentError
 from sivf.types import (
     AttributeRows,
@@ -33,6 +34,8 @@ MAX_ATTRIBUTE_BYTES_PER_ROW = 4096
 # The server counts these bytes per attribute, besides its name and value.
 ATTRIBUTE_HEADER_BYTES = 4
 NUMBER_BYTES = 8
+# From here on, a number rounds to an infinite float32.
+MIN_FLOAT32_OVERFLOW = 2.0**128 - 2.0**103
 # These have no mask and no nulls of their own.
 _PLAIN_TYPES = frozenset({np.ndarray, list, tuple, float, int, np.float32, np.float64})
 
@@ -164,8 +167,10 @@ def convert_vectors(vectors: Vectors, first_row: int = 0) -> NDArray[np.float32]
 
 
 def check_matrix(shape: tuple[int, ...], dtype: np.dtype[np.generic]) -> None:
-    if dtype.kind not in "fiub":
-        raise InvalidArgumentError(f"the vectors have dtype {dtype}, expected real numbers")
+    # An extension such as ml_dtypes.bfloat16 has no kind of NumPy's, but registers its casts.
+    if dtype.kind not in "fiub" and not np.can_cast(dtype, np.float32):
+        remedy = "; convert bfloat16 to float32 before numpy.save" if dtype == "V2" else ""
+        raise InvalidArgumentError(f"the vectors have dtype {dtype}, expected real numbers{remedy}")
     if len(shape) != 2 or (shape[0] > 0 and not 1 <= shape[1] <= MAX_DIMENSION):
         raise InvalidArgumentError(
             f"the vectors have shape {shape}, expected (row count, 1 to {MAX_DIMENSION})"
@@ -194,7 +199,7 @@ def check_attributes(
                 actual = value.decimal if isinstance(value, RoundedFraction) else value
                 raise InvalidArgumentError(
                     f"attribute {name!r} of row {row} is {actual!r:.80}, expected a value of type"
-                    f" {schema[name]}"
+                    f" {schema[name]}" + (", with an offset" if schema[name] == "timestamp" else "")
                 )
             if value_bytes > MAX_KEYWORD_BYTES:
                 raise InvalidArgumentError(
@@ -216,11 +221,15 @@ def _measure_value(value: object, attribute_type: AttributeType) -> int | None:
             # An unpaired surrogate has no encoding in UTF-8.
             with contextlib.suppress(UnicodeEncodeError):
                 return len(text.encode())
+        case "timestamp", str(text) if is_valid_timestamp(text):
+            return max(len(text), MIN_TIMESTAMP_BYTES)
         case _, bool():
             return 1 if attribute_type == "bool" else None
-        case "float", int(number) if -(2**63) <= number < 2**64:
+        case "float" | "float32", int(number) if -(2**63) <= number < 2**64:
             return NUMBER_BYTES
         case "float", float(number) if math.isfinite(number):
+            return NUMBER_BYTES
+        case "float32", float(number) if abs(number) < MIN_FLOAT32_OVERFLOW:
             return NUMBER_BYTES
         case "integer", RoundedFraction():
             return None

@@ -1,5 +1,6 @@
 """Arguments and results. The dictionaries have the fields of the HTTP API."""
 
+import datetime
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from decimal import Decimal
@@ -11,9 +12,9 @@ from numpy.typing import ArrayLike, NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
 Layout = Literal["list_range", "row_range"]
-AttributeType = Literal["keyword", "float", "integer", "bool"]
+AttributeType = Literal["keyword", "float", "float32", "integer", "bool", "timestamp"]
 AttributeValue = str | float | int | bool
-Attributes = Mapping[str, AttributeValue | Decimal | np.generic | None]
+Attributes = Mapping[str, AttributeValue | Decimal | datetime.date | np.generic | None]
 
 
 class Table(Protocol):

@@ -1,21 +1,26 @@
 """Chooses one type for a column of all files, and converts its values without changing them."""
 
+import datetime
 import math
 import sys
 from collections.abc import Sequence
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from sivf._containers import list_values
+from sivf._validation import MIN_FLOAT32_OVERFLOW
 from sivf.errors import InvalidArgumentError
 from sivf.importer.file_errors import report_file_errors
+from sivf.importer.mixed_columns import check_keyword_column
 from sivf.importer.parquet import ColumnSource
-from sivf.importer.text_tables import CsvFile
+from sivf.importer.text_tables import CsvFile, TextFile
 from sivf.importer.text_values import (
     ATTRIBUTE_TYPES,
     find_merged_values,
+    normalize_timestamp,
     parse_text,
 )
 from sivf.types import AttributeType, AttributeValue
@@ -40,7 +45,19 @@ def infer_attribute_type(sources: Sequence[ColumnSource], name: str) -> Attribut
     return "float" if is_float else "keyword"
 
 
-def check_distinct_floats(sources: Sequence[ColumnSource | None], name: str) -> None:
+def check_inferred_type(
+    sources: Sequence[ColumnSource | None], name: str, attribute_type: AttributeType
+) -> None:
+    """Raises InvalidArgumentError if the text of the column `name` also suggests another type."""
+    if attribute_type == "float":
+        _check_distinct_floats(sources, name)
+    # A typed file's strings show that the column has keywords.
+    elif attribute_type == "keyword" and all(source.is_text for source in sources if source):
+        files = [source for source in sources if isinstance(source, TextFile)]
+        check_keyword_column(name, [file.match_counts[name] for file in files])
+
+
+def _check_distinct_floats(sources: Sequence[ColumnSource | None], name: str) -> None:
     """Raises InvalidArgumentError if the CSV files among `sources` have both 1.1 and 1.10."""
     files = [source for source in sources if isinstance(source, CsvFile)]
     arrays = [file.padded_fractions[name] for file in files]
@@ -52,15 +69,25 @@ def check_distinct_floats(sources: Sequence[ColumnSource | None], name: str) -> 
             if values := find_merged_values(file.read_distinct_values(name), padded):
                 raise InvalidArgumentError(
                     f"column {name!r} has {values[0]} and {values[1]} in this or other files, which"
-                    " are equal as numbers; create the collection first, with the type keyword or"
-                    " float"
+                    f" are equal as numbers; give --type {name}=keyword or --type {name}=float"
                 )
 
 
 def read_attribute_column(
-    source: ColumnSource, table: pa.Table, name: str, attribute_type: AttributeType, first_row: int
+    source: ColumnSource,
+    table: pa.Table,
+    name: str,
+    attribute_type: AttributeType,
+    first_row: int,
+    *,
+    is_type_given: bool,
+    time_zone: datetime.tzinfo | None,
 ) -> list[AttributeValue | None]:
-    """Returns the values of the column `name` in `table`, a batch of `source`."""
+    """Returns the column `name` of `table`, a batch of `source`, as the server will return it.
+
+    With `is_type_given`, the caller asked for `attribute_type`, so 01067 is a valid number.
+    """
+    may_be_code = not is_type_given and source.may_have_codes(name)
     with report_file_errors(source.path):
         values = list_values(table[name])
         if pa.types.is_decimal(table[name].type):
@@ -70,15 +97,32 @@ def read_attribute_column(
                     values[index] = int(number)
         for index, value in enumerate(values):
             try:
-                if source.is_text and value is not None:
-                    values[index] = parse_text(value, attribute_type)
-                if attribute_type == "float":
-                    values[index] = _convert_to_float(values[index])
+                if (source.is_text or is_type_given) and isinstance(value, str):
+                    values[index] = parse_text(value, attribute_type, may_be_code)
+                values[index] = _convert_to_stored_value(values[index], attribute_type, time_zone)
             except InvalidArgumentError as error:
                 raise InvalidArgumentError(
                     f"attribute {name!r} of row {first_row + index} {error}"
                 ) from None
     return values
+
+
+def _convert_to_stored_value(
+    value: Any, attribute_type: AttributeType, time_zone: datetime.tzinfo | None
+) -> Any:
+    """Returns a value of another type unchanged, which the check of the rows then refuses."""
+    match attribute_type, value:
+        case "float", _:
+            return _convert_to_float(value)
+        case "float32", int() | float() if not isinstance(value, bool):
+            if abs(value) >= MIN_FLOAT32_OVERFLOW:
+                raise InvalidArgumentError(f"is {value!r:.80}, expected a finite float32")
+            return float(np.float32(float(value)))
+        case "timestamp", str():
+            return normalize_timestamp(value, time_zone)
+        case "keyword", datetime.date():
+            return value.isoformat()
+    return value
 
 
 def _convert_to_float(value: Any) -> Any:

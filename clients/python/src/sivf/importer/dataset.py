@@ -1,10 +1,12 @@
 """Pairs vector files with their metadata, and reads them as rows."""
 
 import dataclasses
+import datetime
 import functools
 import itertools
 import os
 import re
+import zoneinfo
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -18,7 +20,7 @@ from sivf._containers import list_values
 from sivf._validation import MAX_ID, convert_vectors
 from sivf.errors import InvalidArgumentError
 from sivf.importer.attribute_columns import (
-    check_distinct_floats,
+    check_inferred_type,
     infer_attribute_type,
     read_attribute_column,
 )
@@ -40,6 +42,7 @@ from sivf.importer.text_tables import (
     CsvFile,
     JsonLinesFile,
 )
+from sivf.importer.text_values import ATTRIBUTE_TYPES
 from sivf.importer.vector_files import (
     SUFFIXES,
     Hdf5Vectors,
@@ -112,6 +115,8 @@ class Dataset:
     first_id: int | None  # Without either, the IDs count from 0.
     attribute_types: dict[str, AttributeType]
     has_default_attributes: bool = True
+    typed_columns: frozenset[str] = frozenset()  # The caller gave their types.
+    time_zone: datetime.tzinfo | None = None  # Of the timestamps without an offset.
 
     @property
     def dimension(self) -> int:
@@ -138,15 +143,23 @@ class Dataset:
         """Returns the dataset for a collection with the attributes `schema`; none if it is new.
 
         A declared type replaces the inferred one, and a declared key of an enclosing partition
-        becomes a column. Raises InvalidArgumentError if an undeclared column's type is ambiguous.
+        becomes a column. Raises InvalidArgumentError if an undeclared column's type is ambiguous,
+        or a given type is not the declared one.
         """
+        for name in sorted(self.typed_columns & schema.keys()):
+            if self.attribute_types[name] != schema[name]:
+                raise InvalidArgumentError(
+                    f"--type is {name}={self.attribute_types[name]}, but the collection declares"
+                    f" the type {schema[name]}, which cannot change"
+                )
         types = {name: schema.get(name, value) for name, value in self.attribute_types.items()}
         for name in schema if self.has_default_attributes else ():
             if any(name in shard.path_partition.column_types for shard in self.shards):
                 types[name] = schema[name]
         for name, attribute_type in types.items():
-            if name not in schema and attribute_type == "float":
-                check_distinct_floats([shard.find_source(name) for shard in self.shards], name)
+            if name not in schema and name not in self.typed_columns:
+                sources = [shard.find_source(name) for shard in self.shards]
+                check_inferred_type(sources, name, attribute_type)
         return dataclasses.replace(self, attribute_types=types)
 
     def read_batches(
@@ -249,7 +262,13 @@ class Dataset:
             for name in names:
                 attribute_type = self.attribute_types[name]
                 values = read_attribute_column(
-                    source, tables[source], name, attribute_type, first_row
+                    source,
+                    tables[source],
+                    name,
+                    attribute_type,
+                    first_row,
+                    is_type_given=name in self.typed_columns,
+                    time_zone=self.time_zone,
                 )
                 for row, value in zip(rows, values, strict=True):
                     if value is not None:
@@ -292,6 +311,8 @@ def open_dataset(
     first_id: int | None = None,
     attribute_columns: Sequence[str] | None = None,
     allow_missing_shards: bool = False,
+    attribute_types: Mapping[str, AttributeType] | None = None,
+    time_zone: str | None = None,
 ) -> Dataset:
     """Reads the files' headers. Raises InvalidArgumentError if they do not fit together.
 
@@ -305,6 +326,8 @@ def open_dataset(
         first_id: The first of consecutive IDs.
         attribute_columns: Default: all columns but those of the vectors and the IDs.
         allow_missing_shards: Accept names such as train-00000-of-00003 without their whole set.
+        attribute_types: The types of some attribute columns. The others are inferred.
+        time_zone: The IANA name, such as UTC, of the zone of timestamps without an offset.
     """
     if id_column == "":
         raise InvalidArgumentError("--id-column is empty, expected the name of a column")
@@ -319,7 +342,8 @@ def open_dataset(
         read_partitions(metadata_arguments, metadata_files),
         read_partitions(vector_arguments, vector_files),
     ]
-    requested_columns = list(filter(None, [id_column, *(attribute_columns or ())]))
+    given_types = attribute_types or {}
+    requested_columns = list(filter(None, [id_column, *(attribute_columns or ()), *given_types]))
     shards = _open_shards(
         vector_files, metadata_files, partition_lists, vector_column, requested_columns
     )
@@ -345,10 +369,39 @@ def open_dataset(
     has_default_attributes = attribute_columns is None
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
-    types = {
-        name: infer_attribute_type(_list_sources(shards, name), name) for name in attribute_columns
+    types = _choose_attribute_types(shards, attribute_columns, given_types)
+    zone = None if time_zone is None else _load_time_zone(time_zone)
+    return Dataset(
+        shards, id_column, first_id, types, has_default_attributes, frozenset(given_types), zone
+    )
+
+
+def _choose_attribute_types(
+    shards: list[Shard], columns: Sequence[str], given_types: Mapping[str, AttributeType]
+) -> dict[str, AttributeType]:
+    for name, attribute_type in given_types.items():
+        if name not in columns or attribute_type not in ATTRIBUTE_TYPES:
+            raise InvalidArgumentError(
+                f"--type is {name}={attribute_type}, expected one of the attribute columns"
+                f" {list(columns)} and one of the types {list(ATTRIBUTE_TYPES)}"
+            )
+        for source in _list_sources(shards, name):
+            with report_file_errors(source.path):
+                source.check_attribute_column(name)
+    return {
+        name: given_types.get(name) or infer_attribute_type(_list_sources(shards, name), name)
+        for name in columns
     }
-    return Dataset(shards, id_column, first_id, types, has_default_attributes)
+
+
+def _load_time_zone(name: str) -> datetime.tzinfo:
+    try:
+        # UTC needs no time zone database.
+        return datetime.UTC if name.upper() == "UTC" else zoneinfo.ZoneInfo(name)
+    except (zoneinfo.ZoneInfoNotFoundError, ValueError, OSError):
+        raise InvalidArgumentError(
+            f"--time-zone is {name!r}, expected an IANA name such as UTC or Europe/Berlin"
+        ) from None
 
 
 def _list_sources(shards: list[Shard], column: str) -> list[ColumnSource]:

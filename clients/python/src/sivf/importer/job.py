@@ -209,6 +209,8 @@ class _Importer:
         inputs: list[object] = [self._name, self._part_rows, options.metric, self._layout]
         inputs += [dataset.id_column, dataset.first_id, dataset.attribute_types]
         inputs.append(options.allow_repeated_ids)
+        if dataset.time_zone is not None:
+            inputs.append(str(dataset.time_zone))
         for shard in dataset.shards:
             inputs.append(shard.vectors.column)
             inputs += [version._replace(status_change_time_ns=0) for version in shard.versions]

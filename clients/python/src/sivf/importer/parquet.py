@@ -13,7 +13,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
-from sivf.importer.text_values import ATTRIBUTE_TYPES
+from sivf.importer.text_values import ATTRIBUTE_TYPES, MAX_EXACT_FLOAT_INTEGER
 from sivf.types import AttributeType
 
 # Without a buffer, Arrow reads each column of a row group into memory at once.
@@ -49,9 +49,17 @@ class ColumnSource(abc.ABC):
     def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
         """Returns the types that the column may become, narrowest first."""
 
+    def check_attribute_column(self, name: str) -> None:
+        """Raises InvalidArgumentError if the column is absent, or fits no attribute type."""
+        self.list_attribute_types(name)
+
+    def may_have_codes(self, name: str) -> bool:
+        """Returns false if the format states that the column's texts are numbers."""
+        return True
+
     def check_id_column(self, name: str) -> None:
         column_type = self.get_column_type(name)
-        if not (_is_integer(column_type) or _is_string(column_type)):
+        if not (_is_integer(column_type) or _is_string(column_type) or column_type == pa.float64()):
             raise InvalidArgumentError(
                 f"the ID column {name!r} has type {column_type}, expected integers or decimal"
                 " strings"
@@ -98,18 +106,22 @@ class ParquetFile(ColumnSource):
             column_type == pa.float64() and not self._has_values(name)
         ):
             return ATTRIBUTE_TYPES
-        if _is_string(column_type):
+        if _is_string(column_type) or pa.types.is_date(column_type):
             return ("keyword",)
+        if pa.types.is_timestamp(column_type):
+            return ("timestamp",)
         if pa.types.is_boolean(column_type):
             return ("bool",)
         # pandas saves integers as floats if a value is missing.
         if _is_integer(column_type):
             return "integer", "float"
+        if column_type in (pa.float16(), pa.float32()):
+            return "float32", "float"
         if pa.types.is_decimal(column_type) or pa.types.is_floating(column_type):
             return ("float",)
         raise InvalidArgumentError(
-            f"column {name!r} has type {column_type}, expected strings, numbers or booleans; omit"
-            " it with --attributes"
+            f"column {name!r} has type {column_type}, expected strings, numbers, booleans, dates or"
+            " timestamps; omit it with --attributes"
         )
 
     def _has_values(self, name: str) -> bool:
@@ -212,10 +224,17 @@ def convert_id_column(table: pa.Table, name: str, first_row: int) -> NDArray[np.
             column = column.cast(column.type.value_type)
         if _is_string(column.type):
             column = pc.utf8_trim_whitespace(column.cast(pa.large_string()))
+            # pandas writes 101.0 for integers that have been floats. 15 digits were not rounded.
+            column = pc.replace_substring_regex(column, r"^([0-9]{1,15})\.0*$", r"\1")
             # Arrow would also accept 0x1F.
             others = column.filter(pc.invert(pc.ascii_is_decimal(column)))
             if len(others) > 0:
                 raise pa.ArrowInvalid(repr(others[0].as_py()))
+        elif (
+            column.type == pa.float64()
+            and (largest := pc.max(column).as_py()) >= MAX_EXACT_FLOAT_INTEGER
+        ):
+            raise pa.ArrowInvalid(f"the float {largest} may be rounded")
         return np.asarray(column.cast(pa.uint64()))
     except pa.ArrowInvalid as error:
         raise InvalidArgumentError(

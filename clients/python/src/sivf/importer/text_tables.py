@@ -5,6 +5,7 @@ import codecs
 import collections
 import itertools
 import json
+import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any
@@ -15,6 +16,7 @@ import pyarrow.csv
 from sivf.errors import InvalidArgumentError
 from sivf.importer import text_values
 from sivf.importer.csv_quoting import check_quoting
+from sivf.importer.mixed_columns import MatchCounts, count_matches
 from sivf.importer.parquet import ColumnSource, check_unique_names
 from sivf.types import AttributeType
 
@@ -38,6 +40,7 @@ class TextFile(ColumnSource):
         self.column_types = {field.name: field.type for field in table.schema}
         self._fitting_types: dict[str, tuple[AttributeType, ...]] = {}
         self._column_errors: dict[str, str] = {}
+        self.match_counts: dict[str, dict[str, MatchCounts]] = {}
         for name in table.column_names:
             self._inspect_column(name, table[name])
 
@@ -60,7 +63,7 @@ class TextFile(ColumnSource):
 
     @abc.abstractmethod
     def _inspect_column(self, name: str, column: Any) -> None:
-        """Records the column's fitting types or its error."""
+        """Records the column's fitting types and match counts, or its error."""
 
 
 class CsvFile(TextFile):
@@ -74,40 +77,34 @@ class CsvFile(TextFile):
         self.padded_fractions: dict[str, Any] = {}
         super().__init__(path)
 
+    def check_attribute_column(self, name: str) -> None:
+        self.get_column_type(name)  # Any cell is a valid keyword.
+
     def read_distinct_values(self, name: str) -> Any:
         return text_values.list_distinct_values(self._read_table()[name])
 
     def _inspect_column(self, name: str, column: Any) -> None:
         values = text_values.list_distinct_values(column)
         self._fitting_types[name] = text_values.list_fitting_types(values)
+        self.match_counts[name] = count_matches(self.path, column)
         self.padded_fractions[name] = text_values.select_padded_fractions(values)
         if (text := text_values.find_formatted_number(values)) is not None:
             self._column_errors[name] = (
                 f"has the number {text!r}, whose comma is ambiguous; save it without thousands"
-                " separators and with a decimal point, save it as strings in JSON Lines or Parquet"
+                f" separators and with a decimal point, keep it as text with --type {name}=keyword"
             )
 
     def _read_table(self) -> pa.Table:
-        delimiter = CSV_DELIMITERS[self.path.suffix.lower()]
         content = self.path.read_bytes().removeprefix(codecs.BOM_UTF8)
         if not content or content.isspace():
             return pa.table({})
-        header = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace").splitlines()[0]
-        # The default delimiter of numpy.savetxt is a space.
-        words = header.removeprefix("#").lower().split()
-        has_spaces = len(words) > 1 and not {"id", '"id"', "'id'"}.isdisjoint(words)
-        other_delimiters = ",;\t| " if has_spaces else ",;\t|"
-        if delimiter not in header and set(header) & set(other_delimiters):
-            raise InvalidArgumentError(
-                f"the header {header!r:.200} has one column, expected the delimiter {delimiter!r}"
-                + ("; quote a single name that has spaces" if has_spaces else "")
-            )
+        delimiter = _select_delimiter(content, CSV_DELIMITERS[self.path.suffix.lower()])
         try:
             table = _parse_csv(content, delimiter)
         except (pa.ArrowInvalid, UnicodeDecodeError) as error:
             check_quoting(content, delimiter)
             raise InvalidArgumentError(
-                f"{error}; expected UTF-8, with a header line and commas in .csv or tabs in .tsv"
+                f"{error}; expected UTF-8, with a header line and the delimiter {delimiter!r}"
             ) from None
         names = table.column_names
         if any("\0" in name for name in names):
@@ -132,6 +129,27 @@ class CsvFile(TextFile):
         if all(column.null_count == len(column) for column in surplus_rows.columns):
             table = table.slice(0, self._expected_row_count)
         return table.select([index for index, name in enumerate(names) if name])
+
+
+def _select_delimiter(content: bytes, default: str) -> str:
+    """Returns `default` if the header has it outside quotes, or else the header's only other."""
+    start = content.lstrip(b"\r\n")[:MAX_HEADER_BYTES].decode(errors="replace")
+    unquoted_header = re.split("[\r\n]", re.sub(r'"[^"]*"', "", start), maxsplit=1)[0]
+    delimiters = set(unquoted_header) & set(",;\t|")
+    if default in delimiters:
+        return default
+    if len(delimiters) == 1:
+        return delimiters.pop()
+    # The default delimiter of numpy.savetxt is a space.
+    header = start.splitlines()[0]
+    words = header.removeprefix("#").lower().split()
+    has_spaces = len(words) > 1 and not {"id", '"id"', "'id'"}.isdisjoint(words)
+    if delimiters or has_spaces:
+        raise InvalidArgumentError(
+            f"the header {header!r:.200} has one column, expected the delimiter {default!r}"
+            + ("; quote a single name that has spaces" if has_spaces else "")
+        )
+    return default
 
 
 def _resolve_first_name(names: Sequence[str], requested_columns: Sequence[str]) -> str:
@@ -185,13 +203,18 @@ class JsonLinesFile(TextFile):
         self._value_kinds: dict[str, set[str]] = collections.defaultdict(set)
         super().__init__(path)
 
+    def may_have_codes(self, name: str) -> bool:
+        return "strings" in self._value_kinds[name]
+
     def _inspect_column(self, name: str, column: Any) -> None:
+        values = text_values.list_distinct_values(column)
+        types = text_values.list_fitting_types(values, may_be_codes=False)
+        has_numbers = "numbers" in self._value_kinds[name]
+        self.match_counts[name] = count_matches(self.path, column, has_numbers)
         match sorted(self._value_kinds[name]):
             case ["strings"]:
-                self._fitting_types[name] = ("keyword",)
+                self._fitting_types[name] = types if types[0] == "timestamp" else ("keyword",)
             case [] | ["numbers"] | ["booleans"]:
-                values = text_values.list_distinct_values(column)
-                types = text_values.list_fitting_types(values, may_be_codes=False)
                 self._fitting_types[name] = types
             case kinds:
                 self._column_errors[name] = (

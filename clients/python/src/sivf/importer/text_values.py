@@ -1,5 +1,6 @@
 """Decides which attribute types hold a column of text without changing a value, and converts it."""
 
+import datetime
 import re
 from decimal import Decimal
 from typing import Any
@@ -12,7 +13,14 @@ from sivf.errors import InvalidArgumentError
 from sivf.types import AttributeType, AttributeValue
 
 # Narrowest first. A column without values fits all of them.
-ATTRIBUTE_TYPES: tuple[AttributeType, ...] = ("integer", "float", "bool", "keyword")
+ATTRIBUTE_TYPES: tuple[AttributeType, ...] = (
+    "integer",
+    "float32",
+    "float",
+    "bool",
+    "timestamp",
+    "keyword",
+)
 MAX_EXACT_FLOAT_INTEGER = 2**53
 # Such as NA and NaN. They are values in a column of keywords, since NA may be a country's code.
 MISSING_VALUE_MARKERS = frozenset(pyarrow.csv.ConvertOptions().null_values or ())
@@ -28,13 +36,20 @@ CODE_PATTERN = r"^([-+]?0[0-9].*|\+[0-9]+|[0-9]+[eE][0-9]+)$"
 FORMATTED_NUMBER_PATTERN = (
     r"^[-+]?([0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?|([0-9]{1,3}(\.[0-9]{3})+|[0-9]+),[0-9]+)$"
 )
+_LOCAL_TIME_PATTERN = r"(?i)^[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]{2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?"
+# Besides RFC 3339, Polars writes +0200, DuckDB and PostgreSQL write +02, and BigQuery writes UTC.
+TIMESTAMP_PATTERN = _LOCAL_TIME_PATTERN + r"(Z| UTC|[-+][0-9]{2}(:?[0-5][0-9]){0,2})$"
+
+
+def mask_present_values(texts: Any) -> Any:
+    markers = pa.array(MISSING_VALUE_MARKERS, texts.type)
+    return pc.invert(pc.is_in(pc.utf8_trim_whitespace(texts), markers))
 
 
 def list_distinct_values(column: Any) -> Any:
     """Returns the texts without surrounding spaces, except for missing values."""
-    values = pc.utf8_trim_whitespace(pc.unique(column).drop_null())
-    markers = pa.array(MISSING_VALUE_MARKERS, values.type)
-    return values.filter(pc.invert(pc.is_in(values, markers)))
+    values = pc.unique(column).drop_null()
+    return pc.utf8_trim_whitespace(values.filter(mask_present_values(values)))
 
 
 def list_fitting_types(values: Any, may_be_codes: bool = True) -> tuple[AttributeType, ...]:
@@ -43,6 +58,8 @@ def list_fitting_types(values: Any, may_be_codes: bool = True) -> tuple[Attribut
         return ATTRIBUTE_TYPES
     if _match_all(values, "(?i)^(true|false)$"):
         return "bool", "keyword"
+    if _match_all(values, TIMESTAMP_PATTERN):
+        return "timestamp", "keyword"
     has_code = may_be_codes and len(_select_matches(values, CODE_PATTERN)) > 0
     if has_code or not _match_all(values, NUMBER_PATTERN):
         return ("keyword",)
@@ -82,22 +99,52 @@ def find_merged_values(values: Any, padded: Any) -> tuple[str, str] | None:
     return merged[0], merged[1]
 
 
-def parse_text(text: str, attribute_type: AttributeType) -> AttributeValue | None:
+def parse_text(
+    text: str, attribute_type: AttributeType, may_be_code: bool
+) -> AttributeValue | None:
     """Returns None for a missing value. A whole number stays an integer, also for a `float`."""
     if attribute_type == "keyword":
         return text
     if (value := text.strip()) in MISSING_VALUE_MARKERS:
         return None
+    if attribute_type == "timestamp":
+        return value
     if attribute_type == "bool":
         if value.lower() in BOOLEANS:
             return BOOLEANS[value.lower()]
     elif re.match(NUMBER_PATTERN, value):
+        if may_be_code and re.match(CODE_PATTERN, value):
+            raise InvalidArgumentError(
+                f"is {text!r:.80}, which may be a code that the type {attribute_type} would change;"
+                " import it into a collection that declares it as keyword, or read it as a number"
+                f" with --type COLUMN={attribute_type}"
+            )
         number = Decimal(value)
-        if attribute_type == "float" and not (number and re.match(WHOLE_NUMBER_PATTERN, value)):
+        if attribute_type != "integer" and not (number and re.match(WHOLE_NUMBER_PATTERN, value)):
             return float(value)
         if number.is_finite() and number == int(number):
             return int(number)
     raise InvalidArgumentError(f"is {text!r:.80}, expected a value of type {attribute_type}")
+
+
+def normalize_timestamp(text: str, time_zone: datetime.tzinfo | None) -> str:
+    """Returns the text that the server returns. `time_zone` applies if `text` has no offset."""
+    try:
+        if not (re.match(TIMESTAMP_PATTERN, text) or re.fullmatch(_LOCAL_TIME_PATTERN, text)):
+            raise ValueError("expected a date and a time, as in 2026-06-01T12:00:00Z")
+        time = datetime.datetime.fromisoformat(text.upper().replace(" UTC", "Z"))
+        if time.tzinfo is None:
+            if time_zone is None:
+                raise ValueError(
+                    "it has no offset; give its zone, as in --time-zone UTC, or keep it as text"
+                    " with --type COLUMN=keyword"
+                )
+            time = time.replace(tzinfo=time_zone)
+            if time.utcoffset() != time.replace(fold=1).utcoffset():
+                raise ValueError(f"{time_zone} skips or repeats that time; save it with an offset")
+        return time.astimezone(datetime.UTC).isoformat().replace("+00:00", "Z")
+    except (ValueError, OverflowError) as error:
+        raise InvalidArgumentError(f"is {text!r:.80}, which is no timestamp: {error}") from None
 
 
 def _select_matches(values: Any, pattern: str) -> Any:
