@@ -159,10 +159,10 @@ def test_hive_partitions_and_float32_columns_are_searchable(client, name):
         ({"field": "year", "gt": 2024}, [1, 2, 3]),
         ({"field": "rating", "eq": 4.1}, [1]),
         ({"field": "rating", "gte": 4.1}, [1, 2]),
-        ({"field": "weight", "eq": 0.3}, [2]),
+        ({"field": "weight", "eq": np.float16(0.3)}, [2]),
     ]:
         assert articles.search([0], filter=condition).ids.tolist() == expected_ids, condition
-    assert articles.get([3]).attributes == [{"year": 2**40, "weight": 0.4}]
+    assert articles.get([3]).attributes == [{"year": 2**40, "weight": 0.39990234375}]
 
 
 def test_every_parquet_file_below_a_directory_is_read(caplog):
@@ -242,8 +242,8 @@ def test_text_metadata_keeps_ids_and_codes(file_name):
 @pytest.mark.parametrize(
     ("file_name", "content", "message"),
     [
-        ("m.csv", b"id;price\n0;4\n", "expected the delimiter ','"),
-        ("m.csv", b"Title\nid,price\n0,4\n", "with a header line and commas"),
+        ("m.csv", b"id;price|stock\n0;4|1\n", "expected the delimiter ','"),
+        ("m.csv", b"Title\nid,price\n0,4\n", "with a header line and the delimiter ','"),
         ("m.csv", b"id,name\n0,\xe9\n", "expected UTF-8"),
         ("m.csv", b"id,id\n0,1\n", "are not unique"),
         ("m.csv", b"id, name\n0, hat\n", "spaces around its delimiters"),

@@ -14,7 +14,16 @@ from sivf.importer.shard_sets import check_shard_sets
 from sivf.importer.vector_files import SUFFIXES
 
 # A directory with one of these beside its shards would otherwise be imported in part.
-UNSUPPORTED_VECTOR_SUFFIXES = (".npz", ".fvecs", ".bvecs", ".fbin", ".u8bin", ".i8bin", ".arrow")
+UNSUPPORTED_VECTOR_SUFFIXES = (
+    ".npz",
+    ".fvecs",
+    ".bvecs",
+    ".fbin",
+    ".f16bin",
+    ".u8bin",
+    ".i8bin",
+    ".arrow",
+)
 # Spark's summaries and uncommitted output, which `pyarrow.dataset` omits too.
 WRITER_FILE_NAMES = ("_SUCCESS", "_metadata", "_common_metadata", "_temporary", "__MACOSX")
 # Delta, Hudi, Iceberg and Spark's streams keep files whose rows were deleted or never committed.
