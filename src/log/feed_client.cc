@@ -221,8 +221,8 @@ Task<absl::Status> FeedClient::FetchCheckpoint(const NodeId& node_id) {
                      [&] { return checkpoint.Verify(); });
   if (status.ok()) {
     auto parsed = co_await applier_.ParseCheckpoint(std::move(checkpoint));
-    status = parsed.ok() ? applier_.InstallCheckpoint(std::move(*parsed))
-                         : parsed.status();
+    status = parsed.status();
+    if (status.ok()) status = applier_.InstallCheckpoint(*std::move(parsed));
   }
   if (!status.ok()) {
     LogWarning("log %d: cannot restore the checkpoint of %s: %s",
