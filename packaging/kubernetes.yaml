@@ -59,7 +59,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: sivf}
       containers:
         - name: node
-          image: &image sivf:0.1.0
+          image: &image sivf:0.4.0
           command:
             - sivf
             - serve

@@ -6,7 +6,7 @@ import signal
 import subprocess
 import threading
 import time
-from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
@@ -139,34 +139,6 @@ def test_ready_command_fails_during_an_outage_of_etcd_but_readyz_does_not(start_
     collection = cluster.get_collection("items", follower_id)
     collection.upsert([1], [[1, 2]])
     assert collection.get_rows([1]) == {1: [1.0, 2.0]}
-
-
-@pytest.mark.parametrize(("readyz_status", "expected_exit_status"), [(200, 0), (503, 1)])
-def test_ready_command_uses_plain_readyz_if_the_parameter_is_refused(
-    readyz_status, expected_exit_status
-):
-    paths = []
-
-    class FirstReleaseHandler(BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def do_GET(self) -> None:
-            paths.append(self.path)
-            self.send_response_only(400 if "?" in self.path else readyz_status)
-            self.send_header("Content-Length", "2")
-            self.end_headers()
-            self.wfile.write(b"{}")
-
-    with HTTPServer(("127.0.0.1", 0), FirstReleaseHandler) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            endpoint = f"http://127.0.0.1:{server.server_port}"
-            result = run_sivf("ready", "--endpoint", endpoint, check=False)
-        finally:
-            server.shutdown()
-
-    assert result.returncode == expected_exit_status
-    assert paths == ["/readyz?for=restart", "/readyz"]
 
 
 @pytest.mark.parametrize("is_lost_node_serving", [True, False])

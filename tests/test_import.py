@@ -4,7 +4,6 @@ import json
 import struct
 import threading
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -192,25 +191,6 @@ def test_second_of_two_imports_with_default_ids_is_refused(collection, tmp_path,
 
     assert result.returncode == 1
     assert collection.get_rows(range(100)) == dict(enumerate(VECTORS[:10].tolist()))
-
-
-def test_import_creates_no_job_on_a_node_of_an_older_release(collection, tmp_path):
-    collection.create(VECTORS.shape[1])
-    path = write_vector_file(tmp_path / "rows.npy", VECTORS)
-    send = collection.client.send
-
-    def send_to_older_node(method: str, request_path: str, body: bytes):
-        # Like /imports of an older release, /backups refuses the fields as unknown.
-        return send(
-            method, request_path.replace("/imports", "/backups") if body else request_path, body
-        )
-
-    with HttpProxy(SimpleNamespace(send=send_to_older_node)) as proxy:
-        arguments = ["--collection", collection.name, "--first-id", 0, path]
-        result = run_sivf("import", "--endpoint", proxy.endpoint, *arguments, check=False)
-
-    assert "a node has an older release" in result.stderr
-    assert collection.describe()["row_count"] == 0
 
 
 def test_delayed_put_of_an_import_does_not_outlive_a_drop(collection):

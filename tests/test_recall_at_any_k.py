@@ -132,9 +132,7 @@ def test_large_k_and_narrow_filter_find_rows_of_a_second_topic(collection):
     assert_reaches_target(meter)
 
 
-def test_recall_holds_during_an_upgrade_and_small_k_is_calibrated_after_it(
-    start_cluster, monkeypatch
-):
+def test_recall_holds_after_an_upgrade(start_cluster, monkeypatch):
     if "SIVF_PREVIOUS_BINARY" not in os.environ:
         pytest.skip("SIVF_PREVIOUS_BINARY is not set")
     with monkeypatch.context() as patch:
@@ -151,8 +149,9 @@ def test_recall_holds_during_an_upgrade_and_small_k_is_calibrated_after_it(
     import_groups(products, "l2", rows, groups)
     products.delete(np.flatnonzero(groups == 0).tolist())
 
+    cluster.stop()
+    cluster.start()
     for node_id in cluster.node_ids:
-        cluster.restart(node_id)
         products = cluster.get_collection("products", node_id)
         meter = RecallMeter(products, BruteForce("l2", rows), queries, 10, groups != 0)
         assert_reaches_target(meter, 0.8)

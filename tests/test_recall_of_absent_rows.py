@@ -114,8 +114,8 @@ def test_recall_holds_in_a_collection_that_the_previous_release_restored(
         run_client_command("backup", collection, tmp_path / "backup")
         collection.client.call("DELETE", collection.path)
         run_client_command("restore", collection, tmp_path / "backup")
-    for node_id in cluster.node_ids:
-        cluster.restart(node_id)
+    cluster.stop()
+    cluster.start()
 
     collection = cluster.get_collection("products")
     meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)

@@ -135,20 +135,6 @@ TEST_F(ClientCommandsTest, DrainSendsOneSessionWithEveryPoll) {
   EXPECT_THAT(RunCommand("node drain n1"), HasSubstr("holds no data"));
 }
 
-TEST_F(ClientCommandsTest, DrainOmitsTheSessionAfterAnOlderNodeRefusedIt) {
-  const auto has_session = [](const std::string& session_id) {
-    return testing::Property(&proto::NodeIntent::session_id, session_id);
-  };
-  EXPECT_CALL(service_, OpenNodeSession("n1")).WillOnce(Yield("s"));
-  EXPECT_CALL(service_, SetNodeState(has_session("s")))
-      .WillOnce(Yield(absl::InvalidArgumentError("unknown field 'session_id'")))
-      .WillRepeatedly(Yield(absl::InvalidArgumentError("a later request")));
-  EXPECT_CALL(service_, SetNodeState(has_session("")))
-      .Times(3)
-      .WillRepeatedly(Yield(NodeAssignments()));
-  EXPECT_THAT(RunCommand("node remove n1"), HasSubstr("holds no data"));
-}
-
 TEST_F(ClientCommandsTest, StatusSucceedsWhileACollectionIsUnavailable) {
   EXPECT_CALL(service_, DescribeCluster)
       .WillOnce(Return(ClusterDescription{

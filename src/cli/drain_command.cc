@@ -21,8 +21,8 @@ namespace json = boost::json;
 constexpr Duration kCallTimeout = 30s;
 constexpr Duration kPollInterval = 1s;
 
-// A query that began before the first call may still read from the node, and an
-// older release may assign it a log replica, so it must stay empty this long.
+// A query that began before the first call may still read from the node, so it
+// must stay empty this long.
 constexpr int kEmptyPollCount = 3;
 
 struct DrainArguments {
@@ -40,17 +40,18 @@ Task<absl::StatusOr<json::value>> ChangeNodeState(
   // The session keeps a poll or a retry from reverting a later change.
   json::object body = {{"node_id", arguments.node_id}};
   SIVF_CO_ASSIGN_OR_RETURN(
-      json::object session_fields,
-      co_await OpenSessionFields(*client, "/v1/cluster/node_sessions", body,
-                                 loop.GetTime() + kCallTimeout));
+      const std::string session_id,
+      co_await OpenSession(*client, "/v1/cluster/node_sessions", body,
+                           loop.GetTime() + kCallTimeout));
   body["state"] = arguments.state;
-  const HttpRequest request{"POST", "/v1/cluster/node_state"};
+  body["session_id"] = session_id;
+  const HttpRequest request{"POST", "/v1/cluster/node_state",
+                            json::serialize(body)};
   ProgressLine progress;
   for (int empty_count = 0;;) {
     SIVF_CO_ASSIGN_OR_RETURN(
         json::value node,
-        co_await CallInSession(*client, request, body, session_fields,
-                               loop.GetTime() + kCallTimeout));
+        co_await client->Call(request, loop.GetTime() + kCallTimeout));
     const uint64_t segment_count = GetCountField(node, "segment_count");
     const uint64_t log_count = GetCountField(node, "log_count");
     empty_count = segment_count + log_count == 0 ? empty_count + 1 : 0;

@@ -67,14 +67,9 @@ void PrintRecovery(const json::value& collection, bool is_complete) {
 // Returns an error if a failed attempt may have discarded data that the last
 // response does not report as its own.
 absl::Status CheckFailedAttempts(const json::value& collection) {
-  const json::value& losses = GetField(collection, "earlier_losses");
-  if (!losses.is_array()) {
-    return absl::UnavailableError(
-        "a failed attempt may have discarded data, which an older release does "
-        "not "
-        "record; see the warnings in the nodes' logs");
+  if (GetArrayField(collection, "earlier_losses").empty()) {
+    return absl::OkStatus();
   }
-  if (losses.get_array().empty()) return absl::OkStatus();
   return absl::UnavailableError(
       "a failed attempt of this command may have caused the losses that are "
       "reported for an earlier request");

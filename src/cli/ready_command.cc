@@ -25,11 +25,6 @@ absl::Status RunReady(const ReadyOptions& options) {
     auto response = loop.RunTask(client->Send(
         {"GET", options.checks_node_only ? "/readyz" : "/readyz?for=restart"},
         loop.GetTime() + kRequestTimeout));
-    // Nodes of 0.1.0 refuse unknown query parameters.
-    if (response.ok() && response->status_code == 400) {
-      response = loop.RunTask(
-          client->Send({"GET", "/readyz"}, loop.GetTime() + kRequestTimeout));
-    }
     SIVF_RETURN_IF_ERROR(ExtractBody(std::move(response)).status());
   }
   absl::PrintF("%s\n", options.prints_json ? R"({"ready":true})" : "ready");

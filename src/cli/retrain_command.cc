@@ -37,16 +37,16 @@ Task<absl::StatusOr<json::value>> RetrainCollection(
   json::object body = {{"wait", false}};
   if (arguments.list_count) body["list_count"] = *arguments.list_count;
   SIVF_CO_ASSIGN_OR_RETURN(
-      json::object session_fields,
-      co_await OpenSessionFields(*client, path + "/sessions", json::object(),
-                                 loop.GetTime() + kCallTimeout));
-  session_fields["sequence_number"] = 1;
-  session_fields["nonce"] = GenerateWriteNonce();
-  const HttpRequest request{"POST", path + "/train"};
+      const std::string session_id,
+      co_await OpenSession(*client, path + "/sessions", json::object(),
+                           loop.GetTime() + kCallTimeout));
+  body["session_id"] = session_id;
+  body["sequence_number"] = 1;
+  body["nonce"] = GenerateWriteNonce();
+  const HttpRequest request{"POST", path + "/train", json::serialize(body)};
   SIVF_CO_ASSIGN_OR_RETURN(
       const json::value job,
-      co_await CallInSession(*client, request, body, session_fields,
-                             loop.GetTime() + kCallTimeout));
+      co_await client->Call(request, loop.GetTime() + kCallTimeout));
   const std::string job_id = GetStringField(job, "job_id");
   ProgressLine progress;
   SIVF_CO_RETURN_IF_ERROR(

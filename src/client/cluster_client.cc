@@ -99,7 +99,6 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
   size_t index = SelectFirstIndex(options);
   Duration backoff = kInitialBackoff;
   absl::Status last_refusal;
-  size_t unsupported_count = 0;  // Of consecutive attempts.
   for (size_t attempt_count = 1;; ++attempt_count, ++index) {
     index %= clients_.size();
     // Shared, because an abandoned attempt may outlive this task.
@@ -116,14 +115,6 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     if (attempt_count <= kMaxDeadlineExtensionCount) deadline += *upload_time;
     const bool is_answered = response.ok();
     absl::StatusOr<std::string> body = ExtractBody(std::move(response));
-    const bool is_unsupported = options.is_unsupported != nullptr &&
-                                options.is_unsupported(body.status());
-    unsupported_count = is_unsupported ? unsupported_count + 1 : 0;
-    if (is_unsupported && unsupported_count < clients_.size()) {
-      body = absl::UnavailableError(
-          "an endpoint has an older release, which lacks this request, and the "
-          "others are unavailable");
-    }
     if (!IsRetryable(body.status().code())) {
       preferred_index_ = index;
       co_return body;

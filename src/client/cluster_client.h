@@ -31,9 +31,6 @@ struct CallOptions {
   bool excludes_upload_time = false;
   // Unless null, is set to true when the call repeats its request.
   bool* is_retried = nullptr;
-  // Unless null, recognizes an older release's refusal. The call moves on from
-  // it, and yields it once it is the latest answer of every endpoint.
-  bool (*is_unsupported)(const absl::Status&) = nullptr;
 };
 
 // Calls the public HTTP API of any of a cluster's nodes. Use it on its loop.

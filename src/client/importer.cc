@@ -215,7 +215,7 @@ class Importer {
       settings.replaced_job_id = FindRunningRestoreId(status);
       if (settings.replaced_job_id.empty()) break;
     }
-    co_return ExplainImportRefusal(status);
+    co_return status;
   }
 
   // Creates no collection until all checks have passed. The job of an existing
@@ -430,17 +430,6 @@ std::string FindRunningRestoreId(const absl::Status& status) {
   if (!absl::IsAlreadyExists(status) || offset == std::string_view::npos)
     return "";
   return std::string(message.substr(offset + kPrefix.size()));
-}
-
-absl::Status ExplainImportRefusal(const absl::Status& status) {
-  if (!absl::IsInvalidArgument(status) ||
-      !(absl::StrContains(status.message(), "require_unwritten") ||
-        absl::StrContains(status.message(), "restore_token"))) {
-    return status;
-  }
-  return absl::UnavailableError(
-      "a node has an older release, which cannot check the conditions of an "
-      "import; repeat the command once all nodes are upgraded");
 }
 
 absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,

@@ -77,12 +77,8 @@ struct ImportSettings {
   std::function<void(std::string_view)> report_progress;
 };
 
-// Returns the body of the request that creates the job of `settings`. Nodes of
-// older releases refuse it, because they would not enforce the job's rank.
+// Returns the body of the request that creates the job of `settings`.
 std::string EncodeImportRequest(const ImportSettings& settings);
-
-// Returns `status` of that request, with the remedy if an older node refused.
-absl::Status ExplainImportRefusal(const absl::Status& status);
 
 // Returns the ID of the running restore for which that request was refused with
 // `status`, or an empty string.

@@ -81,10 +81,8 @@ absl::StatusOr<json::value> CreateCollection(const ClusterEndpoints& endpoints,
 // compares its current ones with `expected`.
 absl::Status CheckCurrentSettings(const json::value& collection,
                                   json::object expected) {
-  // Release 0.1.0 lacks this setting, in its backups and in its responses.
-  if (!GetField(collection, "target_recall").is_null()) {
-    expected.emplace("target_recall", kDefaultTargetRecall);
-  }
+  // The backups of release 0.1.0 lack this setting.
+  expected.emplace("target_recall", kDefaultTargetRecall);
   std::vector<std::string> names;
   for (const auto& [name, value] : expected) {
     if (GetField(collection, name) != value) names.emplace_back(name);
@@ -130,7 +128,7 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
   }
   const absl::StatusOr<json::value> collection =
       CreateCollection(endpoints, collection_path, request);
-  SIVF_RETURN_IF_ERROR(ExplainImportRefusal(collection.status()));
+  SIVF_RETURN_IF_ERROR(collection.status());
   SIVF_RETURN_IF_ERROR(CheckCurrentSettings(*collection, body));
   return BackupReaders{std::move(centroids), std::move(rows)};
 }
@@ -168,7 +166,7 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       if (absl::IsAlreadyExists(job.status())) {
         SIVF_RETURN_IF_ERROR(lookup.status());
       }
-      SIVF_RETURN_IF_ERROR(ExplainImportRefusal(job.status()));
+      SIVF_RETURN_IF_ERROR(job.status());
       job_id = GetStringField(*job, "job_id");
     }
   }

@@ -10,19 +10,12 @@
 
 namespace sivf {
 
-// Posts `body` to `path`, and yields an object with the `session_id`. It is
-// empty if the node has an older release, which lacks this kind of session.
-Task<absl::StatusOr<boost::json::object>> OpenSessionFields(
-    ClusterClient& client, std::string path, boost::json::object body,
-    MonotonicTime deadline, CallOptions options = {});
-
-// Sends `request` with `body` and `session_fields`. If a node of an older
-// release refuses the latter, clears them and repeats the call: later calls in
-// the session would take that call's change for another client's.
-Task<absl::StatusOr<boost::json::value>> CallInSession(
-    ClusterClient& client, HttpRequest request, boost::json::object body,
-    boost::json::object& session_fields, MonotonicTime deadline,
-    CallOptions options = {});
+// Posts `body` to `path`, and yields the `session_id`.
+Task<absl::StatusOr<std::string>> OpenSession(ClusterClient& client,
+                                              std::string path,
+                                              boost::json::object body,
+                                              MonotonicTime deadline,
+                                              CallOptions options = {});
 
 // Creates the collection at `collection_path` unless it exists, and yields its
 // description. No attempt creates it again after a later drop.
@@ -32,7 +25,6 @@ Task<absl::StatusOr<boost::json::value>> CreateCollectionOnce(
     CallOptions options = {});
 
 // Drops the collection at `collection_path`, and none that is created later.
-// Passes over the endpoints whose release lacks the sessions of drops.
 Task<absl::Status> DropCollectionOnce(ClusterClient& client,
                                       std::string collection_path,
                                       MonotonicTime deadline);

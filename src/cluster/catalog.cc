@@ -99,7 +99,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     }
     if (const auto* existing = view_.FindCollection(entry.name())) {
       entry = *existing;
-      // A log starts only after its entry is saved, except on older releases.
+      // A log starts only after its entry is saved.
       if (replaced_revision.has_value() ||
           !copy_.IsLogStarted(entry.collection_id())) {
         proto::CatalogFile change;
@@ -148,7 +148,6 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
             ? next_collection_id_++
             : unused_collection_ids_.extract(unused_collection_ids_.begin())
                   .value());
-    entry.set_min_state_version(GetCommonStateVersion(view_));
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
       entry.add_initial_directory_ids(GetRegisteredDirectoryId(view_, node_id));

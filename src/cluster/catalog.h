@@ -239,13 +239,6 @@ class Catalog {
   void UpdateView();
   Task<> RepairStore();
 
-  // Records the end of an upgrade in the copy. A node that has seen no older
-  // member first asks the others, which may know one that the store has lost.
-  void RaiseMinStateVersions(const ClusterView& stored_view);
-
-  // Writes each min_state_version that is higher in the copy than in the store.
-  Task<> StoreMinStateVersions();
-
   // Serves another node; see CatalogSyncRequest.
   Task<absl::StatusOr<proto::CatalogSyncResponse>> SynchronizeCopy(
       proto::CatalogSyncRequest request, MonotonicTime deadline);
@@ -336,9 +329,6 @@ class Catalog {
   bool has_view_ = false;
   std::deque<CatalogCopy::Repair> repairs_;  // Those not attempted yet.
   bool is_store_current_ = false;  // Whether the last merge needed no repair.
-  bool is_confirming_state_versions_ = false;
-  bool are_state_versions_confirmed_ = false;
-  bool is_storing_state_versions_ = false;
   int64_t merged_revision_ = 0;
 
   // These count the changes of `copy_`.
@@ -360,8 +350,6 @@ class Catalog {
   // Whether the next confirmation needs GetRestorationQuorumSize voters.
   bool is_store_emptied_ = false;
   bool has_read_store_ = false;
-  bool is_new_node_ =
-      false;  // Neither the store nor the copy knew it at first.
   bool awaits_initial_completeness_ = false;
   bool is_confirming_ = false;
   absl::Status completeness_;

@@ -85,18 +85,6 @@ bool HasChange(const proto::CatalogFile& file,
          });
 }
 
-uint32_t GetCommonStateVersion(const ClusterView& view) {
-  constexpr uint32_t kMinRecordedVersion = 2;
-  std::optional<uint32_t> common_version;
-  for (const auto& [node_id, member] : view.members) {
-    if (!member.MayRun()) continue;
-    const uint32_t version = member.registration.state_version();
-    if (version < kMinRecordedVersion) return 0;
-    common_version = std::min(common_version.value_or(version), version);
-  }
-  return common_version.value_or(0);
-}
-
 CatalogCopy::CatalogCopy(const proto::CatalogFile& file)
     : dropped_ids_(file.dropped_ids()),
       started_log_ids_(file.started_log_ids().begin(),
@@ -156,10 +144,6 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
       lost_generations_[node_id] =
           std::max(GetLostGeneration(node_id), known.generation());
     }
-    if (!known.node_id().empty()) {
-      lowest_replaced_version_ =
-          std::min(lowest_replaced_version_, known.state_version());
-    }
     known = member.registration;
   }
   MergeIntents(stored, repairs);
@@ -176,80 +160,11 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
 void CatalogCopy::CompleteView(ClusterView& view) const {
   view.collections = collections_;
   view.dropped_ids = dropped_ids_;
-  for (const auto& [id, entry] : collections_) {
-    view.min_state_version =
-        std::max(view.min_state_version, entry.min_state_version());
-  }
-  CompleteMembers(view);
-}
-
-void CatalogCopy::CompleteMembers(ClusterView& view) const {
   for (const auto& [node_id, registration] : members_) {
     Member& member = view.members[node_id];
     member.registration = registration;
     member.state = GetIntent(node_id).state();
-    // The registration of a node that is down may predate its upgrade, if the
-    // store was rolled back.
-    member.is_incompatible =
-        member.is_live && registration.state_version() < view.min_state_version;
   }
-}
-
-uint32_t CatalogCopy::GetMaxStateVersion() const {
-  uint32_t max_version = 0;
-  for (const auto& [node_id, registration] : members_) {
-    max_version = std::max(max_version, registration.state_version());
-  }
-  return max_version;
-}
-
-bool CatalogCopy::HasSeenUpgrade() const {
-  uint32_t min_version = lowest_replaced_version_;
-  for (const auto& [node_id, registration] : members_) {
-    min_version = std::min(min_version, registration.state_version());
-  }
-  return min_version < GetMaxStateVersion();
-}
-
-bool CatalogCopy::RaiseMinStateVersions(const ClusterView& stored_view) {
-  const uint32_t max_version = GetMaxStateVersion();
-  // Outside an upgrade, this spares each merge a copy of the members.
-  if (std::ranges::all_of(collections_, [&](const auto& entry) {
-        return entry.second.min_state_version() >= max_version;
-      })) {
-    return false;
-  }
-  ClusterView view = stored_view;
-  CompleteMembers(view);
-  const uint32_t version = GetCommonStateVersion(view);
-  // After a loss, the store may regain a collection before its nodes register.
-  const auto is_known = [this](const NodeId& node_id) {
-    return HasMember(node_id) ||
-           GetIntent(node_id).state() == proto::NodeIntent::REMOVED;
-  };
-  bool is_raised = false;
-  for (auto& [id, entry] : collections_) {
-    if (entry.min_state_version() < version &&
-        std::ranges::all_of(entry.initial_log_node_ids(), is_known)) {
-      entry.set_min_state_version(version);
-      is_raised = true;
-    }
-  }
-  return is_raised;
-}
-
-std::optional<proto::CatalogEntry> CatalogCopy::FindUnstoredStateVersion(
-    const StoredCluster& stored) const {
-  for (const auto& [entry, key] : stored.name_keys) {
-    const auto known = collections_.find(entry.collection_id());
-    if (known != collections_.end() &&
-        known->second.min_state_version() > entry.min_state_version()) {
-      proto::CatalogEntry raised = entry;
-      raised.set_min_state_version(known->second.min_state_version());
-      return raised;
-    }
-  }
-  return std::nullopt;
 }
 
 proto::NodeIntent CatalogCopy::GetIntent(const NodeId& node_id) const {
@@ -275,10 +190,7 @@ void CatalogCopy::MergeCollections(const StoredCluster& stored) {
           collections_.try_emplace(entry.collection_id(), entry).first->second;
       const uint64_t recovery_count =
           std::max(known.recovery_count(), entry.recovery_count());
-      const uint32_t min_state_version =
-          std::max(known.min_state_version(), entry.min_state_version());
       if (!entry.former_name().empty()) known = entry;
-      known.set_min_state_version(min_state_version);
       known.set_recovery_count(recovery_count);
     }
   }

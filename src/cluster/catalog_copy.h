@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
 
 #include "cluster/cluster_keys.h"
@@ -18,10 +17,6 @@ bool HasDrops(const proto::CatalogFile& file,
               const proto::DroppedIdRanges& drops);
 bool HasChange(const proto::CatalogFile& file,
                const proto::CatalogFile& change);
-
-// Returns the lowest state version of the members that may run, or 0 if that is
-// below 2, since the logs do not distinguish the callers of those versions.
-uint32_t GetCommonStateVersion(const ClusterView& view);
 
 // Everything that one node has seen of the catalog. A collection only advances,
 // from created to renamed to dropped, so the copies of all nodes and the store
@@ -47,18 +42,6 @@ class CatalogCopy {
 
   // Adds the collections, intents and lost members to StoredCluster::view.
   void CompleteView(ClusterView& view) const;
-
-  // Raises the min_state_version of each collection to the members' common one.
-  // Takes the view of the last merged StoredCluster. Returns whether one rose.
-  bool RaiseMinStateVersions(const ClusterView& stored_view);
-
-  // Returns whether a member has had a lower state version than one has now.
-  bool HasSeenUpgrade() const;
-
-  // Returns an entry of `stored` with the higher min_state_version of this
-  // copy.
-  std::optional<proto::CatalogEntry> FindUnstoredStateVersion(
-      const StoredCluster& stored) const;
 
   bool HasMember(const NodeId& node_id) const {
     return members_.contains(node_id);
@@ -95,8 +78,6 @@ class CatalogCopy {
   }
 
  private:
-  uint32_t GetMaxStateVersion() const;
-  void CompleteMembers(ClusterView& view) const;
   void MergeCollections(const StoredCluster& stored);
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
   void MergeVoters(const StoredCluster& stored);
@@ -110,8 +91,6 @@ class CatalogCopy {
   std::map<NodeId, uint64_t> lost_generations_;
   std::map<NodeId, proto::NodeIntent> intents_;
   proto::VoterSet voters_;
-  // The lowest state version of a registration that a merge has replaced.
-  uint32_t lowest_replaced_version_ = UINT32_MAX;
 };
 
 }  // namespace sivf

@@ -71,53 +71,5 @@ TEST(CatalogCopyTest, NoFlippedBitInTheStoreDropsALiveCollection) {
   }
 }
 
-KeyValue MakeMemberKey(const NodeId& node_id, uint32_t state_version) {
-  proto::NodeRegistration registration;
-  registration.set_node_id(node_id);
-  registration.set_state_version(state_version);
-  return {MakeClusterKey(KeyKind::kMember, node_id),
-          SerializeMessage(registration).value()};
-}
-
-ClusterView MergeKeys(CatalogCopy& copy, const std::vector<KeyValue>& keys) {
-  StoredCluster stored = ParseStoredCluster(keys);
-  copy.Merge(stored);
-  copy.RaiseMinStateVersions(stored.view);
-  copy.CompleteView(stored.view);
-  return stored.view;
-}
-
-TEST(CatalogCopyTest, KeepsTheEndOfAnUpgradeAcrossARestartAndARollback) {
-  const std::vector<KeyValue> mixed_keys = {
-      MakeCollectionKey(1, "items", /*is_dropped=*/false),
-      MakeMemberKey("n0", 2), MakeMemberKey("n1", 1)};
-  CatalogCopy copy;
-  EXPECT_EQ(MergeKeys(copy, mixed_keys).min_state_version, 0);
-  std::vector<KeyValue> upgraded_keys = mixed_keys;
-  upgraded_keys.back() = MakeMemberKey("n1", 2);
-  EXPECT_EQ(MergeKeys(copy, upgraded_keys).min_state_version, 2);
-
-  CatalogCopy restarted(copy.ToProto());
-  const ClusterView view = MergeKeys(restarted, mixed_keys);
-  EXPECT_EQ(view.min_state_version, 2);
-  EXPECT_TRUE(view.members.at("n1").IsActive());
-  EXPECT_TRUE(restarted.FindUnstoredStateVersion(ParseStoredCluster(mixed_keys))
-                  .has_value());
-}
-
-TEST(CatalogCopyTest, EndsNoUpgradeBeforeTheLogHostsHaveRegistered) {
-  proto::CatalogEntry entry;
-  entry.set_collection_id(1);
-  entry.set_name("items");
-  entry.add_initial_log_node_ids("n1");
-  std::vector<KeyValue> keys = {{MakeClusterKey(KeyKind::kName, "items"),
-                                 SerializeMessage(entry).value()},
-                                MakeMemberKey("n0", 2)};
-  CatalogCopy copy;
-  EXPECT_EQ(MergeKeys(copy, keys).min_state_version, 0);
-  keys.push_back(MakeMemberKey("n1", 2));
-  EXPECT_EQ(MergeKeys(copy, keys).min_state_version, 2);
-}
-
 }  // namespace
 }  // namespace sivf

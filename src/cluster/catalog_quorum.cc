@@ -27,8 +27,7 @@ absl::Status Catalog::MakeUnconfirmedError(const std::string& node_ids) {
 std::vector<CatalogQuorum> Catalog::ListQuorums(
     const CopyCountRule& get_required_count, size_t max_member_count) const {
   std::vector<CatalogQuorum> quorums;
-  for (auto& node_ids :
-       ListVoterGroups(view_, copy_.GetVoters(), loss_count_ > 0)) {
+  for (auto& node_ids : ListVoterGroups(view_, copy_.GetVoters())) {
     // The operator has removed the whole group.
     if (node_ids.empty()) continue;
     const size_t required_count = get_required_count(node_ids);
@@ -163,8 +162,7 @@ void Catalog::DetectEmptiedStore() {
       voters.version() == 0) {
     return;
   }
-  for (const auto& node_ids :
-       ListVoterGroups(view_, voters, /*has_detected_loss=*/true)) {
+  for (const auto& node_ids : ListVoterGroups(view_, voters)) {
     for (const NodeId& id : node_ids) {
       is_store_emptied_ |= !HasStoredRegistration(id);
     }
@@ -277,11 +275,6 @@ Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
   for (const NodeId& node_id : node_ids) {
     // The store may have lost the registration of a voter.
     if (!view_.members.contains(node_id)) continue;
-    const Member& member = view_.members.at(node_id);
-    if (!member.registration.keeps_catalog_copy()) {
-      if (member.is_live) round->succeeded_ids.insert(node_id);
-      continue;
-    }
     ++round->pending_count;
     Spawn(loop_,
           context_.GetRpc().Call(node_id, kSynchronizeCopy, request, deadline),

@@ -18,16 +18,6 @@ constexpr Duration kPollInterval = 200ms;
 // must not make them all unready.
 constexpr Duration kAdmissionGracePeriod = 5s;
 
-// Nodes of release 0.1.0 cannot confirm a change.
-bool HasMemberWithoutCopy(const CatalogCopy& copy) {
-  ClusterView view;
-  copy.CompleteView(view);
-  return std::ranges::any_of(view.members, [](const auto& entry) {
-    return entry.second.state != proto::NodeIntent::REMOVED &&
-           !entry.second.registration.keeps_catalog_copy();
-  });
-}
-
 }  // namespace
 
 absl::Status Catalog::CheckAdmission() const {
@@ -72,7 +62,7 @@ bool Catalog::ReviewCopy(CatalogReview& review, const StoredCluster& stored) {
       copy_.RevokeDrop(id);
       revocable_drop_ids_.Remove(id);
     }
-    if (verdict.are_drops_confirmed || HasMemberWithoutCopy(copy_)) {
+    if (verdict.are_drops_confirmed) {
       review_.reset();
       return true;
     }
@@ -141,7 +131,6 @@ void Catalog::UpdateView() {
   if (!std::exchange(has_read_store_, true) &&
       !stored.view.members.contains(node_id)) {
     awaits_initial_completeness_ = true;
-    is_new_node_ = !copy_.HasMember(node_id);
     Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
           [this](const absl::Status& /*status*/) {
             awaits_initial_completeness_ = false;
@@ -158,8 +147,7 @@ void Catalog::UpdateView() {
   if (!review_.has_value() && is_store_current_ &&
       !CatalogCopy(copy_).Merge(stored).empty()) {
     // A store in which this process has registered is that of its cluster.
-    StartReview(/*is_trusted=*/claim == ClaimState::kStored ||
-                HasMemberWithoutCopy(copy_));
+    StartReview(/*is_trusted=*/claim == ClaimState::kStored);
     // This process has observed the loss, even if it must await its admission.
     await_all_members();
   }
@@ -189,9 +177,6 @@ void Catalog::UpdateView() {
   std::erase_if(awaited_node_ids_,
                 [&](const NodeId& id) { return stored.view.IsLive(id); });
   merged_revision_ = mirror_.GetRevision();
-  if (is_store_current_) RaiseMinStateVersions(stored.view);
-  const bool has_unstored_state_version =
-      copy_.FindUnstoredStateVersion(stored).has_value();
   view_ = std::move(stored.view);
   copy_.CompleteView(view_);
   ++change_count_;
@@ -199,10 +184,6 @@ void Catalog::UpdateView() {
   DetectEmptiedStore();
   changed_.NotifyAll();
   if (has_view_) publish_view_(view_);
-  if (has_unstored_state_version &&
-      !std::exchange(is_storing_state_versions_, true)) {
-    Spawn(loop_, StoreMinStateVersions());
-  }
 }
 
 Task<> Catalog::RepairStore() {

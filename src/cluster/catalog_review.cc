@@ -227,8 +227,7 @@ absl::StatusOr<CatalogReview::DropOutcome> CatalogReview::DecideDrop(
   }
   // Any live node may be the one that can refute the drop.
   for (const NodeId& peer_id : peer_ids_) {
-    if (view.IsLive(peer_id) && !peer_copies_.contains(peer_id) &&
-        view.members.at(peer_id).registration.keeps_catalog_copy()) {
+    if (view.IsLive(peer_id) && !peer_copies_.contains(peer_id)) {
       return absl::FailedPreconditionError(absl::StrFormat(
           "etcd lacks %s, and the live node %s has not responded", change,
           peer_id));

@@ -59,12 +59,6 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
     RecordDirectoryIds(view_, next);
     return next;
   }
-  if (voters.version() == 0 &&
-      std::ranges::any_of(view_.members, [](const auto& entry) {
-        return entry.second.MayRun() && !SupportsVoterSet(entry.second);
-      })) {
-    return std::nullopt;
-  }
   const std::vector<NodeId> node_ids = SelectVoterIds(view_, voters, absences);
   next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
   RecordDirectoryIds(view_, next);
@@ -74,7 +68,7 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
     return std::nullopt;
   }
   const std::vector<NodeId> previous_ids =
-      ListVoterGroups(view_, voters, loss_count_ > 0).front();
+      ListVoterGroups(view_, voters).front();
   next.mutable_previous_node_ids()->Add(previous_ids.begin(),
                                         previous_ids.end());
   RecordDirectoryIds(view_, next);
@@ -115,7 +109,7 @@ Task<absl::Status> Catalog::RemoveDrainingVoter(NodeId node_id,
                                        deadline);
     }
     std::optional<proto::VoterSet> next = PlanVoterChange({});
-    // The cluster has an older release, or no member that could succeed it.
+    // The cluster has no member that could succeed it.
     if (!next.has_value()) break;
     if (loop_.GetTime() >= deadline) {
       co_return absl::UnavailableError(absl::StrFormat(

@@ -7,9 +7,11 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "base/state_version.h"
 #include "cluster/catalog.h"
 #include "cluster/cluster_keys.h"
 #include "cluster/registration_claim.h"
+#include "cluster/release_check.h"
 #include "cluster/store_mirror.h"
 #include "rpc/serialization.h"
 
@@ -24,16 +26,6 @@ constexpr Duration kLeaseRenewalInterval = 500ms;
 // request, or an empty one.
 constexpr Method<proto::NodeRegistration, proto::NodeRegistration>
     kGetRegistration{{201}};
-
-// Returns a log host of release 0.1.0, or an empty ID.
-NodeId FindLegacyLogHost(const ClusterView& view) {
-  for (const auto& [node_id, member] : view.members) {
-    if (member.MayRunFirstRelease() && member.registration.is_log_replica()) {
-      return node_id;
-    }
-  }
-  return "";
-}
 
 class StoreBackedDirectory final : public ClusterDirectory {
  public:
@@ -102,12 +94,15 @@ class StoreBackedDirectory final : public ClusterDirectory {
     claim_.SetDirectoryId(catalog_.GetDirectoryId());
     claim_.SupersedeGeneration(catalog_.GetLostGeneration());
     const NodeId& node_id = registration_.node_id();
+    if (!claim_.IsClaimed()) {
+      release_status_ = CheckReleases(stored, node_id);
+      if (!release_status_.ok()) return Catalog::ClaimState::kRefused;
+    }
     const auto member = stored.members.find(node_id);
     StopOnError(claim_.HandleStoredRegistration(
         member == stored.members.end() ? proto::NodeRegistration()
                                        : member->second.registration,
-        stored.IsLive(node_id), catalog_.GetSavedGeneration(),
-        FindLegacyLogHost(stored)));
+        stored.IsLive(node_id), catalog_.GetSavedGeneration()));
     // Nodes that review their catalog files find each other by registrations.
     state_changed_.NotifyAll();
     if (!claim_.IsClaimed()) return Catalog::ClaimState::kRefused;
@@ -143,7 +138,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
           !(co_await mirror_.Refresh(now + 2 * kLeaseRenewalInterval)).ok()) {
         refusal_time = MonotonicTime::max();
       } else if (now >= refusal_time && !claim_.IsClaimed()) {
-        co_return StopOnError(claim_.MakeRefusal());
+        co_return StopOnError(release_status_.ok() ? claim_.MakeRefusal()
+                                                   : release_status_);
       } else {
         refusal_time = std::min(refusal_time, now + kMaxAbandonedLeaseDuration);
       }
@@ -216,17 +212,6 @@ class StoreBackedDirectory final : public ClusterDirectory {
     }
   }
 
-  // A node of an older release may be refused the logs, and never
-  // resigns for that reason.
-  bool NeedsNewController() const {
-    const auto member = view_->members.find(view_->controller_node_id);
-    if (member == view_->members.end())
-      return view_->controller_node_id.empty();
-    return member->second.IsRemovedOrIncompatible() &&
-           member->second.registration.state_version() <
-               registration_.state_version();
-  }
-
   // Returns the next write that the store needs from this node, if any.
   std::optional<Write> FindMissingWrite() const {
     if (!claim_.IsClaimed() || is_stopped_) return std::nullopt;
@@ -240,7 +225,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
           {MakeClusterKey(KeyKind::kLiveness, node_id), holder, lease_id_});
       const NodeId& controller = view_->controller_node_id;
       if (registration_.is_controller() &&
-          (controller == node_id || (NeedsNewController() && is_candidate_))) {
+          (controller == node_id || (controller.empty() && is_candidate_))) {
         // A holder without a node ID starts an election.
         writes.push_back(
             {MakeClusterKey(KeyKind::kController, ""),
@@ -281,6 +266,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
   const std::function<void(const absl::Status&)> stop_process_;
   RegistrationClaim claim_;
   const proto::NodeRegistration& registration_;  // That of `claim_`.
+  absl::Status release_status_;  // The last result of CheckReleases.
   bool is_stopped_ = false;
   std::deque<std::function<void()>> subscribers_;
 
@@ -311,7 +297,7 @@ bool ClusterView::IsLive(const NodeId& node_id) const {
 
 std::unique_ptr<ClusterDirectory> ClusterDirectory::Start(
     const NodeContext& context, proto::NodeRegistration registration) {
-  registration.set_keeps_catalog_copy(true);
+  registration.set_state_version(kStateVersion);
   return std::make_unique<StoreBackedDirectory>(context,
                                                 std::move(registration));
 }

@@ -18,20 +18,15 @@ class Catalog;
 
 struct Member {
   proto::NodeRegistration registration;
-  // Whether the node's lease is unexpired. A hint for placement, never a
-  // condition of safety.
+  // Whether the node's lease is unexpired and its state version is
+  // kStateVersion. A hint for placement, never a condition of safety.
   bool is_live = false;
+  // Whether its lease is unexpired and its state version is another one.
+  bool runs_other_release = false;
   proto::NodeIntent::State state = proto::NodeIntent::ACTIVE;
-  // Whether the node is live with a release below the view's min_state_version.
-  // The other nodes refuse it the logs.
-  bool is_incompatible = false;
 
-  bool IsActive() const {
-    return state == proto::NodeIntent::ACTIVE && !is_incompatible;
-  }
-  bool IsRemovedOrIncompatible() const {
-    return state == proto::NodeIntent::REMOVED || is_incompatible;
-  }
+  bool IsActive() const { return state == proto::NodeIntent::ACTIVE; }
+  bool IsRemoved() const { return state == proto::NodeIntent::REMOVED; }
 
   // Return whether the node may receive segments or log replicas.
   bool AcceptsSegments() const {
@@ -42,11 +37,7 @@ struct Member {
   }
 
   // A node that is down may return, unless it is removed.
-  bool MayRun() const { return is_live || state != proto::NodeIntent::REMOVED; }
-  // Returns whether a process of release 0.1.0 may run as this node.
-  bool MayRunFirstRelease() const {
-    return MayRun() && !registration.keeps_catalog_copy();
-  }
+  bool MayRun() const { return is_live || !IsRemoved(); }
 };
 
 // The cluster's membership and catalog at one revision of the store.
@@ -60,8 +51,7 @@ struct ClusterView {
   std::map<CollectionId, proto::CatalogEntry> collections;  // Not dropped.
   // Only this permits deleting a collection's data; its absence above does not.
   DroppedIds dropped_ids;
-  NodeId controller_node_id;       // Empty during an election.
-  uint32_t min_state_version = 0;  // The highest in `collections`.
+  NodeId controller_node_id;  // Empty during an election.
 };
 
 // Registers this node, maintains its lease, takes part in the controller
@@ -69,7 +59,8 @@ struct ClusterView {
 // transport. While the store is unavailable, the last view remains. Use it on
 // the node's event loop.
 //
-// There is no view while another process with this node's ID keeps its lease.
+// There is no view while another process with this node's ID keeps its lease,
+// or while CheckReleases fails.
 // Calls NodeContext::stop_process if that lasts, or once this one is replaced.
 class ClusterDirectory {
  public:

@@ -16,22 +16,17 @@ namespace {
 
 using absl::StatusCode;
 
-// Every node but the last may become the controller. The state version of node
-// `older_index` is below that of the others.
+// Every node but the last may become the controller.
 class DirectoryCluster : public SimulatedCluster {
  public:
-  explicit DirectoryCluster(uint64_t seed = 1, size_t node_count = 3,
-                            std::optional<size_t> older_index = {})
+  explicit DirectoryCluster(uint64_t seed = 1, size_t node_count = 3)
       : SimulatedCluster(
             seed, node_count,
-            [node_count, older_index](size_t node_index,
-                                      const NodeContext& context) {
+            [node_count](size_t node_index, const NodeContext& context) {
               proto::NodeRegistration registration;
               registration.set_node_id(context.node_id);
               registration.set_rpc_address(GetAddress(node_index));
               registration.set_is_controller(node_index + 1 < node_count);
-              registration.set_state_version(
-                  older_index.value_or(node_index) == node_index ? 0 : 1);
               return ClusterDirectory::Start(context, registration);
             }) {
     RunFor(1s);
@@ -113,22 +108,6 @@ TEST(ClusterDirectoryTest, ElectsAnotherControllerAfterALeaseExpires) {
   cluster.ResumeNode(paused);
   cluster.RunFor(1s);
   cluster.ExpectConvergence();
-}
-
-TEST(ClusterDirectoryTest, ReplacesARemovedControllerOfAnOlderRelease) {
-  DirectoryCluster cluster(/*seed=*/1, /*node_count=*/3, /*older_index=*/0);
-  cluster.PauseNode(1);
-  cluster.RunFor(4s);
-  cluster.ResumeNode(1);
-  cluster.RunFor(2s);
-  ASSERT_EQ(cluster.GetControllerIndex(), 0);
-  proto::NodeIntent intent;
-  intent.set_node_id(cluster.GetNodeId(0));
-  intent.set_state(proto::NodeIntent::REMOVED);
-  ASSERT_OK(cluster.RunTask(2, cluster.GetDirectory(2).GetCatalog().SetIntent(
-                                   intent, cluster.GetDeadline(2))));
-  cluster.RunFor(2s);
-  EXPECT_EQ(cluster.GetControllerIndex(), 1);
 }
 
 TEST(ClusterDirectoryTest, DelayedCreationDoesNotRecreateADroppedCollection) {

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/logging.h"
+#include "base/state_version.h"
 #include "rpc/rpc.h"
 
 namespace sivf {
@@ -111,7 +112,14 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
     }
   }
   for (auto& [node_id, member] : view.members) {
-    member.is_live = live_node_ids.contains(node_id);
+    const bool has_lease = live_node_ids.contains(node_id);
+    member.is_live =
+        has_lease && member.registration.state_version() == kStateVersion;
+    member.runs_other_release = has_lease && !member.is_live;
+    // No node of this release can reach that controller.
+    if (member.runs_other_release && node_id == view.controller_node_id) {
+      view.controller_node_id.clear();
+    }
   }
   return stored;
 }

@@ -31,10 +31,8 @@ RegistrationClaim::RegistrationClaim(proto::NodeRegistration registration,
 
 absl::Status RegistrationClaim::HandleStoredRegistration(
     const proto::NodeRegistration& stored, bool is_live,
-    uint64_t saved_generation, std::string legacy_node_id) {
+    uint64_t saved_generation) {
   stored_rpc_address_ = stored.rpc_address();
-  legacy_node_id_ =
-      !is_live && stored.is_log_replica() ? std::move(legacy_node_id) : "";
   if (stored.incarnation_id() == registration_.incarnation_id()) {
     was_stored_ = true;
     return absl::OkStatus();
@@ -43,7 +41,7 @@ absl::Status RegistrationClaim::HandleStoredRegistration(
   const bool follows_stored =
       !was_stored_ && HasEnded(stored, registration_, is_live);
   follows_ended_process_ |= follows_stored;
-  if (follows_stored || (!IsClaimed() && !is_live && legacy_node_id_.empty())) {
+  if (follows_stored || (!IsClaimed() && !is_live)) {
     // A new data directory replaces one also at the same address.
     const bool is_takeover =
         stored.generation() > 0 && (!follows_stored || saved_generation == 0);
@@ -75,14 +73,6 @@ absl::Status RegistrationClaim::CheckNotReplaced(
 }
 
 absl::Status RegistrationClaim::MakeRefusal() const {
-  if (!legacy_node_id_.empty()) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "node %s last ran at %s, and that process cannot be fenced while node "
-        "%s has release 0.1.0; use that address, finish the upgrade first, or "
-        "give this process another --node-id and run `sivf node remove %s`",
-        registration_.node_id(), stored_rpc_address_, legacy_node_id_,
-        registration_.node_id()));
-  }
   return absl::AlreadyExistsError(absl::StrFormat(
       "node %s is already running at %s; stop that process, or give this one "
       "another --node-id",

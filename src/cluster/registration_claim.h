@@ -22,13 +22,9 @@ class RegistrationClaim {
   //
   // The claim also exceeds `saved_generation`, that of the data directory's
   // previous process, whose registration a restored store may contain again.
-  //
-  // `legacy_node_id` is a log host of release 0.1.0, or empty. That release
-  // counts any process of a node in its quorums, so a log host's ID is then
-  // claimed only from a process that has ended.
   absl::Status HandleStoredRegistration(const proto::NodeRegistration& stored,
-                                        bool is_live, uint64_t saved_generation,
-                                        std::string legacy_node_id);
+                                        bool is_live,
+                                        uint64_t saved_generation);
 
   // Makes the claim a takeover from a predecessor with `generation`, whose
   // registration the store has lost. Ignores 0.
@@ -60,7 +56,6 @@ class RegistrationClaim {
  private:
   proto::NodeRegistration registration_;
   std::string stored_rpc_address_;
-  std::string legacy_node_id_;  // Empty unless it prevents a takeover.
   bool was_stored_ = false;
   bool has_stored_predecessor_ = false;
   bool follows_ended_process_ = false;

@@ -15,12 +15,10 @@ TEST(RegistrationClaimTest, EqualAddressOnAnotherMachineAwaitsTheLease) {
     stored.set_generation(1);
     RegistrationClaim claim(own, /*incarnation_id=*/7);
     ASSERT_OK(claim.HandleStoredRegistration(stored, /*is_live=*/true,
-                                             /*saved_generation=*/1,
-                                             /*legacy_node_id=*/""));
+                                             /*saved_generation=*/1));
     EXPECT_EQ(claim.IsClaimed(), is_same_machine);
     ASSERT_OK(claim.HandleStoredRegistration(stored, /*is_live=*/false,
-                                             /*saved_generation=*/1,
-                                             /*legacy_node_id=*/""));
+                                             /*saved_generation=*/1));
     EXPECT_TRUE(claim.IsEffective());
     EXPECT_FALSE(claim.IsReplacement());
   }

@@ -86,13 +86,6 @@ Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
       MonotonicTime::max());
 }
 
-// Release 0.1.0 learns of a drop only from its tombstone.
-bool HasLegacyMember(const ClusterView& view) {
-  return std::ranges::any_of(view.members, [](const auto& entry) {
-    return entry.second.MayRunFirstRelease();
-  });
-}
-
 }  // namespace
 
 Task<absl::Status> DeletePlaceholders(const NodeContext& context,
@@ -117,7 +110,6 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
     }
     const int64_t revision = mirror.GetRevision();
     const StoredCluster stored = ParseStoredCluster(mirror.GetEntries());
-    if (HasLegacyMember(stored.view)) continue;
     std::vector<KeyValue> folded_keys = ListFoldedKeys(stored);
     // Only a placeholder that outlasts a sweep interval is abandoned.
     if (is_sweep_due) {

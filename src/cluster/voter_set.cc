@@ -101,14 +101,11 @@ std::vector<NodeId> SelectQuorumNodeIds(
   return {selected_ids.begin(), selected_ids.end()};
 }
 
-std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
-                                                 const proto::VoterSet& voters,
-                                                 bool has_detected_loss) {
+std::vector<std::vector<NodeId>> ListVoterGroups(
+    const ClusterView& view, const proto::VoterSet& voters) {
   if (voters.version() == 0) {
-    return {SelectMemberIds(view, [&](const NodeId&, const Member& member) {
-      return member.is_live ||
-             (HasActiveRole(member) &&
-              (has_detected_loss || SupportsVoterSet(member)));
+    return {SelectMemberIds(view, [](const NodeId&, const Member& member) {
+      return member.is_live || HasActiveRole(member);
     })};
   }
   std::vector<std::vector<NodeId>> groups;

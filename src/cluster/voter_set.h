@@ -38,20 +38,13 @@ std::vector<NodeId> ListMissingNodeIds(const CatalogQuorum& quorum,
 std::vector<NodeId> SelectQuorumNodeIds(
     const ClusterView& view, const std::vector<CatalogQuorum>& quorums);
 
-// Returns false for an older release, which records no directory either.
-inline bool SupportsVoterSet(const Member& member) {
-  return member.registration.directory_id() != 0;
-}
-
 // Returns the groups that must each have a quorum: two during a change of
 // `voters`, or else one. Omits the nodes that are removed and down.
 //
 // Before the first VoterSet, the group has the live members and the active
-// ones with a role. As in its own release, an older node that is down then
-// counts only if `has_detected_loss`.
+// ones with a role.
 std::vector<std::vector<NodeId>> ListVoterGroups(const ClusterView& view,
-                                                 const proto::VoterSet& voters,
-                                                 bool has_detected_loss);
+                                                 const proto::VoterSet& voters);
 
 // The members whose leases have expired.
 struct Absences {

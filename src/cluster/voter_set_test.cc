@@ -45,12 +45,10 @@ TEST(VoterSetTest, AbsentVotersLeaveOnlyAsNeededUntilTheyAreLost) {
               ElementsAre("n4", "n5", "n6"));
 }
 
-TEST(VoterSetTest, AbsentNodesOfAnOlderReleaseCountOnlyAfterALoss) {
+TEST(VoterSetTest, AbsentNodesCountBeforeTheFirstVoterSet) {
   ClusterView view = MakeView({"n0", "n1", "n2", "n3"});
   view.members["n0"].is_live = false;
-  EXPECT_THAT(ListVoterGroups(view, {}, /*has_detected_loss=*/false),
-              ElementsAre(ElementsAre("n1", "n2", "n3")));
-  EXPECT_THAT(ListVoterGroups(view, {}, /*has_detected_loss=*/true),
+  EXPECT_THAT(ListVoterGroups(view, {}),
               ElementsAre(ElementsAre("n0", "n1", "n2", "n3")));
 }
 

@@ -13,7 +13,6 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "controller/term.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -84,7 +83,7 @@ class ControllerImpl final : public Controller {
                  CollectionRegistry& registry, TrialFunction run_trials,
                  ControllerOptions options)
       : state_limits_(std::move(options.state_limits)),
-        routes_(node, directory, registry.GetLogService()),
+        routes_(node, registry.GetLogService()),
         nodes_(node, directory, registry, routes_, options.repair_delay),
         context_{node.node_id,
                  node.loop,
@@ -121,11 +120,7 @@ class ControllerImpl final : public Controller {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
         Spawn(context_.loop, RunTerm(term, recall_));
-        // The end of a rolling upgrade needs another claim, for the limits.
-        while (term->IsActive() &&
-               (term->GetManifest()->has_limits() ||
-                !CheckNodesUpgraded(context_.directory, kStateLimitsVersion)
-                     .ok())) {
+        while (term->IsActive()) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
         }
@@ -146,9 +141,7 @@ class ControllerImpl final : public Controller {
     if (!context_.IsElected()) {
       co_return absl::AbortedError("another node is the controller");
     }
-    if (CheckNodesUpgraded(context_.directory, kStateLimitsVersion).ok()) {
-      *command.mutable_claim_collection()->mutable_limits() = state_limits_;
-    }
+    *command.mutable_claim_collection()->mutable_limits() = state_limits_;
     co_return co_await collection.Propose(command, deadline);
   }
 

@@ -6,6 +6,7 @@
 
 #include "absl/strings/escaping.h"
 #include "base/logging.h"
+#include "base/state_version.h"
 #include "controller/policy/training_policy.h"
 #include "controller/procedures/calibrate.h"
 #include "controller/procedures/flush.h"
@@ -48,6 +49,19 @@ absl::Status MakeExpiryError(const proto::Job& job) {
           : absl::StrFormat(
                 "the import received no part and no commit for %d s",
                 kUploadTimeout / 1s));
+}
+
+// Returns an unfinished job of an earlier release, or nullptr. Its intermediate
+// files may have formats that this release does not read. A placeholder only
+// keeps a record, which the next attempt of its restore needs.
+const proto::Job* FindOutdatedJob(const proto::Manifest& manifest) {
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.state_version() != kStateVersion && !IsFinished(job) &&
+        !job.is_placeholder()) {
+      return &job;
+    }
+  }
+  return nullptr;
 }
 
 Task<absl::Status> FlushAndMerge(const Scope& scope, bool is_full) {
@@ -118,6 +132,13 @@ Task<absl::Status> FinishJob(Term& term, LogIndex job_id, absl::Status status) {
 
 Task<absl::Status> JobExecutor::operator()(Term& term) {
   const auto manifest = term.GetManifest();
+  if (const proto::Job* outdated = FindOutdatedJob(*manifest)) {
+    co_return co_await FinishJob(
+        term, outdated->job_id(),
+        absl::UnavailableError(absl::StrFormat(
+            "the job was open at the upgrade to %s; submit it again",
+            FormatRelease(kStateVersion))));
+  }
   const proto::Job* job = FindNextJob(*manifest);
   if (job == nullptr) {
     // A job would make the result obsolete, and calibrates afterwards itself.

@@ -44,7 +44,7 @@ bool NodeTracker::IsLive(const NodeId& node_id) const {
 }
 
 bool NodeTracker::IsRemoved(const NodeId& node_id) const {
-  return directory_.GetView()->members.at(node_id).IsRemovedOrIncompatible();
+  return directory_.GetView()->members.at(node_id).IsRemoved();
 }
 
 NodeIds NodeTracker::GetAbsentNodes(Duration min_duration) const {

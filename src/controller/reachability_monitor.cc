@@ -177,7 +177,7 @@ bool ReachabilityMonitor::HasCandidateWithoutLag() const {
       directory_.GetView()->members, [&](const auto& entry) {
         const auto& [node_id, member] = entry;
         return member.is_live && member.registration.is_controller() &&
-               !member.IsRemovedOrIncompatible() && !LacksDirectLink(node_id) &&
+               !member.IsRemoved() && !LacksDirectLink(node_id) &&
                !stalled_node_ids_.contains(node_id) &&
                !log_lags_.contains(node_id);
       });

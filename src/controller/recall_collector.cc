@@ -6,7 +6,6 @@
 #include "base/logging.h"
 #include "controller/pacing.h"
 #include "metadata/recall_methods.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -85,9 +84,6 @@ Task<absl::Status> RecallCollector::UpdateMissFactor(Term& term) {
                           GetRecallConditions(*term.GetManifest()))) {
     co_return absl::OkStatus();
   }
-  // A node of an older release would ignore the command.
-  if (!CheckNodesUpgraded(context_.directory, kStateLimitsVersion).ok())
-    co_return absl::OkStatus();
   LogInfo(
       "collection %s: %d sampled queries have recall %.3f, target %g; changing "
       "the miss factor from %.2f to %.2f",

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cluster/cluster_directory.h"
+#include "cluster/node_context.h"
 #include "log/replicated_log.h"
 
 namespace sivf {
@@ -10,20 +10,15 @@ namespace sivf {
 class WorkerRoutes {
  public:
   // Also makes this node relay the calls of another controller.
-  WorkerRoutes(const NodeContext& node, const ClusterDirectory& directory,
-               LogService& log_service);
+  WorkerRoutes(const NodeContext& node, LogService& log_service);
 
-  // The result relays nothing during a rolling upgrade, since an older release
-  // refuses to relay these calls. Use it for one call.
-  Rpc GetRpc() const;
+  Rpc GetRpc() const { return relaying_rpc_; }
 
   // Returns whether only a third node reaches `node_id`.
   bool IsRelayed(const NodeId& node_id) const;
 
  private:
-  const ClusterDirectory& directory_;
   const LogService& log_service_;
-  const Rpc direct_rpc_;
   const Rpc relaying_rpc_;
 };
 

@@ -94,7 +94,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);
-  // The state has no limit while a node of release 0.1.0 may apply the log.
+  // The state has no limit until a controller first claims the collection.
   if (!manifest->has_limits()) {
     SIVF_CO_RETURN_IF_ERROR(CheckUnfoldedChangeCount(
         CountRetainedChanges(collection.GetLatestSnapshot()),

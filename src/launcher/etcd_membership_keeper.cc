@@ -82,8 +82,7 @@ absl::Status EtcdMembershipKeeper::PromoteLearner(
       return absl::NotFoundError(
           absl::StrFormat("%s excludes %s", voter.name, member_.name));
     }
-    if (state.records_exclusions() &&
-        !absl::c_linear_search(state.recorded_member_ids(), learner->id)) {
+    if (!absl::c_linear_search(state.recorded_member_ids(), learner->id)) {
       return absl::UnavailableError(absl::StrFormat(
           "%s has not recorded the addition of %s", voter.name, member_.name));
     }

@@ -132,7 +132,6 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
     bool omits_position) {
   const std::scoped_lock lock(mutex_);
   proto::EtcdState state = state_;
-  state.set_records_exclusions(true);
   const auto add_record = [&] {
     *state.mutable_excluded_names() = record_.excluded_names();
     state.set_forced_restart_count(record_.forced_restart_count());

@@ -182,7 +182,7 @@ TEST(HistoryTest, BatchConflictsIfItBeginsOrContinuesAnEpochOfAnotherLeader) {
     using replication::HasConflictingLeader;
     EXPECT_FALSE(HasConflictingLeader(original.GetConfigurationAt(1), batch));
     EXPECT_TRUE(HasConflictingLeader(clone.GetConfigurationAt(1), batch));
-    batch.clear_previous_leader_nonce();  // As from an older release.
+    batch.clear_previous_leader_nonce();  // As in an epoch of 0.2.0.
     EXPECT_FALSE(HasConflictingLeader(original.GetConfigurationAt(1), batch));
   }
 }

@@ -38,10 +38,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   const MonotonicTime now = context_.GetTime();
   context_.replica_contact_time = now;
   context_.last_leader_node_id = leader_node_id;
-  context_.is_quorum_writable =
-      request.has_is_quorum_writable()
-          ? std::optional(request.is_quorum_writable())
-          : std::nullopt;
+  context_.is_quorum_writable = request.is_quorum_writable();
   if (request.should_campaign()) {
     context_.leader_expiry_time = now;
   } else if (request.has_quorum()) {

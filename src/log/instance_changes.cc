@@ -3,29 +3,13 @@
 #include <algorithm>
 
 namespace sivf::replication {
-namespace {
 
-// Release 0.1.0 reports no instance.
-constexpr uint64_t kOutdatedInstanceId = 0;
-
-}  // namespace
-
-std::optional<Configuration> FindUpgradeChange(
+std::optional<Configuration> FindInitialInstances(
     const Configuration& configuration, ReplicaObserver observe_replica) {
-  if (IsJoint(configuration)) return std::nullopt;
-  const auto is_outdated = [&](const NodeId& node_id) {
-    return observe_replica(node_id).instance_id == kOutdatedInstanceId;
-  };
-  const bool has_outdated_replica =
-      std::ranges::any_of(configuration.replica_node_ids(), is_outdated);
-  // An exclusion is revoked in the usual way first.
-  if (has_outdated_replica == configuration.instances().empty() ||
-      !GetExcludedNodeId(configuration).empty()) {
+  if (IsJoint(configuration) || !configuration.instances().empty()) {
     return std::nullopt;
   }
   Configuration next = configuration;
-  next.clear_instances();
-  if (has_outdated_replica) return next;
   for (const NodeId& node_id : configuration.replica_node_ids()) {
     const ReplicaObservation observed = observe_replica(node_id);
     if (!observed.instance_id) return std::nullopt;

@@ -19,11 +19,9 @@ struct ReplicaObservation {
 
 using ReplicaObserver = absl::FunctionRef<ReplicaObservation(const NodeId&)>;
 
-// A replica of release 0.1.0 would neither honor a suspension nor, as the
-// leader, end one. So this returns `configuration` without its instances if
-// such a replica responds, and with new ones once all replicas respond and none
-// is of that release. Requires that `configuration` is committed.
-std::optional<Configuration> FindUpgradeChange(
+// Returns `configuration` with an instance of each replica if it names none,
+// once all replicas respond. Requires that `configuration` is committed.
+std::optional<Configuration> FindInitialInstances(
     const Configuration& configuration, ReplicaObserver observe_replica);
 
 // Returns the new value of one element of `configuration.instances`, or nullopt

@@ -110,7 +110,7 @@ absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
 }
 
 absl::Status Leader::HandleReplace(const proto::LogReplaceRequest& request) {
-  if (request.has_approval_index() && request.approval_index() < fence_index_) {
+  if (request.approval_index() < fence_index_) {
     return absl::AbortedError(
         absl::StrFormat("approval_index is %d, expected at least %d",
                         request.approval_index(), fence_index_));
@@ -276,7 +276,8 @@ void Leader::AdvanceInstances() {
   const Configuration& configuration = replica_.GetConfiguration();
   if (configuration.position().index() > replica_.GetCommitIndex()) return;
   const auto observe = std::bind_front(&Leader::ObserveReplica, this);
-  std::optional<Configuration> next = FindUpgradeChange(configuration, observe);
+  std::optional<Configuration> next =
+      FindInitialInstances(configuration, observe);
   if (!next) {
     const auto change = FindInstanceChange(configuration, observe);
     if (!change) return;
@@ -432,8 +433,7 @@ bool Leader::CanAllReplicasVote() const {
 
 bool Leader::CanPeersElect() const {
   const Configuration& configuration = replica_.GetConfiguration();
-  // Without instances, a peer may have release 0.1.0, which relays no ping.
-  return is_store_available_ && !configuration.instances().empty() &&
+  return is_store_available_ &&
          HasQuorum(configuration, [this](const NodeId& node_id) {
            return peers_.contains(node_id) && IsCounted(node_id) &&
                   ObserveReplica(node_id).can_commit;

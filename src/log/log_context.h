@@ -62,9 +62,6 @@ struct LogContext {
   Result<Response> Call(const NodeId& node_id, Method<Request, Response> method,
                         Request& request, Duration timeout = kCallTimeout) {
     request.set_collection_id(collection_id);
-    if constexpr (requires { request.has_verified_state(); }) {
-      request.set_has_verified_state(true);
-    }
     return Rpc(node.loop, router)
         .Call(node_id, method, request, GetTime() + timeout);
   }

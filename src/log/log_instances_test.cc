@@ -230,33 +230,6 @@ TEST_P(LogInstancesTest, PairWaitsIfBothRestartAndOneHasAnEmptyDisk) {
   EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
 }
 
-TEST_P(LogInstancesTest, NamesInstancesOnlyWhileNoReplicaIsOutdated) {
-  StartCluster(4);
-  const auto get_instance_count = [&] {
-    cluster_->RunFor(5s);
-    AppendEntries(leader_, 1);
-    return cluster_->GetStoredRecord()
-        .committed_configuration()
-        .instances_size();
-  };
-  cluster_->outdated_node_ids = {cluster_->GetNodeId(follower_)};
-  cluster_->RestartNode(follower_, CrashMode::kProcessKill);
-  EXPECT_EQ(get_instance_count(), 0);
-  cluster_->CrashNode(follower_);
-  EXPECT_EQ(get_instance_count(), 0);
-  cluster_->StartNode(follower_);
-  ASSERT_OK(ReplaceReplica(leader_, other_follower_, 3));
-  cluster_->PauseNode(leader_);
-  AppendEntries(3, 1);
-  cluster_->ResumeNode(leader_);
-  EXPECT_EQ(get_instance_count(), 0);
-
-  cluster_->outdated_node_ids.clear();
-  cluster_->RestartNode(follower_, CrashMode::kProcessKill);
-  EXPECT_EQ(get_instance_count(), 3);
-  EXPECT_TRUE(cluster_->WaitUntilCaughtUp());
-}
-
 TEST_P(LogInstancesTest, PairWaitsIfOneDiskLacksTheExclusion) {
   StartCluster(3);
   const auto image = cluster_->GetFileSystem(follower_).SaveImage();

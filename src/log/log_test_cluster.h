@@ -113,7 +113,7 @@ inline constexpr LogOptions kSmallLogOptions{.retained_bytes = 1500,
                                              .scrub_period = 1s};
 
 // What the store's registrations would say: the machine of each node that has
-// left its first one, and each node's release.
+// left its first one, and the expired leases.
 struct Registrations {
   void SetAddresses(Transport& transport) const {
     for (const auto& [node_id, machine_index] : machine_indexes) {
@@ -123,8 +123,6 @@ struct Registrations {
   }
 
   std::map<NodeId, size_t> machine_indexes;
-  // Their next processes report no instance, like those of release 0.1.0.
-  std::set<NodeId> outdated_node_ids;
   // They have no lease. All other nodes have one, even while they are down.
   std::set<NodeId> expired_node_ids;
 };
@@ -144,18 +142,14 @@ class LogTestCluster : private AppliedHistory,
              &registrations = static_cast<Registrations&>(*this), node_count,
              options](size_t /*node_index*/, const NodeContext& context) {
               registrations.SetAddresses(context.transport);
-              NodeContext own = context;
-              if (registrations.outdated_node_ids.contains(own.node_id))
-                own.instance_id = 0;
-              return std::make_shared<Node>(std::move(own), history,
-                                            registrations, node_count, options);
+              return std::make_shared<Node>(context, history, registrations,
+                                            node_count, options);
             }) {
     SetMinimumSeverity(Severity::kError);
   }
 
   AppliedHistory& GetHistory() { return *this; }
   using Registrations::expired_node_ids;
-  using Registrations::outdated_node_ids;
 
   ReplicatedLog& GetLog(size_t node_index) const {
     return *GetComponents<Node>(node_index).log;

@@ -69,10 +69,6 @@ class LogServiceImpl final : public LogService {
     return router_;
   }
 
-  void SetOlderCallerCheck(std::function<absl::Status()> check) override {
-    check_older_caller_ = std::move(check);
-  }
-
  private:
   Task<> RemoveDirectory(Path directory) {
     const auto remove_directory = [&] {
@@ -100,11 +96,6 @@ class LogServiceImpl final : public LogService {
     if constexpr (requires { ValidateMessage(request); }) {
       SIVF_CO_RETURN_IF_ERROR(ValidateMessage(request));
     }
-    if constexpr (requires { request.has_verified_state(); }) {
-      if (!request.has_verified_state() && check_older_caller_) {
-        SIVF_CO_RETURN_IF_ERROR(check_older_caller_());
-      }
-    }
     const auto entry = logs_.find(request.collection_id());
     const std::shared_ptr<LogNode> log =
         entry == logs_.end() ? nullptr : entry->second.lock();
@@ -124,7 +115,6 @@ class LogServiceImpl final : public LogService {
   const NodeContext context_;
   const GetLiveNodeIds get_live_node_ids_;
   const LogOptions options_;
-  std::function<absl::Status()> check_older_caller_;
   RelayRouter router_;
   Semaphore transfer_slots_{context_.loop, kMaxCheckpointTransferCount};
   // A log's tasks own it until it is dropped.

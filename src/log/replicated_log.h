@@ -198,9 +198,6 @@ class LogService {
                                            GetLiveNodeIds get_live_node_ids,
                                            LogOptions options = {});
 
-  // `check` must succeed before a node of an older release reads a log.
-  virtual void SetOlderCallerCheck(std::function<absl::Status()> check) = 0;
-
   virtual ~LogService() = default;
 
   // Starts following the log, at most once per collection. Its files are in

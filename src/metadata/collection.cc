@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/state_version.h"
 #include "metadata/collection_state.h"
 #include "rpc/rpc.h"
 
@@ -31,6 +32,14 @@ bool HasUncommittedFiles(const proto::Manifest& manifest) {
          std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
            return job.state() == proto::Job::RUNNING && !job.is_published();
          });
+}
+
+absl::StatusOr<std::string> EncodeCommand(const proto::Command& command) {
+  if (!command.has_submit_job()) return SerializeMessage(command);
+  proto::Command submission = command;
+  submission.mutable_submit_job()->mutable_job()->set_state_version(
+      kStateVersion);
+  return SerializeMessage(submission);
 }
 
 }  // namespace
@@ -162,7 +171,7 @@ Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
 
 Task<absl::StatusOr<LogIndex>> Collection::Propose(
     const proto::Command& command, MonotonicTime deadline) {
-  absl::StatusOr<std::string> payload = SerializeMessage(command);
+  absl::StatusOr<std::string> payload = EncodeCommand(command);
   if (!payload.ok()) return MakeFailedProposal(payload.status());
   return log_->AppendWithPriority(*std::move(payload), GetDiskPriority(command),
                                   deadline);

@@ -5,7 +5,6 @@
 #include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "base/logging.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -63,17 +62,6 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
           AddNewLogCheck(log_options, directory.GetCatalog()))) {
-  log_service_->SetOlderCallerCheck([this] {
-    return has_older_node_remained_ ? absl::OkStatus()
-                                    : CheckUpgradeIsOpen(directory_);
-  });
-  directory_.Subscribe([this] {
-    has_older_node_remained_ =
-        CheckUpgradeIsOpen(directory_).ok() ||
-        (has_older_node_remained_ &&
-         directory_.GetView()->min_state_version < kStateVersion &&
-         !CheckNodesUpgraded(directory_, kStateVersion).ok());
-  });
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);

@@ -100,9 +100,6 @@ class CollectionRegistry {
   std::unique_ptr<LogService> log_service_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;
   bool has_applied_view_ = false;
-  // Whether a node of an older release is not removed, or has been live in each
-  // view since its removal. No newer command has been proposed meanwhile.
-  bool has_older_node_remained_ = false;
   std::map<CollectionId, MonotonicTime> creation_times_;
   // Have files here, and are neither open nor known to be dropped.
   std::set<CollectionId> unopened_ids_;

@@ -3,16 +3,9 @@
 #include <functional>
 
 #include "cluster/catalog.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
-
-proto::NodeRegistration MakeRegistration(const NodeOptions& options) {
-  proto::NodeRegistration registration = options.registration;
-  registration.set_state_version(kStateVersion);
-  return registration;
-}
 
 LogOptions MakeLogOptions(const NodeOptions& options) {
   LogOptions log_options = options.log;
@@ -23,7 +16,7 @@ LogOptions MakeLogOptions(const NodeOptions& options) {
 }  // namespace
 
 Node::Node(const NodeContext& context, const NodeOptions& options)
-    : directory_(ClusterDirectory::Start(context, MakeRegistration(options))),
+    : directory_(ClusterDirectory::Start(context, options.registration)),
       registry_(context, *directory_, MakeLogOptions(options)),
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
       coordinator_(context, *directory_, registry_, *worker_, *worker_,

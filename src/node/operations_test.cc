@@ -5,7 +5,6 @@
 #include "base/logging.h"
 #include "cluster/cluster_keys.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 #include "node/maintained_collection.h"
 
@@ -39,68 +38,6 @@ TEST(CreationTest, SurvivesTheLossOfADiskAfterAReplicaJoinedLate) {
 
     EXPECT_TRUE(nodes.WaitUntilReady()) << "seed=" << seed;
   }
-}
-
-TEST(CreationTest, RefusesATargetRecallUntilAllNodesAreUpgraded) {
-  SimulatedNodes nodes(/*seed=*/1, 3);
-  ASSERT_TRUE(nodes.WaitUntilReady());
-  const NodeContext& context = nodes.GetContext(0);
-  const auto register_absent_node = [&](uint32_t state_version) {
-    proto::NodeRegistration registration;
-    registration.set_node_id("absent");
-    registration.set_state_version(state_version);
-    const std::string key = MakeClusterKey(KeyKind::kMember, "absent");
-    const MonotonicTime deadline = context.loop.GetTime() + 10s;
-    ASSERT_OK_AND_ASSIGN(
-        const auto previous,
-        nodes.RunTask(0, context.store.ReadKey(key, deadline)));
-    ASSERT_OK(nodes.RunTask(
-        0,
-        context.store.CompareAndSwap(
-            key, previous.has_value() ? previous->revision : 0,
-            *SerializeMessage(registration, kMaxMessageBytes), {}, deadline)));
-    nodes.RunFor(5s);
-  };
-  register_absent_node(0);
-  proto::CollectionSettings settings;
-  settings.set_dimension(2);
-  EXPECT_OK(nodes.Call(0, &Service::CreateCollection, "default", settings));
-
-  settings.set_target_recall(0.99);
-  const absl::Status status =
-      nodes.Call(0, &Service::CreateCollection, kName, settings).status();
-  EXPECT_TRUE(absl::IsUnavailable(status)) << status;
-  EXPECT_THAT(status.message(), HasSubstr("node absent has an older release"));
-
-  register_absent_node(kStateLimitsVersion);
-  EXPECT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
-}
-
-TEST(UpgradeTest, StartingNodeChecksTheReleasesOfOtherNodes) {
-  SimulatedNodes nodes(/*seed=*/1, 3);
-  ASSERT_TRUE(nodes.WaitUntilReady());
-  proto::CollectionSettings settings;
-  settings.set_dimension(2);
-  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
-  proto::NodeRegistration registration;
-  registration.set_node_id("absent");
-  const NodeContext& context = nodes.GetContext(1);
-  ASSERT_OK(
-      nodes.RunTask(1, context.store.CompareAndSwap(
-                           MakeClusterKey(KeyKind::kMember, "absent"), 0,
-                           *SerializeMessage(registration, kMaxMessageBytes),
-                           {}, context.loop.GetTime() + 10s)));
-
-  nodes.RestartNode(0);
-  EXPECT_THAT(nodes.Call(0, &Service::StartImport, kName).status().message(),
-              HasSubstr("node absent has an older release"));
-  nodes.RestartNode(0);
-  SettingsUpdate update;
-  update.target_recall = 0.99;
-  EXPECT_THAT(nodes.Call(0, &Service::UpdateCollection, kName, update)
-                  .status()
-                  .message(),
-              HasSubstr("node absent has an older release"));
 }
 
 class OperationsTest : public testing::TestWithParam<uint64_t> {

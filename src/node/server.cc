@@ -1,29 +1,21 @@
 #include "node/server.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <csignal>
 #include <cstdlib>
-#include <cstring>
 #include <memory>
-#include <set>
-#include <string_view>
 #include <thread>
 #include <utility>
 
 #include "api/http/http_server.h"
-#include "base/crc32c.h"
 #include "base/logging.h"
 #include "base/resource_limits.h"
 #include "base/thread_pool.h"
 #include "cluster/etcd_store.h"
 #include "cluster/local_etcd_monitor.h"
+#include "cluster/release_check.h"
 #include "kernels/instruction_set.h"
+#include "node/data_directory_claim.h"
 #include "node/memory_monitor.h"
 #include "node/node_security.h"
 #include "node/process_identity.h"
@@ -51,80 +43,7 @@ constexpr size_t kQueryThreadsPerHttpThread = 4;
 
 constexpr Duration kDirectoryCheckInterval = 1s;
 
-std::string FormatNodeIdFile(const NodeId& node_id) {
-  return absl::StrFormat("%s %08x\n", node_id, ComputeCrc32c(node_id));
-}
-
-// Reserves `directory` for `node_id` for good. Returns AlreadyExists if it
-// belongs to another node ID.
-absl::Status WriteNodeIdFile(FileSystem& file_system, const Path& directory,
-                             const NodeId& node_id) {
-  const Path path = directory / "node_id";
-  const absl::StatusOr<std::string> contents = ReadWholeFile(file_system, path);
-  if (contents.ok()) {
-    const std::string owner = contents->substr(0, contents->rfind(' '));
-    if (*contents == FormatNodeIdFile(node_id)) return absl::OkStatus();
-    if (*contents == FormatNodeIdFile(owner)) {
-      return absl::AlreadyExistsError(absl::StrFormat(
-          "%s names node '%s', expected '%s'", path.string(), owner, node_id));
-    }
-  }
-  // The file only guards against a mistyped option: a node verifies all others.
-  if (!absl::IsNotFound(contents.status())) {
-    LogWarning("%s is corrupt; rewriting it for node '%s'", path.string(),
-               node_id);
-  }
-  return WriteFileAtomically(file_system, path, FormatNodeIdFile(node_id));
-}
-
-// Reserves the directory at a path against other processes and node IDs. Locks
-// last until the process exits, as NodeRegistration::directory_lock_id
-// requires.
-class DataDirectoryClaim {
- public:
-  DataDirectoryClaim(Path directory, NodeId node_id)
-      : directory_(std::move(directory)), node_id_(std::move(node_id)) {}
-
-  // Locks the directory that the path now names, and writes its `node_id` file,
-  // unless both are done. Returns AlreadyExists if it belongs to another node.
-  absl::Status ClaimDirectory() {
-    const int descriptor = open(directory_.c_str(), O_RDONLY | O_CLOEXEC);
-    struct stat attributes{};
-    if (descriptor < 0 || fstat(descriptor, &attributes) != 0) {
-      return CloseAfterError(descriptor);
-    }
-    const std::pair inode(attributes.st_dev, attributes.st_ino);
-    FileSystem& file_system = GetPosixFileSystem();
-    if (locked_inodes_.contains(inode)) {
-      close(descriptor);
-      if (!absl::IsNotFound(
-              file_system.GetFileVersion(directory_ / "node_id").status())) {
-        return absl::OkStatus();
-      }
-    } else if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
-      return CloseAfterError(descriptor);
-    }
-    locked_inodes_.insert(inode);
-    return WriteNodeIdFile(file_system, directory_, node_id_);
-  }
-
- private:
-  // Returns the status for `errno`, and closes `descriptor` if it is valid.
-  absl::Status CloseAfterError(int descriptor) const {
-    const int error_number = errno;
-    if (descriptor >= 0) close(descriptor);
-    const bool is_locked = error_number == EWOULDBLOCK;
-    return {is_locked ? absl::StatusCode::kAlreadyExists
-                      : absl::StatusCode::kFailedPrecondition,
-            absl::StrFormat("cannot lock %s: %s", directory_.string(),
-                            is_locked ? "another node is using it"
-                                      : std::strerror(error_number))};
-  }
-
-  Path directory_;
-  NodeId node_id_;
-  std::set<std::pair<dev_t, ino_t>> locked_inodes_;
-};
+using FileState = DataDirectoryClaim::FileState;
 
 absl::StatusOr<std::string> GetAdvertisedAddress(
     const std::string& listen_address, const std::string& advertised_host) {
@@ -155,13 +74,33 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
   std::_Exit(EXIT_FAILURE);
 }
 
+// Makes the first change to a directory that this release has not used, unless
+// another release runs in the cluster. Only an empty directory does without
+// `store`; its node repeats the check before it registers.
+absl::Status ClaimDataDirectory(DataDirectoryClaim& claim,
+                                const NodeId& node_id, AsioEventLoop& loop,
+                                KeyValueStore& store) {
+  SIVF_ASSIGN_OR_RETURN(const FileState state, claim.LockDirectory());
+  if (state == FileState::kCurrent) return absl::OkStatus();
+  const bool is_upgrade = state == FileState::kOutdated;
+  SIVF_RETURN_IF_ERROR(loop.RunTask(CheckStoredReleases(
+      loop, store, node_id, /*requires_store=*/is_upgrade)));
+  absl::Status status = claim.WriteNodeIdFile();
+  if (is_upgrade || !absl::IsResourceExhausted(status)) return status;
+  LogWarning("starting on a full disk: %s", status.message());
+  return absl::OkStatus();
+}
+
 // Claims the data directory again after it was removed, emptied or replaced.
 // Exits if another node has it by then, and retries after any other error.
 [[noreturn]] void MaintainDirectoryClaim(DataDirectoryClaim claim) {
   while (true) {
     std::this_thread::sleep_for(kDirectoryCheckInterval);
-    const absl::Status status = claim.ClaimDirectory();
-    if (absl::IsAlreadyExists(status)) ExitWithError(status);
+    const absl::StatusOr<FileState> state = claim.LockDirectory();
+    if (absl::IsAlreadyExists(state.status())) ExitWithError(state.status());
+    if (state.ok() && *state != FileState::kCurrent) {
+      claim.WriteNodeIdFile().IgnoreError();
+    }
   }
 }
 
@@ -194,30 +133,29 @@ absl::Status RunServer(ServerOptions options) {
   registration.set_http_endpoint(
       FormatEndpoint(http_address, security.api.tls.IsEnabled()));
 
-  ReservingFileSystem file_system(GetPosixFileSystem(), options.data_directory);
-  SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(options.data_directory));
-  DataDirectoryClaim directory_claim(options.data_directory, node_id);
-  if (absl::Status status = directory_claim.ClaimDirectory(); !status.ok()) {
-    if (!absl::IsResourceExhausted(status)) return status;
-    LogWarning("starting on a full disk: %s", status.message());
-  }
-  file_system.RefillReserves();
-  registration.set_directory_lock_id(
-      ComputeDirectoryLockId(options.data_directory));
-  registration.set_instance_id(
-      ComputeInstanceId(options.rpc_address, registration.rpc_address()));
   // A closed log pipe or a file size limit must fail a write, not end the node.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 
   AsioEventLoop loop;
-  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
-                        TcpTransport::Listen(loop, node_id, options.rpc_address,
-                                             {.tls = security.cluster_tls}));
   const ClusterEndpoints etcd = {options.etcd_endpoints,
                                  {security.cluster_tls.client}};
   SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
                         CreateEtcdStore(loop, etcd));
+  ReservingFileSystem file_system(GetPosixFileSystem(), options.data_directory);
+  SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(options.data_directory));
+  DataDirectoryClaim directory_claim(file_system, options.data_directory,
+                                     node_id);
+  SIVF_RETURN_IF_ERROR(
+      ClaimDataDirectory(directory_claim, node_id, loop, *store));
+  file_system.RefillReserves();
+  registration.set_directory_lock_id(
+      ComputeDirectoryLockId(options.data_directory));
+  registration.set_instance_id(
+      ComputeInstanceId(options.rpc_address, registration.rpc_address()));
+  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
+                        TcpTransport::Listen(loop, node_id, options.rpc_address,
+                                             {.tls = security.cluster_tls}));
   SIVF_ASSIGN_OR_RETURN(const auto local_etcd_urls,
                         GetLocalEtcdUrls(options, http_address));
   SIVF_ASSIGN_OR_RETURN(const auto local_etcd,

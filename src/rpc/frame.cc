@@ -7,12 +7,14 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/state_version.h"
 #include "rpc/transport.h"
 
 namespace sivf {
 namespace {
 
-constexpr uint8_t kProtocolVersion = 1;
+// Keeps the processes of different releases from exchanging any message.
+constexpr uint8_t kProtocolVersion{kStateVersion};
 
 // Keeps the copying of a growing payload to a third of its size.
 constexpr size_t kPayloadGrowthFactor = 4;

@@ -64,8 +64,8 @@ TEST(FrameDecoderTest, RejectsEverySingleBitError) {
 }
 
 TEST(FrameDecoderTest, RejectsInvalidFieldsWithValidChecksum) {
-  EXPECT_THAT(DecodeInChunks(EncodeModifiedHeader(0, "\x02"), 64),
-              IsError(StatusCode::kDataLoss, "version 2, expected 1"));
+  EXPECT_THAT(DecodeInChunks(EncodeModifiedHeader(0, "\x01"), 64),
+              IsError(StatusCode::kDataLoss, "protocol version 1, expected"));
   EXPECT_THAT(DecodeInChunks(EncodeModifiedHeader(1, "\x09"), 64),
               IsError(StatusCode::kDataLoss, "kind 9"));
   EXPECT_THAT(DecodeInChunks(EncodeModifiedHeader(4, "\xff\xff\xff\xff"), 64),

@@ -298,8 +298,7 @@ struct CollectionRecovery {
   std::optional<LogIndex> last_kept_version;
   std::vector<proto::SegmentInfo> discarded_segments;
   absl::Status error;  // Not OK if the recovery is incomplete.
-  // The latest ones. Absent while a node of an older release keeps no record.
-  std::optional<std::vector<EarlierLoss>> earlier_losses;
+  std::vector<EarlierLoss> earlier_losses;  // The latest ones.
 };
 
 struct RecallRequest {

@@ -11,7 +11,6 @@
 #include "base/bytes.h"
 #include "base/test_support.h"
 #include "kernels/test_support.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 #include "simulation/simulated_cluster.h"
@@ -47,24 +46,20 @@ class WorkerTest : public testing::Test {
   static constexpr Duration kCleanupTime = 10s;
 
   struct Node {
-    Node(const NodeContext& base, const WorkerOptions& options,
-         uint32_t state_version)
+    Node(const NodeContext& base, const WorkerOptions& options)
         : query_executor(base.query_executor),
           context{base.node_id,      base.data_directory,
                   base.loop,         base.transport,
                   base.store,        base.file_system,
                   query_executor,    base.background_executor,
                   base.disk_executor},
-          directory(ClusterDirectory::Start(
-              context, MakeRegistration(base, state_version))),
+          directory(ClusterDirectory::Start(context, MakeRegistration(base))),
           registry(context, *directory),
           worker(Worker::Start(context, *directory, registry, options)) {}
 
-    static proto::NodeRegistration MakeRegistration(const NodeContext& base,
-                                                    uint32_t state_version) {
+    static proto::NodeRegistration MakeRegistration(const NodeContext& base) {
       proto::NodeRegistration registration;
       registration.set_node_id(base.node_id);
-      registration.set_state_version(state_version);
       return registration;
     }
 
@@ -378,13 +373,12 @@ class WorkerTest : public testing::Test {
     EXPECT_OK(GetNode(node).worker->CheckReadiness(collection_id_));
   }
 
-  // These two apply to the nodes that start afterwards.
+  // Applies to the nodes that start afterwards.
   WorkerOptions options_;
-  uint32_t state_version_ = kStateVersion;
-  SimulatedCluster cluster_{
-      /*seed=*/1, kNodeCount, [this](size_t, const NodeContext& context) {
-        return std::make_shared<Node>(context, options_, state_version_);
-      }};
+  SimulatedCluster cluster_{/*seed=*/1, kNodeCount,
+                            [this](size_t, const NodeContext& context) {
+                              return std::make_shared<Node>(context, options_);
+                            }};
   CollectionId collection_id_ = 0;
   RowMap expected_rows_;
   uint64_t next_seed_ = 1;

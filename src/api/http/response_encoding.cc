@@ -264,10 +264,7 @@ json::object ConvertRecovery(const CollectionRecovery& recovery) {
   json::object object =
       ConvertLoss({recovery.last_kept_version, recovery.discarded_segments});
   object["name"] = recovery.name;
-  if (recovery.earlier_losses.has_value()) {
-    object["earlier_losses"] =
-        ConvertArray(*recovery.earlier_losses, ConvertLoss);
-  }
+  object["earlier_losses"] = ConvertArray(recovery.earlier_losses, ConvertLoss);
   if (!recovery.error.ok()) object["error"] = ConvertError(recovery.error);
   return object;
 }

@@ -256,22 +256,16 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
 }
 
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
-                                              uint32_t list_count,
-                                              bool are_nodes_upgraded) {
+                                              uint32_t list_count) {
   const uint32_t estimate = std::min<uint32_t>(
       list_count, std::ceil(kProvisionalProbeFactor * std::sqrt(list_count)));
   proto::Calibration calibration;
   calibration.set_probe_count(
       std::max(estimate, manifest.calibration().probe_count()));
-  // A controller of an older release would retain these margins as an unknown
-  // field when it calibrates.
-  if (are_nodes_upgraded ||
-      !manifest.calibration().replayed_margins().empty()) {
-    const std::vector<float> margins =
-        EstimateReplayedMargins(manifest, list_count);
-    calibration.mutable_replayed_margins()->Assign(margins.begin(),
-                                                   margins.end());
-  }
+  const std::vector<float> margins =
+      EstimateReplayedMargins(manifest, list_count);
+  calibration.mutable_replayed_margins()->Assign(margins.begin(),
+                                                 margins.end());
   return calibration;
 }
 

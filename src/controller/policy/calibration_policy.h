@@ -31,10 +31,8 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
 
 // Returns the calibration of a commit that starts to use a model of
 // `list_count` lists. It has no `margin`, and upper estimates of the probe
-// count and the replayed margins. `are_nodes_upgraded` refers to
-// kVerifiedStateVersion.
+// count and the replayed margins.
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
-                                              uint32_t list_count,
-                                              bool are_nodes_upgraded);
+                                              uint32_t list_count);
 
 }  // namespace sivf

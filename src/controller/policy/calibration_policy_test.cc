@@ -149,8 +149,7 @@ TEST(CalibrationPolicyTest, ProvisionalCalibrationKeepsTheMarginOfEachK) {
   manifest.mutable_models(0)->set_list_count(4);
   AddTestSegment(manifest, 10'000);
   *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {8, 1}});
-  *manifest.mutable_calibration() =
-      MakeProvisionalCalibration(manifest, 4, /*are_nodes_upgraded=*/true);
+  *manifest.mutable_calibration() = MakeProvisionalCalibration(manifest, 4);
   EXPECT_THAT(manifest.calibration().replayed_margins(),
               testing::ElementsAre(8, 2));
   EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
@@ -162,9 +161,7 @@ TEST(CalibrationPolicyTest, ProvisionalMarginsGrowWithTheListCount) {
   AddTestSegment(manifest, 10'000);
   *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {8, 1}});
   const auto get_margins = [&](uint32_t list_count) {
-    return MakeProvisionalCalibration(manifest, list_count,
-                                      /*are_nodes_upgraded=*/true)
-        .replayed_margins();
+    return MakeProvisionalCalibration(manifest, list_count).replayed_margins();
   };
   EXPECT_THAT(get_margins(4), testing::ElementsAre(8, 2));
   EXPECT_THAT(get_margins(64), testing::ElementsAre(11, 5));
@@ -174,24 +171,20 @@ TEST(CalibrationPolicyTest, ProvisionalMarginsGrowWithTheListCount) {
 TEST(CalibrationPolicyTest, ProvisionalMarginsAreHighWithoutAMeasurement) {
   proto::Manifest manifest = MakeTestManifest();
   manifest.mutable_models(0)->set_list_count(16);
-  const auto get_margins = [&](bool are_nodes_upgraded) {
-    return MakeProvisionalCalibration(manifest, 16, are_nodes_upgraded)
-        .replayed_margins();
+  const auto get_margins = [&] {
+    return MakeProvisionalCalibration(manifest, 16).replayed_margins();
   };
   const std::vector<float> expected(kReplayedKs.size(), 8);
-  EXPECT_THAT(get_margins(false), testing::IsEmpty());
-  EXPECT_THAT(get_margins(true), testing::ElementsAreArray(expected));
+  EXPECT_THAT(get_margins(), testing::ElementsAreArray(expected));
   AddTestSegment(manifest, kMaxExhaustiveRowCount);
   *manifest.mutable_calibration() = MakeCalibration(manifest, {2, 5, {2, 2}});
-  EXPECT_THAT(get_margins(true), testing::ElementsAreArray(expected));
+  EXPECT_THAT(get_margins(), testing::ElementsAreArray(expected));
 }
 
 TEST(CalibrationPolicyTest, MarginOfAFirstDotModelGrowsWithTheListCount) {
   proto::Manifest manifest = MakeTestManifest();
   const auto get_margin = [&](uint32_t list_count) {
-    return MakeProvisionalCalibration(manifest, list_count,
-                                      /*are_nodes_upgraded=*/true)
-        .replayed_margins(0);
+    return MakeProvisionalCalibration(manifest, list_count).replayed_margins(0);
   };
   manifest.mutable_settings()->set_metric(proto::METRIC_L2);
   EXPECT_EQ(get_margin(1024), 8);
@@ -204,9 +197,7 @@ TEST(CalibrationPolicyTest, MarginOfAFirstDotModelGrowsWithTheListCount) {
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
   const auto get_probe_count = [&](uint32_t list_count) {
-    return MakeProvisionalCalibration(manifest, list_count,
-                                      /*are_nodes_upgraded=*/true)
-        .probe_count();
+    return MakeProvisionalCalibration(manifest, list_count).probe_count();
   };
   EXPECT_EQ(get_probe_count(4), 4);
   EXPECT_EQ(get_probe_count(1024), 96);

@@ -12,7 +12,6 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "probing/list_statistics.h"
 
 namespace sivf {
@@ -48,23 +47,14 @@ CalibrationResult SummarizeLists(const Scope& scope,
   co_return calibration;
 }
 
-// Workers of older releases do not report the lists that a replay needs.
-bool CanReplayTrials(const Scope& scope) {
-  return CheckNodesUpgraded(scope.term.GetContext().directory,
-                            kVerifiedStateVersion)
-      .ok();
-}
-
-// Returns whether the calibration predates the upgrade of the last node.
-bool LacksReplayedMargins(const Scope& scope, const proto::Manifest& manifest) {
+// Returns whether a release before 0.3.0 stored the calibration.
+bool LacksReplayedMargins(const proto::Manifest& manifest) {
   return manifest.calibration().replayed_margins().empty() &&
-         CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount &&
-         CanReplayTrials(scope);
+         CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount;
 }
 
 CalibrationResult MeasureMargin(const Scope& scope,
                                 const proto::Manifest& manifest) {
-  const bool can_replay = CanReplayTrials(scope);
   FittedMargin fitted{.mean_probe_count =
                           GetLargestModel(manifest).list_count()};
   if (CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount) {
@@ -79,8 +69,7 @@ CalibrationResult MeasureMargin(const Scope& scope,
                          CountUnmarkedRows(manifest));
     }
   }
-  fitted.replayed_margins.resize(can_replay ? kReplayedKs.size() : 0,
-                                 fitted.margin);
+  fitted.replayed_margins.resize(kReplayedKs.size(), fitted.margin);
   LogInfo(
       "collection %s: calibrated the margin %.2f and a mean nprobe of %d on %d "
       "rows, and the margins [%s] for k = [%s]",
@@ -126,7 +115,7 @@ Task<absl::Status> CommitCalibration(
 Task<absl::Status> UpdateCalibration(const Scope& scope, double added_share) {
   const auto manifest = scope.term.GetManifest();
   if (!NeedsCalibration(*manifest, added_share) &&
-      !LacksReplayedMargins(scope, *manifest)) {
+      !LacksReplayedMargins(*manifest)) {
     co_return absl::OkStatus();
   }
   scope.ReportProgress("calibrating nprobe");

@@ -10,7 +10,6 @@
 #include "controller/steps/build_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -105,13 +104,9 @@ Task<absl::StatusOr<std::vector<TaskInput>>> PlanFlushTasks(
       const auto partitions, co_await RetryStep(scope, [&] {
         return TryAssignTail(scope, model, tail.row_count, pacing);
       }));
-  if (CheckNodesUpgraded(scope.term.GetContext().directory,
-                         kVerifiedStateVersion)
-          .ok()) {
-    // `tail.row_count` also counts rows that follow the transaction.
-    for (const proto::AssignedTailRows& partition : partitions) {
-      edit.set_new_row_count(edit.new_row_count() + partition.ids_size());
-    }
+  // `tail.row_count` also counts rows that follow the transaction.
+  for (const proto::AssignedTailRows& partition : partitions) {
+    edit.set_new_row_count(edit.new_row_count() + partition.ids_size());
   }
   co_return co_await RunOn(
       scope.term.GetLoop(), scope.term.GetContext().executor, [&] {
@@ -126,17 +121,14 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
                              FlushOptions options) {
   Scope scope = transaction.GetScope();
   scope.reclaims_space = true;
-  scope.allows_fewer_holders =
-      CheckNodesUpgraded(scope.term.GetContext().directory,
-                         kVerifiedStateVersion)
-          .ok();
+  scope.allows_fewer_holders = true;
   const auto manifest = scope.term.GetManifest();
   const TaskInput input = MakeTailInput(
       transaction.GetId(),
       scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount());
   proto::CommitTransactions edit;
   edit.set_flush_tail(true);
-  edit.set_allows_fewer_holders(scope.allows_fewer_holders);
+  edit.set_allows_fewer_holders(true);
   if (options.publishes_job) edit.set_job_id(scope.job_id);
   if (input.row_count == 0) co_return co_await transaction.Commit(edit);
 

@@ -12,7 +12,6 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -80,10 +79,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
   const uint64_t trained_row_count = job.import_options().trained_row_count();
   if (model.has_value() && (has_centroids || trained_row_count != 0)) {
     model->set_trained_row_count(trained_row_count);
-    model->set_has_imported_centroids(
-        has_centroids && CheckNodesUpgraded(scope.term.GetContext().directory,
-                                            kVerifiedStateVersion)
-                             .ok());
+    model->set_has_imported_centroids(has_centroids);
   }
   co_return model;
 }
@@ -195,10 +191,7 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   if (!imported.empty() || manifest->current_fingerprint().empty()) {
     AddModelToEdit(job, *manifest, model, edit);
   }
-  if (CheckNodesUpgraded(job.term.GetContext().directory, kVerifiedStateVersion)
-          .ok()) {
-    edit.set_new_row_count(CountUnmarkedRows(imported));
-  }
+  edit.set_new_row_count(CountUnmarkedRows(imported));
   transaction->AddSegments(imported, edit);
   edit.set_job_id(job.job_id);
   co_return co_await transaction->Commit(std::move(edit));
@@ -210,12 +203,7 @@ Task<absl::StatusOr<Scope>> BeginAttempt(Scope scope, const proto::Job& job) {
   Term& term = scope.term;
   const bool is_repeated =
       !job.progress().empty() || !term.GetJobProgress().empty();
-  const absl::Status upgrade_status =
-      CheckNodesUpgraded(term.GetContext().directory, kVerifiedStateVersion);
-  if (job.attempt_index() == 0 && (!is_repeated || !upgrade_status.ok())) {
-    co_return scope;
-  }
-  SIVF_CO_RETURN_IF_ERROR(upgrade_status);
+  if (job.attempt_index() == 0 && !is_repeated) co_return scope;
   proto::Command command;
   proto::ReportJobProgress& report = *command.mutable_report_job_progress();
   report.set_job_id(job.job_id());

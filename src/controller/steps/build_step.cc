@@ -9,7 +9,6 @@
 #include "controller/steps/install_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -65,10 +64,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
   if (!response.has_model()) co_return std::nullopt;
 
   proto::ModelInfo model = response.model();
-  model.set_has_complete_row_history(
-      list_count != 0 && CheckNodesUpgraded(scope.term.GetContext().directory,
-                                            kVerifiedStateVersion)
-                             .ok());
+  model.set_has_complete_row_history(list_count != 0);
   const auto manifest = scope.term.GetManifest();
   if (model.fingerprint() == manifest->current_fingerprint()) {
     co_return *FindModel(*manifest, model.fingerprint());
@@ -242,11 +238,8 @@ void AddModelToEdit(const Scope& scope, const proto::Manifest& manifest,
   *edit.add_added_models() = model;
   const auto& calibrated = manifest.calibration().fingerprints();
   if (std::ranges::find(calibrated, model.fingerprint()) == calibrated.end()) {
-    *edit.mutable_calibration() = MakeProvisionalCalibration(
-        manifest, model.list_count(),
-        CheckNodesUpgraded(scope.term.GetContext().directory,
-                           kVerifiedStateVersion)
-            .ok());
+    *edit.mutable_calibration() =
+        MakeProvisionalCalibration(manifest, model.list_count());
   }
 }
 

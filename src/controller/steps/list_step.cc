@@ -11,12 +11,10 @@ namespace sivf {
 namespace {
 
 // Adds each response as it arrives: those of 1,000 workers would take 768 MiB
-// with 65,536 lists. `radius_row_counts` has the rows behind each radius, which
-// exclude those of workers of release 0.1.0: they report no radii.
+// with 65,536 lists.
 Task<absl::Status> AddMeasurements(const Scope& scope, NodeId node_id,
                                    proto::CountListRowsRequest request,
-                                   ListMeasurements& lists,
-                                   std::vector<uint64_t>& radius_row_counts) {
+                                   ListMeasurements& lists) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::CountListRowsResponse response,
       co_await CallWorker(scope, node_id, kCountListRows, std::move(request),
@@ -24,8 +22,7 @@ Task<absl::Status> AddMeasurements(const Scope& scope, NodeId node_id,
   // The rows of a list that was not counted would not be rewritten.
   if (std::cmp_not_equal(response.list_row_counts_size(),
                          lists.row_counts.size()) ||
-      (!response.list_radii().empty() &&
-       response.list_radii_size() != response.list_row_counts_size())) {
+      response.list_radii_size() != response.list_row_counts_size()) {
     co_return absl::InternalError(
         absl::StrFormat("node %s counted %d lists and %d radii, expected %d",
                         node_id, response.list_row_counts_size(),
@@ -35,32 +32,11 @@ Task<absl::Status> AddMeasurements(const Scope& scope, NodeId node_id,
     const uint64_t row_count = response.list_row_counts(i);
     if (row_count == 0) continue;
     lists.row_counts[i] += row_count;
-    if (response.list_radii().empty()) continue;
-    radius_row_counts[i] += row_count;
     lists.radii[i] += (response.list_radii(i) - lists.radii[i]) *
                       static_cast<double>(row_count) /
-                      static_cast<double>(radius_row_counts[i]);
+                      static_cast<double>(lists.row_counts[i]);
   }
   co_return absl::OkStatus();
-}
-
-// Gives each list that has rows but no radius the mean of the other radii. The
-// margin is fitted with these values, so they affect the cost of a search and
-// not its mean recall.
-void EstimateMissingRadii(const std::vector<uint64_t>& radius_row_counts,
-                          ListMeasurements& lists) {
-  double mean_radius = 0;
-  double radius_count = 0;
-  for (size_t i = 0; i < lists.radii.size(); ++i) {
-    if (radius_row_counts[i] == 0) continue;
-    ++radius_count;
-    mean_radius += (lists.radii[i] - mean_radius) / radius_count;
-  }
-  for (size_t i = 0; i < lists.radii.size(); ++i) {
-    if (radius_row_counts[i] == 0 && lists.row_counts[i] > 0) {
-      lists.radii[i] = mean_radius;
-    }
-  }
 }
 
 }  // namespace
@@ -72,7 +48,6 @@ Task<absl::StatusOr<ListMeasurements>> MeasureLists(
                            AssignToHolders(scope.term, segments));
   ListMeasurements lists{std::vector<uint64_t>(model.list_count()),
                          std::vector<double>(model.list_count())};
-  std::vector<uint64_t> radius_row_counts(model.list_count());
   std::vector<Task<absl::Status>> tasks;
   for (const auto& [node_id, indexes] : assignments) {
     proto::CountListRowsRequest request;
@@ -80,14 +55,12 @@ Task<absl::StatusOr<ListMeasurements>> MeasureLists(
     for (const size_t index : indexes) {
       request.add_segment_ids(segments[index].segment_id());
     }
-    tasks.push_back(AddMeasurements(scope, node_id, std::move(request), lists,
-                                    radius_row_counts));
+    tasks.push_back(AddMeasurements(scope, node_id, std::move(request), lists));
   }
   for (const absl::Status& status :
        co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {
     SIVF_CO_RETURN_IF_ERROR(status);
   }
-  EstimateMissingRadii(radius_row_counts, lists);
   co_return lists;
 }
 

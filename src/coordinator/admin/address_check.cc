@@ -20,7 +20,7 @@ constexpr Duration kPropagationTimeout = 35s;
 // How long silent peers delay the check after another one has responded.
 constexpr Duration kSilentPeerTimeout = 100ms;
 
-// Omits nodes of release 0.1.0, which answer no ping and relay none.
+// Yields those of `node_ids` that respond to a ping.
 Task<std::vector<NodeId>> SelectResponsiveNodes(const NodeContext& context,
                                                 std::vector<NodeId> node_ids) {
   struct Responses {

@@ -14,7 +14,6 @@
 #include "cluster/zone_map.h"
 #include "log/node_ping.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -267,10 +266,7 @@ Task<absl::Status> ReplaceLostModels(const NodeContext& context,
                                      Collection& collection) {
   const absl::Status status =
       co_await CheckModels(context, directory, collection);
-  if (!absl::IsDataLoss(status) ||
-      !CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
-    co_return status;
-  }
+  if (!absl::IsDataLoss(status)) co_return status;
   SIVF_CO_RETURN_IF_ERROR(
       co_await RunReplacingTraining(context.loop, collection));
   co_return co_await CheckModels(context, directory, collection);
@@ -296,17 +292,6 @@ std::vector<EarlierLoss> ListEarlierLosses(Collection& collection,
   return losses;
 }
 
-Task<absl::Status> RecordRecovery(ClusterDirectory& directory,
-                                  CollectionId collection_id,
-                                  MonotonicTime deadline) {
-  // An older release would record a later drop as if it were an earlier one.
-  if (!CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
-    co_return absl::OkStatus();
-  }
-  co_return co_await directory.GetCatalog().MarkCollectionRecovered(
-      collection_id, deadline);
-}
-
 Task<CollectionRecovery> DiscardLostData(
     const NodeContext& context, ClusterDirectory& directory,
     std::shared_ptr<Collection> collection) {
@@ -321,8 +306,8 @@ Task<CollectionRecovery> DiscardLostData(
   // The second condition completes a call that was interrupted here.
   if (last_kept_index->has_value() ||
       !collection->GetLog().GetStatus().last_kept_indexes.empty()) {
-    recovery.error = co_await RecordRecovery(
-        directory, collection->GetId(), context.loop.GetTime() + kLogTimeout);
+    recovery.error = co_await directory.GetCatalog().MarkCollectionRecovered(
+        collection->GetId(), context.loop.GetTime() + kLogTimeout);
     if (!recovery.error.ok()) co_return recovery;
   }
   recovery.error = (co_await collection->GetFreshSnapshot(
@@ -343,9 +328,7 @@ Task<CollectionRecovery> RecoverCollection(
     std::shared_ptr<Collection> collection) {
   CollectionRecovery recovery =
       co_await DiscardLostData(context, directory, collection);
-  if (CheckNodesUpgraded(directory, kVerifiedStateVersion).ok()) {
-    recovery.earlier_losses = ListEarlierLosses(*collection, recovery);
-  }
+  recovery.earlier_losses = ListEarlierLosses(*collection, recovery);
   co_return recovery;
 }
 

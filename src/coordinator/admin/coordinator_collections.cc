@@ -15,7 +15,6 @@
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -156,11 +155,7 @@ Task<absl::Status> CheckUpdatedReplicationFactor(
     co_return status;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       session->index, update.identity->sequence_number, deadline);
-  // ProposeInSession omits the session until all nodes are upgraded.
-  co_return is_answered&& CheckNodesUpgraded(directory, kVerifiedStateVersion)
-          .ok()
-      ? absl::OkStatus()
-      : status;
+  co_return is_answered ? absl::OkStatus() : status;
 }
 
 }  // namespace
@@ -214,16 +209,6 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
       (co_await registry_.ResolveName(name, deadline)).status();
   const bool is_new = absl::IsNotFound(lookup);
   if (!is_new) SIVF_CO_RETURN_IF_ERROR(lookup);
-  // Release 0.1.0 ignores the setting, and omits it from a backup.
-  if (is_new && GetTargetRecall(settings) != kDefaultTargetRecall) {
-    SIVF_CO_RETURN_IF_ERROR(
-        CheckNodesUpgraded(directory_, kStateLimitsVersion));
-  }
-  // The checkpoint of an older release would count as a write.
-  if (is_new && !restore_token.empty()) {
-    SIVF_CO_RETURN_IF_ERROR(
-        CheckNodesUpgraded(directory_, kVerifiedStateVersion));
-  }
   const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
     absl::StatusOr<proto::CatalogEntry> planned =
         PlanCollection(name, settings, view);
@@ -303,14 +288,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
     settings.set_auto_compaction(*update.auto_compaction);
   }
   if (update.layout) settings.set_layout(*update.layout);
-  if (update.target_recall) {
-    if (directory_.GetView() == nullptr) {
-      SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-    }
-    SIVF_CO_RETURN_IF_ERROR(
-        CheckNodesUpgraded(directory_, kStateLimitsVersion));
-    settings.set_target_recall(*update.target_recall);
-  }
+  if (update.target_recall) settings.set_target_recall(*update.target_recall);
   absl::Status status = absl::AbortedError("the request has timed out");
   while (absl::IsAborted(status) && context_.loop.GetTime() < deadline) {
     if (update.replication_factor) {
@@ -324,9 +302,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
       SIVF_CO_RETURN_IF_ERROR(co_await CheckUpdatedReplicationFactor(
           *collection, update, directory_, deadline));
       settings.set_replication_factor(*update.replication_factor);
-      if (CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok()) {
-        settings.set_restart_index(restart_index);
-      }
+      settings.set_restart_index(restart_index);
     }
     status =
         (co_await CreateEntryHandle(name, command, update.identity)).status();
@@ -533,8 +509,7 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     std::optional<WriteIdentity> identity) {
   const MonotonicTime deadline = GetRequestDeadline();
   if (command.has_submit_job()) {
-    command.mutable_submit_job()->set_may_use_reserved_slot(
-        CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
+    command.mutable_submit_job()->set_may_use_reserved_slot(true);
   }
   EntryHandle handle;
   SIVF_CO_ASSIGN_OR_RETURN(

@@ -7,7 +7,6 @@
 #include "cluster/catalog.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -116,10 +115,6 @@ Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(
     co_return absl::InvalidArgumentError(absl::StrFormat(
         "session_id is not a session of collection '%s'; open a new session",
         collection.GetName()));
-  }
-  // An older node would apply every copy, and its state would diverge.
-  if (!CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok()) {
-    co_return co_await collection.Propose(command, deadline);
   }
   command.set_session_id(session->index);
   command.set_sequence_number(identity.sequence_number);

@@ -10,7 +10,6 @@
 #include "coordinator/request_checks.h"
 #include "metadata/import_edits.h"
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 #include "metadata/worker_methods.h"
 #include "service/expired_job.h"
 
@@ -132,11 +131,6 @@ Service::Result<std::string> Coordinator::StartSessionJob(
 }
 
 Service::Result<std::string> Coordinator::StartImport(std::string name) {
-  if (directory_.GetView() == nullptr) {
-    const MonotonicTime deadline = GetRequestDeadline();
-    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-  }
-  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(directory_, kStateLimitsVersion));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
   command.mutable_submit_job()->mutable_job()->mutable_import_record();
   co_return co_await CreateEntryHandle(std::move(name), std::move(command));
@@ -145,23 +139,14 @@ Service::Result<std::string> Coordinator::StartImport(std::string name) {
 Service::Result<std::string> Coordinator::StartConditionalImport(
     std::string name, ImportConditions conditions) {
   const MonotonicTime deadline = GetRequestDeadline();
-  if (directory_.GetView() == nullptr) {
-    SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
-  }
   const bool is_exclusive =
       conditions.requires_empty || !conditions.restore_token.empty();
-  SIVF_CO_RETURN_IF_ERROR(CheckNodesUpgraded(
-      directory_, is_exclusive || !conditions.rank_job_id.empty()
-                      ? kVerifiedStateVersion
-                      : kStateLimitsVersion));
   proto::Command command = MakeSubmitCommand(proto::Job::IMPORT);
   proto::SubmitJob& submit = *command.mutable_submit_job();
   submit.mutable_job()->mutable_import_record();
   submit.mutable_job()->set_is_exclusive(is_exclusive);
   submit.mutable_job()->set_restore_token(conditions.restore_token);
-  submit.mutable_job()->set_replaces_no_rows(
-      conditions.requires_unwritten &&
-      CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
+  submit.mutable_job()->set_replaces_no_rows(conditions.requires_unwritten);
   std::optional<CollectionId> rank_collection_id;
   if (!conditions.rank_job_id.empty()) {
     SIVF_CO_ASSIGN_OR_RETURN(
@@ -249,10 +234,8 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   proto::ImportPartInfo& info = *addition.mutable_part();
   info.set_part_index(part.part_index);
   info.set_row_count(part.rows.GetVectors().GetRowCount());
-  // No task could read the part from a node that accepts no calls. Release
-  // 0.1.0 cannot answer the probe.
+  // No task could read the part from a node that accepts no calls.
   const bool is_reachable =
-      !CheckNodesUpgraded(directory_, kStateLimitsVersion).ok() ||
       co_await registry_.GetLogService().ProbeIncomingCalls();
   SIVF_CO_ASSIGN_OR_RETURN(
       *info.mutable_node_id(),

@@ -8,7 +8,6 @@
 #include "coordinator/admin/node_assignments.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -129,13 +128,6 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
   const auto member = view->members.find(intent.node_id());
   if (member == view->members.end()) {
     co_return MakeUnknownNodeError(intent.node_id());
-  }
-  if (member->second.registration.state_version() < kStateVersion &&
-      intent.state() != proto::NodeIntent::REMOVED) {
-    // A retry could reach the older node itself, which would accept.
-    if (const auto status = CheckUpgradeIsOpen(directory_); !status.ok()) {
-      co_return absl::InvalidArgumentError(status.message());
-    }
   }
   Catalog& catalog = directory_.GetCatalog();
   if (intent.state() == proto::NodeIntent::ACTIVE) {

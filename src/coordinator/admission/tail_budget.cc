@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "base/logging.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 namespace {
@@ -225,8 +224,7 @@ void TailBudget::SubmitFirstTraining(
       collection->GetName(), limit_bytes_);
   proto::Command command;
   command.mutable_submit_job()->mutable_job()->set_kind(proto::Job::COMPACT);
-  command.mutable_submit_job()->set_may_use_reserved_slot(
-      CheckNodesUpgraded(directory_, kVerifiedStateVersion).ok());
+  command.mutable_submit_job()->set_may_use_reserved_slot(true);
   Spawn(loop_, ProposeOnce(collection, std::move(command), deadline));
 }
 

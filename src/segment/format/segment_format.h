@@ -34,7 +34,7 @@ inline constexpr SegmentFeatures kNoSegmentFeatures = 0;
 // The codes have more than kNarrowAxisCount principal axes.
 inline constexpr SegmentFeatures kWideProjectionFeature = 1;
 // The checksums of the records and of the trailer have a seed other than 0.
-// From kVerifiedStateVersion.
+// Since release 0.3.0.
 inline constexpr SegmentFeatures kSeededChecksumFeature = 2;
 inline constexpr SegmentFeatures kAllSegmentFeatures =
     kWideProjectionFeature | kSeededChecksumFeature;

@@ -1,6 +1,5 @@
 // Files that have the contents of other files, and errors that the scrub meets.
 
-#include "metadata/state_version.h"
 #include "worker/peer_methods.h"
 #include "worker/test_support.h"
 
@@ -22,12 +21,6 @@ class FileIdentityTest : public WorkerTest {
     cluster_.StartNode(node);
   }
 
-  // Node 1 determines the format of the files that are written from now on.
-  void SetClusterVersion(uint32_t state_version) {
-    state_version_ = state_version;
-    RestartAndWaitUntilReady(1);
-  }
-
   proto::FileReference WriteSegment() {
     UpsertRows(0, 100);
     FlushTail(/*max_segment_rows=*/100);
@@ -35,15 +28,9 @@ class FileIdentityTest : public WorkerTest {
   }
 };
 
-TEST_F(FileIdentityTest, SeedsNoSegmentThatAnOlderNodeMayHold) {
+TEST_F(FileIdentityTest, SeedsTheChecksumsOfASegment) {
   constexpr size_t kFeaturesOffset = 14;
-  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
-    SetClusterVersion(version);
-    WriteSegment();
-    const proto::FileReference file = GetManifest().segments().rbegin()->file();
-    EXPECT_EQ(ReadFile(kBuilder, file)[kFeaturesOffset],
-              version == kVerifiedStateVersion ? 2 : 0);
-  }
+  EXPECT_EQ(ReadFile(kBuilder, WriteSegment())[kFeaturesOffset], 2);
 }
 
 TEST_F(FileIdentityTest, NeverServesAPredecessorUnderASegmentsName) {
@@ -55,21 +42,17 @@ TEST_F(FileIdentityTest, NeverServesAPredecessorUnderASegmentsName) {
     MergeSegments(/*max_segment_rows=*/100);
     return GetManifest().segments(0).file();
   };
-  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
-    SetClusterVersion(version);
-    const std::string predecessor = ReadFile(kReplica, rewrite_rows());
-    ReplaceFileAndStart(kReplica, rewrite_rows(), predecessor);
-    cluster_.GetExecutorDelays().disk = {20ms, 20ms};
-    size_t served_count = 0;
-    for (int step = 0; step < 1000 && served_count < 20; ++step) {
-      cluster_.RunFor(5ms);
-      const auto rows = LookUpRows(kReplica, MakeRead());
-      ASSERT_TRUE(!rows.ok() || *rows == expected_rows_) << version;
-      served_count += rows.ok() ? 1 : 0;
-    }
-    EXPECT_GT(served_count, 0);
-    cluster_.GetExecutorDelays() = {};
+  const std::string predecessor = ReadFile(kReplica, rewrite_rows());
+  ReplaceFileAndStart(kReplica, rewrite_rows(), predecessor);
+  cluster_.GetExecutorDelays().disk = {20ms, 20ms};
+  size_t served_count = 0;
+  for (int step = 0; step < 1000 && served_count < 20; ++step) {
+    cluster_.RunFor(5ms);
+    const auto rows = LookUpRows(kReplica, MakeRead());
+    ASSERT_TRUE(!rows.ok() || *rows == expected_rows_);
+    served_count += rows.ok() ? 1 : 0;
   }
+  EXPECT_GT(served_count, 0);
 }
 
 TEST_F(FileIdentityTest, ReadsNoRowOfAnotherPartUnderAPartsName) {
@@ -85,21 +68,17 @@ TEST_F(FileIdentityTest, ReadsNoRowOfAnotherPartUnderAPartsName) {
         ViewAsBytes(GenerateRows(id, 1).values));
     return Call(kReplica, kStageImportPart, request).value().file();
   };
-  for (const uint32_t version : {kStateLimitsVersion, kVerifiedStateVersion}) {
-    SetClusterVersion(version);
-    const std::string other_part = ReadFile(kReplica, stage_part(1));
-    SetClusterVersion(kVerifiedStateVersion);
-    auto read = MakeTask<proto::ReadRowsRequest>(job_id);
-    *read.mutable_part()->mutable_file() = stage_part(2);
-    read.mutable_part()->set_row_count(1);
-    read.mutable_selection()->set_end(1);
-    read.mutable_selection()->set_stratum_count(1);
-    ASSERT_OK(Call(kReplica, kReadRows, read));
-    ReplaceFileAndStart(kReplica, read.part().file(), other_part);
-    cluster_.RunFor(5s);
-    EXPECT_THAT(Call(kReplica, kReadRows, read),
-                IsError(absl::StatusCode::kDataLoss, "lost part"));
-  }
+  const std::string other_part = ReadFile(kReplica, stage_part(1));
+  auto read = MakeTask<proto::ReadRowsRequest>(job_id);
+  *read.mutable_part()->mutable_file() = stage_part(2);
+  read.mutable_part()->set_row_count(1);
+  read.mutable_selection()->set_end(1);
+  read.mutable_selection()->set_stratum_count(1);
+  ASSERT_OK(Call(kReplica, kReadRows, read));
+  ReplaceFileAndStart(kReplica, read.part().file(), other_part);
+  cluster_.RunFor(5s);
+  EXPECT_THAT(Call(kReplica, kReadRows, read),
+              IsError(absl::StatusCode::kDataLoss, "lost part"));
 }
 
 TEST_F(FileIdentityTest, ScrubRepairsTheMediumFromThePageCache) {

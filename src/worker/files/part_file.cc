@@ -13,7 +13,7 @@
 namespace sivf {
 namespace {
 
-// From kVerifiedStateVersion.
+// Since release 0.3.0.
 constexpr uint32_t kMinSeededFormatVersion = 3;
 
 // With attributes, the rows are followed by an AttributeEntry per row, then by

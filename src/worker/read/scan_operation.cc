@@ -97,14 +97,6 @@ ScanOperation::ScanOperation(ReadOperation& read,
 }
 
 absl::Status ScanOperation::Prepare() {
-  // A scan that ignored a field would answer another question.
-  const auto& unknown_fields =
-      proto::ScanQueries::GetReflection()->GetUnknownFields(request_);
-  if (!unknown_fields.empty()) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "the scan has field %d of another release; finish the upgrade",
-        unknown_fields.field(0).number()));
-  }
   SIVF_RETURN_IF_ERROR(ValidateSizes());
   SIVF_ASSIGN_OR_RETURN(probe_ranges_,
                         DecodeProbeRanges(request_, query_count_));

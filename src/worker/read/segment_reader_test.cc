@@ -261,11 +261,6 @@ TEST_F(SegmentReaderTest, RefusesInvalidRequests) {
   expect_refusal("repeats", [](auto& read, auto&) { read.add_segment_ids(1); });
   expect_refusal("segment 7",
                  [](auto& read, auto&) { read.add_segment_ids(7); });
-  // Release 0.1.0 requested a scan of the outlier rows with this field.
-  expect_refusal("field 20", [](auto&, auto& scan) {
-    proto::ScanQueries::GetReflection()->MutableUnknownFields(&scan)->AddVarint(
-        20, 1);
-  });
   expect_refusal("k is 0", [](auto&, auto& scan) { scan.set_k(0); });
   expect_refusal("exceed", [](auto&, auto& scan) { scan.set_k(UINT32_MAX); });
   expect_refusal("probe_count is 0",

@@ -97,7 +97,6 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
   FileStore& store = task.context.store;
   const FileKey key = store.GenerateKey(proto::FileReference::IMPORT_PART,
                                         task.scope.owner_id());
-  // Only this node reads the file, so the releases of the others do not matter.
   const uint32_t checksum_seed = key.GetChecksumSeed();
   SIVF_CO_ASSIGN_OR_RETURN(
       const std::string contents,

@@ -8,7 +8,6 @@
 #include "metadata/manifest.h"
 #include "metadata/norm_bins.h"
 #include "metadata/segment_limits.h"
-#include "metadata/state_version.h"
 #include "probing/long_rows.h"
 #include "segment/build/segment_writer.h"
 #include "worker/tasks/row_stream.h"
@@ -149,28 +148,19 @@ class SegmentBuilder {
     CollectionContext& context = task_.context;
     const FileKey key = context.store.GenerateKey(proto::FileReference::SEGMENT,
                                                   task_.scope.owner_id());
-    // Any node may come to hold the segment.
-    const SegmentFeatures allowed_features =
-        CheckNodesUpgraded(context.directory, kStateLimitsVersion).ok()
-            ? kAllSegmentFeatures
-            : kNoSegmentFeatures;
-    const uint32_t checksum_seed = task_.ChooseChecksumSeed(key);
-    const bool measures_norms =
-        model_->GetMetric() == Metric::kDot &&
-        CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok();
     proto::SegmentInfo norm_fields;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
-        if (measures_norms) {
+        if (model_->GetMetric() == Metric::kDot) {
           norm_fields =
               MeasureNorms(*model_, input.rows.GetVectors(), input.list_ids);
         }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
                                   context.node.background_executor, file,
-                                  allowed_features, checksum_seed));
+                                  kAllSegmentFeatures, key.GetChecksumSeed()));
         return absl::OkStatus();
       });
     };

@@ -5,14 +5,14 @@ namespace sivf {
 namespace {
 
 // The smallest collection whose segments can have a wide projection.
-class SegmentVersionTest : public WorkerTest {
+class WideSegmentTest : public WorkerTest {
  protected:
   static constexpr size_t kWideDimension = 384;
   static constexpr size_t kWideListCount = 256;
   static constexpr size_t kRowCount = 20'000;
   static constexpr size_t kRowsPerWrite = 1000;
 
-  SegmentVersionTest() : WorkerTest(kWideDimension) {
+  WideSegmentTest() : WorkerTest(kWideDimension) {
     for (RowId id = 0; id < kRowCount;) {
       proto::Command command;
       proto::WriteRows& write = *command.mutable_write_rows();
@@ -23,18 +23,19 @@ class SegmentVersionTest : public WorkerTest {
     }
   }
 
-  uint32_t BuildAndReadVersion(const proto::BuildSegmentsRequest& request) {
+  SegmentFeatures BuildAndReadFeatures(
+      const proto::BuildSegmentsRequest& request) {
     const Path path = GetPath(
         Call(kBuilder, kBuildSegments, request).value().segments(0).file());
     const std::string bytes =
         ReadWholeFile(cluster_.GetFileSystem(kBuilder), path).value();
     return CopyFromBytes<SegmentHeader>(bytes.substr(0, sizeof(SegmentHeader)))
         .front()
-        .version;
+        .features;
   }
 };
 
-TEST_F(SegmentVersionTest, WritesVersionOneWhileAnOutdatedNodeIsLive) {
+TEST_F(WideSegmentTest, WritesAWideProjection) {
   const LogIndex transaction_id = BeginTransaction();
   auto training = MakeTaskOnAllRows<proto::BuildModelRequest>(transaction_id);
   training.set_list_count(kWideListCount);
@@ -43,13 +44,7 @@ TEST_F(SegmentVersionTest, WritesVersionOneWhileAnOutdatedNodeIsLive) {
       Call(kBuilder, kBuildModel, training).value().model();
   request.set_max_segment_rows(kRowCount);
 
-  state_version_ = 0;
-  RestartAndWaitUntilReady(kReplica);
-  EXPECT_EQ(BuildAndReadVersion(request), 1);
-
-  state_version_ = kStateVersion;
-  RestartAndWaitUntilReady(kReplica);
-  EXPECT_EQ(BuildAndReadVersion(request), 2);
+  EXPECT_NE(BuildAndReadFeatures(request) & kWideProjectionFeature, 0);
 }
 
 }  // namespace

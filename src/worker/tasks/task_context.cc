@@ -1,7 +1,6 @@
 #include "worker/tasks/task_context.h"
 
 #include "metadata/manifest.h"
-#include "metadata/state_version.h"
 
 namespace sivf {
 
@@ -30,12 +29,6 @@ absl::Status TaskContext::CheckNodeActive() const {
   }
   return absl::UnavailableError(absl::StrFormat(
       "node %s is draining and accepts no new file", context.node.node_id));
-}
-
-uint32_t TaskContext::ChooseChecksumSeed(FileKey key) const {
-  return CheckNodesUpgraded(context.directory, kVerifiedStateVersion).ok()
-             ? key.GetChecksumSeed()
-             : 0;
 }
 
 absl::StatusOr<const proto::SegmentInfo*> GetPublishedSegment(

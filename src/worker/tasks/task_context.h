@@ -20,10 +20,6 @@ struct TaskContext {
   // counts those files or they are refused.
   absl::Status CheckNodeActive() const;
 
-  // Returns the seed for the checksums within a new segment, or 0 while
-  // a node could not read such a file.
-  uint32_t ChooseChecksumSeed(FileKey key) const;
-
   // Returns the priority of the task's segments, models and import parts.
   DiskPriority GetDiskPriority() const {
     return scope.is_growth() ? DiskPriority::kGrowth

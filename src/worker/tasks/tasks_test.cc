@@ -76,22 +76,6 @@ TEST_F(TasksTest, MergesRemoteSegmentsAndTailIntoSegmentsOfEqualSize) {
   ExpectRowsOnNode(kReplica);
 }
 
-TEST_F(TasksTest, RewritesEqualFileFromRemoteSourceWhenOneHolderIsPaused) {
-  // Files of equal rows are equal only without checksum seeds.
-  state_version_ = kStateLimitsVersion;
-  RestartAndWaitUntilReady(1);
-  UpsertRows(0, 10'000);
-  FlushTail(/*max_segment_rows=*/10'000);
-  const proto::SegmentInfo original = GetManifest().segments(0);
-  UpsertRows(10'000, 1);
-  FlushTail(/*max_segment_rows=*/1);
-  DeleteRows(10'000, 1);
-  cluster_.PauseNode(kBuilder);  // Reads fail over to kReplica.
-  MergeSegments(/*max_segment_rows=*/10'000, /*builder=*/1);
-  EXPECT_EQ(GetManifest().segments(0).file().checksum(),
-            original.file().checksum());
-}
-
 TEST_F(TasksTest, RewritesEqualRowsWithChecksumSeedWhenOneHolderIsPaused) {
   UpsertRows(0, 10'000);
   FlushTail(/*max_segment_rows=*/10'000);

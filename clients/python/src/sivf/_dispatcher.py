@@ -25,7 +25,6 @@ from sivf.errors import (
     InvalidArgumentError,
     SivfError,
     UnauthenticatedError,
-    UnavailableError,
     decode_error,
 )
 
@@ -134,19 +133,17 @@ class Dispatcher:
         server_timeout_s: float = DEFAULT_SERVER_TIMEOUT_S,
         content_type: str = "application/json",
         is_obsolete: Callable[[], bool] = lambda: False,
-        is_unsupported: Callable[[SivfError], bool] = lambda _: False,
     ) -> Operation[Any]:
         """Returns the JSON response. The request must be safe to repeat.
 
-        Returns None instead if `is_obsolete` is true before an attempt. `is_unsupported`
-        recognizes an older release's refusal, which is raised once every endpoint has sent it.
+        Returns None instead if `is_obsolete` is true before an attempt.
         """
         headers = {**self._headers, "Content-Type": content_type}
         if body is not None:
             headers["Content-Length"] = str(len(body))
         timeout_s = server_timeout_s + NETWORK_TIMEOUT_S
         errors: dict[str, SivfError] = {}  # The latest of each endpoint.
-        untrusted_endpoints, older_endpoints = set(), set()
+        untrusted_endpoints = set()
         outcome_unknown = False
         delay_s, backoff_s, deadline = 0.0, MIN_BACKOFF_S, None
         endpoint = self._select_endpoint(errors)
@@ -173,9 +170,6 @@ class Dispatcher:
                     result = UnauthenticatedError(str(result))
             else:
                 outcome_unknown |= _may_be_applied(outcome, result)
-            if is_unsupported(result):
-                older_endpoints.add(endpoint)
-                result = _convert_unsupported_error(len(older_endpoints) == len(self.endpoints))
             if not result.retryable:
                 break
             now = time.monotonic()
@@ -259,16 +253,6 @@ def _may_be_applied(outcome: Response | Exception, error: SivfError) -> bool:
     if error.code == "UNKNOWN" and str(error).endswith(INVALID_SESSION_SUFFIX):
         return False
     return outcome.status >= 500 or isinstance(error, ConnectionFailedError)
-
-
-def _convert_unsupported_error(is_from_all_endpoints: bool) -> SivfError:
-    if is_from_all_endpoints:
-        return InvalidArgumentError(
-            "every endpoint has an older release, which lacks this request; upgrade a node"
-        )
-    return UnavailableError(
-        "an endpoint has an older release, which lacks this request, and the others are unavailable"
-    )
 
 
 def _is_certificate_error(outcome: Response | Exception) -> bool:

@@ -33,8 +33,6 @@ DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
 MAX_SESSIONS_PER_WRITE = 4
-# Part of the 404 message for a route that the node's release lacks.
-UNKNOWN_PATH_MESSAGE = "the API has no path"
 
 
 class ClusterOperations:
@@ -49,9 +47,10 @@ class ClusterOperations:
         encoding.encode_fields(fields)  # Invalid input sends no request.
         for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
             # The session keeps a delayed or repeated attempt from outliving a drop.
-            session_fields = yield from self._open_creation_session(path)
+            session_id = yield from self._open_creation_session(path)
+            body = encoding.encode_fields({**fields, "session_id": session_id})
             try:
-                yield from _call_in_session(self.dispatcher, "PUT", path, fields, session_fields)
+                yield from self.dispatcher.call("PUT", path, body)
             except SivfError as error:
                 is_invalid = str(error).endswith(INVALID_SESSION_SUFFIX)
                 if not is_invalid or error.outcome_unknown or remaining_count == 0:
@@ -66,12 +65,7 @@ class ClusterOperations:
         session = yield from self.dispatcher.call("POST", f"{path}/sessions", b"{}")
         body = encoding.encode_fields({"session_id": session["session_id"]})
         try:
-            yield from self.dispatcher.call(
-                "DELETE",
-                path,
-                body,
-                is_unsupported=lambda error: _is_unknown_field_error(error, "session_id"),
-            )
+            yield from self.dispatcher.call("DELETE", path, body)
         except NotFoundError as error:
             if not error.outcome_unknown:
                 raise
@@ -85,43 +79,14 @@ class ClusterOperations:
         """Returns one node's view of the nodes and collections."""
         return dict((yield from self.dispatcher.call("GET", "/v1/cluster")))
 
-    def _open_creation_session(self, path: str) -> Operation[dict[str, object]]:
-        """Returns the `session_id` field, or no field if the node has an older release."""
+    def _open_creation_session(self, path: str) -> Operation[str]:
         body = encoding.encode_fields({"for_creation": True})
         try:
             response = yield from self.dispatcher.call("POST", f"{path}/sessions", body)
         except SivfError as error:
-            if _is_unknown_field_error(error, "for_creation"):
-                return {}
             error.outcome_unknown = False  # The creation has not been sent.
             raise
-        return {"session_id": response["session_id"]}
-
-
-def _is_unknown_field_error(error: SivfError, field_name: str) -> bool:
-    return isinstance(error, InvalidArgumentError) and f"unknown field '{field_name}'" in str(error)
-
-
-def _call_in_session(
-    dispatcher: Dispatcher,
-    method: str,
-    path: str,
-    fields: Mapping[str, object],
-    session_fields: Mapping[str, object],
-) -> Operation[Any]:
-    """Omits `session_fields` if a node of an older release refuses them."""
-    try:
-        body = encoding.encode_fields({**fields, **session_fields})
-        return (yield from dispatcher.call(method, path, body))
-    except SivfError as error:
-        if not _is_unknown_field_error(error, "session_id"):
-            raise
-        outcome_unknown = error.outcome_unknown
-    try:
-        return (yield from dispatcher.call(method, path, encoding.encode_fields(fields)))
-    except SivfError as error:
-        error.outcome_unknown |= outcome_unknown
-        raise
+        return str(response["session_id"])
 
 
 def wait_for_job(
@@ -263,33 +228,24 @@ class CollectionOperations:
         return self._dispatcher.call("POST", f"{self._path}/{action}", body, server_timeout_s)
 
     def _get_row_settings(self) -> Operation[Mapping[str, Any]]:
-        """Returns `metric` and `attributes`. Only an older release needs the segments for them."""
+        """Returns `metric` and `attributes`."""
         try:
-            return (yield from self._get_identity()) or (yield from self.describe())
+            return (yield from self._get_identity())
         except SivfError as error:
             error.outcome_unknown = False  # No write has been sent.
             raise
 
-    def _get_collection_id(self) -> Operation[str | None]:
-        """Returns None if the node has an older release."""
-        identity = yield from self._get_identity()
-        return None if identity is None else str(identity["collection_id"])
+    def _get_collection_id(self) -> Operation[str]:
+        return str((yield from self._get_identity())["collection_id"])
 
-    def _get_identity(self) -> Operation[dict[str, Any] | None]:
-        """Returns None if the node has an older release."""
-        try:
-            response = yield from self._dispatcher.call("GET", f"{self._path}/id")
-        except NotFoundError as error:
-            if UNKNOWN_PATH_MESSAGE in str(error):
-                return None
-            raise
-        return dict(response)
+    def _get_identity(self) -> Operation[dict[str, Any]]:
+        return dict((yield from self._dispatcher.call("GET", f"{self._path}/id")))
 
     def _check_collection_id(self, expected_id: str | None) -> Operation[None]:
         """IDs are never reused, so all reads between two equal IDs are of one collection."""
         if expected_id is None:
             return
-        if (yield from self._get_collection_id()) not in (expected_id, None):
+        if (yield from self._get_collection_id()) != expected_id:
             raise NotFoundError(f"collection '{self._name}' was dropped during the call")
 
     def _run_job(self, action: str, fields: Mapping[str, object]) -> Operation[None]:
@@ -366,8 +322,9 @@ class CollectionOperations:
             "sequence_number": next(session.sequence_numbers),
             "nonce": str(generate_write_nonce()),
         }
+        body = encoding.encode_fields({**fields, **identity})
         try:
-            return (yield from _call_in_session(self._dispatcher, method, path, fields, identity))
+            return (yield from self._dispatcher.call(method, path, body))
         except SivfError as error:
             # A copy of this process has used the number, or the session has forgotten it.
             session.is_invalid |= error.code == "UNKNOWN"

@@ -135,13 +135,7 @@ class _ReservedJob:
                 self._call("DELETE", f"/v1/jobs/{job_id}")
 
     def _create_job(self, **conditions: bool | str) -> str:
-        """Nodes of older releases, which may not enforce the job's rank, refuse any field."""
-        try:
-            return str(self._call("POST", self._path, encode_json(conditions))["job_id"])
-        except InvalidArgumentError as error:
-            if "require_unwritten" in str(error):
-                error.add_note("A node has an older release; upgrade all nodes first.")
-            raise
+        return str(self._call("POST", self._path, encode_json(conditions))["job_id"])
 
     def _call(self, method: str, path: str, body: bytes | None = None) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body))
