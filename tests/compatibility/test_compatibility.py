@@ -17,9 +17,9 @@ from support.waiting import wait_until
 from support.workload import assert_rows_equal, get_fingerprints, run_client_command
 
 # Each release, with the format versions of its segments.
-VERSIONS = {"0.1.0": {1}, "0695b4c": {1, 2}}
+VERSIONS = {"0.1.0": {1}, "0.2.0": {1, 2}, "0.3.0": {2}}
 # A release may calibrate a collection again when it opens it.
-CHANGING_FIELDS = {"snapshot_version", "log_node_ids", "default_nprobe"}
+CHANGING_FIELDS = {"snapshot_version", "log_node_ids", "default_nprobe", "measured_recall"}
 # In the segment header.
 FORMAT_VERSION_OFFSET = 8
 IS_PROJECTED_OFFSET = 26
@@ -108,6 +108,27 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
         mirror.upsert([1, 1 << 40], np.array(expected["queries"][:2]), [{"stock": -7}, {}])
         collection.post("compact", full=True)
         assert_rows_and_searches_equal(mirror, expected["queries"])
+
+
+@pytest.mark.parametrize("version", ["0.3.0"])
+def test_jobs_that_were_open_fail_and_can_be_submitted_again(fixture_directory, start_cluster):
+    directory = fixture_directory / "cluster"
+    assert list(directory.rglob("*.part"))
+    port = read_json(directory / "cluster.json")["port"]
+    cluster = start_cluster(directory=directory, required_port=port)
+    for job_id in read_json(fixture_directory / "open_jobs.json"):
+        job = cluster.get_client().wait_for_job(job_id)
+        assert job["state"] == "failed", job
+        assert "was open at the upgrade" in job["error"]["message"]
+    wait_until(lambda: not cluster.list_files("n*/files/*/*.part"), "the parts are removed")
+
+    for name in ("plain", "dot"):
+        queries = read_json(fixture_directory / "expected.json")[name]["queries"]
+        mirror = load_mirror(fixture_directory, cluster.get_collection(name))
+        assert_rows_and_searches_equal(mirror, queries)
+        mirror.import_rows([100, 1 << 40], np.array(queries[:2]), [{"stock": -7}, {}])
+        mirror.collection.post("train", list_count=2)
+        assert_rows_and_searches_equal(mirror, queries)
 
 
 def test_upgraded_nodes_restore_the_catalog_into_an_empty_etcd(fixture_directory, start_cluster):

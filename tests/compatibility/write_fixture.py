@@ -2,8 +2,9 @@
 
 Usage: PYTHONPATH=tests python tests/compatibility/write_fixture.py OUTPUT.tar.xz
 
-The archive holds a stopped local cluster, a backup, and the rows and search results that both
-must yield. Add an archive whenever a format version changes, and never rewrite a released one.
+The archive holds a stopped local cluster, a backup, the rows and search results that both must
+yield, and the IDs of the cluster's open jobs. Add an archive for each release, with SIVF_BINARY
+naming its binary, and never rewrite one.
 """
 
 import json
@@ -15,8 +16,8 @@ from pathlib import Path
 
 import numpy as np
 
-from support.attributes import MirroredCollection
-from support.client import Collection, Json, encode_rows
+from support.attributes import MirroredCollection, encode_part
+from support.client import BRUTE_FORCE, Collection, Json, encode_rows, get_hit_ids
 from support.cluster import Cluster
 from support.waiting import wait_until
 from support.workload import run_client_command
@@ -30,6 +31,7 @@ COLLECTIONS = {
     "plain": (300, 12, {"metric": "cosine", "list_count": 4, "layout": "row_range"}),
     "dot": (200, 5, {"metric": "dot", "list_count": 4, "replication_factor": 3}),
     "wide": (1600, 384, {"metric": "l2", "segment_rows": 4000}),
+    "sampled": (9000, 12, {"list_count": 128, "metric": "l2", "target_recall": 0.9}),
     "untrained": (0, 3, {"metric": "l2"}),
 }
 BACKUP_COLLECTION = "plain"
@@ -85,6 +87,52 @@ def force_checkpoint(cluster: Cluster, collection: Collection, applied_request: 
     wait_until(retry_request, f"every replica of {collection.name} has a checkpoint")
 
 
+def raise_miss_factor(collection: Collection, dimension: int) -> None:
+    """Repeats the query with the lowest recall, until the controller logs SetMissFactor."""
+    queries = 2 * np.random.default_rng(7).standard_normal((300, dimension))
+    results = collection.search_batch(queries, k=50)
+    expected_results = collection.search_batch(queries, k=50, **BRUTE_FORCE)
+    found_counts = [
+        len(set(get_hit_ids(result)) & set(get_hit_ids(expected)))
+        for result, expected in zip(results, expected_results, strict=True)
+    ]
+    query = queries[np.argmin(found_counts)]
+
+    def repeat_query() -> bool:
+        # A sample weighs as many queries as it was drawn from.
+        collection.search_batch([query] * len(queries), k=50)
+        return collection.describe()["measured_recall"]["miss_factor"] > 1
+
+    wait_until(repeat_query, "the miss factor rises")
+
+
+def start_import(collection: Collection, is_committed: bool) -> str:
+    """Uploads a part that would replace rows, and returns the job's ID."""
+    job_id = collection.post("imports")["job_id"]
+    part = encode_part(*generate_rows(range(100, 150), COLLECTIONS[collection.name][1], seed=8))
+    collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
+    if is_committed:
+        collection.client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
+    return job_id
+
+
+def start_open_jobs(cluster: Cluster) -> list[str]:
+    """Returns an import that accepts parts, a running training and an import queued behind it."""
+    client = cluster.get_client()
+    job_ids = [start_import(cluster.get_collection("plain"), is_committed=False)]
+    # The training cannot place the third copy of its files.
+    cluster.kill("n2")
+    collection = cluster.get_collection("dot")
+    training_id = collection.post("train", list_count=2, wait=False)["job_id"]
+    job_ids += [training_id, start_import(collection, is_committed=True)]
+    wait_until(
+        lambda: client.call("GET", f"/v1/jobs/{training_id}")["progress"], "the training runs"
+    )
+    states = [client.call("GET", f"/v1/jobs/{job_id}")["state"] for job_id in job_ids]
+    assert not {"succeeded", "failed"} & set(states), states
+    return job_ids
+
+
 def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Json:
     """Fills the collection `name`, saves its vectors, and returns its other expected values."""
     row_count, dimension, settings = COLLECTIONS[name]
@@ -108,6 +156,9 @@ def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Jso
     mirror.upsert(*generate_rows([*range(50, 58), 2**64 - 1], dimension, seed=4))
     mirror.delete([0, 35, 80])
     applied_requests.append(write_and_delete_row(mirror, 81, dimension))
+
+    if name == "sampled":
+        raise_miss_factor(collection, dimension)
 
     queries = np.random.default_rng(5).integers(-20, 20, (20, dimension)) / 8
     results = collection.search_batch(queries, k=10, nprobe=2, precision="exact")
@@ -154,9 +205,11 @@ def write_fixture(archive_path: Path, work_directory: Path) -> None:
         backup_source = cluster.get_collection(BACKUP_COLLECTION)
         run_client_command("backup", backup_source, output_directory / "backup")
         wait_for_garbage_collection(cluster)
+        (output_directory / "open_jobs.json").write_text(json.dumps(start_open_jobs(cluster)))
         cluster.stop()
         copy_stopped_cluster(cluster, output_directory / "cluster")
-    options = ["--create", "--xz", "--sparse", "--sort=name"]
+    # A node recreates its reserve, which is incompressible.
+    options = ["--create", "--xz", "--sparse", "--sort=name", "--exclude=disk_reserve"]
     subprocess.run(["tar", *options, "-f", archive_path, "-C", output_directory, "."], check=True)
 
 

@@ -142,7 +142,7 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
     if (!model.has_value()) {
       co_return absl::AbortedError("the sampled tail rows were deleted");
     }
-    AddModelToEdit(scope, *manifest, *model, edit);
+    AddModelToEdit(*manifest, *model, edit);
     edit.set_current_fingerprint(model->fingerprint());
   } else {
     model = *FindModel(*manifest, manifest->current_fingerprint());

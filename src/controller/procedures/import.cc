@@ -189,7 +189,7 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
     edit.set_current_fingerprint(model.fingerprint());
   }
   if (!imported.empty() || manifest->current_fingerprint().empty()) {
-    AddModelToEdit(job, *manifest, model, edit);
+    AddModelToEdit(*manifest, model, edit);
   }
   edit.set_new_row_count(CountUnmarkedRows(imported));
   transaction->AddSegments(imported, edit);

@@ -64,7 +64,7 @@ class Generation {
   }
 
   Task<absl::Status> Commit() {
-    AddModelToEdit(job_, *job_.term.GetManifest(), model_, edit_);
+    AddModelToEdit(*job_.term.GetManifest(), model_, edit_);
     edit_.set_current_fingerprint(model_.fingerprint());
     edit_.set_job_id(job_.job_id);
     for (size_t i = 0; i + 1 < rounds_.size(); ++i) {

@@ -232,7 +232,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
   });
 }
 
-void AddModelToEdit(const Scope& scope, const proto::Manifest& manifest,
+void AddModelToEdit(const proto::Manifest& manifest,
                     const proto::ModelInfo& model,
                     proto::CommitTransactions& edit) {
   *edit.add_added_models() = model;

@@ -27,7 +27,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
 
 // Adds `model` to `edit`, with a provisional calibration unless the present one
 // covers it.
-void AddModelToEdit(const Scope& scope, const proto::Manifest& manifest,
+void AddModelToEdit(const proto::Manifest& manifest,
                     const proto::ModelInfo& model,
                     proto::CommitTransactions& edit);
 

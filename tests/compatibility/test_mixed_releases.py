@@ -1,0 +1,205 @@
+"""Runs the previous release beside the current one, in both directions."""
+
+import contextlib
+import os
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+from unittest import mock
+
+import pytest
+
+from support.cluster import BINARY, Cluster, run_sivf
+from support.oracle import Oracle, generate_vectors
+from support.second_process import start_second_process
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
+from support.workload import DIMENSION, assert_rows_equal, populate_collection
+
+REPOSITORY = Path(__file__).parents[2]
+PREVIOUS_BINARY = os.environ.get("SIVF_PREVIOUS_BINARY")
+REFUSAL = "releases cannot be mixed"
+
+needs_previous_binary = pytest.mark.skipif(
+    PREVIOUS_BINARY is None, reason="SIVF_PREVIOUS_BINARY is not set"
+)
+
+
+@contextlib.contextmanager
+def use_previous_release() -> Iterator[None]:
+    with mock.patch("support.cluster.BINARY", Path(str(PREVIOUS_BINARY))):
+        yield
+
+
+@pytest.fixture
+def previous_cluster(start_cluster) -> tuple[Cluster, Oracle]:
+    """A running cluster of the previous release, and the rows of its collection `items`."""
+    with use_previous_release():
+        cluster = start_cluster()
+        return cluster, populate_collection(cluster.get_collection("items"), 2)
+
+
+def read_files(directory: Path) -> dict[Path, tuple[int, int]]:
+    """Returns the size and modification time of everything in `directory`."""
+    return {path: (path.stat().st_size, path.stat().st_mtime_ns) for path in directory.rglob("*")}
+
+
+def replace_binary(command: list[str], binary: object) -> list[str]:
+    return [str(binary), *command[1:]]
+
+
+def write_and_compact(cluster: Cluster, oracle: Oracle, node_id: str, first_id: int) -> None:
+    """Succeeds only with a controller and two workers of the release of `node_id`."""
+    collection = cluster.get_collection("items", node_id)
+    ids, vectors = range(first_id, first_id + 20), generate_vectors(20, DIMENSION, seed=first_id)
+    for target in (collection, oracle):
+        target.upsert(ids, vectors)
+        target.delete([first_id - 1])
+    collection.post("compact")
+    assert_rows_equal(collection, oracle)
+
+
+def test_version_of_the_binary_and_the_packages_is_equal():
+    version = run_sivf("--version").stdout.strip()
+    client = tomllib.loads((REPOSITORY / "clients/python/pyproject.toml").read_text())
+    assert client["project"]["version"] == version
+    assert f" sivf:{version}\n" in (REPOSITORY / "packaging/kubernetes.yaml").read_text()
+
+
+def test_state_version_follows_the_minor_release(shared_cluster):
+    minor_version = int(run_sivf("--version").stdout.split(".")[1])
+    node_id_file = shared_cluster.get_data_directory("n0") / "node_id"
+    assert f"state version {minor_version - 1} " in node_id_file.read_text()
+
+
+@needs_previous_binary
+def test_node_refuses_beside_the_previous_release_and_changes_no_file(previous_cluster, tmp_path):
+    cluster, oracle = previous_cluster
+    command = replace_binary(cluster.read_command("n2"), BINARY)
+    command[command.index("--node-id") + 1] = "added"
+    cluster.kill("n2")
+    files = read_files(cluster.get_data_directory("n2"))
+
+    with start_second_process(command, tmp_path / "added") as added:
+        result = cluster.start(check=False)
+        cluster.expect_exit("n2")
+        assert added.process.wait(DEFAULT_TIMEOUT_S) == 1
+        assert REFUSAL in added.log_path.read_text()
+
+    assert result.returncode == 1
+    assert REFUSAL in result.stderr
+    assert "n0 runs release 0.3, n1 runs release 0.3" in cluster.read_log("n2")
+    assert read_files(cluster.get_data_directory("n2")) == files
+    with use_previous_release():
+        cluster.start()
+    write_and_compact(cluster, oracle, "n2", first_id=10)
+
+
+@needs_previous_binary
+def test_previous_release_exits_on_an_upgraded_directory(previous_cluster):
+    cluster, oracle = previous_cluster
+    command = cluster.read_command("n0")
+    cluster.stop()
+    cluster.start()
+    write_and_compact(cluster, oracle, "n0", first_id=10)
+    cluster.kill("n0")
+    files = read_files(cluster.get_data_directory("n0"))
+
+    result = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
+
+    assert result.returncode == 1
+    assert "names node 'n0 of a release after 0.3.0" in result.stderr
+    assert read_files(cluster.get_data_directory("n0")) == files
+    cluster.start()
+    write_and_compact(cluster, oracle, "n0", first_id=50)
+
+
+@needs_previous_binary
+def test_upgrade_waits_for_etcd_and_continues_after_a_crash(previous_cluster):
+    cluster, oracle = previous_cluster
+    command = replace_binary(cluster.read_command("n0"), BINARY)
+    directory = cluster.get_data_directory("n0")
+    cluster.kill(*cluster.node_ids)
+    files, previous_text = read_files(directory), (directory / "node_id").read_text()
+
+    cluster.pause("etcd0", "etcd1", "etcd2")
+    with start_second_process(command, directory) as node:
+        wait_until(lambda: "waiting for etcd" in node.log_path.read_text(), "the node waits")
+        assert read_files(directory) == files
+        cluster.resume("etcd0", "etcd1", "etcd2")
+        wait_until(lambda: (directory / "node_id").read_text() != previous_text, "n0 is upgraded")
+    cluster.stop()
+
+    cluster.start()
+    for node_id in cluster.node_ids:
+        assert_rows_equal(cluster.get_collection("items", node_id), oracle)
+
+
+@needs_previous_binary
+def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previous_cluster):
+    cluster, oracle = previous_cluster
+    commands = [cluster.read_command(node_id) for node_id in cluster.node_ids]
+    cluster.kill(*cluster.node_ids)
+    with contextlib.ExitStack() as stack:
+
+        def start_node(command: list[str]) -> subprocess.Popen[bytes]:
+            process = stack.enter_context(subprocess.Popen(command))
+            stack.callback(process.kill)
+            return process
+
+        upgraded = [start_node(replace_binary(command, BINARY)) for command in commands[:2]]
+        for node_id in ("n0", "n1"):
+            wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
+        write_and_compact(cluster, oracle, "n0", first_id=10)
+        for process in upgraded:
+            process.kill()
+            process.wait()
+
+        # The only running node becomes the controller, and the upgraded ones restart beside it.
+        start_node(commands[2])
+        outdated = cluster.get_collection("items", "n2")
+
+        def is_outdated_node_the_controller() -> bool:
+            with contextlib.suppress(OSError):
+                view = outdated.client.call("GET", "/v1/cluster")
+                return view["controller_node_id"] == "n2"
+            return False
+
+        wait_until(is_outdated_node_the_controller, "n2 is the controller")
+        for command in commands[:2]:
+            start_node(replace_binary(command, BINARY))
+        for node_id in ("n0", "n1"):
+            wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
+        write_and_compact(cluster, oracle, "n1", first_id=50)
+
+        nodes = cluster.get_client().call("GET", "/v1/cluster")["nodes"]
+        assert [node["node_id"] for node in nodes if node["live"]] == ["n0", "n1"]
+        assert not outdated.client.is_ready()
+        assert outdated.send("get", ids=["10"]).status in (503, 504)
+        assert outdated.send("delete", ids=["10"]).status in (503, 504)
+
+    cluster.start()
+    assert_rows_equal(outdated, oracle)
+
+
+@needs_previous_binary
+def test_node_of_the_previous_release_on_another_directory_reads_nothing(start_cluster, tmp_path):
+    cluster = start_cluster()
+    oracle = populate_collection(cluster.get_collection("items"), 2)
+    command = replace_binary(cluster.read_command("n0"), PREVIOUS_BINARY)
+    command[command.index("--node-id") + 1] = "outdated"
+
+    def find_outdated_node() -> dict | None:
+        nodes = cluster.get_client().call("GET", "/v1/cluster")["nodes"]
+        return next((node for node in nodes if node["node_id"] == "outdated"), None)
+
+    with start_second_process(command, tmp_path / "outdated") as outdated:
+        wait_until(find_outdated_node, "the node registers")
+        write_and_compact(cluster, oracle, "n0", first_id=10)
+        assert len(cluster.get_collection("created").create(DIMENSION)["log_node_ids"]) == 3
+        response = outdated.client.send("POST", "/v1/collections/items/get", {"ids": ["10"]})
+        assert response.status in (503, 504)
+        assert not outdated.client.is_ready()
+        assert not find_outdated_node()["live"]
+
+    assert not list((tmp_path / "outdated").rglob("*.segment"))
