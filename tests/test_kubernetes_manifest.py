@@ -8,6 +8,7 @@ import re
 import shlex
 import signal
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +17,7 @@ import yaml
 
 from support.cluster import BINARY, FATAL_MESSAGE, list_child_pids, run_sivf
 from support.oracle import generate_vectors
+from support.releases import PREVIOUS_BINARY, needs_previous_binary
 from support.waiting import wait_until
 
 MANIFEST_PATH = Path(__file__).parents[1] / "packaging/kubernetes.yaml"
@@ -42,7 +44,7 @@ class MockKubelet:
         self._network = self._start_sandbox(["unshare", "--user", "--map-root-user", "--net"])
         self._run_script(self._network, "ip link add name br0 type bridge; ip link set br0 up")
 
-    def start_pod(self, name: str, zone: str) -> None:
+    def start_pod(self, name: str, zone: str, binary: Path = BINARY) -> None:
         number = next(self._host_numbers)
         address = self._addresses[name] = f"10.0.0.{number}"
         lines = [f"{value} {pod}.{DOMAIN}\n" for pod, value in self._addresses.items()]
@@ -58,9 +60,13 @@ class MockKubelet:
             sandbox, f"ip link set lo up; ip link set eth0 up; ip addr add {address}/24 dev eth0"
         )
         self._containers[name] = [
-            self._start_container(container, {"POD_NAME": name, "ZONE": zone})
+            self._start_container(container, {"POD_NAME": name, "ZONE": zone}, binary)
             for container in self._specification["containers"]
         ]
+
+    def wait_until_node_exits(self, name: str) -> None:
+        node = self._containers[name].pop(0)
+        wait_until(lambda: node.poll() is not None, f"the node of {name} exits")
 
     def stop_pod(self, name: str) -> None:
         for container in self._containers[name]:
@@ -77,11 +83,16 @@ class MockKubelet:
         command = [*self._enter(self._sandboxes[name]), BINARY, *map(str, arguments), *options]
         return subprocess.run(command, capture_output=True, text=True)
 
+    def call_pod(self, name: str, *arguments: object) -> dict:
+        result = self.run_client(name, *arguments, "--json")
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
     def wait_until_ready(self, name: str) -> None:
         wait_until(lambda: self.run_client(name, "ready").returncode == 0, f"{name} is ready")
 
     def _start_container(
-        self, container: dict, variables: dict[str, str]
+        self, container: dict, variables: dict[str, str], binary: Path
     ) -> subprocess.Popen[bytes]:
         name = variables["POD_NAME"]
         command = [
@@ -92,7 +103,7 @@ class MockKubelet:
         ]
         script = f"mount --bind {self._directory}/hosts /etc/hosts; exec {shlex.join(command)}"
         unshare = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", script]
-        environment = os.environ | variables | {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
+        environment = os.environ | variables | {"PATH": f"{binary.parent}:{os.environ['PATH']}"}
         return self._start_process([*self._enter(self._sandboxes[name]), *unshare], env=environment)
 
     def _start_process(self, command: list[str], **options) -> subprocess.Popen[bytes]:
@@ -114,7 +125,9 @@ class MockKubelet:
         return ["nsenter", f"--target={sandbox.pid}", "--user", "--net", "--preserve-credentials"]
 
 
-def test_pods_form_a_cluster_and_survive_a_rolling_update(tmp_path):
+@pytest.fixture
+def kubelet(tmp_path) -> Iterator[MockKubelet]:
+    """Also writes rows.npy, and query.npy with its row 7."""
     script = "ip link add name br0 type bridge && ip link add name v0 type veth peer name v1"
     if subprocess.run(
         ["unshare", "-Urnp", "--fork", "--mount-proc", "sh", "-c", script]
@@ -127,30 +140,54 @@ def test_pods_form_a_cluster_and_survive_a_rolling_update(tmp_path):
     np.save(tmp_path / "query.npy", vectors[7:8])
 
     with contextlib.ExitStack() as stack:
-        kubelet = MockKubelet(tmp_path, stack)
-
-        def call_pod(name: str, *arguments: object) -> dict:
-            result = kubelet.run_client(name, *arguments, "--json")
-            assert result.returncode == 0, result.stderr
-            return json.loads(result.stdout)
-
-        def list_zones() -> list[str]:
-            return [node["zone"] for node in call_pod("sivf-0", "status")["nodes"]]
-
-        for name in POD_NAMES:
-            kubelet.start_pod(name, zone="")
-        for name in POD_NAMES:
-            kubelet.wait_until_ready(name)
-        assert list_zones() == [f"{name}.{DOMAIN}" for name in POD_NAMES]
-        call_pod("sivf-0", "import", "--collection=items", tmp_path / "rows.npy")
-
-        zones = ["a", "b", "c", "a"]
-        for index in reversed(range(len(POD_NAMES))):
-            kubelet.stop_pod(POD_NAMES[index])
-            search = ["search", "--collection=items", "--file", tmp_path / "query.npy"]
-            assert call_pod(POD_NAMES[index - 1], *search)["hits"][0]["id"] == "7"
-            kubelet.start_pod(POD_NAMES[index], zones[index])
-            kubelet.wait_until_ready(POD_NAMES[index])
-        assert list_zones() == zones
-        wait_until(lambda: not call_pod("sivf-0", "status")["zone_warnings"], "the copies move")
+        yield MockKubelet(tmp_path, stack)
     assert not FATAL_MESSAGE.search((tmp_path / "pods.log").read_text())
+
+
+def start_all_pods(kubelet: MockKubelet, binary: Path = BINARY) -> None:
+    for name in POD_NAMES:
+        kubelet.start_pod(name, zone="", binary=binary)
+    for name in POD_NAMES:
+        kubelet.wait_until_ready(name)
+
+
+def assert_search_finds_row(kubelet: MockKubelet, name: str, directory: Path) -> None:
+    search = ["search", "--collection=items", "--file", directory / "query.npy"]
+    assert kubelet.call_pod(name, *search)["hits"][0]["id"] == "7"
+
+
+def test_pods_form_a_cluster_and_survive_a_rolling_update(kubelet, tmp_path):
+    def list_zones() -> list[str]:
+        return [node["zone"] for node in kubelet.call_pod("sivf-0", "status")["nodes"]]
+
+    start_all_pods(kubelet)
+    assert list_zones() == [f"{name}.{DOMAIN}" for name in POD_NAMES]
+    kubelet.call_pod("sivf-0", "import", "--collection=items", tmp_path / "rows.npy")
+
+    zones = ["a", "b", "c", "a"]
+    for index in reversed(range(len(POD_NAMES))):
+        kubelet.stop_pod(POD_NAMES[index])
+        assert_search_finds_row(kubelet, POD_NAMES[index - 1], tmp_path)
+        kubelet.start_pod(POD_NAMES[index], zones[index])
+        kubelet.wait_until_ready(POD_NAMES[index])
+    assert list_zones() == zones
+    wait_until(lambda: not kubelet.call_pod("sivf-0", "status")["zone_warnings"], "the copies move")
+
+
+@needs_previous_binary
+def test_rolling_upgrade_is_refused_and_a_restart_of_all_pods_upgrades(kubelet, tmp_path):
+    start_all_pods(kubelet, PREVIOUS_BINARY)
+    kubelet.call_pod("sivf-0", "import", "--collection=items", tmp_path / "rows.npy")
+
+    # This pod also has a member of etcd.
+    kubelet.stop_pod("sivf-2")
+    kubelet.start_pod("sivf-2", zone="")
+    kubelet.wait_until_node_exits("sivf-2")
+    assert "releases cannot be mixed" in (tmp_path / "pods.log").read_text()
+    assert_search_finds_row(kubelet, "sivf-0", tmp_path)
+
+    for name in POD_NAMES:
+        kubelet.stop_pod(name)
+    start_all_pods(kubelet)
+    for name in POD_NAMES:
+        assert_search_finds_row(kubelet, name, tmp_path)

@@ -4,6 +4,7 @@
 
 #include "base/crc32c.h"
 #include "base/state_version.h"
+#include "base/temporary_directory.h"
 #include "base/test_support.h"
 
 namespace sivf {

@@ -1,34 +1,21 @@
 """Runs the previous release beside the current one, in both directions."""
 
 import contextlib
-import os
 import subprocess
 import tomllib
-from collections.abc import Iterator
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 from support.cluster import BINARY, Cluster, run_sivf
 from support.oracle import Oracle, generate_vectors
+from support.releases import PREVIOUS_BINARY, needs_previous_binary, use_previous_release
 from support.second_process import start_second_process
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 from support.workload import DIMENSION, assert_rows_equal, populate_collection
 
 REPOSITORY = Path(__file__).parents[2]
-PREVIOUS_BINARY = os.environ.get("SIVF_PREVIOUS_BINARY")
 REFUSAL = "releases cannot be mixed"
-
-needs_previous_binary = pytest.mark.skipif(
-    PREVIOUS_BINARY is None, reason="SIVF_PREVIOUS_BINARY is not set"
-)
-
-
-@contextlib.contextmanager
-def use_previous_release() -> Iterator[None]:
-    with mock.patch("support.cluster.BINARY", Path(str(PREVIOUS_BINARY))):
-        yield
 
 
 @pytest.fixture
