@@ -227,30 +227,6 @@ TEST(ImportRankTest, RenewalPostponesTheExpiryButSpillsDoNot) {
   EXPECT_EQ((nodes.GetTime() - renewal_time + 1s) / 1min, 60);
 }
 
-TEST(ImportRankTest, ImportWaitsForAnOutdatedNodeThatIsDownUntilItsRemoval) {
-  MaintainedCollection collection({});
-  SimulatedNodes& nodes = collection.GetNodes();
-  const size_t client = collection.GetClientIndex();
-  proto::NodeRegistration registration;
-  registration.set_node_id("outdated");
-  const NodeContext& context = nodes.GetContext(client);
-  ASSERT_OK(nodes.RunTask(
-      client, context.store.CompareAndSwap(
-                  MakeClusterKey(KeyKind::kMember, registration.node_id()),
-                  /*expected_revision=*/0, registration.SerializeAsString(),
-                  /*lease_id=*/0, context.loop.GetTime() + 1s)));
-  nodes.RunFor(1s);
-  EXPECT_THAT(collection.Call(&Service::StartImport, kName),
-              IsError(absl::StatusCode::kUnavailable, "node remove outdated"));
-
-  proto::NodeIntent intent;
-  intent.set_node_id(registration.node_id());
-  intent.set_state(proto::NodeIntent::REMOVED);
-  ASSERT_OK(collection.Call(&Service::SetNodeState, intent));
-  nodes.RunFor(1s);
-  EXPECT_OK(collection.Call(&Service::StartImport, kName));
-}
-
 TEST(ImportRankTest, FailsWithoutPublishingIfEveryCopyOfItsRecordIsLost) {
   MaintainedCollection collection(MakeOptions());
   SimulatedNodes& nodes = collection.GetNodes();

@@ -46,6 +46,11 @@ def write_and_compact(cluster: Cluster, oracle: Oracle, node_id: str, first_id: 
     assert_rows_equal(collection, oracle)
 
 
+def get_excluded_node_id(cluster: Cluster) -> str:
+    (health,) = cluster.get_client().call("GET", "/v1/cluster")["collections"]
+    return health["excluded_log_node_id"]
+
+
 def test_version_of_the_binary_and_the_packages_is_equal():
     version = run_sivf("--version").stdout.strip()
     client = tomllib.loads((REPOSITORY / "clients/python/pyproject.toml").read_text())
@@ -126,7 +131,11 @@ def test_upgrade_waits_for_etcd_and_continues_after_a_crash(previous_cluster):
 def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previous_cluster):
     cluster, oracle = previous_cluster
     commands = [cluster.read_command(node_id) for node_id in cluster.node_ids]
-    cluster.kill(*cluster.node_ids)
+    cluster.kill("n2")
+    # Two replicas restart without the third only if both disks have its exclusion.
+    wait_until(lambda: get_excluded_node_id(cluster) == "n2", "n2 is excluded")
+    write_and_compact(cluster, oracle, "n0", first_id=90)
+    cluster.kill("n0", "n1")
     with contextlib.ExitStack() as stack:
 
         def start_node(command: list[str]) -> subprocess.Popen[bytes]:
