@@ -7,8 +7,7 @@
 namespace sivf::replication {
 namespace {
 
-// An idle log releases its entries, so that memory does not grow with the
-// number of collections.
+// An idle log leaves its part of the memory to the others.
 constexpr Duration kIdleTimeout = 60s;
 
 }  // namespace
@@ -155,8 +154,10 @@ void Applier::TrimLog() {
   }
   const bool is_idle = context_.GetTime() > last_apply_time_ + kIdleTimeout;
   replica.TrimLog(unneeded_index,
-                  is_idle ? 0 : context_.options.retained_bytes);
-  replica.TrimLog(boundary_index_, context_.options.max_retained_bytes);
+                  is_idle ? 0 : context_.retention.GetSpareLimit());
+  replica.TrimLog(boundary_index_, context_.retention.GetTotalLimit());
+  const EntryLog& log = replica.GetLog();
+  context_.retention.SetByteCount(log.GetByteCountAfter(log.GetBase().index));
 }
 
 void Applier::WakeWaiters(LogIndex max_index) {

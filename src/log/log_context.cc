@@ -7,15 +7,17 @@
 
 namespace sivf::replication {
 
-LogContext::LogContext(NodeContext node_context, CollectionId id,
-                       LogOptions log_options,
-                       Configuration initial_configuration,
-                       RelayRouter& relay_router, Semaphore node_transfer_slots)
+LogContext::LogContext(
+    NodeContext node_context, CollectionId id, LogOptions log_options,
+    Configuration initial_configuration, RelayRouter& relay_router,
+    Semaphore node_transfer_slots,
+    std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes)
     : node(std::move(node_context)),
       router(relay_router),
       transfer_slots(std::move(node_transfer_slots)),
       collection_id(id),
       options(log_options),
+      retention(log_options, std::move(node_entry_bytes)),
       incarnation_id(node.loop.GenerateRandomBits()),
       replica(node.node_id, node.instance_id, std::move(initial_configuration)),
       changed(node.loop),

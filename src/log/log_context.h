@@ -11,6 +11,7 @@
 #include "base/semaphore.h"
 #include "cluster/node_context.h"
 #include "log/adaptive_timeout.h"
+#include "log/entry_retention.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
 #include "log/relay_router.h"
@@ -42,7 +43,8 @@ inline constexpr Duration kLagPinDuration = 1s;
 struct LogContext {
   LogContext(NodeContext node_context, CollectionId id, LogOptions log_options,
              Configuration initial_configuration, RelayRouter& relay_router,
-             Semaphore node_transfer_slots);
+             Semaphore node_transfer_slots,
+             std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes);
 
   MonotonicTime GetTime() const { return node.loop.GetTime(); }
 
@@ -124,6 +126,7 @@ struct LogContext {
   Semaphore transfer_slots;  // For checkpoints. Shared by the logs of the node.
   const CollectionId collection_id;
   const LogOptions options;
+  EntryRetention retention;
   const uint64_t incarnation_id;
   std::weak_ptr<void> owner;
   Replica replica;

@@ -48,11 +48,12 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                  StateMachine& state_machine,
                  LogService::GetLiveNodeIds get_live_node_ids,
                  LogOptions options, RelayRouter& router,
-                 Semaphore transfer_slots)
+                 Semaphore transfer_slots,
+                 std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes)
     : get_live_node_ids_(std::move(get_live_node_ids)),
       context_(node, collection_id, options,
                MakeInitialConfiguration(initial_replica_node_ids), router,
-               std::move(transfer_slots)),
+               std::move(transfer_slots), std::move(node_entry_bytes)),
       applier_(context_, state_machine,
                {.on_entry =
                     std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),

@@ -27,7 +27,8 @@ class LogNode final : public ReplicatedLog,
           const std::vector<NodeId>& initial_replica_node_ids,
           StateMachine& state_machine,
           LogService::GetLiveNodeIds get_live_node_ids, LogOptions options,
-          RelayRouter& router, Semaphore transfer_slots);
+          RelayRouter& router, Semaphore transfer_slots,
+          std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes);
 
   // Requires that a shared_ptr owns this object.
   void Start();

@@ -14,7 +14,8 @@ struct LogOptions {
   // Applied entries kept in memory for nodes that return from a pause: some
   // seconds of 10,000 rows/s.
   size_t retained_bytes = size_t{32} << 20;
-  // The limit instead while the disk or a responsive node needs them.
+  // The limit instead while the disk or a responsive node needs them. Other
+  // logs lower both; see EntryRetention.
   size_t max_retained_bytes = size_t{512} << 20;
   // Proposals that wait on one node, and uncommitted entries on the leader.
   size_t max_pending_bytes = size_t{256} << 20;

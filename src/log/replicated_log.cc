@@ -38,7 +38,7 @@ class LogServiceImpl final : public LogService {
     std::erase_if(logs_, [](const auto& log) { return log.second.expired(); });
     auto log = std::make_shared<LogNode>(
         context_, collection_id, initial_replica_node_ids, state_machine,
-        get_live_node_ids_, options_, router_, transfer_slots_);
+        get_live_node_ids_, options_, router_, transfer_slots_, entry_bytes_);
     SIVF_CHECK(logs_.emplace(collection_id, log).second);
     log->Start();
     return log;
@@ -117,6 +117,8 @@ class LogServiceImpl final : public LogService {
   const LogOptions options_;
   RelayRouter router_;
   Semaphore transfer_slots_{context_.loop, kMaxCheckpointTransferCount};
+  const std::shared_ptr<EntryRetention::ByteCounts> entry_bytes_ =
+      std::make_shared<EntryRetention::ByteCounts>();
   // A log's tasks own it until it is dropped.
   std::map<CollectionId, std::weak_ptr<LogNode>> logs_;
 };
