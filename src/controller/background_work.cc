@@ -18,6 +18,8 @@ namespace {
 
 // After a training job failed or was cancelled.
 constexpr Duration kTrainingRetryDelay = 60s;
+// The same for a first training whose tail's memory a node needs.
+constexpr Duration kUrgentTrainingRetryDelay = 5s;
 
 // Lets consecutive imports share one shuffle.
 constexpr Duration kShuffleDelay = 10s;
@@ -84,8 +86,12 @@ Task<absl::Status> TrainingScheduler::operator()(Term& term) {
   const auto manifest = term.GetManifest();
   if (const proto::Job* job = FindJob(*manifest, last_job_id_)) {
     if (!IsFinished(*job)) last_running_time_ = now;
+    const bool are_upserts_waiting =
+        job->kind() == proto::Job::COMPACT && IsFlushRequested(*manifest);
+    const Duration retry_delay =
+        are_upserts_waiting ? kUrgentTrainingRetryDelay : kTrainingRetryDelay;
     if (job->state() == proto::Job::FAILED &&
-        now - last_running_time_ < kTrainingRetryDelay) {
+        now - last_running_time_ < retry_delay) {
       co_return absl::OkStatus();
     }
   }

@@ -70,6 +70,14 @@ Task<absl::Status> CheckTailBudget(TailBudget& tail_budget,
   co_return is_answered ? absl::OkStatus() : status;
 }
 
+uint64_t CountUpsertBytes(const RequestVectors& vectors) {
+  uint64_t byte_count = vectors.values.size() * sizeof(float);
+  for (const std::string& record : vectors.attribute_records) {
+    byte_count += record.size();
+  }
+  return byte_count;
+}
+
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
     const NodeContext& context, TailBudget& tail_budget, Collection& collection,
@@ -88,9 +96,9 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     command.mutable_write_rows()->set_nonce(identity->nonce);
   }
   if (!vectors.values.empty()) {
-    SIVF_CO_RETURN_IF_ERROR(co_await CheckTailBudget(
-        tail_budget, collection, command.write_rows(),
-        vectors.values.size() * sizeof(float), deadline));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await CheckTailBudget(tail_budget, collection, command.write_rows(),
+                                 CountUpsertBytes(vectors), deadline));
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);
@@ -120,14 +128,6 @@ Service::Result<T> RunWithinBudget(const MemoryBudget& budget,
   SIVF_CO_ASSIGN_OR_RETURN(const MemoryBudget::Reservation reservation,
                            budget.Reserve(byte_count));
   co_return co_await task;
-}
-
-uint64_t CountUpsertBytes(const RequestVectors& vectors) {
-  uint64_t byte_count = vectors.values.size() * sizeof(float);
-  for (const std::string& record : vectors.attribute_records) {
-    byte_count += record.size();
-  }
-  return byte_count;
 }
 
 uint64_t GetMaxRowBytes(const proto::CollectionSettings& settings) {

@@ -125,6 +125,7 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
   job.set_kind(command.job().kind());
   job.set_is_full(command.job().is_full());
   job.set_list_count(command.job().list_count());
+  job.set_upload_timeout_ms(command.job().upload_timeout_ms());
   job.set_replaces_lost_model(command.job().replaces_lost_model());
   job.set_is_automatic(command.job().is_automatic());
   job.set_state_version(command.job().state_version());

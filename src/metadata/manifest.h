@@ -64,6 +64,11 @@ const proto::Job* FindJob(const proto::Manifest& manifest, LogIndex job_id);
 // timeout, which keeps it from expiring.
 inline constexpr int kBackupRenewalsPerTimeout = 4;
 
+// Returns whether the tail has rows from before a RequestFlush, or may have.
+inline bool IsFlushRequested(const proto::Manifest& manifest) {
+  return manifest.flush_request_index() > manifest.flushed_index();
+}
+
 bool IsFinished(const proto::Job& job);
 
 // Returns whether the job may own files that a later commit reads or names.

@@ -16,6 +16,9 @@ class TailBudgetTest : public testing::Test {
   static constexpr size_t kDimension = 64;
   static constexpr size_t kBatchRowCount = 100;
   static constexpr uint64_t kLimitBytes = 400'000;  // About 10 batches.
+  // A flush and the retention of its rows. One that is not requested is due
+  // after 30 s.
+  static constexpr Duration kMaxRefusal = 10s;
 
   TailBudgetTest() {
     SIVF_CHECK(nodes_.WaitUntilReady());
@@ -27,11 +30,23 @@ class TailBudgetTest : public testing::Test {
     }
   }
 
-  absl::Status UpsertBatch(const char* name, size_t batch_index) {
+  static RowBatch MakeBatch(size_t batch_index) {
     RowBatch rows{kDimension, std::vector<RowId>(kBatchRowCount),
                   std::vector<float>(kBatchRowCount * kDimension, 1)};
     std::iota(rows.ids.begin(), rows.ids.end(), batch_index * kBatchRowCount);
-    return nodes_.UpsertRows(0, name, rows);
+    return rows;
+  }
+
+  absl::Status UpsertBatch(const char* name, size_t batch_index) {
+    return nodes_.UpsertRows(0, name, MakeBatch(batch_index));
+  }
+
+  // Returns OK if twice the limit was admitted.
+  absl::Status UpsertUntilRefused(const std::string& name) {
+    for (int i = 0; i < 21; ++i) {
+      SIVF_RETURN_IF_ERROR(UpsertBatch(name.c_str(), i));
+    }
+    return absl::OkStatus();
   }
 
   // Creates collections with auto_compaction, and returns their names.
@@ -44,19 +59,35 @@ class TailBudgetTest : public testing::Test {
     settings.set_replication_factor(replication_factor);
     std::vector<std::string> names;
     for (int i = 0; i < count; ++i) {
-      names.push_back(absl::StrFormat("untrained-%d-%d", list_count, i));
+      names.push_back(absl::StrFormat("untrained-%d-%d-%d", list_count,
+                                      replication_factor, i));
       EXPECT_OK(
           nodes_.Call(0, &Service::CreateCollection, names.back(), settings));
     }
     return names;
   }
 
-  // Retries each ResourceExhausted for up to a minute.
-  absl::Status UpsertBatchWithRetries(const std::string& name) {
-    absl::Status status = UpsertBatch(name.c_str(), 0);
-    for (int i = 0; i < 60 && absl::IsResourceExhausted(status); ++i) {
+  std::vector<std::string> CreateTrainedCollections(
+      int count, uint32_t replication_factor = 2) {
+    const std::vector<std::string> names =
+        CreateCollections(count, /*list_count=*/1, replication_factor);
+    for (const std::string& name : names) {
+      EXPECT_OK(UpsertBatchWithRetries(name));
+      EXPECT_OK(nodes_.Compact(0, name));
+    }
+    nodes_.RunFor(Collection::kSnapshotRetention + 1s);
+    return names;
+  }
+
+  // Retries each ResourceExhausted for up to `timeout`.
+  absl::Status UpsertBatchWithRetries(const std::string& name,
+                                      size_t batch_index = 0,
+                                      Duration timeout = 1min) {
+    absl::Status status = UpsertBatch(name.c_str(), batch_index);
+    for (int i = 0; i < timeout / 1s && absl::IsResourceExhausted(status);
+         ++i) {
       nodes_.RunFor(1s);
-      status = UpsertBatch(name.c_str(), 0);
+      status = UpsertBatch(name.c_str(), batch_index);
     }
     return status;
   }
@@ -109,12 +140,93 @@ TEST_F(TailBudgetTest, RefusesOnlyUpsertsOfTheLargeTailUntilItsFlush) {
   EXPECT_OK(UpsertBatch("items", 0));
 }
 
-TEST_F(TailBudgetTest, AdmitsUpsertsIntoTailWhoseTrainingIsNotDue) {
-  proto::CollectionSettings settings;
-  settings.set_dimension(kDimension);
-  settings.set_auto_compaction(true);
-  ASSERT_OK(nodes_.Call(0, &Service::CreateCollection, "untrained", settings));
-  for (int i = 0; i < 30; ++i) ASSERT_OK(UpsertBatch("untrained", i));
+TEST_F(TailBudgetTest, TrainsALoneTailAtTheLimitAndAdmitsEveryUpsert) {
+  const std::string name = CreateCollections(1, /*list_count=*/0).front();
+  for (int i = 0; i < 30; ++i) {
+    ASSERT_OK(UpsertBatchWithRetries(name, i));
+    ASSERT_LT(CountStoredTailBytes(), 1.2 * kLimitBytes);
+  }
+}
+
+TEST_F(TailBudgetTest, RefusalFlushesTailsWhoseFlushIsNotDue) {
+  const std::vector<std::string> names = CreateTrainedCollections(12);
+  for (size_t i = 0; i < 48; ++i) {
+    ASSERT_OK(UpsertBatchWithRetries(names[i % names.size()], i, kMaxRefusal));
+  }
+}
+
+TEST_F(TailBudgetTest, TrainedTailsWithTooFewWorkersStarveNoOther) {
+  const std::string name = CreateTrainedCollections(1).front();
+  const std::vector<std::string> blocked_names =
+      CreateTrainedCollections(8, /*replication_factor=*/3);
+  nodes_.CrashNode(2);
+  nodes_.RunFor(15s);
+  for (const std::string& blocked_name : blocked_names) {
+    EXPECT_THAT(UpsertUntilRefused(blocked_name),
+                IsError(absl::StatusCode::kResourceExhausted,
+                        "fewer than replication_factor workers"));
+  }
+  EXPECT_LT(CountStoredTailBytes(), 1.4 * kLimitBytes);
+  for (int i = 0; i < 20; ++i) {
+    ASSERT_OK(UpsertBatchWithRetries(name, i, kMaxRefusal));
+  }
+}
+
+TEST_F(TailBudgetTest, BulkLoadsWithTooFewWorkersLeaveRoomForSmallUpserts) {
+  const std::vector<std::string> names =
+      CreateCollections(40, /*list_count=*/0, /*replication_factor=*/3);
+  ASSERT_OK(UpsertBatch(names[0].c_str(), 0));
+  nodes_.CrashNode(2);
+  nodes_.RunFor(15s);
+  absl::Status status;
+  for (const std::string& name : names) status = UpsertBatch(name.c_str(), 1);
+  EXPECT_TRUE(absl::IsResourceExhausted(status)) << status;
+  const RowBatch row{kDimension, {1}, std::vector<float>(kDimension, 1)};
+  for (const std::string& name : names) {
+    EXPECT_OK(nodes_.UpsertRows(0, name, row));
+  }
+}
+
+TEST_F(TailBudgetTest, RefusalRepeatsAFailedFirstTrainingSoon) {
+  const std::string name =
+      CreateCollections(1, /*list_count=*/0, /*replication_factor=*/3).front();
+  const auto delays = nodes_.GetExecutorDelays();
+  nodes_.GetExecutorDelays().background = {3s, 3s};
+  ASSERT_FALSE(UpsertUntilRefused(name).ok());
+  nodes_.RunFor(1s);
+  ASSERT_OK_AND_ASSIGN(const std::vector<JobDescription> jobs,
+                       nodes_.Call(0, &Service::ListJobs, name));
+  ASSERT_EQ(jobs.size(), 1);
+  ASSERT_OK(nodes_.Call(0, &Service::CancelJob, jobs.front().job_id));
+  nodes_.GetExecutorDelays() = delays;
+  EXPECT_OK(UpsertBatchWithRetries(name, 0, 2 * kMaxRefusal));
+}
+
+TEST_F(TailBudgetTest, BoundsTheTailDuringTheFirstImport) {
+  const std::string name = CreateCollections(1, /*list_count=*/0).front();
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       nodes_.Call(0, &Service::StartImport, name));
+  ASSERT_OK(nodes_.Call(0, &Service::AddImportPart,
+                        ImportPart{.job_id = job_id, .rows = MakeBatch(100)}));
+  const auto delays = nodes_.GetExecutorDelays();
+  nodes_.GetExecutorDelays().background = {10s, 10s};
+  ASSERT_OK(nodes_.Call(0, &Service::CommitImport, job_id,
+                        ImportOptions{.part_count = 1}));
+  EXPECT_THAT(UpsertUntilRefused(name),
+              IsError(absl::StatusCode::kResourceExhausted, "first import"));
+  EXPECT_LT(CountStoredTailBytes(), 1.2 * kLimitBytes);
+  nodes_.GetExecutorDelays() = delays;
+  EXPECT_OK(UpsertBatchWithRetries(name));
+}
+
+TEST_F(TailBudgetTest, TailsWhoseFlushStallsStarveNoOther) {
+  const std::vector<std::string> names = CreateTrainedCollections(13);
+  nodes_.GetExecutorDelays().background = {50s, 50s};
+  for (const std::string& name : names) UpsertUntilRefused(name).IgnoreError();
+  ASSERT_FALSE(UpsertBatch(names.back().c_str(), 0).ok());
+  EXPECT_OK(UpsertBatchWithRetries(names.back(), 0, 25s));
+  EXPECT_THAT(UpsertBatch(names.front().c_str(), 0),
+              IsError(absl::StatusCode::kResourceExhausted, "flush is slow"));
 }
 
 TEST_F(TailBudgetTest,

@@ -219,14 +219,15 @@ bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
                           &proto::Transaction::locks_tail)) {
     return false;
   }
-  return tail.stored_row_count >= GetFlushRowCount(manifest) ||
+  return IsFlushRequested(manifest) ||
+         tail.stored_row_count >= GetFlushRowCount(manifest) ||
          (tail.live_row_count > 0 &&
           tail.age >=
               (HasManyShards(manifest) ? kManyShardsFlushAge : kFlushAge));
 }
 
 bool IsRoutineFlush(const proto::Manifest& manifest, const TailState& tail) {
-  return tail.age >= kMinRoutineFlushAge &&
+  return !IsFlushRequested(manifest) && tail.age >= kMinRoutineFlushAge &&
          tail.stored_row_count <= 2 * GetFlushRowCount(manifest);
 }
 

@@ -40,8 +40,9 @@ struct TailState {
 // Returns whether a background flush is due and can start.
 bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail);
 
-// Returns whether a flush that is due may be paced and absorb segments: the
-// tail is no backlog, and did not fill at the rate of a bulk load.
+// Returns whether a flush that is due may be paced and absorb segments: no
+// node waits for its memory, and the tail is no backlog and did not fill at the
+// rate of a bulk load.
 bool IsRoutineFlush(const proto::Manifest& manifest, const TailState& tail);
 
 // Returns the unlocked segments that a flush of `row_count` rows should rewrite

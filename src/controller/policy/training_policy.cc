@@ -101,11 +101,12 @@ std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,
 
   const proto::ModelInfo* model =
       FindModel(manifest, manifest.current_fingerprint());
-  const bool is_due = model != nullptr
-                          ? HasOutgrownModel(manifest, *model) ||
-                                HasDriftedFromModel(manifest, *model)
-                          : IsFirstTrainingDue(manifest.settings(),
-                                               tail_row_count, idle_duration);
+  const bool is_due =
+      model != nullptr ? HasOutgrownModel(manifest, *model) ||
+                             HasDriftedFromModel(manifest, *model)
+                       : IsFlushRequested(manifest) ||
+                             IsFirstTrainingDue(manifest.settings(),
+                                                tail_row_count, idle_duration);
   if (!is_due) return std::nullopt;
   proto::Job job;
   job.set_kind(model != nullptr ? proto::Job::TRAIN : proto::Job::COMPACT);

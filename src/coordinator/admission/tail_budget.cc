@@ -1,11 +1,11 @@
 #include "coordinator/admission/tail_budget.h"
 
 #include <algorithm>
-#include <memory>
 #include <utility>
 #include <vector>
 
 #include "base/logging.h"
+#include "metadata/manifest.h"
 
 namespace sivf {
 namespace {
@@ -14,33 +14,15 @@ namespace {
 // cause refusals.
 constexpr uint64_t kRemovedBytesDivisor = 4;
 
-// More first trainings at once would only wait for the workers' build slots.
-constexpr size_t kMaxEarlyTrainingCount = 8;
+// An upsert is refused as early as one into a tail of this multiple of its
+// size, so bulk loads leave room for small writes.
+constexpr uint64_t kUpsertWeight = 32;
 
-// Also the least interval between two submissions for one collection.
-constexpr Duration kSubmissionTimeout = 5s;
-constexpr Duration kSubmissionInterval = 1s;
+constexpr Duration kProposalTimeout = 5s;
 
-// Returns whether the tail will be flushed without any further request.
-bool IsFlushExpected(const Snapshot& snapshot) {
-  const proto::Manifest& manifest = *snapshot.manifest;
-  if (snapshot.tail.GetRowCount() == 0) return false;
-  return (manifest.settings().auto_compaction() &&
-          !manifest.current_fingerprint().empty()) ||
-         std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
-           return job.kind() == proto::Job::COMPACT &&
-                  job.state() == proto::Job::RUNNING;
-         });
-}
-
-bool HasAutoCompaction(const Collection& collection) {
-  return collection.GetLatestSnapshot().manifest->settings().auto_compaction();
-}
-
-bool AwaitsFirstTraining(const Collection& collection) {
-  return HasAutoCompaction(collection) &&
-         collection.GetLatestSnapshot().manifest->current_fingerprint().empty();
-}
+// A tail counts as blocked if its requested flush takes longer, whatever the
+// cause. Clients retry for 30 s.
+constexpr Duration kFlushTimeout = 20s;
 
 size_t CountLiveWorkers(const ClusterDirectory& directory) {
   const auto view = directory.GetView();
@@ -50,54 +32,23 @@ size_t CountLiveWorkers(const ClusterDirectory& directory) {
   });
 }
 
-uint64_t GetStoredTailBytes(const Collection& collection) {
-  return collection.GetLatestSnapshot().tail.GetStoredByteCount();
+bool AwaitsImportedModel(const proto::Manifest& manifest) {
+  return manifest.current_fingerprint().empty() &&
+         std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
+           return job.kind() == proto::Job::IMPORT &&
+                  job.state() == proto::Job::RUNNING;
+         });
 }
 
-// Returns the fewest of `collections` without which the tails of the others
-// store less than `limit_bytes`, the largest first.
-std::vector<std::shared_ptr<Collection>> SelectExcessTails(
-    std::vector<std::shared_ptr<Collection>> collections,
-    uint64_t limit_bytes) {
-  uint64_t total_bytes = 0;
-  for (const auto& collection : collections)
-    total_bytes += GetStoredTailBytes(*collection);
-  if (total_bytes < limit_bytes) return {};
-  // The ID breaks ties, so that all nodes select the same collections.
-  std::ranges::sort(
-      collections, std::ranges::greater(), [](const auto& collection) {
-        return std::pair(GetStoredTailBytes(*collection), collection->GetId());
-      });
-  size_t count = 0;
-  while (count < collections.size() && total_bytes >= limit_bytes) {
-    total_bytes -= GetStoredTailBytes(*collections[count++]);
-  }
-  collections.resize(count);
-  return collections;
+uint64_t GetStoredBytes(const std::shared_ptr<Collection>& collection) {
+  return collection->GetLatestSnapshot().tail.GetStoredByteCount();
 }
 
-// A later upsert repeats a proposal that has failed.
-Task<> ProposeOnce(std::shared_ptr<Collection> collection,
-                   proto::Command command, MonotonicTime deadline) {
-  (co_await collection->Propose(command, deadline)).IgnoreError();
-}
-
-absl::Status MakeRefusal(uint64_t total_bytes, uint64_t max_bytes) {
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "the tails occupy %d bytes of this node's memory and their limit is %d; "
-      "retry after compaction, or raise --memory-budget-mib",
-      total_bytes, max_bytes));
-}
-
-// Returns the tail memory of `owner` that counts for an upsert into `target`.
-uint64_t CountTailBytes(Collection& owner, const Collection& target) {
-  const uint64_t byte_count = owner.EstimateTailBytes();
-  const Snapshot& snapshot = owner.GetLatestSnapshot();
-  const bool counts_stored_rows =
-      IsFlushExpected(snapshot) ||
-      (!HasAutoCompaction(owner) && !HasAutoCompaction(target));
-  return counts_stored_rows ? byte_count
-                            : byte_count - snapshot.tail.GetStoredByteCount();
+// No retraining replaces a model that has the collection's `list_count`.
+bool WouldTrainFinalModel(const std::shared_ptr<Collection>& collection) {
+  const proto::Manifest& manifest = *collection->GetLatestSnapshot().manifest;
+  return manifest.current_fingerprint().empty() &&
+         manifest.settings().list_count() != 0;
 }
 
 }  // namespace
@@ -109,123 +60,113 @@ TailBudget::TailBudget(EventLoop& loop, const ClusterDirectory& directory,
       registry_(registry),
       limit_bytes_(limit_bytes) {
   registry.AddListener(
-      {.on_open = [limit_bytes](const std::shared_ptr<Collection>& collection) {
-        collection->SetMaxRemovedTailBytes(limit_bytes / kRemovedBytesDivisor);
-      }});
+      {.on_open =
+           [limit_bytes](const std::shared_ptr<Collection>& collection) {
+             collection->SetMaxRemovedTailBytes(limit_bytes /
+                                                kRemovedBytesDivisor);
+           },
+       .on_drop = [this](CollectionId id) { requests_.erase(id); }});
 }
 
 absl::Status TailBudget::AdmitUpsert(Collection& collection,
                                      uint64_t added_bytes) {
-  if (AwaitsFirstTraining(collection)) {
-    const absl::Status status = LimitUntrainedTails(collection, added_bytes);
-    if (!status.ok()) {
-      if (refused_ids_.insert(collection.GetId()).second) {
-        Spawn(loop_, SubmitTrainingsUntilAdmitted(collection.GetId()));
-      }
-      return status;
-    }
-  }
-  return CheckFlushableTails(collection);
-}
-
-absl::Status TailBudget::CheckFlushableTails(Collection& collection) const {
-  const auto& collections = registry_.GetCollections();
-  const uint64_t own_bytes = CountTailBytes(collection, collection);
-  // A smaller tail may have to grow until its flush is due.
-  const bool is_large = own_bytes >= limit_bytes_ / 2;
-  if (!is_large && own_bytes * collections.size() < limit_bytes_) {
-    return absl::OkStatus();
-  }
-  uint64_t total_bytes = 0;
-  for (const auto& [id, open_collection] : collections) {
-    total_bytes += CountTailBytes(*open_collection, collection);
-  }
-  const uint64_t max_bytes = is_large ? limit_bytes_ : 2 * limit_bytes_;
-  if (total_bytes < max_bytes) return absl::OkStatus();
-  return MakeRefusal(total_bytes, max_bytes);
-}
-
-// The tail of `target` is exempt, so a lone first load reaches its ordinary
-// training. A model of too few rows for a `list_count` is never replaced, so
-// the tails with that setting are trained only if they reach the limit by
-// themselves. At twice the limit, one of the two groups has reached it, so a
-// refusal ends unless the trainings fail. The tails that lack the workers for
-// one therefore count only for each other.
-absl::Status TailBudget::LimitUntrainedTails(const Collection& target,
-                                             uint64_t added_bytes) {
   const size_t worker_count = CountLiveWorkers(directory_);
-  const auto has_workers = [worker_count](const Collection& collection) {
-    return collection.GetLatestSnapshot()
-               .manifest->settings()
-               .replication_factor() <= worker_count;
+  uint64_t flushable_bytes = 0;
+  uint64_t blocked_bytes = 0;
+  for (const auto& [id, owner] : registry_.GetCollections()) {
+    const uint64_t byte_count = owner->EstimateTailBytes();
+    if (byte_count == 0) continue;
+    const bool is_flushable = FindFlushObstacle(*owner, worker_count).empty();
+    (is_flushable ? flushable_bytes : blocked_bytes) += byte_count;
+  }
+  const auto get_limit = [this](uint64_t other_group_bytes) {
+    return limit_bytes_ - std::min(limit_bytes_, other_group_bytes / 2);
   };
-  std::erase_if(submission_deadlines_,
-                [now = loop_.GetTime()](const auto& entry) {
-                  return entry.second <= now;
-                });
-  std::vector<std::shared_ptr<Collection>> with_list_count;
-  std::vector<std::shared_ptr<Collection>> without_list_count;
-  uint64_t total_bytes = 0;
-  size_t training_count = 0;
+  if (flushable_bytes > get_limit(blocked_bytes)) {
+    RequestFlushes(worker_count, get_limit(blocked_bytes) / 2);
+  }
+
+  const std::string_view obstacle = FindFlushObstacle(collection, worker_count);
+  const auto [group_bytes, limit] =
+      obstacle.empty() ? std::pair(flushable_bytes, get_limit(blocked_bytes))
+                       : std::pair(blocked_bytes, get_limit(flushable_bytes));
+  const uint64_t own_bytes =
+      std::max(collection.EstimateTailBytes(),
+               std::min(kUpsertWeight * added_bytes, limit / 2));
+  if ((3 * group_bytes) + own_bytes < 4 * limit) return absl::OkStatus();
+  if (obstacle.empty()) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the tails occupy %d bytes of this node's memory and their limit is "
+        "%d; retry after their flush, or raise --memory-budget-mib",
+        group_bytes, limit));
+  }
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the blocked tails occupy %d bytes of this node's memory and their limit "
+      "is %d; the tail of collection '%s' is not flushed because %s",
+      group_bytes, limit, collection.GetName(), obstacle));
+}
+
+std::string_view TailBudget::FindFlushObstacle(const Collection& collection,
+                                               size_t worker_count) {
+  const proto::Manifest& manifest = *collection.GetLatestSnapshot().manifest;
+  if (!manifest.settings().auto_compaction()) {
+    return "auto_compaction is off; call compact";
+  }
+  if (worker_count < manifest.settings().replication_factor()) {
+    return "fewer than replication_factor workers are live";
+  }
+  if (AwaitsImportedModel(manifest)) return "its first import is running";
+  if (!IsFlushRequested(manifest)) return "";
+  PendingRequest& request = requests_[collection.GetId()];
+  if (request.index <= manifest.flushed_index()) {
+    request = {manifest.flush_request_index(), loop_.GetTime()};
+  }
+  if (loop_.GetTime() < request.observation_time + kFlushTimeout) return "";
+  return "its flush is slow or fails; see the controller's log";
+}
+
+void TailBudget::RequestFlushes(size_t worker_count, uint64_t max_kept_bytes) {
+  std::vector<std::shared_ptr<Collection>> candidates;
+  uint64_t kept_bytes = 0;
+  uint64_t final_model_bytes = 0;
   for (const auto& [id, collection] : registry_.GetCollections()) {
-    const Snapshot& snapshot = collection->GetLatestSnapshot();
-    if (id == target.GetId() || !AwaitsFirstTraining(*collection) ||
-        snapshot.tail.GetRowCount() == 0 ||
-        has_workers(*collection) != has_workers(target)) {
+    if (GetStoredBytes(collection) == 0 || proposing_ids_.contains(id) ||
+        IsFlushRequested(*collection->GetLatestSnapshot().manifest) ||
+        !FindFlushObstacle(*collection, worker_count).empty()) {
       continue;
     }
-    total_bytes += GetStoredTailBytes(*collection);
-    if (IsFlushExpected(snapshot) || submission_deadlines_.contains(id)) {
-      ++training_count;
-    } else if (snapshot.manifest->settings().list_count() == 0) {
-      without_list_count.push_back(collection);
-    } else {
-      with_list_count.push_back(collection);
+    candidates.push_back(collection);
+    kept_bytes += GetStoredBytes(collection);
+    if (WouldTrainFinalModel(collection)) {
+      final_model_bytes += GetStoredBytes(collection);
     }
   }
-  for (auto* group : {&without_list_count, &with_list_count}) {
-    for (const auto& collection :
-         SelectExcessTails(std::move(*group), limit_bytes_)) {
-      if (training_count++ < kMaxEarlyTrainingCount)
-        SubmitFirstTraining(collection);
+  // The ID breaks ties, so that all nodes select the same collections.
+  std::ranges::sort(
+      candidates, std::ranges::greater(), [](const auto& collection) {
+        return std::pair(GetStoredBytes(collection), collection->GetId());
+      });
+  for (const auto& collection : candidates) {
+    if (kept_bytes <= max_kept_bytes) break;
+    if (WouldTrainFinalModel(collection)) {
+      if (final_model_bytes <= max_kept_bytes) continue;
+      final_model_bytes -= GetStoredBytes(collection);
     }
+    kept_bytes -= GetStoredBytes(collection);
+    proposing_ids_.insert(collection->GetId());
+    Spawn(loop_, ProposeFlushRequest(collection));
   }
-  const uint64_t share_bytes =
-      limit_bytes_ / std::max<size_t>(registry_.GetCollections().size(), 1);
-  if (total_bytes < 2 * limit_bytes_ ||
-      GetStoredTailBytes(target) + added_bytes < share_bytes) {
-    return absl::OkStatus();
-  }
-  return MakeRefusal(total_bytes, 2 * limit_bytes_);
 }
 
-// A backlog may need more rounds of trainings than a client has retries.
-Task<> TailBudget::SubmitTrainingsUntilAdmitted(CollectionId collection_id) {
-  while (true) {
-    co_await SleepFor(loop_, kSubmissionInterval);
-    const auto found = registry_.GetCollections().find(collection_id);
-    if (found == registry_.GetCollections().end() ||
-        !AwaitsFirstTraining(*found->second) ||
-        LimitUntrainedTails(*found->second, /*added_bytes=*/limit_bytes_)
-            .ok()) {
-      break;
-    }
-  }
-  refused_ids_.erase(collection_id);
-}
-
-void TailBudget::SubmitFirstTraining(
-    const std::shared_ptr<Collection>& collection) {
-  const MonotonicTime deadline = loop_.GetTime() + kSubmissionTimeout;
-  submission_deadlines_[collection->GetId()] = deadline;
-  LogInfo(
-      "collection %s: training early, because the untrained tails exceed %d "
-      "bytes",
-      collection->GetName(), limit_bytes_);
+// A later upsert repeats a proposal that has failed.
+Task<> TailBudget::ProposeFlushRequest(std::shared_ptr<Collection> collection) {
+  LogInfo("collection %s: requesting a flush to free %d bytes of memory",
+          collection->GetName(), GetStoredBytes(collection));
   proto::Command command;
-  command.mutable_submit_job()->mutable_job()->set_kind(proto::Job::COMPACT);
-  command.mutable_submit_job()->set_may_use_reserved_slot(true);
-  Spawn(loop_, ProposeOnce(collection, std::move(command), deadline));
+  command.mutable_request_flush();
+  (co_await collection->Propose(command, loop_.GetTime() + kProposalTimeout))
+      .IgnoreError();
+  proposing_ids_.erase(collection->GetId());
 }
 
 }  // namespace sivf
