@@ -69,6 +69,8 @@ class MockService : public Service {
               (override));
   MOCK_METHOD(Result<NodeAssignments>, SetNodeState, (proto::NodeIntent),
               (override));
+  MOCK_METHOD(Result<std::vector<JobDescription>>, ListJobs, (std::string),
+              (override));
   MOCK_METHOD(Task<absl::Status>, RenewJob, (std::string), (override));
   MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));
   MOCK_METHOD(Result<JobDescription>, DescribeJob, (std::string, Duration),

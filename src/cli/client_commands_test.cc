@@ -94,7 +94,9 @@ TEST_F(ClientCommandsTest, ImportIntoNonemptyCollectionRequiresExplicitIds) {
   EXPECT_THAT(RunCommand(command + " --first-id 0 --ids " + path_, false),
               HasSubstr("excludes"));
 
-  EXPECT_CALL(service_, StartImport("c")).WillOnce(Yield("j"));
+  EXPECT_CALL(service_, StartConditionalImport("c", testing::_))
+      .WillOnce(Yield("j"));
+  EXPECT_CALL(service_, RenewJob("j")).WillRepeatedly(Yield(absl::OkStatus()));
   EXPECT_CALL(service_,
               AddImportPart(Field(&ImportPart::rows,
                                   Field(&RowBatch::ids, ElementsAre(0, 1, 2)))))

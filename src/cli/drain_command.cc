@@ -31,6 +31,12 @@ struct DrainArguments {
   std::string state;
 };
 
+std::string DescribeBlockingJobs(const json::value& node) {
+  const std::string job_ids = JoinStringsField(node, "blocking_job_ids");
+  if (job_ids.empty()) return "";
+  return absl::StrFormat("; waiting for job %s (see `sivf jobs`)", job_ids);
+}
+
 // Yields the last response.
 Task<absl::StatusOr<json::value>> ChangeNodeState(
     AsioEventLoop& loop, const DrainArguments& arguments) {
@@ -59,8 +65,8 @@ Task<absl::StatusOr<json::value>> ChangeNodeState(
       co_return node;
     }
     progress.ShowStep(absl::StrFormat(
-        "%d segments or import files and %d log replicas remain", segment_count,
-        log_count));
+        "%d segments or import files and %d log replicas remain%s",
+        segment_count, log_count, DescribeBlockingJobs(node)));
     co_await SleepFor(loop, kPollInterval);
   }
 }

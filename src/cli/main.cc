@@ -16,6 +16,7 @@
 #include "cli/etcd_command.h"
 #include "cli/generate_command.h"
 #include "cli/import_command.h"
+#include "cli/jobs_command.h"
 #include "cli/node_command.h"
 #include "cli/ready_command.h"
 #include "cli/recall_command.h"
@@ -107,6 +108,7 @@ int main(int argc, char** argv) {
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
   sivf::AddStatusCommand(app);
+  sivf::AddJobsCommand(app);
   sivf::AddReadyCommand(app);
   sivf::AddRecallCommand(app);
   sivf::AddRetrainCommand(app);

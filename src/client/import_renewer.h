@@ -1,34 +1,30 @@
 #pragma once
 
-#include <chrono>
-#include <mutex>
 #include <string>
+#include <thread>
 
 #include "base/types.h"
+#include "rpc/asio_event_loop.h"
 #include "rpc/endpoint.h"
 
 namespace sivf {
 
-// Keeps an import job from expiring while its client checks the files.
-// Thread-safe.
+// Keeps an import job from expiring while this object exists. It has its own
+// thread, so no slow read or upload delays a renewal. Errors are ignored, since
+// the upload reports one that persists.
 class ImportRenewer {
  public:
-  // A job expires after an hour without a part.
-  static constexpr Duration kDefaultInterval = 10min;
+  static constexpr Duration kDefaultInterval = 10s;
 
-  ImportRenewer(ClusterEndpoints endpoints, const std::string& job_id,
+  ImportRenewer(const ClusterEndpoints& endpoints, const std::string& job_id,
                 Duration interval = kDefaultInterval);
 
-  // Blocks for one request if `interval` has passed since the previous one. The
-  // upload reports an error that persists.
-  void RenewIfDue();
+  // Abandons a pending request.
+  ~ImportRenewer() { loop_.Stop(); }
 
  private:
-  const ClusterEndpoints endpoints_;
-  const std::string renewal_path_;
-  const Duration interval_;
-  std::mutex mutex_;
-  std::chrono::steady_clock::time_point renewal_time_;
+  AsioEventLoop loop_;
+  std::jthread thread_;
 };
 
 }  // namespace sivf

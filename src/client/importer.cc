@@ -203,8 +203,7 @@ class Importer {
   }
 
   // A retry may leave an unused job, which expires.
-  Task<absl::Status> CreateJobIfAbsent(bool was_collection_absent) {
-    if (!job_id_.empty()) co_return absl::OkStatus();
+  Task<absl::Status> CreateJob(bool was_collection_absent) {
     ImportSettings settings = settings_;
     if (was_collection_absent) settings.requires_unwritten_collection = true;
     // A request names the job that it replaces, so a delayed copy has no
@@ -218,6 +217,15 @@ class Importer {
     co_return status;
   }
 
+  // Creates the job unless it exists, and renews it until its commit.
+  Task<absl::Status> OpenJob(bool was_collection_absent) {
+    if (job_id_.empty()) {
+      SIVF_CO_RETURN_IF_ERROR(co_await CreateJob(was_collection_absent));
+    }
+    renewer_.emplace(endpoints_, job_id_, settings_.renewal_interval);
+    co_return absl::OkStatus();
+  }
+
   // Creates no collection until all checks have passed. The job of an existing
   // collection precedes them, so that the writes during them rank above it.
   Task<absl::StatusOr<TargetCollection>> PrepareJob() {
@@ -229,14 +237,13 @@ class Importer {
       SIVF_CO_RETURN_IF_ERROR(existing.status());
       SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(*existing));
       SIVF_CO_RETURN_IF_ERROR(
-          co_await CreateJobIfAbsent(/*was_collection_absent=*/false));
+          co_await OpenJob(/*was_collection_absent=*/false));
       if (settings_.check_collection) {
         // If this describes a later collection of the name, the job has ended.
         SIVF_CO_ASSIGN_OR_RETURN(const json::value current,
                                  co_await Call({"GET", collection_path_}));
         SIVF_CO_RETURN_IF_ERROR(settings_.check_collection(current));
       }
-      renewer_.emplace(endpoints_, job_id_, settings_.renewal_interval);
     }
     if (settings_.validates_rows_first) {
       for (const RowReader* reader : {settings_.centroids, &rows_}) {
@@ -249,8 +256,7 @@ class Importer {
     SIVF_CO_ASSIGN_OR_RETURN(const json::value created,
                              co_await CreateCollection(target.metric));
     SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(created));
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await CreateJobIfAbsent(/*was_collection_absent=*/true));
+    SIVF_CO_RETURN_IF_ERROR(co_await OpenJob(/*was_collection_absent=*/true));
     co_return target;
   }
 
@@ -261,7 +267,6 @@ class Importer {
         co_await RunOn(loop_, read_pool_, [&]() -> absl::StatusOr<std::string> {
           SIVF_ASSIGN_OR_RETURN(const RowBatch rows,
                                 ReadValidRows(pass.reader, part, pass.metric));
-          if (!pass.uploads && renewer_.has_value()) renewer_->RenewIfDue();
           return pass.uploads ? EncodePartWithAttributes(rows, has_ids) : "";
         }));
     if (!pass.uploads) co_return absl::OkStatus();
@@ -367,6 +372,7 @@ class Importer {
     SIVF_CO_ASSIGN_OR_RETURN(
         counts["part_count"],
         co_await ProcessRows(&rows_, target, /*uploads=*/true));
+    renewer_.reset();
     const absl::StatusOr<json::value> committed =
         co_await Call({"POST", MakeJobPath(job_id_) + "/commit",
                        json::serialize(AddLayoutOptions(counts))});
@@ -414,6 +420,9 @@ std::string EncodeImportRequest(const ImportSettings& settings) {
   json::object request = {
       {"require_unwritten", settings.requires_unwritten_collection},
       {"require_empty", settings.requires_empty_collection}};
+  if (settings.idle_timeout != kMaxUploadTimeout) {
+    request["idle_timeout_ms"] = settings.idle_timeout / 1ms;
+  }
   if (!settings.restore_token.empty()) {
     request["restore_token"] = settings.restore_token;
   }
@@ -435,7 +444,10 @@ std::string FindRunningRestoreId(const absl::Status& status) {
 absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,
                                               const RowReader& rows,
                                               const ImportSettings& settings) {
-  Importer importer(rows, settings);
+  ImportSettings shared_settings = settings;
+  // Nothing renews the job until the other processes start.
+  shared_settings.idle_timeout = kMaxUploadTimeout;
+  Importer importer(rows, shared_settings);
   SIVF_RETURN_IF_ERROR(importer.Run(endpoints, &Importer::StartJob));
   return importer.GetJobId();
 }

@@ -70,7 +70,9 @@ struct ImportSettings {
   // Unless empty, the job that the caller has created for this import.
   std::string job_id;
 
-  // While the rows are checked; see ImportRenewer.
+  // The job of a killed importer expires after `idle_timeout`, which exceeds
+  // the longest outage that a running one survives.
+  Duration idle_timeout = 2min;
   Duration renewal_interval = ImportRenewer::kDefaultInterval;
 
   // Receives a one-line description of the current step, a few times a second.
@@ -97,8 +99,8 @@ absl::Status ImportRows(const ClusterEndpoints& endpoints,
                         const RowReader& rows, const ImportSettings& settings);
 
 // Creates the collection if it is absent, and returns the ID of a job for which
-// ImportRows then runs with each share. The first part must arrive in 2
-// minutes.
+// ImportRows then runs with each share. The first one must start within an
+// hour.
 absl::StatusOr<std::string> StartSharedImport(const ClusterEndpoints& endpoints,
                                               const RowReader& rows,
                                               const ImportSettings& settings);

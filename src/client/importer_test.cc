@@ -6,6 +6,7 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <semaphore>
 
 #include "api/mock_node.h"
 #include "base/test_support.h"
@@ -27,6 +28,7 @@ struct CountingRows final : RowReader {
   uint64_t GetRowCount() const override { return row_count; }
   absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
                                     size_t count) const override {
+    before_read();
     RowBatch rows{.dimension = dimension};
     for (uint64_t i = begin; i < begin + count; ++i) {
       rows.AppendRow(
@@ -38,6 +40,7 @@ struct CountingRows final : RowReader {
   uint64_t row_count;
   size_t dimension;
   std::optional<uint64_t> nan_row;
+  std::function<void()> before_read = [] {};
 };
 
 class ImporterTest : public testing::Test {
@@ -45,6 +48,8 @@ class ImporterTest : public testing::Test {
   ImporterTest() {
     collection_.settings.set_dimension(rows_.dimension);
     collection_.settings.set_segment_rows(1500);
+    EXPECT_CALL(service_, RenewJob("j"))
+        .WillRepeatedly(Yield(absl::OkStatus()));
   }
 
   void ExpectExistingCollection() {
@@ -54,7 +59,10 @@ class ImporterTest : public testing::Test {
 
   void ExpectJobStart() {
     ExpectExistingCollection();
-    EXPECT_CALL(service_, StartImport("c")).WillOnce(Yield("j"));
+    EXPECT_CALL(service_,
+                StartConditionalImport(
+                    "c", ImportConditions{.idle_timeout_ms = 120'000}))
+        .WillOnce(Yield("j"));
   }
 
   void ExpectCancellation(const std::string& final_state) {
@@ -118,7 +126,8 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
                             "s"))
       .WillOnce(Yield(collection_));
   EXPECT_CALL(service_, StartConditionalImport(
-                            "c", ImportConditions{.requires_unwritten = true}))
+                            "c", ImportConditions{.requires_unwritten = true,
+                                                  .idle_timeout_ms = 120'000}))
       .WillOnce(Yield("j"));
   EXPECT_CALL(service_, AddImportPart(Field(&ImportPart::has_centroids, true)))
       .WillOnce(Yield(absl::OkStatus()));
@@ -160,17 +169,29 @@ TEST_F(ImporterTest, FindsAnInvalidRowBeforeCreatingTheCollection) {
   EXPECT_THAT(Import(), IsError(kInvalid, "row 9 has the non-finite"));
 }
 
-TEST_F(ImporterTest, CreatesAndRenewsTheJobBeforeCheckingTheRows) {
+TEST_F(ImporterTest, CreatesTheJobBeforeCheckingTheRows) {
   ExpectJobStart();
-  EXPECT_CALL(service_, DescribeCluster)
-      .WillRepeatedly(testing::Return(ClusterDescription()));
-  EXPECT_CALL(service_, RenewJob("j")).WillOnce(Yield(absl::OkStatus()));
   ExpectCancellation("failed");
   const CountingRows centroids(2, kMaxDimension);
   settings_.centroids = &centroids;
   rows_.nan_row = 9;
   settings_.validates_rows_first = true;
-  settings_.renewal_interval = Duration::zero();
+  EXPECT_THAT(Import(), IsError(kInvalid, "row 9 has the non-finite"));
+}
+
+TEST_F(ImporterTest, RenewsTheJobWhileAReadBlocks) {
+  std::binary_semaphore renewed(0);
+  ExpectJobStart();
+  EXPECT_CALL(service_, RenewJob("j"))
+      .WillOnce([&] {
+        renewed.release();
+        return ReadyResult<absl::Status>();
+      })
+      .WillRepeatedly(Yield(absl::OkStatus()));
+  ExpectCancellation("failed");
+  rows_.before_read = [&] { renewed.acquire(); };
+  rows_.nan_row = 9;
+  settings_.renewal_interval = 10ms;
   EXPECT_THAT(Import(), IsError(kInvalid, "row 9 has the non-finite"));
 }
 

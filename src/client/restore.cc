@@ -101,11 +101,9 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
                                             const std::string& collection_path,
                                             bool has_existed,
                                             const std::string& job_id) {
-  ImportRenewer renewer(endpoints, job_id);
-  const auto report_progress = [&](std::string_view step) {
-    if (!job_id.empty()) renewer.RenewIfDue();
-    settings.report_progress(step);
-  };
+  std::optional<ImportRenewer> renewer;
+  if (!job_id.empty()) renewer.emplace(endpoints, job_id);
+  const auto& report_progress = settings.report_progress;
   ThreadPool pool(
       "verify", std::min(GetAvailableCoreCount(), kMaxVerificationThreadCount));
   SIVF_ASSIGN_OR_RETURN(

@@ -25,7 +25,7 @@ constexpr int kMinJobAttempts = 3;
 
 // Leaves time to resume an interrupted import, and bounds how long the parts of
 // an abandoned one occupy disks.
-constexpr Duration kUploadTimeout = 60min;
+constexpr Duration kDefaultUploadTimeout = 60min;
 
 // Shorter jobs write no progress to the log.
 constexpr Duration kProgressInterval = 500ms;
@@ -36,7 +36,10 @@ constexpr double kBackgroundAddedShare = 0.1;
 
 // Returns how long a job that waits for its client may go without an update.
 Duration GetUpdateTimeout(const proto::Job& job) {
-  if (job.kind() != proto::Job::BACKUP) return kUploadTimeout;
+  if (job.kind() != proto::Job::BACKUP) {
+    return job.upload_timeout_ms() == 0 ? kDefaultUploadTimeout
+                                        : job.upload_timeout_ms() * 1ms;
+  }
   const Duration idle_timeout = job.backup_options().idle_timeout_ms() * 1ms;
   return idle_timeout + (idle_timeout / kBackupRenewalsPerTimeout);
 }
@@ -47,8 +50,8 @@ absl::Status MakeExpiryError(const proto::Job& job) {
           ? absl::StrFormat("no part was requested for %d ms",
                             job.backup_options().idle_timeout_ms())
           : absl::StrFormat(
-                "the import received no part and no commit for %d s",
-                kUploadTimeout / 1s));
+                "the import received no part, renewal or commit for %d s",
+                GetUpdateTimeout(job) / 1s));
 }
 
 // Returns an unfinished job of an earlier release, or nullptr. Its intermediate

@@ -113,6 +113,7 @@ class Coordinator final : public Service {
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
                                      Duration max_wait) override;
+  Result<std::vector<JobDescription>> ListJobs(std::string name) override;
 
   Result<BackupDescription> StartBackup(std::string name,
                                         proto::BackupOptions options) override;

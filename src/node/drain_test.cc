@@ -158,6 +158,31 @@ TEST_F(UncommittedFilesTest, RemovalWaitsForAnImportPart) {
   collection_.VerifyRows();
 }
 
+TEST_F(UncommittedFilesTest, DrainNamesTheUploadAndEndsWithItsIdleTimeout) {
+  ASSERT_OK_AND_ASSIGN(const std::string other_job_id,
+                       collection_.Call(&Service::StartImport, kName));
+  ASSERT_OK_AND_ASSIGN(
+      const std::string job_id,
+      collection_.Call(&Service::StartConditionalImport, kName,
+                       ImportConditions{.idle_timeout_ms = 30'000}));
+  ASSERT_OK(nodes_.Call(
+      spare_indexes_[0], &Service::AddImportPart,
+      ImportPart{.job_id = job_id, .rows = collection_.GenerateRows(0, 10)}));
+  for (int i = 0; i < 3; ++i) {
+    nodes_.RunFor(20s);
+    ASSERT_OK(collection_.Call(&Service::RenewJob, job_id));
+    EXPECT_THAT(RequestRemoval(spare_indexes_[0]).blocking_job_ids,
+                testing::ElementsAre(job_id));
+  }
+  RemoveAndStopNode(spare_indexes_[0]);
+  ASSERT_OK_AND_ASSIGN(const std::vector<JobDescription> jobs,
+                       collection_.Call(&Service::ListJobs, ""));
+  ASSERT_EQ(jobs.size(), 2);
+  EXPECT_EQ(jobs[0].job_id, other_job_id);
+  EXPECT_EQ(jobs[0].state, "uploading");
+  EXPECT_THAT(jobs[1].error, IsError(StatusCode::kDeadlineExceeded, "30 s"));
+}
+
 TEST_F(UncommittedFilesTest, RecordOfAnEarlierImportIsCommittedOnActiveNodes) {
   ASSERT_OK(collection_.Call(&Service::StartImport, kName));
   nodes_.GetExecutorDelays().background = {300ms, 600ms};

@@ -33,6 +33,7 @@ inline constexpr size_t kMinSegmentRows = 1000;
 inline constexpr size_t kMaxSegmentRows = 100'000'000;
 inline constexpr Duration kDefaultBackupTimeout = 2min;
 inline constexpr Duration kMaxBackupTimeout = 1h;
+inline constexpr Duration kMaxUploadTimeout = 1h;
 
 // The vectors of a request as the client sent them, possibly of unequal sizes.
 struct RequestVectors {
@@ -187,6 +188,9 @@ struct ImportConditions {
   // Unless empty, an unpublished import whose superseding writes also supersede
   // this one.
   std::string rank_job_id;
+  // The job fails after this long without a part, a renewal or its commit. 0
+  // selects an hour.
+  uint32_t idle_timeout_ms = 0;
 
   bool operator==(const ImportConditions&) const = default;
 };
@@ -242,6 +246,8 @@ struct NodeAssignments {
   proto::NodeIntent intent;
   uint64_t segment_count = 0;
   uint64_t log_count = 0;
+  // The jobs whose end the drain awaits, once the node has no other segments.
+  std::vector<std::string> blocking_job_ids;
 };
 
 // What the answering node knows of a collection, without contacting others.
@@ -427,6 +433,10 @@ class Service {
   // Yields the job once it has finished, or as it is after `max_wait`.
   virtual Result<JobDescription> DescribeJob(std::string job_id,
                                              Duration max_wait) = 0;
+
+  // Yields the unfinished and the recent jobs of the collection `name`, or of
+  // all if it is empty, by collection name and then in submission order.
+  virtual Result<std::vector<JobDescription>> ListJobs(std::string name) = 0;
 
   virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
 

@@ -435,7 +435,10 @@ absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
       {{"require_unwritten", MakeBoolDecoder(conditions.requires_unwritten)},
        {"require_empty", MakeBoolDecoder(conditions.requires_empty)},
        {"restore_token", MakeTokenDecoder(conditions.restore_token)},
-       {"rank_job_id", MakeTokenDecoder(conditions.rank_job_id)}}));
+       {"rank_job_id", MakeTokenDecoder(conditions.rank_job_id)},
+       {"idle_timeout_ms",
+        MakeIntegerDecoder(conditions.idle_timeout_ms, 1s / 1ms,
+                           kMaxUploadTimeout / 1ms)}}));
   return conditions;
 }
 

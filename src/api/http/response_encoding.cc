@@ -269,6 +269,16 @@ json::object ConvertRecovery(const CollectionRecovery& recovery) {
   return object;
 }
 
+json::object ConvertJob(const JobDescription& job) {
+  json::object object = {{"job_id", job.job_id},
+                         {"collection", job.collection_name},
+                         {"kind", job.kind},
+                         {"state", job.state},
+                         {"progress", job.progress}};
+  if (!job.error.ok()) object["error"] = ConvertError(job.error);
+  return object;
+}
+
 }  // namespace
 
 int GetHttpStatusCode(absl::StatusCode code) {
@@ -392,11 +402,12 @@ std::string EncodeCollection(const CollectionDescription& collection) {
 }
 
 std::string EncodeNodeAssignments(const NodeAssignments& assignments) {
-  return json::serialize(
-      json::object{{"node_id", assignments.intent.node_id()},
-                   {"state", GetStateName(assignments.intent.state())},
-                   {"segment_count", assignments.segment_count},
-                   {"log_count", assignments.log_count}});
+  return json::serialize(json::object{
+      {"node_id", assignments.intent.node_id()},
+      {"state", GetStateName(assignments.intent.state())},
+      {"segment_count", assignments.segment_count},
+      {"log_count", assignments.log_count},
+      {"blocking_job_ids", ConvertStrings(assignments.blocking_job_ids)}});
 }
 
 std::string EncodeCollectionNames(const std::vector<std::string>& names) {
@@ -404,13 +415,12 @@ std::string EncodeCollectionNames(const std::vector<std::string>& names) {
 }
 
 std::string EncodeJob(const JobDescription& job) {
-  json::object object = {{"job_id", job.job_id},
-                         {"collection", job.collection_name},
-                         {"kind", job.kind},
-                         {"state", job.state},
-                         {"progress", job.progress}};
-  if (!job.error.ok()) object["error"] = ConvertError(job.error);
-  return json::serialize(object);
+  return json::serialize(ConvertJob(job));
+}
+
+std::string EncodeJobs(const std::vector<JobDescription>& jobs) {
+  return json::serialize(
+      json::object{{"jobs", ConvertArray(jobs, ConvertJob)}});
 }
 
 std::string EncodeBackup(const BackupDescription& backup) {

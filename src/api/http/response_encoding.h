@@ -39,6 +39,7 @@ std::string EncodeCollection(const CollectionDescription& collection);
 std::string EncodeNodeAssignments(const NodeAssignments& assignments);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);
 std::string EncodeJob(const JobDescription& job);
+std::string EncodeJobs(const std::vector<JobDescription>& jobs);
 std::string EncodeBackup(const BackupDescription& backup);
 std::string EncodeCluster(const ClusterDescription& cluster);
 std::string EncodeRecoveries(const std::vector<CollectionRecovery>& recoveries);

@@ -30,7 +30,7 @@ struct Route {
   // Precedes `bind`, so that a route without it does not compile.
   Permission permission;
   BoundCall (*bind)(CallArguments);
-  bool accepts_wait = false;  // The query parameter wait_ms.
+  std::string_view query_parameter;  // The only one that the route accepts.
 };
 
 // Searched in order, so the frequent calls come first. openapi.json documents
@@ -53,7 +53,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"PATCH", "/v1/collections/{name}", kWrite, BindUpdateCollection},
     {"DELETE", "/v1/collections/{name}", kWrite, BindDropCollection},
     {"GET", "/v1/collections", kRead, BindListCollections},
-    {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, /*accepts_wait=*/true},
+    {"GET", "/v1/jobs", kRead, BindListJobs, "collection"},
+    {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, "wait_ms"},
     {"DELETE", "/v1/jobs/{job_id}", kWrite, BindCancelJob},
     {"POST", "/v1/jobs/{job_id}/renew", kWrite, BindRenewJob},
     {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
@@ -139,21 +140,27 @@ absl::StatusOr<uint64_t> ParseParameter(std::string_view name,
       absl::StrFormat("%s %s", name, GetMessage(value.status())));
 }
 
-absl::StatusOr<Duration> ParseQueryString(const Route& route,
-                                          std::string_view query) {
+absl::Status ParseQueryString(const Route& route, CallArguments& arguments) {
+  std::string_view query = arguments.query;
   // Probes, scrapers and browsers add parameters of their own, such as
   // `verbose`.
-  if (query.empty() || !route.pattern.starts_with("/v1/"))
-    return Duration::zero();
+  if (query.empty() || !route.pattern.starts_with("/v1/")) {
+    return absl::OkStatus();
+  }
   const std::string_view name = ConsumeUntil(query, '=');
-  if (!route.accepts_wait || name != "wait_ms") {
+  if (name.empty() || name != route.query_parameter) {
     return absl::InvalidArgumentError(
         absl::StrFormat("%s %s has no query parameter %s", route.method,
                         route.pattern, QuoteText(name)));
   }
+  if (name == "collection") {
+    arguments.name = query;
+    return ValidateCollectionName(query);
+  }
   SIVF_ASSIGN_OR_RETURN(const uint64_t wait_ms,
                         ParseParameter(name, query, kMaxJobWait / 1ms));
-  return std::chrono::milliseconds(wait_ms);
+  arguments.max_wait = std::chrono::milliseconds(wait_ms);
+  return absl::OkStatus();
 }
 
 absl::Status CheckContentEncoding(const ApiRequest& request) {
@@ -192,7 +199,7 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
         ParseParameter("the part index", *parameters.index,
                        std::numeric_limits<uint32_t>::max() - 1));
   }
-  SIVF_ASSIGN_OR_RETURN(arguments.max_wait, ParseQueryString(route, query));
+  SIVF_RETURN_IF_ERROR(ParseQueryString(route, arguments));
   return route.bind(std::move(arguments));
 }
 

@@ -460,6 +460,12 @@ BoundCall BindReadCentroidPart(CallArguments arguments) {
   return BindReadPart(std::move(arguments), /*has_centroids=*/true);
 }
 
+BoundCall BindListJobs(CallArguments arguments) {
+  return MakeCall([name = arguments.name](
+                      Service& service) { return service.ListJobs(name); },
+                  EncodeJobs);
+}
+
 BoundCall BindDescribeJob(CallArguments arguments) {
   return MakeCall(
       [job_id = arguments.name, wait = arguments.max_wait](Service& service) {

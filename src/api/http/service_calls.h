@@ -10,7 +10,7 @@
 namespace sivf {
 
 struct CallArguments {
-  std::string name;  // The collection name, job ID or file name in the path.
+  std::string name;  // The collection name, job ID or file name in the target.
   uint32_t part_index = 0;
   Duration max_wait{};
   std::string_view body;
@@ -58,6 +58,7 @@ BoundCall BindCommitImport(CallArguments arguments);
 BoundCall BindStartBackup(CallArguments arguments);
 BoundCall BindReadRowPart(CallArguments arguments);
 BoundCall BindReadCentroidPart(CallArguments arguments);
+BoundCall BindListJobs(CallArguments arguments);
 BoundCall BindDescribeJob(CallArguments arguments);
 BoundCall BindRenewJob(CallArguments arguments);
 BoundCall BindCancelJob(CallArguments arguments);

@@ -1,11 +1,13 @@
 // The Coordinator's methods for jobs. They only append to the log and read the
 // manifest; the controller executes the jobs.
 
+#include <algorithm>
 #include <utility>
 
 #include "absl/strings/ascii.h"
 #include "base/async.h"
 #include "base/bytes.h"
+#include "coordinator/admin/node_assignments.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
 #include "metadata/import_edits.h"
@@ -25,6 +27,17 @@ proto::Command MakeSubmitCommand(proto::Job::Kind kind) {
   proto::Command command;
   command.mutable_submit_job()->mutable_job()->set_kind(kind);
   return command;
+}
+
+JobDescription MakeJobDescription(const Collection& collection,
+                                  const proto::Job& job) {
+  return {.job_id = EntryHandle{collection.GetId(), job.job_id()}.Format(),
+          .collection_name = collection.GetName(),
+          .kind = absl::AsciiStrToLower(proto::Job::Kind_Name(job.kind())),
+          .state = absl::AsciiStrToLower(proto::Job::State_Name(job.state())),
+          .progress = job.progress(),
+          .error = {static_cast<absl::StatusCode>(job.error_code()),
+                    job.error_message()}};
 }
 
 // Names the job that a repeated request can replace. `sivf restore` reads the
@@ -145,6 +158,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   proto::SubmitJob& submit = *command.mutable_submit_job();
   submit.mutable_job()->mutable_import_record();
   submit.mutable_job()->set_is_exclusive(is_exclusive);
+  submit.mutable_job()->set_upload_timeout_ms(conditions.idle_timeout_ms);
   submit.mutable_job()->set_restore_token(conditions.restore_token);
   submit.mutable_job()->set_replaces_no_rows(conditions.requires_unwritten);
   std::optional<CollectionId> rank_collection_id;
@@ -320,17 +334,35 @@ Service::Result<JobDescription> Coordinator::DescribeJob(std::string job_id,
     if (collection.IsClosed()) co_return MakeUnknownJobError(job_id);
     if (job == nullptr) co_return MarkJobExpired(MakeUnknownJobError(job_id));
     if (IsFinished(*job) || context_.loop.GetTime() >= wait_end) {
-      co_return JobDescription{
-          .job_id = job_id,
-          .collection_name = collection.GetName(),
-          .kind = absl::AsciiStrToLower(proto::Job::Kind_Name(job->kind())),
-          .state = absl::AsciiStrToLower(proto::Job::State_Name(job->state())),
-          .progress = job->progress(),
-          .error = {static_cast<absl::StatusCode>(job->error_code()),
-                    job->error_message()}};
+      co_return MakeJobDescription(collection, *job);
     }
     co_await collection.WaitForManifestChange(wait_end);
   }
+}
+
+Service::Result<std::vector<JobDescription>> Coordinator::ListJobs(
+    std::string name) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
+  CollectionList collections;
+  if (name.empty()) {
+    collections = CopyCollections(registry_);
+  } else {
+    SIVF_CO_ASSIGN_OR_RETURN(collections.emplace_back(),
+                             co_await registry_.ResolveName(name, deadline));
+  }
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RefreshSnapshots(context_.loop, collections, deadline));
+  std::ranges::sort(collections, {}, &Collection::GetName);
+  std::vector<JobDescription> jobs;
+  for (const CollectionPointer& collection : collections) {
+    const proto::Manifest& manifest = *collection->GetLatestSnapshot().manifest;
+    if (collection->IsClosed() || manifest.is_dropped()) continue;
+    for (const proto::Job& job : manifest.jobs()) {
+      jobs.push_back(MakeJobDescription(*collection, job));
+    }
+  }
+  co_return jobs;
 }
 
 Service::Result<Coordinator::JobReference> Coordinator::ResolveJob(

@@ -66,14 +66,6 @@ absl::Status MakeUnknownNodeError(const NodeId& node_id) {
       absl::StrFormat("the cluster has no node '%s'", node_id));
 }
 
-CollectionList CopyCollections(const CollectionRegistry& registry) {
-  CollectionList collections;
-  for (const auto& [id, collection] : registry.GetCollections()) {
-    collections.push_back(collection);
-  }
-  return collections;
-}
-
 // Activates the node again if a replication_factor has increased since its
 // drain was checked in `checked_view`. The fence rejects the increases that
 // counted the node and are still in transit. All errors are Unavailable, since

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/async.h"
+#include "coordinator/request_checks.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
 
@@ -81,6 +82,21 @@ Task<absl::StatusOr<proto::CountUnpublishedFilesResponse>> RequestFileCount(
       std::min(deadline, context.loop.GetTime() + kFileCountTimeout));
 }
 
+void AddBlockingJobs(const Collection& collection,
+                     absl::FunctionRef<bool(const proto::Job&)> is_blocking,
+                     NodeAssignments& assignments) {
+  for (const proto::Job& job :
+       collection.GetLatestSnapshot().manifest->jobs()) {
+    if (!is_blocking(job)) continue;
+    assignments.blocking_job_ids.push_back(
+        EntryHandle{collection.GetId(), job.job_id()}.Format());
+  }
+}
+
+bool IsOpenBackup(const proto::Job& job) {
+  return job.state() == proto::Job::DOWNLOADING;
+}
+
 // A backup reads from the holders that its snapshot names, whatever has moved
 // since. Counts the node's segments that no remaining node could serve to one.
 // Only a holder knows, since a restart can lose its pins. If the node does not
@@ -91,14 +107,14 @@ Task<absl::Status> AddPinnedSegments(const NodeContext& context,
                                      NodeAssignments& assignments,
                                      MonotonicTime deadline) {
   const NodeId& node_id = assignments.intent.node_id();
-  const uint64_t backup_count =
-      std::ranges::count(collection.GetLatestSnapshot().manifest->jobs(),
-                         proto::Job::DOWNLOADING, &proto::Job::state);
+  const uint64_t backup_count = std::ranges::count_if(
+      collection.GetLatestSnapshot().manifest->jobs(), IsOpenBackup);
   if (backup_count == 0) co_return absl::OkStatus();
   const auto response =
       co_await RequestFileCount(context, collection, node_id, deadline);
   if (!response.ok()) {
     assignments.segment_count += backup_count;
+    AddBlockingJobs(collection, IsOpenBackup, assignments);
     co_return absl::OkStatus();
   }
   std::set<std::pair<LogIndex, SegmentId>> needed_segments;
@@ -121,7 +137,25 @@ Task<absl::Status> AddPinnedSegments(const NodeContext& context,
     }
   }
   assignments.segment_count += needed_segments.size();
+  AddBlockingJobs(
+      collection,
+      [&](const proto::Job& job) {
+        const auto needed = needed_segments.lower_bound({job.job_id(), 0});
+        return needed != needed_segments.end() && needed->first == job.job_id();
+      },
+      assignments);
   co_return absl::OkStatus();
+}
+
+// Overlooks a part that the node has stored and the log has not recorded.
+bool MayHaveFilesOnNode(const proto::Job& job, const NodeId& node_id) {
+  const auto is_on_node = [&](const proto::ImportPartInfo& part) {
+    return part.node_id() == node_id;
+  };
+  return HasUnpublishedFiles(job) &&
+         (job.state() == proto::Job::RUNNING ||
+          std::ranges::any_of(job.parts(), is_on_node) ||
+          std::ranges::any_of(job.centroid_parts(), is_on_node));
 }
 
 // Only the node and the controller know these files. If the node does not
@@ -135,14 +169,34 @@ Task<absl::Status> AddUnpublishedFiles(const NodeContext& context,
       manifest->transactions_size() +
       std::ranges::count_if(manifest->jobs(), HasUnpublishedFiles);
   if (owner_count == 0) co_return absl::OkStatus();
-  const auto response = co_await RequestFileCount(
-      context, collection, assignments.intent.node_id(), deadline);
-  assignments.segment_count +=
+  const NodeId& node_id = assignments.intent.node_id();
+  const auto response =
+      co_await RequestFileCount(context, collection, node_id, deadline);
+  const uint64_t file_count =
       response.ok() ? response->file_count() : owner_count;
+  if (file_count == 0) co_return absl::OkStatus();
+  assignments.segment_count += file_count;
+  const auto is_known_owner = [&](const proto::Job& job) {
+    return MayHaveFilesOnNode(job, node_id);
+  };
+  if (manifest->transactions().empty() &&
+      std::ranges::none_of(manifest->jobs(), is_known_owner)) {
+    AddBlockingJobs(collection, HasUnpublishedFiles, assignments);
+  } else {
+    AddBlockingJobs(collection, is_known_owner, assignments);
+  }
   co_return absl::OkStatus();
 }
 
 }  // namespace
+
+CollectionList CopyCollections(const CollectionRegistry& registry) {
+  CollectionList collections;
+  for (const auto& [id, collection] : registry.GetCollections()) {
+    collections.push_back(collection);
+  }
+  return collections;
+}
 
 Task<absl::Status> RefreshSnapshots(EventLoop& loop, CollectionList collections,
                                     MonotonicTime deadline) {

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "cluster/cluster_directory.h"
-#include "metadata/collection.h"
+#include "metadata/collection_registry.h"
 #include "service/service.h"
 
 namespace sivf {
 
 using CollectionList = std::vector<std::shared_ptr<Collection>>;
+
+CollectionList CopyCollections(const CollectionRegistry& registry);
 
 // Yields OK once the latest state of each collection includes every command
 // that was acknowledged before this call.
