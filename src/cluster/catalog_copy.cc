@@ -154,6 +154,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
     repairs.push_back({{MakeClusterKey(KeyKind::kVoters, ""),
                         SerializeMessage(voters_).value()}});
   }
+  ReplaceCorruptKeys(stored, repairs);
   return repairs;
 }
 
@@ -239,6 +240,26 @@ void CatalogCopy::MergeVoters(const StoredCluster& stored) {
   };
   if (stored.voters.version() >= voters_.version() || is_unrelated()) {
     voters_ = stored.voters;
+  }
+}
+
+// Another node may have a key that this copy lacks, but read it from an intact
+// member of etcd. The deletion makes it restore the key.
+void CatalogCopy::ReplaceCorruptKeys(const StoredCluster& stored,
+                                     std::deque<Repair>& repairs) const {
+  for (const std::string& key : stored.corrupt_keys) {
+    if (std::ranges::any_of(repairs, [&](const Repair& repair) {
+          return repair.write.key == key;
+        })) {
+      continue;
+    }
+    StoreMirror::Write write{.key = key, .is_deletion = true};
+    for (const auto& [node_id, registration] : members_) {
+      if (key == MakeClusterKey(KeyKind::kMember, node_id)) {
+        write = {key, SerializeMessage(registration).value()};
+      }
+    }
+    repairs.push_back({std::move(write)});
   }
 }
 

@@ -81,6 +81,8 @@ class CatalogCopy {
   void MergeCollections(const StoredCluster& stored);
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
   void MergeVoters(const StoredCluster& stored);
+  void ReplaceCorruptKeys(const StoredCluster& stored,
+                          std::deque<Repair>& repairs) const;
   void AssignNames(const StoredCluster& stored, std::deque<Repair>& repairs);
 
   std::map<CollectionId, proto::CatalogEntry> collections_;

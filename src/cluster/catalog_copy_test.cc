@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/crc32c.h"
 #include "base/logging.h"
 #include "rpc/serialization.h"
 
@@ -49,10 +50,14 @@ TEST(CatalogCopyTest, NoFlippedBitInTheStoreDropsALiveCollection) {
   DroppedIds dropped_ids;
   for (const CollectionId id : {0x0FFF, 0x1003, 0x5000}) dropped_ids.Add(id);
   dropped_ids.AdvanceGeneration();
+  // The values of release 0.3.0, which only this one protects by a checksum.
+  proto::DroppedIdRanges ranges = dropped_ids.ToProto();
+  ranges.set_checksum(ComputeCrc32c(dropped_ids.EncodeValue()));
   const std::vector<KeyValue> keys = {
       MakeCollectionKey(kLiveId, "items", /*is_dropped=*/false),
       MakeCollectionKey(0x1000, "old", /*is_dropped=*/true),
-      {MakeClusterKey(KeyKind::kDroppedIds, ""), dropped_ids.EncodeValue()}};
+      {MakeClusterKey(KeyKind::kDroppedIds, ""),
+       SerializeMessage(ranges).value()}};
   SetMinimumSeverity(Severity::kError);
   for (size_t index = 1; index < keys.size(); ++index) {
     for (size_t bit = 0; bit < 8 * keys[index].value.size(); ++bit) {

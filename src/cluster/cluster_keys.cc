@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <array>
 #include <map>
-#include <optional>
 #include <set>
+#include <utility>
 
 #include "base/logging.h"
 #include "base/state_version.h"
@@ -24,22 +24,8 @@ bool HasKind(const KeyValue& entry, KeyKind kind) {
       .starts_with(kKindPrefixes[static_cast<size_t>(kind)]);
 }
 
-// The nodes restore an ignored key from their copies, as they do a lost one.
-template <typename Message>
-std::optional<Message> SkipIfInvalid(const KeyValue& entry,
-                                     absl::StatusOr<Message> message) {
-  if (message.ok()) return *std::move(message);
-  LogWarning("ignoring key %s: %s", entry.key, message.status().message());
-  return std::nullopt;
-}
-
-template <typename Message>
-std::optional<Message> ParseValue(const KeyValue& entry) {
-  return SkipIfInvalid(entry, ParseMessage<Message>(entry.value));
-}
-
 // The key repeats the name or the ID. IDs are consecutive, so one flipped bit
-// would otherwise turn a tombstone into that of a live collection.
+// would otherwise turn an unchecked tombstone into that of a live collection.
 absl::StatusOr<proto::CatalogEntry> ParseCatalogEntry(const KeyValue& entry) {
   SIVF_ASSIGN_OR_RETURN(proto::CatalogEntry parsed,
                         ParseMessage<proto::CatalogEntry>(entry.value));
@@ -50,6 +36,69 @@ absl::StatusOr<proto::CatalogEntry> ParseCatalogEntry(const KeyValue& entry) {
                            std::to_string(parsed.collection_id()));
   if (entry.key == expected_key) return parsed;
   return absl::DataLossError("the value belongs to another key");
+}
+
+absl::Status AddCollectionKey(const KeyValue& entry, StoredCluster& stored) {
+  SIVF_ASSIGN_OR_RETURN(proto::CatalogEntry parsed, ParseCatalogEntry(entry));
+  if (parsed.collection_id() == 0) {
+    stored.placeholder_keys.push_back(entry);
+  } else {
+    (HasKind(entry, KeyKind::kName) ? stored.name_keys : stored.id_keys)
+        .push_back({std::move(parsed), {entry.key, "", entry.revision}});
+  }
+  return absl::OkStatus();
+}
+
+absl::Status AddIntent(KeyValue& entry, StoredCluster& stored) {
+  SIVF_ASSIGN_OR_RETURN(proto::NodeIntent intent,
+                        ParseMessage<proto::NodeIntent>(entry.value));
+  if (intent.version() == 0 && intent.store_revision() == 0) {
+    // The write that adds the checksum must not reorder the intent.
+    intent.set_store_revision(entry.revision);
+    entry.value = SerializeMessage(intent).value();
+  }
+  stored.intents[intent.node_id()] = intent;
+  return absl::OkStatus();
+}
+
+// Returns an error, and changes nothing, if the value of `entry` is corrupt.
+absl::Status AddKey(KeyValue entry, StoredCluster& stored,
+                    std::set<NodeId>& live_node_ids) {
+  if (entry.integrity == KeyValue::Integrity::kCorrupt) {
+    return absl::DataLossError("checksum mismatch");
+  }
+  // The owner of a lease writes these two again by itself.
+  if (HasKind(entry, KeyKind::kLiveness)) {
+    live_node_ids.insert(ParseLeaseHolder(entry.value));
+    return absl::OkStatus();
+  }
+  if (HasKind(entry, KeyKind::kController)) {
+    stored.view.controller_node_id = ParseLeaseHolder(entry.value);
+    return absl::OkStatus();
+  }
+  if (HasKind(entry, KeyKind::kMember)) {
+    SIVF_ASSIGN_OR_RETURN(const auto registration,
+                          ParseMessage<proto::NodeRegistration>(entry.value));
+    stored.view.members[registration.node_id()].registration = registration;
+    // The same for its registration. The kLiveness keys precede this one.
+    if (live_node_ids.contains(registration.node_id())) return absl::OkStatus();
+  } else if (HasKind(entry, KeyKind::kIntent)) {
+    SIVF_RETURN_IF_ERROR(AddIntent(entry, stored));
+  } else if (HasKind(entry, KeyKind::kVoters)) {
+    SIVF_ASSIGN_OR_RETURN(stored.voters,
+                          ParseMessage<proto::VoterSet>(entry.value));
+  } else if (HasKind(entry, KeyKind::kName) ||
+             HasKind(entry, KeyKind::kCollection)) {
+    SIVF_RETURN_IF_ERROR(AddCollectionKey(entry, stored));
+  } else if (HasKind(entry, KeyKind::kDroppedIds)) {
+    SIVF_ASSIGN_OR_RETURN(const auto ranges,
+                          DroppedIds::ParseValue(entry.value));
+    stored.dropped_ids = DroppedIds(ranges);
+  }
+  if (entry.integrity == KeyValue::Integrity::kUnchecked) {
+    stored.unchecked_keys.push_back(std::move(entry));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -78,38 +127,10 @@ StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries) {
   std::set<NodeId> live_node_ids;
   for (const KeyValue& entry : entries) {
     stored.revision = std::max(stored.revision, entry.revision);
-    if (HasKind(entry, KeyKind::kMember)) {
-      if (const auto parsed = ParseValue<proto::NodeRegistration>(entry)) {
-        view.members[parsed->node_id()].registration = *parsed;
-      }
-    } else if (HasKind(entry, KeyKind::kLiveness)) {
-      live_node_ids.insert(ParseLeaseHolder(entry.value));
-    } else if (HasKind(entry, KeyKind::kIntent)) {
-      if (auto parsed = ParseValue<proto::NodeIntent>(entry)) {
-        if (parsed->version() == 0) parsed->set_store_revision(entry.revision);
-        stored.intents[parsed->node_id()] = *parsed;
-      }
-    } else if (HasKind(entry, KeyKind::kVoters)) {
-      stored.voters =
-          ParseValue<proto::VoterSet>(entry).value_or(proto::VoterSet());
-    } else if (HasKind(entry, KeyKind::kController)) {
-      view.controller_node_id = ParseLeaseHolder(entry.value);
-    } else if (HasKind(entry, KeyKind::kName) ||
-               HasKind(entry, KeyKind::kCollection)) {
-      const auto parsed = SkipIfInvalid(entry, ParseCatalogEntry(entry));
-      if (parsed && parsed->collection_id() == 0) {
-        stored.placeholder_keys.push_back(entry);
-      } else if (parsed) {
-        (HasKind(entry, KeyKind::kName) ? stored.name_keys : stored.id_keys)
-            .push_back({*parsed, {entry.key, "", entry.revision}});
-      }
-    } else if (HasKind(entry, KeyKind::kDroppedIds)) {
-      if (const auto parsed =
-              SkipIfInvalid(entry, DroppedIds::ParseValue(entry.value))) {
-        stored.dropped_ids = DroppedIds(*parsed);
-        stored.has_unchecked_dropped_ids = !parsed->has_checksum();
-      }
-    }
+    const absl::Status status = AddKey(entry, stored, live_node_ids);
+    if (status.ok()) continue;
+    LogWarning("key %s of etcd is corrupt: %s", entry.key, status.message());
+    stored.corrupt_keys.push_back(entry.key);
   }
   for (auto& [node_id, member] : view.members) {
     const bool has_lease = live_node_ids.contains(node_id);

@@ -56,11 +56,14 @@ struct StoredCluster {
   std::map<NodeId, proto::NodeIntent> intents;
   proto::VoterSet voters;
   DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
-  bool has_unchecked_dropped_ids = false;  // An older release wrote them.
-  int64_t revision = 0;                    // The highest of any key.
+  int64_t revision = 0;    // The highest of any key.
+  // The keys whose values fail their checksums or are malformed.
+  std::vector<std::string> corrupt_keys;
+  // What to write to add a checksum to a value of an older release.
+  std::vector<KeyValue> unchecked_keys;
 };
 
-// Skips unknown keys, and logs and skips malformed values.
+// Skips unknown keys and corrupt values.
 StoredCluster ParseStoredCluster(const std::vector<KeyValue>& entries);
 
 }  // namespace sivf

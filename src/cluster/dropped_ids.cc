@@ -64,9 +64,7 @@ absl::StatusOr<proto::DroppedIdRanges> DroppedIds::ParseValue(
 }
 
 std::string DroppedIds::EncodeValue() const {
-  proto::DroppedIdRanges message = ToProto();
-  message.set_checksum(ComputeChecksum(message));
-  return SerializeMessage(message).value();
+  return SerializeMessage(ToProto()).value();
 }
 
 bool DroppedIds::ContainsAll(const DroppedIds& other) const {

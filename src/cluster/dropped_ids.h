@@ -26,8 +26,8 @@ class DroppedIds {
   explicit DroppedIds(const proto::DroppedIdRanges& message);
   proto::DroppedIdRanges ToProto() const;
 
-  // Convert from and to the value in the store. One value authorizes the
-  // deletion of collections, so it has a checksum.
+  // Convert from and to the value in the store. The first verifies the checksum
+  // that release 0.3.0 put into the message.
   static absl::StatusOr<proto::DroppedIdRanges> ParseValue(
       const std::string& value);
   std::string EncodeValue() const;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/escaping.h"
+#include "cluster/checksummed_store.h"
 #include "cluster/etcd_gateway.h"
 
 namespace sivf {
@@ -257,7 +258,7 @@ absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
     AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
                         EtcdGateway::Create(loop, endpoints));
-  return std::make_unique<EtcdStore>(loop, std::move(gateway));
+  return AddChecksums(std::make_unique<EtcdStore>(loop, std::move(gateway)));
 }
 
 }  // namespace sivf

@@ -12,7 +12,7 @@ namespace sivf {
 // Returns the store of the etcd cluster (3.4 or later) whose members have the
 // client URLs `endpoints`, or InvalidArgument unless each has the form
 // "http[s]://host:port". A failed or paused member delays one call by at most
-// 250 ms. Connects on first use.
+// 250 ms. Connects on first use. Applies AddChecksums.
 absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
     AsioEventLoop& loop, const ClusterEndpoints& endpoints);
 

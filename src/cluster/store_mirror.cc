@@ -70,24 +70,32 @@ const KeyValue* StoreMirror::FindKey(const std::string& key) const {
 }
 
 Task<bool> StoreMirror::AttemptWrite(Write write, MonotonicTime deadline) {
-  const KeyValue* stored = FindKey(write.key);
-  const int64_t key_revision = stored != nullptr ? stored->revision : 0;
-  const MonotonicTime write_deadline = std::min(deadline, GetStoreDeadline());
-  Task<absl::StatusOr<int64_t>> swap =
-      write.compared_prefix.empty()
-          ? store_.CompareAndSwap(std::move(write.key), key_revision,
-                                  std::move(write.value), write.lease_id,
-                                  write_deadline)
-          : store_.ComparePrefixAndSwap(std::move(write.compared_prefix),
-                                        GetRevision(), std::move(write.key),
-                                        key_revision, std::move(write.value),
-                                        write_deadline);
-  const absl::StatusOr<int64_t> revision = co_await swap;
-  if (!revision.ok() && !absl::IsAborted(revision.status()) &&
+  const absl::Status status = co_await SendWrite(
+      std::move(write), std::min(deadline, GetStoreDeadline()));
+  if (!status.ok() && !absl::IsAborted(status) &&
       loop_.GetTime() + kStoreRetryDelay < deadline) {
     co_await SleepFor(loop_, kStoreRetryDelay);
   }
-  co_return absl::IsAborted(revision.status());
+  co_return absl::IsAborted(status);
+}
+
+Task<absl::Status> StoreMirror::SendWrite(Write write, MonotonicTime deadline) {
+  const KeyValue* stored = FindKey(write.key);
+  const int64_t revision = stored != nullptr ? stored->revision : 0;
+  if (write.is_deletion) {
+    const std::vector<KeyValue> keys = {{write.key, "", revision}};
+    co_return co_await store_.DeleteKeys(keys, deadline);
+  }
+  Task<absl::StatusOr<int64_t>> swap =
+      write.compared_prefix.empty()
+          ? store_.CompareAndSwap(std::move(write.key), revision,
+                                  std::move(write.value), write.lease_id,
+                                  deadline)
+          : store_.ComparePrefixAndSwap(std::move(write.compared_prefix),
+                                        GetRevision(), std::move(write.key),
+                                        revision, std::move(write.value),
+                                        deadline);
+  co_return (co_await swap).status();
 }
 
 Task<> StoreMirror::ReadRanges() {

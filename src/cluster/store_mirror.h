@@ -27,6 +27,7 @@ class StoreMirror {
     // Unless empty, a write of any key with this prefix counts as a change of
     // `key`. Requires that `lease_id` is 0.
     std::string compared_prefix;
+    bool is_deletion = false;  // Ignores all fields but `key`.
   };
 
   StoreMirror(EventLoop& loop, KeyValueStore& store);
@@ -55,6 +56,8 @@ class StoreMirror {
   MonotonicTime GetStoreDeadline() const {
     return loop_.GetTime() + kStoreTimeout;
   }
+
+  Task<absl::Status> SendWrite(Write write, MonotonicTime deadline);
 
   // Performs the requested reads one at a time, so that they never go back.
   Task<> ReadRanges();

@@ -31,6 +31,17 @@ Task<absl::Status> DeleteInBatches(const NodeContext& context,
   co_return absl::OkStatus();
 }
 
+// Ends at the first failure.
+Task<> RewriteKeys(const NodeContext& context, std::vector<KeyValue> keys) {
+  for (const KeyValue& entry : keys) {
+    const absl::StatusOr<int64_t> revision =
+        co_await context.store.CompareAndSwap(
+            entry.key, entry.revision, entry.value, /*lease_id=*/0,
+            context.loop.GetTime() + kStoreTimeout);
+    if (!revision.ok()) break;
+  }
+}
+
 // A name comes before its tombstone, without which it could become live again.
 std::vector<KeyValue> ListFoldedKeys(const StoredCluster& stored) {
   std::vector<KeyValue> folded_keys;
@@ -117,9 +128,10 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
           stored.placeholder_keys, std::back_inserter(folded_keys),
           [&](const KeyValue& key) { return key.revision <= swept_revision; });
     }
-    if (folded_keys.empty() && (stored.has_unchecked_dropped_ids ||
-                                !ListTombstoneIds(stored).empty())) {
+    if (folded_keys.empty() && !ListTombstoneIds(stored).empty()) {
       co_await FoldTombstones(mirror, stored);
+    } else if (folded_keys.empty() && !stored.unchecked_keys.empty()) {
+      co_await RewriteKeys(context, stored.unchecked_keys);
     } else if (folded_keys.empty() && !is_sweep_due) {
       clean_revision = revision;
     } else if ((co_await DeleteDroppedLogRecords(context, stored)).ok()) {

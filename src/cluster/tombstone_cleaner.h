@@ -7,8 +7,9 @@
 namespace sivf {
 
 // While this node is the controller, folds the tombstones in the store into its
-// DroppedIds, and then deletes every key of those collections. Concurrent
-// cleaners are harmless. Never ends.
+// DroppedIds, and then deletes every key of those collections. Also adds
+// checksums to the values of older releases. Concurrent cleaners are harmless.
+// Never ends.
 Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror);
 
 // Deletes the placeholders that `mirror` has, which ends their creation

@@ -10,6 +10,7 @@
 
 #include "base/logging.h"
 #include "base/test_support.h"
+#include "cluster/checksummed_store.h"
 #include "cluster/cluster_keys.h"
 #include "node/simulated_nodes.h"
 
@@ -133,6 +134,41 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
     intent.set_node_id(SimulatedNodes::GetNodeId(node_index));
     intent.set_state(state);
     return nodes_.Call(caller_index, &Service::SetNodeState, intent).status();
+  }
+
+  // Returns the stored keys without a matching checksum.
+  std::vector<std::string> ListUnverifiedKeys() {
+    std::vector<std::string> keys;
+    for (const auto& [key, entry] : nodes_.GetStore().GetImage().entries) {
+      if (VerifyChecksum(entry.key_value).integrity !=
+          KeyValue::Integrity::kVerified) {
+        keys.push_back(key);
+      }
+    }
+    return keys;
+  }
+
+  // Stores a key of each kind that outlasts a second. Node 3 is drained and
+  // down.
+  void CreateKeysOfEachKind() {
+    ASSERT_OK(Create(0, "temporary"));
+    Drop("temporary");
+    CreateWithRows(0, "items", 2);
+    AddNodes(1);
+    ASSERT_OK(SetNodeState(0, 3, proto::NodeIntent::DRAINING));
+    nodes_.CrashNode(3);
+    nodes_.RunFor(5s);
+  }
+
+  void ExpectKeysOfEachKindAreIntact() {
+    EXPECT_THAT(ListUnverifiedKeys(), IsEmpty());
+    ASSERT_OK_AND_ASSIGN(const auto names, ListNames(0));
+    EXPECT_THAT(names, ElementsAre("items"));
+    ASSERT_OK_AND_ASSIGN(const uint64_t row_count, CountRows(1, "items"));
+    EXPECT_EQ(row_count, 2);
+    const auto nodes = nodes_.GetService(2).DescribeCluster().value().nodes;
+    ASSERT_EQ(nodes.size(), 4);
+    EXPECT_EQ(nodes[3].state, proto::NodeIntent::DRAINING);
   }
 
   SimulatedNodes nodes_{GetParam(), 3};
@@ -424,24 +460,72 @@ TEST_P(CatalogRecoveryTest, AddsAChecksumToTheDroppedIdsAndRepairsThem) {
     const std::string key = MakeClusterKey(KeyKind::kDroppedIds, "");
     SimulatedStore::Image image = nodes_.GetStore().GetImage();
     std::string& value = image.entries.at(key).key_value.value;
-    proto::DroppedIdRanges ranges = DroppedIds::ParseValue(value).value();
+    // The message keeps the checksum as an unknown field.
+    auto ranges = ParseMessage<proto::DroppedIdRanges>(value).value();
     change(ranges);
     value = SerializeMessage(ranges).value();
     CrashAllAndRestoreStore(image);
     StartStoppedNodes();
     nodes_.RunFor(10s);
-    ASSERT_OK_AND_ASSIGN(
-        ranges,
-        DroppedIds::ParseValue(
-            nodes_.GetStore().GetImage().entries.at(key).key_value.value));
-    EXPECT_TRUE(ranges.has_checksum());
+    EXPECT_THAT(ListUnverifiedKeys(), IsEmpty());
   };
-  change_value([](auto& ranges) { ranges.clear_checksum(); });
+  change_value([](auto& ranges) { ranges.DiscardUnknownFields(); });
   change_value([](auto& ranges) {
     ranges.mutable_ranges(0)->set_last_id(ranges.ranges(0).last_id() + 256);
   });
   ASSERT_THAT(ListNames(0).value(), ElementsAre("items"));
   EXPECT_EQ(CountRows(0, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, RepairsAFlippedBitInEachValueOfTheStore) {
+  ASSERT_NO_FATAL_FAILURE(CreateKeysOfEachKind());
+  const SimulatedStore::Image intact_image = nodes_.GetStore().GetImage();
+  for (const bool restarts_nodes : {false, true}) {
+    for (const auto& [key, entry] : intact_image.entries) {
+      SCOPED_TRACE(key);
+      SimulatedStore::Image image = nodes_.GetStore().GetImage();
+      std::string& value = image.entries.at(key).key_value.value;
+      const size_t bit = nodes_.GetRandom().GenerateIndex(8 * value.size());
+      value[bit / 8] = static_cast<char>(value[bit / 8] ^ (1 << (bit % 8)));
+      nodes_.GetStore().RestoreImage(image);
+      for (size_t i = 0; restarts_nodes && i < 3; ++i) nodes_.RestartNode(i);
+      nodes_.RunFor(15s);
+      ASSERT_NO_FATAL_FAILURE(ExpectKeysOfEachKindAreIntact());
+    }
+  }
+}
+
+TEST_P(CatalogRecoveryTest, EmptyNodesActOnNoCorruptEntry) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  std::string& value =
+      image.entries.at(MakeClusterKey(KeyKind::kName, "items")).key_value.value;
+  auto entry = ParseMessage<proto::CatalogEntry>(value).value();
+  entry.set_collection_id(entry.collection_id() ^ 1);
+  value = SerializeMessage(entry).value();
+  CrashAllAndRestoreStore(image);
+  const size_t new_index = nodes_.GetNodeCount();
+  nodes_.AddNode();
+  nodes_.RunFor(5s);
+  EXPECT_THAT(CountRows(new_index, "items"),
+              IsError(StatusCode::kUnavailable, "n0, n1, n2"));
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_THAT(ListNames(new_index).value(), ElementsAre("items"));
+  EXPECT_EQ(CountRows(new_index, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, AddsChecksumsToTheValuesOfAnOlderRelease) {
+  ASSERT_NO_FATAL_FAILURE(CreateKeysOfEachKind());
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  for (auto& [key, entry] : image.entries) {
+    entry.key_value = VerifyChecksum(entry.key_value);
+  }
+  CrashAllAndRestoreStore(image);
+  ASSERT_EQ(ListUnverifiedKeys().size(), image.entries.size());
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(10s);
+  ExpectKeysOfEachKindAreIntact();
 }
 
 TEST_P(CatalogRecoveryTest, RestoresANameKeyThatWasDeletedByHand) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/checksummed_store.h"
 #include "rpc/pending_calls.h"
 
 namespace sivf {
@@ -126,7 +127,7 @@ class SimulatedStore::Client final : public KeyValueStore {
 
 std::unique_ptr<KeyValueStore> SimulatedStore::CreateClient(
     SimulatedEventLoop& loop, HostName host) {
-  return std::make_unique<Client>(*this, loop, std::move(host));
+  return AddChecksums(std::make_unique<Client>(*this, loop, std::move(host)));
 }
 
 void SimulatedStore::SetAvailable(bool is_available) {
