@@ -5,7 +5,6 @@ that starts with FAIL, and exits with 1, if its bug shows. With --control it lea
 """
 
 import os
-import re
 import signal
 import subprocess
 import sys
@@ -71,9 +70,3 @@ def test_promise_holds(isolation_command, case, is_strict):
     if result.returncode != 0 and not is_strict:
         pytest.skip(f"the script did not reach its trigger: {last_line}")
     assert result.returncode == 0
-
-
-def test_readme_lists_exactly_the_issues_that_have_cases():
-    readme = (REPOSITORY / "README.md").read_text()
-    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    assert re.findall(r"^\| \*\*(.+?)\*\*", section, re.MULTILINE) == list(ISSUES)

@@ -1,0 +1,44 @@
+"""Holds the README's known issues against the expected failures of this directory."""
+
+import importlib
+import re
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from support.known_issues import KnownIssueError
+
+DIRECTORY = Path(__file__).parent
+REPOSITORY = DIRECTORY.parents[1]
+# The rows whose expected failure is a C++ test, with its file and its name.
+CPP_TESTS = {
+    "A returning node can keep a dropped collection's files": (
+        "src/node/catalog_recovery_test.cc",
+        "ReturningNodeDeletesFilesBeyondTheRangeLimit",
+    ),
+}
+
+
+def list_readme_titles() -> list[str]:
+    readme = (REPOSITORY / "README.md").read_text()
+    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    return re.findall(r"^\| \*\*(.+?)\*\*", section, re.MULTILINE)
+
+
+def list_xfail_marks() -> Iterator[pytest.Mark]:
+    for path in DIRECTORY.glob("test_*.py"):
+        for value in vars(importlib.import_module(path.stem)).values():
+            yield from (mark for mark in getattr(value, "pytestmark", []) if mark.name == "xfail")
+
+
+def test_readme_lists_exactly_the_issues_that_have_an_expected_failure():
+    marks = list(list_xfail_marks())
+    assert all(mark.kwargs["raises"] is KnownIssueError for mark in marks)
+    for path, test_name in CPP_TESTS.values():
+        body = (REPOSITORY / path).read_text().partition(f", {test_name}) {{")[2]
+        assert "EXPECT_NONFATAL_FAILURE" in body.partition("\n}\n")[0]
+    titles = {mark.kwargs["reason"] for mark in marks} | CPP_TESTS.keys()
+    titles |= tomllib.loads((DIRECTORY / "cases.toml").read_text()).keys()
+    assert sorted(list_readme_titles()) == sorted(titles)
