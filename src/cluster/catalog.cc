@@ -17,16 +17,8 @@ namespace {
 constexpr Duration kFileRetryDelay = 1s;
 constexpr Duration kFileCheckInterval = 1s;
 
-// The revision of an empty store, which no key has.
-constexpr int64_t kInitialStoreRevision = 1;
-
-StoreMirror::Write MakePlaceholderWrite(const std::string& name) {
-  proto::CatalogEntry placeholder;
-  placeholder.set_name(name);
-  placeholder.set_is_dropped(true);
-  return {MakeClusterKey(KeyKind::kName, name),
-          SerializeMessage(placeholder).value()};
-}
+// Below the IDs of every process.
+constexpr uint64_t kUnassignedCreationId = 1;
 
 }  // namespace
 
@@ -84,10 +76,10 @@ Task<absl::Status> Catalog::RefreshName(std::string name,
 
 Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     proto::CatalogEntry entry, MonotonicTime deadline,
-    std::optional<int64_t> placeholder_revision, CreationPlanner plan) {
+    std::optional<uint64_t> creation_id, CreationPlanner plan) {
   entry.set_is_dropped(false);
-  // The key's revision before a write that may have applied.
-  std::optional<int64_t> replaced_revision;
+  // The creation_id of a write that may have applied.
+  std::optional<uint64_t> written_id;
   CollectionId refused_id = 0;
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
@@ -95,12 +87,12 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     if (const CollectionId id = std::exchange(refused_id, 0);
         id != 0 && !view_.collections.contains(id) &&
         !view_.dropped_ids.Contains(id)) {
-      unused_collection_ids_.insert(id);
+      collection_ids_.ReleaseId(id);
     }
     if (const auto* existing = view_.FindCollection(entry.name())) {
       entry = *existing;
       // A log starts only after its entry is saved.
-      if (replaced_revision.has_value() ||
+      if (written_id.has_value() ||
           !copy_.IsLogStarted(entry.collection_id())) {
         proto::CatalogFile change;
         *change.add_collections() = entry;
@@ -109,15 +101,14 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       }
       co_return entry;
     }
-    const std::string key = MakeClusterKey(KeyKind::kName, entry.name());
-    const int64_t revision = GetKeyRevision(key);
-    if (replaced_revision.value_or(revision) != revision) {
+    const uint64_t open_id = FindOpenCreationId(entry.name());
+    if (written_id.value_or(open_id) != open_id) {
       co_return absl::UnavailableError(absl::StrFormat(
           "collection '%s' may have been created and dropped during this "
           "request",
           entry.name()));
     }
-    if (placeholder_revision.value_or(revision) != revision) {
+    if (creation_id.value_or(open_id) != open_id) {
       co_return absl::InvalidArgumentError(absl::StrFormat(
           "collection '%s' was dropped after session_id was opened, or the "
           "session has expired; open a new session",
@@ -127,56 +118,65 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       SIVF_CO_RETURN_IF_ERROR(co_await WaitForLiveNodes(deadline));
       continue;
     }
-    if (revision == 0) {
+    if (open_id == 0) {
       // A key is absent again after a drop, but never repeats a revision. So
       // only this harmless write, not the entry's, can apply after a long
       // delay.
-      co_await mirror_.AttemptWrite(MakePlaceholderWrite(entry.name()),
-                                    deadline);
+      co_await AttemptPlaceholderWrite(entry.name(), deadline);
       continue;
     }
     if (plan) {
       SIVF_CO_ASSIGN_OR_RETURN(entry, plan(view_));
     }
-    // No counter in the store or in a file would survive their rollback. The
-    // start is neither 0, the value of an unset field, nor about to overflow.
-    if (next_collection_id_ == 0) {
-      next_collection_id_ = (loop_.GenerateRandomBits() >> 1) + 1;
-    }
-    entry.set_collection_id(
-        unused_collection_ids_.empty()
-            ? next_collection_id_++
-            : unused_collection_ids_.extract(unused_collection_ids_.begin())
-                  .value());
+    entry.set_collection_id(collection_ids_.AllocateId());
+    entry.set_creation_id(open_id);
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
       entry.add_initial_directory_ids(GetRegisteredDirectoryId(view_, node_id));
     }
     const StoreMirror::Write write{
-        .key = key,
+        .key = MakeClusterKey(KeyKind::kName, entry.name()),
         .value = SerializeMessage(entry).value(),
         .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
     const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
     if (is_refused) {
       refused_id = entry.collection_id();
     } else {
-      replaced_revision = revision;
+      written_id = open_id;
     }
   }
 }
 
-Task<absl::StatusOr<int64_t>> Catalog::PrepareCreation(std::string name,
-                                                       MonotonicTime deadline) {
-  const StoreMirror::Write write = MakePlaceholderWrite(name);
+Task<absl::StatusOr<uint64_t>> Catalog::PrepareCreation(
+    std::string name, MonotonicTime deadline) {
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
-    if (view_.FindCollection(name) != nullptr) co_return kInitialStoreRevision;
-    const KeyValue* stored = mirror_.FindKey(write.key);
-    if (stored != nullptr && stored->value == write.value) {
-      co_return stored->revision;
-    }
-    co_await mirror_.AttemptWrite(write, deadline);
+    if (view_.FindCollection(name) != nullptr) co_return kUnassignedCreationId;
+    if (const uint64_t id = FindOpenCreationId(name); id != 0) co_return id;
+    co_await AttemptPlaceholderWrite(name, deadline);
   }
+}
+
+uint64_t Catalog::FindOpenCreationId(const std::string& name) const {
+  const KeyValue* stored =
+      mirror_.FindKey(MakeClusterKey(KeyKind::kName, name));
+  if (stored == nullptr) return 0;
+  const auto entry = ParseMessage<proto::CatalogEntry>(stored->value);
+  const bool is_open = entry.ok() && entry->collection_id() == 0 &&
+                       !view_.dropped_ids.Contains(entry->creation_id());
+  return is_open ? entry->creation_id() : 0;
+}
+
+Task<> Catalog::AttemptPlaceholderWrite(std::string name,
+                                        MonotonicTime deadline) {
+  proto::CatalogEntry placeholder;
+  placeholder.set_name(name);
+  placeholder.set_is_dropped(true);
+  placeholder.set_creation_id(creation_ids_.AllocateId());
+  const StoreMirror::Write write{MakeClusterKey(KeyKind::kName, name),
+                                 SerializeMessage(placeholder).value()};
+  const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
+  if (is_refused) creation_ids_.ReleaseId(placeholder.creation_id());
 }
 
 int64_t Catalog::GetKeyRevision(const std::string& key) const {

@@ -13,6 +13,7 @@
 #include "cluster/catalog_copy.h"
 #include "cluster/catalog_review.h"
 #include "cluster/cluster_directory.h"
+#include "cluster/id_allocator.h"
 #include "cluster/store_mirror.h"
 #include "cluster/voter_set.h"
 
@@ -107,7 +108,7 @@ class Catalog {
   // Yields Unavailable if the collection that this call may have added is
   // already dropped.
   //
-  // Calls with one `placeholder_revision`, a result of PrepareCreation, add at
+  // Calls with one `creation_id`, a result of PrepareCreation, add at
   // most one collection together. After any collection has had the name since,
   // they yield InvalidArgument instead of adding another.
   //
@@ -115,14 +116,14 @@ class Catalog {
   // changes between the view that it reads and the write.
   Task<absl::StatusOr<proto::CatalogEntry>> CreateCollection(
       proto::CatalogEntry entry, MonotonicTime deadline,
-      std::optional<int64_t> placeholder_revision = std::nullopt,
+      std::optional<uint64_t> creation_id = std::nullopt,
       CreationPlanner plan = nullptr);
 
-  // Yields the revision of a placeholder under `name`, which lasts until a
-  // creation replaces it or the tombstone cleaner deletes it. If a collection
-  // has the name, yields a positive revision that no placeholder has.
-  Task<absl::StatusOr<int64_t>> PrepareCreation(std::string name,
-                                                MonotonicTime deadline);
+  // Yields the creation_id of a placeholder under `name`, which lasts until a
+  // creation replaces it or the tombstone cleaner ends it. If a collection has
+  // the name, yields a positive ID that no placeholder has.
+  Task<absl::StatusOr<uint64_t>> PrepareCreation(std::string name,
+                                                 MonotonicTime deadline);
 
   using IntentCheck = std::function<absl::Status(const ClusterView&)>;
 
@@ -215,6 +216,11 @@ class Catalog {
     return GetKeyRevision(MakeClusterKey(KeyKind::kMember, node_id)) != 0;
   }
 
+  // Returns the creation_id of the placeholder under `name`, or 0 if there is
+  // none or that ID is dropped, as after a rollback of the store.
+  uint64_t FindOpenCreationId(const std::string& name) const;
+  Task<> AttemptPlaceholderWrite(std::string name, MonotonicTime deadline);
+
   Task<> LoadAndSaveFile();
 
   // Runs `access` on a disk thread, and then records the file's version.
@@ -301,10 +307,12 @@ class Catalog {
   StoreMirror& mirror_;
   const std::function<ClaimState(const ClusterView&)> claim_node_id_;
   const std::function<void(ClusterView)> publish_view_;
-  CollectionId next_collection_id_ = 0;
-  // Assigned to writes that the store has refused. Left unused, each would
-  // separate two ranges of dropped IDs.
-  std::set<CollectionId> unused_collection_ids_;
+  // No counter in the store or in a file would survive their rollback, so each
+  // process starts at a random ID, far from 0 and from an overflow. Its two
+  // kinds of IDs never coincide, yet form one range once they are dropped.
+  const uint64_t first_id_ = (loop_.GenerateRandomBits() >> 2) | (1ULL << 62);
+  IdAllocator collection_ids_{first_id_, /*step=*/1};
+  IdAllocator creation_ids_{first_id_ - 1, /*step=*/-1};
 
   std::function<bool(CollectionId, MonotonicTime)> was_live_at_;
   Duration repair_delay_ = Duration::max();

@@ -122,8 +122,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
   DroppedIds stored_drops = stored.dropped_ids;
   for (const auto& [entry, key] : stored.id_keys) {
     if (!entry.is_dropped()) continue;
-    stored_drops.Add(entry.collection_id());
-    stored_drops.Add(ComputeDropId(entry));
+    for (const CollectionId id : ListDropIds(entry)) stored_drops.Add(id);
   }
   std::erase_if(refuted_drop_ids_,
                 [&](CollectionId id) { return stored_drops.Contains(id); });

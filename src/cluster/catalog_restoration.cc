@@ -6,7 +6,6 @@
 
 #include "base/logging.h"
 #include "cluster/catalog.h"
-#include "cluster/tombstone_cleaner.h"
 
 namespace sivf {
 namespace {
@@ -187,27 +186,14 @@ void Catalog::UpdateView() {
 }
 
 Task<> Catalog::RepairStore() {
-  const std::string dropped_ids_key = MakeClusterKey(KeyKind::kDroppedIds, "");
   CollectionId recorded_log_id = 0;
-  bool are_placeholders_deleted = false;
   while (true) {
     if (is_store_current_ || merged_revision_ == 0 || !admission_.ok()) {
       recorded_log_id = 0;
-      are_placeholders_deleted = false;
       co_await changed_.WaitUntil(MonotonicTime::max());
     } else if (repairs_.empty()) {
       (co_await mirror_.Refresh(MonotonicTime::max())).IgnoreError();
       UpdateView();
-    } else if (repairs_.front().write.key == dropped_ids_key &&
-               !are_placeholders_deleted) {
-      // A rollback may have revived the session that created one of those
-      // collections.
-      are_placeholders_deleted =
-          (co_await DeletePlaceholders(context_, mirror_)).ok();
-      if (!are_placeholders_deleted) {
-        co_await SleepFor(loop_, kStoreRetryDelay);
-        (co_await mirror_.Refresh(MonotonicTime::max())).IgnoreError();
-      }
     } else if (const CollectionId log_id = repairs_.front().started_log_id;
                log_id != 0 && log_id != recorded_log_id) {
       // An empty record claims no epoch. The next leader fills it in.

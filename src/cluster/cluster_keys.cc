@@ -40,12 +40,12 @@ absl::StatusOr<proto::CatalogEntry> ParseCatalogEntry(const KeyValue& entry) {
 
 absl::Status AddCollectionKey(const KeyValue& entry, StoredCluster& stored) {
   SIVF_ASSIGN_OR_RETURN(proto::CatalogEntry parsed, ParseCatalogEntry(entry));
-  if (parsed.collection_id() == 0) {
-    stored.placeholder_keys.push_back(entry);
-  } else {
-    (HasKind(entry, KeyKind::kName) ? stored.name_keys : stored.id_keys)
-        .push_back({std::move(parsed), {entry.key, "", entry.revision}});
+  auto* keys = &stored.id_keys;
+  if (HasKind(entry, KeyKind::kName)) {
+    keys = parsed.collection_id() == 0 ? &stored.placeholder_keys
+                                       : &stored.name_keys;
   }
+  keys->push_back({std::move(parsed), {entry.key, "", entry.revision}});
   return absl::OkStatus();
 }
 

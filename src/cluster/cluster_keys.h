@@ -51,8 +51,8 @@ struct StoredCluster {
   ClusterView view;
   std::vector<CollectionKey> name_keys;
   std::vector<CollectionKey> id_keys;
-  // The kName keys whose entry has no ID, since its creation is incomplete.
-  std::vector<KeyValue> placeholder_keys;
+  // The kName keys without a collection_id, whose creation is incomplete.
+  std::vector<CollectionKey> placeholder_keys;
   std::map<NodeId, proto::NodeIntent> intents;
   proto::VoterSet voters;
   DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.

@@ -29,6 +29,14 @@ CollectionId ComputeDropId(const proto::CatalogEntry& entry) {
   return entry.collection_id() + (entry.recovery_count() * kRecoveryIdStep);
 }
 
+std::vector<CollectionId> ListDropIds(const proto::CatalogEntry& entry) {
+  std::vector<CollectionId> ids;
+  if (entry.creation_id() != 0) ids.push_back(entry.creation_id());
+  if (entry.recovery_count() > 0) ids.push_back(ComputeDropId(entry));
+  ids.push_back(entry.collection_id());
+  return ids;
+}
+
 DroppedIds::DroppedIds(const proto::DroppedIdRanges& message)
     : generation_(message.generation()),
       forgotten_generation_(message.forgotten_generation()) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -14,6 +15,10 @@ namespace sivf {
 // Returns the ID that a drop of `entry` records beside its collection_id. It
 // differs after each forced recovery, which so tells earlier from later drops.
 CollectionId ComputeDropId(const proto::CatalogEntry& entry);
+
+// Returns all IDs that a drop of `entry` records. The last is its
+// collection_id.
+std::vector<CollectionId> ListDropIds(const proto::CatalogEntry& entry);
 
 // The IDs of dropped collections, as ranges. A process assigns consecutive IDs,
 // so the size follows the number of live collections and of processes that have

@@ -51,6 +51,13 @@ std::vector<KeyValue> ListFoldedKeys(const StoredCluster& stored) {
         folded_keys.push_back(key);
     }
   }
+  for (const auto& [entry, key] : stored.placeholder_keys) {
+    // The placeholders of older releases have no ID.
+    if (entry.creation_id() == 0 ||
+        stored.dropped_ids.Contains(entry.creation_id())) {
+      folded_keys.push_back(key);
+    }
+  }
   return folded_keys;
 }
 
@@ -61,8 +68,7 @@ std::vector<CollectionId> ListTombstoneIds(const StoredCluster& stored) {
     if (entry.is_dropped() &&
         !stored.dropped_ids.Contains(entry.collection_id())) {
       // The collection_id is last, since folding it deletes the tombstone.
-      if (entry.recovery_count() > 0) ids.push_back(ComputeDropId(entry));
-      ids.push_back(entry.collection_id());
+      std::ranges::copy(ListDropIds(entry), std::back_inserter(ids));
     }
   }
   return ids;
@@ -86,8 +92,8 @@ Task<absl::Status> DeleteDroppedLogRecords(const NodeContext& context,
 }
 
 // Requires that `stored` corresponds to the present entries of `mirror`.
-Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
-  std::vector<CollectionId> ids = ListTombstoneIds(stored);
+Task<bool> FoldIds(StoreMirror& mirror, const StoredCluster& stored,
+                   std::vector<CollectionId> ids) {
   ids.resize(std::min(ids.size(), kMaxFoldCount));
   DroppedIds folded = stored.dropped_ids;
   for (const CollectionId id : ids) folded.Add(id);
@@ -98,12 +104,6 @@ Task<bool> FoldTombstones(StoreMirror& mirror, const StoredCluster& stored) {
 }
 
 }  // namespace
-
-Task<absl::Status> DeletePlaceholders(const NodeContext& context,
-                                      const StoreMirror& mirror) {
-  return DeleteInBatches(
-      context, ParseStoredCluster(mirror.GetEntries()).placeholder_keys);
-}
 
 Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
   const std::string controller_key = MakeClusterKey(KeyKind::kController, "");
@@ -122,14 +122,15 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
     const int64_t revision = mirror.GetRevision();
     const StoredCluster stored = ParseStoredCluster(mirror.GetEntries());
     std::vector<KeyValue> folded_keys = ListFoldedKeys(stored);
-    // Only a placeholder that outlasts a sweep interval is abandoned.
-    if (is_sweep_due) {
-      std::ranges::copy_if(
-          stored.placeholder_keys, std::back_inserter(folded_keys),
-          [&](const KeyValue& key) { return key.revision <= swept_revision; });
+    std::vector<CollectionId> unfolded_ids = ListTombstoneIds(stored);
+    for (const auto& [entry, key] : stored.placeholder_keys) {
+      // Only a placeholder that outlasts a sweep interval is abandoned.
+      if (is_sweep_due && key.revision <= swept_revision) {
+        unfolded_ids.push_back(entry.creation_id());
+      }
     }
-    if (folded_keys.empty() && !ListTombstoneIds(stored).empty()) {
-      co_await FoldTombstones(mirror, stored);
+    if (folded_keys.empty() && !unfolded_ids.empty()) {
+      co_await FoldIds(mirror, stored, std::move(unfolded_ids));
     } else if (folded_keys.empty() && !stored.unchecked_keys.empty()) {
       co_await RewriteKeys(context, stored.unchecked_keys);
     } else if (folded_keys.empty() && !is_sweep_due) {

@@ -12,9 +12,4 @@ namespace sivf {
 // Never ends.
 Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror);
 
-// Deletes the placeholders that `mirror` has, which ends their creation
-// sessions. Yields Aborted if one has changed in the store.
-Task<absl::Status> DeletePlaceholders(const NodeContext& context,
-                                      const StoreMirror& mirror);
-
 }  // namespace sivf

@@ -195,11 +195,10 @@ class Coordinator final : public Service {
                                                   WriteIdentity identity,
                                                   MonotonicTime deadline);
 
-  // Has the contract of Catalog::CreateCollection for `placeholder_revision`.
+  // Has the contract of Catalog::CreateCollection for `creation_id`.
   Result<CollectionDescription> AddCollection(
       std::string name, proto::CollectionSettings settings,
-      std::optional<int64_t> placeholder_revision,
-      std::string restore_token = "");
+      std::optional<uint64_t> creation_id, std::string restore_token = "");
 
   Result<JobReference> ResolveJob(const std::string& job_id,
                                   MonotonicTime deadline);

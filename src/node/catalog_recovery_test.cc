@@ -437,6 +437,50 @@ TEST_P(CatalogRecoveryTest, RollbackRevivesNoSessionOfADroppedCollection) {
   }
 }
 
+TEST_P(CatalogRecoveryTest, SessionEndsEvenIfTheRolledBackStoreHasTheDrop) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK_AND_ASSIGN(const std::string session_id,
+                       nodes_.Call(0, &Service::OpenCreationSession, "items"));
+  const auto create_in_session = [&] {
+    return nodes_.Call(1, &Service::CreateSessionCollection, "items", settings,
+                       session_id);
+  };
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  ASSERT_OK(create_in_session());
+  Drop("items");
+  nodes_.RunFor(5s);
+  // The cleaner's write was in transit during the rollback.
+  const std::string key = MakeClusterKey(KeyKind::kDroppedIds, "");
+  image.entries[key] = nodes_.GetStore().GetImage().entries.at(key);
+  image.entries[key].key_value.revision = ++image.revision;
+  nodes_.GetStore().RestoreImage(image);
+  EXPECT_THAT(create_in_session(),
+              IsError(StatusCode::kInvalidArgument, "open a new session"));
+  EXPECT_THAT(ListNames(0).value(), IsEmpty());
+  EXPECT_OK(Create(0, "items"));
+}
+
+TEST_P(CatalogRecoveryTest, SessionMatchesNoLaterPlaceholderAtItsRevision) {
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK_AND_ASSIGN(const std::string session_id,
+                       nodes_.Call(0, &Service::OpenCreationSession, "items"));
+  const std::string key = MakeClusterKey(KeyKind::kName, "items");
+  const int64_t revision =
+      nodes_.GetStore().GetImage().entries.at(key).key_value.revision;
+  nodes_.RunFor(3min);
+  ASSERT_FALSE(nodes_.GetStore().GetImage().entries.contains(key));
+  ASSERT_OK(nodes_.Call(0, &Service::OpenCreationSession, "items"));
+  // After a rollback, the store assigns its revisions again.
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  image.entries.at(key).key_value.revision = revision;
+  nodes_.GetStore().RestoreImage(image);
+  EXPECT_THAT(nodes_.Call(1, &Service::CreateSessionCollection, "items",
+                          settings, session_id),
+              IsError(StatusCode::kInvalidArgument, "open a new session"));
+}
+
 TEST_P(CatalogRecoveryTest, EmptyNodeAwaitsTheCatalogOfAnEmptiedStore) {
   CreateWithRows(0, "items", 2);
   nodes_.RunFor(1s);

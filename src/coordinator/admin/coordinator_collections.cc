@@ -201,7 +201,7 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
 
 Service::Result<CollectionDescription> Coordinator::AddCollection(
     std::string name, proto::CollectionSettings settings,
-    std::optional<int64_t> placeholder_revision, std::string restore_token) {
+    std::optional<uint64_t> creation_id, std::string restore_token) {
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
@@ -220,10 +220,9 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
   proto::CatalogEntry requested;
   requested.set_name(name);
   FillDefaultSettings(*requested.mutable_initial_settings() = settings);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::CatalogEntry entry,
-      co_await directory_.GetCatalog().CreateCollection(
-          requested, deadline, placeholder_revision, plan));
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry entry,
+                           co_await directory_.GetCatalog().CreateCollection(
+                               requested, deadline, creation_id, plan));
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeChangedCollection(name));
   if (is_new) {

@@ -68,7 +68,7 @@ Service::Result<CollectionIdentity> Coordinator::GetCollectionId(
 }
 
 // The handle of a creation session has no collection_id, and its index is the
-// revision of the name's placeholder.
+// creation_id of the name's placeholder.
 Service::Result<std::string> Coordinator::OpenCreationSession(
     std::string name) {
   const MonotonicTime deadline = GetRequestDeadline();
@@ -78,9 +78,9 @@ Service::Result<std::string> Coordinator::OpenCreationSession(
       (co_await registry_.ResolveName(name, deadline)).status();
   if (!absl::IsNotFound(lookup)) SIVF_CO_RETURN_IF_ERROR(lookup);
   SIVF_CO_ASSIGN_OR_RETURN(
-      const int64_t revision,
+      const uint64_t creation_id,
       co_await directory_.GetCatalog().PrepareCreation(name, deadline));
-  co_return EntryHandle{.index = static_cast<LogIndex>(revision)}.Format();
+  co_return EntryHandle{.index = creation_id}.Format();
 }
 
 Service::Result<CollectionDescription> Coordinator::CreateSessionCollection(
@@ -100,8 +100,7 @@ Service::Result<CollectionDescription> Coordinator::CreateRestoreTarget(
         "for_creation");
   }
   co_return co_await AddCollection(std::move(name), std::move(settings),
-                                   static_cast<int64_t>(session->index),
-                                   std::move(restore_token));
+                                   session->index, std::move(restore_token));
 }
 
 Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(
