@@ -10,5 +10,5 @@ refuse upserts, and refused one-row upserts themselves. During a first import, a
 **Fix.** [One rule](memory-budget.md) for all tails, and the log command `RequestFlush`.
 
 **Tests.** In `TailBudgetTest`: `RefusalFlushesTailsWhoseFlushIsNotDue`, `TrainedTailsWithTooFewWorkersStarveNoOther`, `BulkLoadsWithTooFewWorkersLeaveRoomForSmallUpserts`,
-`BoundsTheTailDuringTheFirstImport` and `TailsWhoseFlushStallsStarveNoOther`. `AdmitsUpsertsIntoTailWhoseTrainingIsNotDue` required the exemption of a lone untrained tail;
+`BoundsTheTailDuringTheFirstImport`, `RefusalRepeatsAFailedFirstTrainingSoon` and `TailsWhoseFlushStallsStarveNoOther`; under faults, `KeepsPromisesWhileTailsFillTheirBudget`. `AdmitsUpsertsIntoTailWhoseTrainingIsNotDue` required the exemption of a lone untrained tail;
 `TrainsALoneTailAtTheLimitAndAdmitsEveryUpsert` replaces it.

@@ -55,7 +55,7 @@ One run each, with three nodes on three cores of a loaded machine. The figures o
 
 - Flushed rows are retained for 5 s, so a load that is faster than a limit per 6 s still gets 429. Release 0695b4c, which had no limit, loads the twelve collections in 7 s.
 - Upserts into an untrained collection wait for its first import once they fill the limit.
-- Each upsert iterates over the node's collections.
+- Each upsert iterates over the node's collections: 9.5 µs for 300 with tail rows, on a simulated clock.
 - Beside many written collections, a node that returns from a pause needs checkpoints sooner.
 
 ## Open

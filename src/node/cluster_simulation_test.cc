@@ -18,6 +18,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 1000;
 constexpr uint64_t kLostNodeSeedCount = 100;
+constexpr uint64_t kTailBudgetSeedCount = 64;
 constexpr int kFaultCount = 10;
 
 // A few dozen writes cause checkpoints and trimming.
@@ -142,6 +143,8 @@ class ClusterFaultRun {
     nodes_.CountCoverage("automatic flushes",
                          plan_.operator_duration == 0s &&
                              nodes_.GetManifest(machine).flushed_index() > 0);
+    nodes_.CountCoverage("requested flushes",
+                         nodes_.GetManifest(machine).flush_request_index() > 0);
     for (const auto& [path, bytes] :
          nodes_.GetFileSystem(machine).SaveImage()) {
       nodes_.CountCoverage("checkpoints", path.ends_with("/checkpoint"));
@@ -210,6 +213,19 @@ TEST_P(ClusterSimulationTest, LosesNoWriteWhenNodesRestartBesideALostOne) {
         ClusterFaultRun(seed, plan, coverage).Run();
       });
   CheckCoverage(coverage, is_full_run, {"restarts beside a lost replica"});
+}
+
+TEST_P(ClusterSimulationTest, KeepsPromisesWhileTailsFillTheirBudget) {
+  SimulationCoverage coverage;
+  const bool is_full_run = RunSeeds(
+      kTailBudgetSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
+        RunPlan plan(seed);
+        plan.auto_compaction = true;
+        plan.options.coordinator.max_tail_bytes = 4000;
+        ClusterFaultRun(seed, plan, coverage).Run();
+      });
+  CheckCoverage(coverage, is_full_run, {"requested flushes"});
 }
 
 TEST_P(ClusterSimulationTest, ReplaysSeedIdentically) {
