@@ -77,7 +77,7 @@ class MockService : public Service {
               (override));
   MOCK_METHOD(absl::StatusOr<ClusterDescription>, DescribeCluster, (),
               (override));
-  MOCK_METHOD(Result<std::vector<CollectionRecovery>>, RecoverCluster, (),
+  MOCK_METHOD(Result<std::vector<CollectionRecovery>>, RecoverCluster, (bool),
               (override));
   MOCK_METHOD(Result<RecallResult>, MeasureRecall, (std::string, RecallRequest),
               (override));

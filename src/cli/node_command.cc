@@ -22,6 +22,7 @@ constexpr Duration kRecoveryTimeout = 10min;
 struct RecoverArguments {
   ClientOptions client;
   bool accepts_data_loss = false;
+  bool are_nodes_stopped = false;
 };
 
 struct RecoveryResponse {
@@ -76,15 +77,19 @@ absl::Status CheckFailedAttempts(const json::value& collection) {
 }
 
 Task<absl::StatusOr<RecoveryResponse>> RequestRecovery(
-    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
-  SIVF_CO_ASSIGN_OR_RETURN(const auto client,
-                           ClusterClient::Create(loop, endpoints));
+    AsioEventLoop& loop, const RecoverArguments& arguments) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto client,
+      ClusterClient::Create(loop, arguments.client.endpoints));
   SIVF_CO_RETURN_IF_ERROR(co_await client->SelectEndpoint());
   RecoveryResponse response;
   CallOptions options;
   options.is_retried = &response.is_retried;
-  const HttpRequest request{"POST", "/v1/cluster/recover",
-                            R"({"accept_data_loss":true})"};
+  const HttpRequest request{
+      "POST", "/v1/cluster/recover",
+      json::serialize(
+          json::object{{"accept_data_loss", true},
+                       {"nodes_are_stopped", arguments.are_nodes_stopped}})};
   SIVF_CO_ASSIGN_OR_RETURN(
       response.body, co_await client->Call(
                          request, loop.GetTime() + kRecoveryTimeout, options));
@@ -98,13 +103,14 @@ absl::Status RunRecover(const RecoverArguments& arguments) {
         "unreachable nodes have; restart the nodes that `sivf status` names, "
         "or pass --accept-data-loss");
   }
-  absl::FPrintF(stderr, "Examining the logs and the segments' holders.\n");
+  absl::FPrintF(stderr,
+                "Examining the logs and the segments' holders. Restarting a "
+                "log takes over 10 s.\n");
   AsioEventLoop loop;
   SIVF_RETURN_IF_ERROR(
       loop.RunTask(CheckLostNodesAreStopped(loop, arguments.client.endpoints)));
-  SIVF_ASSIGN_OR_RETURN(
-      const RecoveryResponse response,
-      loop.RunTask(RequestRecovery(loop, arguments.client.endpoints)));
+  SIVF_ASSIGN_OR_RETURN(const RecoveryResponse response,
+                        loop.RunTask(RequestRecovery(loop, arguments)));
   if (arguments.client.prints_json) {
     absl::PrintF("%s\n", json::serialize(response.body));
   }
@@ -146,6 +152,9 @@ void AddNodeCommand(CLI::App& app) {
   AddClientOptions(command, arguments->client);
   command.add_flag("--accept-data-loss", arguments->accepts_data_loss,
                    "Required: confirms that acknowledged writes may be lost");
+  command.add_flag("--nodes-are-stopped", arguments->are_nodes_stopped,
+                   "Confirms that no unreachable node runs; required if a "
+                   "majority of the voters is unreachable");
   SetCommandAction(command, [arguments] { return RunRecover(*arguments); });
 }
 

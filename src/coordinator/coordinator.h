@@ -120,7 +120,8 @@ class Coordinator final : public Service {
   Result<RowBatch> ReadBackupPart(std::string job_id, uint32_t part_index,
                                   bool has_centroids) override;
 
-  Result<std::vector<CollectionRecovery>> RecoverCluster() override;
+  Result<std::vector<CollectionRecovery>> RecoverCluster(
+      bool are_nodes_stopped) override;
   Result<RecallResult> MeasureRecall(std::string name,
                                      RecallRequest request) override;
 

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <algorithm>
+#include <type_traits>
 
+#include "base/event_loop.h"
 #include "base/status.h"
+#include "base/task.h"
 #include "base/types.h"
 
 namespace sivf::replication {
@@ -31,5 +34,15 @@ class AdaptiveTimeout {
   const Duration max_timeout_;
   Duration timeout_;
 };
+
+// Awaits `call(deadline)`, and adapts `timeout` for later calls to the store.
+template <typename Function>
+std::invoke_result_t<Function, MonotonicTime> CallStore(
+    EventLoop& loop, AdaptiveTimeout& timeout, Function call) {
+  const MonotonicTime start_time = loop.GetTime();
+  auto result = co_await call(start_time + timeout.GetTimeout());
+  timeout.RecordCall(result.status(), loop.GetTime() - start_time);
+  co_return result;
+}
 
 }  // namespace sivf::replication

@@ -250,10 +250,10 @@ Task<> Candidate::TryBootstrap() {
   const absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context_);
   if (!stored.ok()) co_return;
   has_seen_stored_epoch_ = stored->revision != 0;
-  if (!has_seen_stored_epoch_ && context_.options.catalog != nullptr) {
+  if (!has_seen_stored_epoch_ && context_.options.directory != nullptr) {
     // The record is also absent after etcd has lost it.
     const absl::Status status =
-        co_await context_.options.catalog->ConfirmLogIsNew(
+        co_await context_.options.directory->GetCatalog().ConfirmLogIsNew(
             context_.collection_id);
     has_seen_stored_epoch_ = absl::IsAlreadyExists(status);
     if (!status.ok() || !context_.replica.NeedsRecoveryTarget()) co_return;

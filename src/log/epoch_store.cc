@@ -2,7 +2,6 @@
 
 #include <optional>
 #include <string>
-#include <type_traits>
 #include <utility>
 
 #include "cluster/cluster_keys.h"
@@ -14,25 +13,15 @@ std::string GetRecordKey(const LogContext& context) {
   return MakeLogRecordKey(context.collection_id);
 }
 
-// Awaits `call(deadline)`, and adapts the timeout of later calls to the store.
-template <typename Function>
-std::invoke_result_t<Function, MonotonicTime> CallStore(LogContext& context,
-                                                        Function call) {
-  const MonotonicTime start_time = context.GetTime();
-  auto result = co_await call(start_time + context.store_timeout.GetTimeout());
-  context.store_timeout.RecordCall(result.status(),
-                                   context.GetTime() - start_time);
-  co_return result;
-}
-
 }  // namespace
 
 Result<StoredEpoch> ReadEpochRecord(LogContext& context, ReadMode mode) {
   const auto read_key = [&](MonotonicTime deadline) {
     return context.node.store.ReadKey(GetRecordKey(context), deadline, mode);
   };
-  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<KeyValue> entry,
-                           co_await CallStore(context, read_key));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::optional<KeyValue> entry,
+      co_await CallStore(context.node.loop, context.store_timeout, read_key));
   if (!entry) co_return StoredEpoch{};
   SIVF_CO_ASSIGN_OR_RETURN(const proto::LogEpochRecord record,
                            ParseMessage<proto::LogEpochRecord>(entry->value));
@@ -64,8 +53,9 @@ Result<StoredEpoch> WriteStoredEpoch(LogContext& context, StoredEpoch stored,
                                              stored.revision, value,
                                              /*lease_id=*/0, deadline);
   };
-  SIVF_CO_ASSIGN_OR_RETURN(stored.revision,
-                           co_await CallStore(context, write_key));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      stored.revision,
+      co_await CallStore(context.node.loop, context.store_timeout, write_key));
   co_return stored;
 }
 

@@ -15,8 +15,10 @@
 namespace sivf::replication {
 namespace {
 
-// Covers applying the log and serializing the state.
-constexpr Duration kForceTimeout = 30s;
+constexpr Duration kApplyTimeout = 30s;
+// Also covers the revocation of the leases and serializing the state.
+constexpr Duration kForceTimeout =
+    kApplyTimeout + (2 * RecoveryLease::kDuration);
 
 // The unreachable replicas may have held elections that neither the reachable
 // nodes nor a restored store know of. Positions compare by epoch first, so the
@@ -144,9 +146,24 @@ void EndConfirmations(LogContext& context, const std::set<NodeId>& node_ids,
   }
 }
 
+// Returns the nodes whose earlier process may run beside the former replicas,
+// and renew their leases as a voter.
+std::set<NodeId> ListReplacedNodes(const LogSurvey& survey) {
+  std::set<NodeId> node_ids;
+  for (const auto& [node_id, status] : survey.statuses) {
+    if (status.may_have_predecessor() ||
+        HasOtherInstance(survey.GetMostRecentStatus().configuration(), node_id,
+                         status.instance_id())) {
+      node_ids.insert(node_id);
+    }
+  }
+  return node_ids;
+}
+
 // Yields nullopt if the log needs no forced recovery.
 Result<std::optional<LogSurvey>> SurveyLog(
-    LogContext& context, const std::vector<NodeId>& live_node_ids) {
+    LogContext& context, const std::vector<NodeId>& live_node_ids,
+    bool are_nodes_stopped) {
   const Replica& replica = context.replica;
   absl::StatusOr<StoredEpoch> stored = co_await ReadStoredEpoch(context);
   SIVF_CO_RETURN_IF_ERROR(AddContext(stored.status(), "cannot read etcd"));
@@ -180,6 +197,10 @@ Result<std::optional<LogSurvey>> SurveyLog(
   EndConfirmations(context, node_ids, survey.statuses);
   SIVF_CO_RETURN_IF_ERROR(co_await CheckSilentNodesAreDown(
       context, node_ids, live_node_ids, survey.statuses));
+  if (!are_nodes_stopped) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await context.lease.CheckRevocable(ListReplacedNodes(survey)));
+  }
   survey.highest_commit_node_id = FindHighestCommit(survey.statuses);
   survey.last_kept_index =
       GetLastKeptIndex(survey.statuses.at(survey.highest_commit_node_id),
@@ -254,9 +275,11 @@ Task<absl::Status> CheckOwnLog(LogContext& context, FeedClient& feed_client,
 
 Result<std::optional<RecoveryPlan>> PlanForcedRecovery(
     LogContext& context, std::vector<NodeId> live_node_ids,
-    std::vector<NodeId> spare_node_ids, const ZoneMap& zones) {
-  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<LogSurvey> survey,
-                           co_await SurveyLog(context, live_node_ids));
+    std::vector<NodeId> spare_node_ids, const ZoneMap& zones,
+    bool are_nodes_stopped) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::optional<LogSurvey> survey,
+      co_await SurveyLog(context, live_node_ids, are_nodes_stopped));
   if (!survey) co_return std::nullopt;
   std::vector<NodeId> replica_node_ids =
       SelectReachableReplicas(*survey, std::move(spare_node_ids), zones);
@@ -279,6 +302,7 @@ Result<std::optional<RecoveryPlan>> PlanForcedRecovery(
                         status.last().index() + (kForcedRecoveryIndexGap / 2)};
   plan.request.mutable_replica_node_ids()->Assign(replica_node_ids.begin(),
                                                   replica_node_ids.end());
+  plan.request.set_are_nodes_stopped(are_nodes_stopped);
   AssignStatusFields(survey->statuses, plan.request);
   co_return plan;
 }
@@ -295,8 +319,9 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
                                    std::vector<NodeId> live_node_ids,
                                    proto::LogForceRequest request) {
   Replica& replica = context.replica;
-  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<LogSurvey> survey,
-                           co_await SurveyLog(context, live_node_ids));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::optional<LogSurvey> survey,
+      co_await SurveyLog(context, live_node_ids, request.are_nodes_stopped()));
   if (!survey) {
     co_return absl::AbortedError(absl::StrFormat(
         "log %d has regained its quorum", context.collection_id));
@@ -331,11 +356,15 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
           .status(),
       "cannot claim an epoch in etcd"));
   replica.LearnCommittedConfiguration(configuration);
+  SIVF_CO_RETURN_IF_ERROR(
+      AddContext(co_await context.lease.RevokeLeases(
+                     ListReplacedNodes(*survey), request.are_nodes_stopped()),
+                 "cannot fence the former replicas"));
   const LogIndex last_index = replica.GetLog().GetLastIndex();
   replica.AdvanceStableIndex(last_index);
   context.changed.NotifyAll();
   SIVF_CO_RETURN_IF_ERROR(co_await applier.WaitUntilApplied(
-      last_index, context.GetTime() + kForceTimeout));
+      last_index, context.GetTime() + kApplyTimeout));
 
   SIVF_CO_ASSIGN_OR_RETURN(Checkpoint checkpoint,
                            co_await applier.CaptureCheckpoint());

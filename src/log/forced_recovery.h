@@ -27,16 +27,19 @@ struct RecoveryPlan {
 // Changes no node. Yields nullopt if the log has a quorum or will regain one.
 // Otherwise, yields Unavailable while a node of `live_node_ids`, or a replica
 // whose process responds, reports no status: it may hold the most recent
-// entries.
+// entries. Yields FailedPrecondition if the former replicas cannot be fenced,
+// unless `are_nodes_stopped`.
 Result<std::optional<RecoveryPlan>> PlanForcedRecovery(
     LogContext& context, std::vector<NodeId> live_node_ids,
-    std::vector<NodeId> spare_node_ids, const ZoneMap& zones);
+    std::vector<NodeId> spare_node_ids, const ZoneMap& zones,
+    bool are_nodes_stopped);
 
 // Sends the plan's request. After an error, it may still take effect.
 Task<absl::Status> RequestForcedRecovery(LogContext& context,
                                          RecoveryPlan plan);
 
-// Declares this node's entries committed, and makes its replica the leader.
+// Fences the former replicas, declares this node's entries committed, and makes
+// its replica the leader.
 // Repeats the checks of PlanForcedRecovery first, and fails without a change if
 // they, or an election that begins after them, contradict the request.
 Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,

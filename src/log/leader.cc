@@ -258,7 +258,8 @@ void Leader::AdvanceIndexes() {
   const LogIndex old_requested_index = witness_.GetRequestedIndex();
   const LogIndex quorum_index = GetQuorumIndex(configuration, get_synced_index);
   // An entry of an earlier epoch may still be overwritten.
-  if (replica_.GetLog().Contains({epoch_, quorum_index})) {
+  if (replica_.GetLog().Contains({epoch_, quorum_index}) &&
+      context_.HasLease()) {
     replica_.AdvanceCommitIndex(witness_.Update(
         quorum_index, GetLowestIndex(configuration, get_synced_index),
         context_.GetTime()));
@@ -542,7 +543,8 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
     *request.mutable_committed_configuration() =
         replica_.GetCommittedConfiguration();
   }
-  request.set_has_quorum(HasResponsiveQuorum());
+  request.set_has_quorum(HasResponsiveQuorum() && context_.HasLease());
+  request.set_verified_recovery_count(context_.verified_recovery_count);
   request.set_is_quorum_writable(context_.is_quorum_writable.value_or(true));
   request.set_should_campaign(IsLeaving() &&
                               peer.commit_index == log.GetLastIndex());

@@ -10,10 +10,11 @@ namespace sivf::replication {
 LogContext::LogContext(
     NodeContext node_context, CollectionId id, LogOptions log_options,
     Configuration initial_configuration, RelayRouter& relay_router,
-    Semaphore node_transfer_slots,
+    RecoveryLease& node_lease, Semaphore node_transfer_slots,
     std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes)
     : node(std::move(node_context)),
       router(relay_router),
+      lease(node_lease),
       transfer_slots(std::move(node_transfer_slots)),
       collection_id(id),
       options(log_options),
@@ -26,6 +27,7 @@ LogContext::LogContext(
 proto::LogReplicaStatus LogContext::GetReplicaStatus() const {
   proto::LogReplicaStatus status = replica.GetStatus();
   status.set_incarnation_id(incarnation_id);
+  status.set_is_readable(status.is_readable() && HasLease());
   status.set_has_live_leader(GetTime() < leader_expiry_time);
   return status;
 }

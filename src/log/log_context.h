@@ -14,6 +14,7 @@
 #include "log/entry_retention.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
+#include "log/recovery_lease.h"
 #include "log/relay_router.h"
 #include "log/replica.h"
 
@@ -43,7 +44,7 @@ inline constexpr Duration kLagPinDuration = 1s;
 struct LogContext {
   LogContext(NodeContext node_context, CollectionId id, LogOptions log_options,
              Configuration initial_configuration, RelayRouter& relay_router,
-             Semaphore node_transfer_slots,
+             RecoveryLease& node_lease, Semaphore node_transfer_slots,
              std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes);
 
   MonotonicTime GetTime() const { return node.loop.GetTime(); }
@@ -99,6 +100,10 @@ struct LogContext {
     co_return collection->statuses;
   }
 
+  // Whether no forced recovery can have replaced this replica's history. Only
+  // then may it commit entries and answer reads.
+  bool HasLease() const { return lease.IsValid(verified_recovery_count); }
+
   proto::LogReplicaStatus GetReplicaStatus() const;
 
   // Lets the replica learn the `committed` configuration of `node_id`. Returns
@@ -123,6 +128,7 @@ struct LogContext {
 
   const NodeContext node;
   RelayRouter& router;
+  RecoveryLease& lease;
   Semaphore transfer_slots;  // For checkpoints. Shared by the logs of the node.
   const CollectionId collection_id;
   const LogOptions options;
@@ -132,6 +138,8 @@ struct LogContext {
   Replica replica;
   Notifier changed;
   AdaptiveTimeout store_timeout{kCallTimeout, kMaxStoreTimeout};
+  // The replica knows of this log's forced recoveries up to this count.
+  uint64_t verified_recovery_count = 0;
   bool is_loaded = false;
   bool is_dropped = false;
   absl::Status storage_status;       // Of the last access to the log files.

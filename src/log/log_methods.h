@@ -33,6 +33,8 @@ inline constexpr Method<proto::LogForceRequest, proto::LogForceResponse>
 inline constexpr MethodInfo kPing{10};
 inline constexpr MethodInfo kRelay{11};
 inline constexpr MethodInfo kRelayBulk{12, TrafficClass::kBulk};
+inline constexpr Method<proto::LogLeaseState, proto::LogLeaseState>
+    kExchangeLeaseState{{13}};
 
 // The timeout of a small call to a node or to the store.
 inline constexpr Duration kCallTimeout = 1s;

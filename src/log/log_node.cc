@@ -24,6 +24,10 @@ constexpr Duration kJoinTimeout = 1s;
 constexpr Duration kStartPollInterval = 250ms;
 
 constexpr Duration kForcedRecoveryRetryDelay = 500ms;
+constexpr Duration kForcedCatchUpTimeout = 30s;
+
+constexpr Duration kLeaseCheckInterval = 1s;
+constexpr Duration kLeaseRetryDelay = 200ms;
 
 // A log that is written more often needs no sync for its stable index.
 constexpr Duration kStableIndexSyncDelay = 1500ms;
@@ -47,13 +51,13 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                  const std::vector<NodeId>& initial_replica_node_ids,
                  StateMachine& state_machine,
                  LogService::GetLiveNodeIds get_live_node_ids,
-                 LogOptions options, RelayRouter& router,
+                 LogOptions options, RelayRouter& router, RecoveryLease& lease,
                  Semaphore transfer_slots,
                  std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes)
     : get_live_node_ids_(std::move(get_live_node_ids)),
       context_(node, collection_id, options,
                MakeInitialConfiguration(initial_replica_node_ids), router,
-               std::move(transfer_slots), std::move(node_entry_bytes)),
+               lease, std::move(transfer_slots), std::move(node_entry_bytes)),
       applier_(context_, state_machine,
                {.on_entry =
                     std::bind_front(&Proposer::HandleAppliedEntry, &proposer_),
@@ -167,15 +171,17 @@ Task<absl::Status> LogNode::ReplaceReplica(NodeId old_node_id,
 }
 
 Result<std::optional<LogIndex>> LogNode::ForceRecovery(
-    std::vector<NodeId> spare_node_ids, ZoneMap zones, MonotonicTime deadline) {
+    std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
+    MonotonicTime deadline) {
   const auto retained = shared_from_this();
   absl::Status status = context_.MakeWaitError("a recovery");
   // Of the requests, each of which may take effect although its call has
   // failed.
   std::optional<RecoveryPlan> requested;
   while (!context_.is_dropped && context_.GetTime() < deadline) {
-    const auto plan = co_await PlanForcedRecovery(
-        context_, get_live_node_ids_(), spare_node_ids, zones);
+    const auto plan =
+        co_await PlanForcedRecovery(context_, get_live_node_ids_(),
+                                    spare_node_ids, zones, are_nodes_stopped);
     status = plan.status();
     if (absl::IsFailedPrecondition(status)) break;
     if (plan.ok() && plan->has_value()) {
@@ -185,7 +191,8 @@ Result<std::optional<LogIndex>> LogNode::ForceRecovery(
       status = co_await RequestForcedRecovery(context_, **plan);
       if (status.ok()) {
         // The operator needs the result even if this node is slow to catch up.
-        (co_await ApplyReadIndex(deadline)).IgnoreError();
+        (co_await ApplyReadIndex(context_.GetTime() + kForcedCatchUpTimeout))
+            .IgnoreError();
         co_return requested->last_kept_index;
       }
     } else if (plan.ok()) {
@@ -266,7 +273,12 @@ void LogNode::ProbeStorage() {
 Result<proto::LogReplicaStatus> LogNode::Handle(
     proto::LogStatusRequest /*request*/) {
   context_.status_request_time = context_.GetTime();
-  co_return context_.GetReplicaStatus();
+  proto::LogReplicaStatus status = context_.GetReplicaStatus();
+  const ClusterDirectory* directory = context_.options.directory;
+  status.set_may_have_predecessor(!catch_up_status_.ok() &&
+                                  directory != nullptr &&
+                                  directory->IsReplacement());
+  co_return status;
 }
 
 Result<proto::LogReplicaStatus> LogNode::Handle(proto::LogVoteRequest request) {
@@ -314,6 +326,7 @@ Result<proto::LogForceResponse> LogNode::Handle(
 Task<> LogNode::Run() {
   context_.SpawnTask(applier_.Run());
   co_await storage_.Load();
+  context_.SpawnTask(MaintainLease());
   context_.SpawnTask(candidate_.Run());
   context_.SpawnTask(feed_client_.Run());
   context_.SpawnTask(CatchUp());
@@ -323,6 +336,28 @@ Task<> LogNode::Run() {
   context_.SpawnTask(ConfirmInstanceIsStored());
   context_.SpawnTask(StopWhenReplaced());
   co_await storage_.Run();
+}
+
+Task<> LogNode::MaintainLease() {
+  // A future replica stores entries before it is a member.
+  const auto is_replica = [this] {
+    return IsMemberNode() || context_.replica.IsStoring();
+  };
+  while (co_await context_.WaitUntil(MonotonicTime::max(), is_replica)) {
+    const bool had_lease = context_.HasLease();
+    co_await context_.lease.RenewIfDue();
+    const uint64_t count = context_.lease.GetRecoveryCount();
+    // If the recovery was of this log, its record ends the replica's epoch.
+    if (context_.verified_recovery_count < count &&
+        (co_await ReadStoredEpoch(context_)).ok()) {
+      context_.verified_recovery_count =
+          std::max(context_.verified_recovery_count, count);
+    }
+    if (!had_lease) context_.changed.NotifyAll();
+    co_await SleepFor(context_.node.loop, context_.HasLease()
+                                              ? kLeaseCheckInterval
+                                              : kLeaseRetryDelay);
+  }
 }
 
 Task<> LogNode::CatchUp() {
@@ -538,6 +573,10 @@ std::string LogNode::GetWaitingReason() const {
     if (!replica.IsAdmitted()) {
       return "this log replica counts once both other replicas have stored "
              "that it has returned";
+    }
+    if (!context_.HasLease()) {
+      return "this log replica cannot confirm with etcd or a majority of the "
+             "voters that no forced recovery has replaced it";
     }
     if (catch_up_status_.ok() && !IsAdmissionRecent()) {
       return "this log replica reaches no quorum, and may have been excluded";

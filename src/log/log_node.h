@@ -27,7 +27,7 @@ class LogNode final : public ReplicatedLog,
           const std::vector<NodeId>& initial_replica_node_ids,
           StateMachine& state_machine,
           LogService::GetLiveNodeIds get_live_node_ids, LogOptions options,
-          RelayRouter& router, Semaphore transfer_slots,
+          RelayRouter& router, RecoveryLease& lease, Semaphore transfer_slots,
           std::shared_ptr<EntryRetention::ByteCounts> node_entry_bytes);
 
   // Requires that a shared_ptr owns this object.
@@ -45,7 +45,7 @@ class LogNode final : public ReplicatedLog,
                                     MonotonicTime deadline,
                                     ReplacementCheck check) override;
   Result<std::optional<LogIndex>> ForceRecovery(
-      std::vector<NodeId> spare_node_ids, ZoneMap zones,
+      std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
       MonotonicTime deadline) override;
   LogStatus GetStatus() const override;
   proto::LogPrefix GetAppliedPrefix() const override;
@@ -75,6 +75,7 @@ class LogNode final : public ReplicatedLog,
   Task<> CatchUp();
   Task<> RecordFirstCatchUp();
   Task<> SyncLastStableIndex();
+  Task<> MaintainLease();
   Task<> RecordEndOfStart();
   Task<> WaitUntilStarted();
   bool IsStarted() const;

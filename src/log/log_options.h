@@ -6,7 +6,7 @@
 
 namespace sivf {
 
-class Catalog;
+class ClusterDirectory;
 
 // The limits of each log on a node. Tests lower them to reach the
 // checkpoint and overload paths with little data.
@@ -27,8 +27,9 @@ struct LogOptions {
   size_t file_bytes = size_t{16} << 20;
   // The interval between two verifications of a replica's files.
   Duration scrub_period = 1h;
-  // Unless null, it must confirm that a log without a record in etcd is new.
-  Catalog* catalog = nullptr;
+  // Unless null, its catalog must confirm that a log without a record in etcd
+  // is new, and names the voters of the RecoveryLease.
+  ClusterDirectory* directory = nullptr;
 };
 
 }  // namespace sivf

@@ -88,10 +88,11 @@ class LogTestFixture : public ::testing::TestWithParam<uint64_t> {
   absl::StatusOr<std::optional<LogIndex>> ForceRecovery(
       size_t node, std::vector<NodeId> spare_node_ids, ZoneMap zones = {},
       Duration timeout = 10s) {
-    return cluster_->RunTask(node,
-                             cluster_->GetLog(node).ForceRecovery(
-                                 std::move(spare_node_ids), std::move(zones),
-                                 cluster_->GetDeadline(node, timeout)));
+    return cluster_->RunTask(
+        node,
+        cluster_->GetLog(node).ForceRecovery(
+            std::move(spare_node_ids), std::move(zones),
+            /*are_nodes_stopped=*/true, cluster_->GetDeadline(node, timeout)));
   }
 
   void ExpireLeases(const std::vector<size_t>& nodes) {

@@ -48,7 +48,7 @@ Result<LogIndex> ReadIndexClient::GetReadIndex(MonotonicTime deadline) {
   Duration retry_delay = kHedgeDelay;
   bool is_hedging = false;
   while (!context_.is_dropped) {
-    if (replica.IsReadable()) {
+    if (replica.IsReadable() && context_.HasLease()) {
       read->statuses[context_.node.node_id] = replica.GetStatus();
     }
     if (const auto witness = FindReadIndex(read->statuses)) {

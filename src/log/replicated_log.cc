@@ -20,7 +20,8 @@ class LogServiceImpl final : public LogService {
       : context_(std::move(context)),
         get_live_node_ids_(std::move(get_live_node_ids)),
         options_(options),
-        router_(context_, get_live_node_ids_) {
+        router_(context_, get_live_node_ids_),
+        lease_(context_, options.directory, get_live_node_ids_) {
     Serve(kGetStatus);
     Serve(kVote);
     Serve(kAppend);
@@ -38,7 +39,8 @@ class LogServiceImpl final : public LogService {
     std::erase_if(logs_, [](const auto& log) { return log.second.expired(); });
     auto log = std::make_shared<LogNode>(
         context_, collection_id, initial_replica_node_ids, state_machine,
-        get_live_node_ids_, options_, router_, transfer_slots_, entry_bytes_);
+        get_live_node_ids_, options_, router_, lease_, transfer_slots_,
+        entry_bytes_);
     SIVF_CHECK(logs_.emplace(collection_id, log).second);
     log->Start();
     return log;
@@ -116,6 +118,7 @@ class LogServiceImpl final : public LogService {
   const GetLiveNodeIds get_live_node_ids_;
   const LogOptions options_;
   RelayRouter router_;
+  RecoveryLease lease_;
   Semaphore transfer_slots_{context_.loop, kMaxCheckpointTransferCount};
   const std::shared_ptr<EntryRetention::ByteCounts> entry_bytes_ =
       std::make_shared<EntryRetention::ByteCounts>();

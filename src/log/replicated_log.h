@@ -135,8 +135,8 @@ class ReplicatedLog {
 
   // Yields a committed index that is at least that of every Append that
   // succeeded, on any node, before this call. Takes one round trip to any two
-  // replicas, and needs neither the leader, the store nor a clock. One paused
-  // replica adds no more than a short hedge delay.
+  // replicas that have a RecoveryLease, and needs no leader. One paused replica
+  // adds no more than a short hedge delay.
   virtual Task<absl::StatusOr<LogIndex>> GetReadIndex(
       MonotonicTime deadline) = 0;
 
@@ -173,8 +173,12 @@ class ReplicatedLog {
   // live node does not report its entries. Yields nullopt and changes nothing
   // if the log recovers safely, once this node has applied a read index. Call
   // it on one node, for an operator only.
+  //
+  // The new log serves only after the unreachable replicas have ceased to. If
+  // too few voters respond to ensure that, this yields FailedPrecondition and
+  // changes nothing, unless `are_nodes_stopped`.
   virtual Task<absl::StatusOr<std::optional<LogIndex>>> ForceRecovery(
-      std::vector<NodeId> spare_node_ids, ZoneMap zones,
+      std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
       MonotonicTime deadline) = 0;
 
   virtual LogStatus GetStatus() const = 0;

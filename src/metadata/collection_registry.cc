@@ -16,8 +16,8 @@ constexpr Duration kDropTimeout = 5s;
 constexpr size_t kMaxNameReadCount = 4;
 constexpr Duration kLivenessProofInterval = 2s;
 
-LogOptions AddNewLogCheck(LogOptions options, Catalog& catalog) {
-  options.catalog = &catalog;
+LogOptions AddDirectory(LogOptions options, ClusterDirectory& directory) {
+  options.directory = &directory;
   return options;
 }
 
@@ -61,7 +61,7 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       directory_(directory),
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
-          AddNewLogCheck(log_options, directory.GetCatalog()))) {
+          AddDirectory(log_options, directory))) {
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);

@@ -271,7 +271,8 @@ TEST_P(CatalogRecoveryTest, DoesNotStartAnEmptyLogOnTwoEmptyReplicas) {
 
   nodes_.StartNode(0);
   nodes_.RunFor(5s);
-  ASSERT_OK(nodes_.Call(0, &Service::RecoverCluster));
+  ASSERT_OK(
+      nodes_.Call(0, &Service::RecoverCluster, /*are_nodes_stopped=*/true));
   EXPECT_EQ(CountRows(1, "items").value(), 2);
 }
 
@@ -699,7 +700,8 @@ TEST_P(CatalogRecoveryTest, EmptyReplicasStartNoLogWhoseRecordIsLost) {
   }
   nodes_.StartNode(0);
   nodes_.RunFor(5s);
-  ASSERT_OK(nodes_.Call(0, &Service::RecoverCluster));
+  ASSERT_OK(
+      nodes_.Call(0, &Service::RecoverCluster, /*are_nodes_stopped=*/true));
   ASSERT_OK_AND_ASSIGN(const uint64_t row_count, CountRows(1, "items"));
   EXPECT_EQ(row_count, 2);
 }
@@ -793,7 +795,10 @@ TEST_P(CatalogRecoveryTest, ForcedRecoveryVoidsEarlierButNotLaterDrops) {
   nodes_.StartNode(2);
   nodes_.AddNode();
   nodes_.RunFor(5s);
-  ASSERT_OK(nodes_.Call(2, &Service::RecoverCluster).value().at(0).error);
+  ASSERT_OK(nodes_.Call(2, &Service::RecoverCluster, /*are_nodes_stopped=*/true)
+                .value()
+                .at(0)
+                .error);
   ASSERT_TRUE(nodes_.WaitUntilReady());
   nodes_.RunFor(1s);
   // Only the returning nodes run at first, and they confirm each other.

@@ -297,7 +297,10 @@ TEST(LogPlacementTest, ForcedRecoveryPrefersActiveNodes) {
                        MakeIntent(3, proto::NodeIntent::REMOVED)));
   for (const size_t index : {0, 1}) nodes.CrashNode(index);
   nodes.RunFor(20s);
-  ASSERT_OK(nodes.Call(2, &Service::RecoverCluster).value().at(0).error);
+  ASSERT_OK(nodes.Call(2, &Service::RecoverCluster, /*are_nodes_stopped=*/true)
+                .value()
+                .at(0)
+                .error);
   EXPECT_THAT(
       nodes.GetService(2).DescribeCluster()->collections[0].log_node_ids,
       testing::UnorderedElementsAre(nodes.GetNodeId(2), nodes.GetNodeId(4),

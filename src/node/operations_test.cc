@@ -52,7 +52,10 @@ class OperationsTest : public testing::TestWithParam<uint64_t> {
   }
 
   CollectionRecovery Recover(size_t node_index) {
-    return nodes_.Call(node_index, &Service::RecoverCluster).value().at(0);
+    return nodes_
+        .Call(node_index, &Service::RecoverCluster, /*are_nodes_stopped=*/true)
+        .value()
+        .at(0);
   }
 
   uint64_t GetRowCount(size_t node_index) {
@@ -180,7 +183,7 @@ TEST_P(OperationsTest, RecoveryAdoptsSegmentsThatTheLostEntriesHadMoved) {
   // The command is interrupted after the restart of the log.
   ReplicatedLog& log = collection_.GetCollection().GetLog();
   ASSERT_OK(nodes_.RunTask(
-      3, log.ForceRecovery({"n3"}, {},
+      3, log.ForceRecovery({"n3"}, {}, /*are_nodes_stopped=*/true,
                            nodes_.GetContext(3).loop.GetTime() + 1min)));
   nodes_.RunFor(30s);
   const CollectionRecovery recovery = Recover(3);

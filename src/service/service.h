@@ -441,8 +441,11 @@ class Service {
   virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
 
   // Makes every collection available again without the writes and segments that
-  // only unreachable nodes have. For an operator who accepts that loss.
-  virtual Result<std::vector<CollectionRecovery>> RecoverCluster() = 0;
+  // only unreachable nodes have. For an operator who accepts that loss. Without
+  // a majority of the voters, the operator must also confirm that those nodes
+  // are stopped, since nothing can fence them.
+  virtual Result<std::vector<CollectionRecovery>> RecoverCluster(
+      bool are_nodes_stopped) = 0;
 
   // Compares searches with brute force, all on one snapshot.
   virtual Result<RecallResult> MeasureRecall(std::string name,

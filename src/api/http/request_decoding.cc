@@ -495,11 +495,13 @@ absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body) {
   return request;
 }
 
-absl::Status DecodeRecoverRequest(std::string_view body) {
+absl::StatusOr<bool> DecodeRecoverRequest(std::string_view body) {
+  bool are_nodes_stopped = false;
   bool accepts_data_loss = false;
   SIVF_RETURN_IF_ERROR(DecodeObject(
-      body, {{"accept_data_loss", MakeBoolDecoder(accepts_data_loss)}}));
-  if (accepts_data_loss) return absl::OkStatus();
+      body, {{"accept_data_loss", MakeBoolDecoder(accepts_data_loss)},
+             {"nodes_are_stopped", MakeBoolDecoder(are_nodes_stopped)}}));
+  if (accepts_data_loss) return are_nodes_stopped;
   return absl::InvalidArgumentError(
       "accept_data_loss is false or absent, expected true, because recovery "
       "may discard acknowledged writes");

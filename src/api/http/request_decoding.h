@@ -60,8 +60,9 @@ absl::StatusOr<ImportOptions> DecodeCommitRequest(std::string_view body);
 
 absl::StatusOr<RecallRequest> DecodeRecallRequest(std::string_view body);
 
-// Returns InvalidArgument unless the body accepts data loss.
-absl::Status DecodeRecoverRequest(std::string_view body);
+// Returns `nodes_are_stopped`, or InvalidArgument unless the body accepts data
+// loss.
+absl::StatusOr<bool> DecodeRecoverRequest(std::string_view body);
 
 absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body);
 

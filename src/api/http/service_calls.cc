@@ -234,9 +234,13 @@ BoundCall BindDescribeCluster(CallArguments arguments) {
 }
 
 BoundCall BindRecoverCluster(CallArguments arguments) {
-  SIVF_RETURN_IF_ERROR(DecodeRecoverRequest(arguments.body));
-  return MakeCall([](Service& service) { return service.RecoverCluster(); },
-                  EncodeRecoveries);
+  SIVF_ASSIGN_OR_RETURN(const bool are_nodes_stopped,
+                        DecodeRecoverRequest(arguments.body));
+  return MakeCall(
+      [are_nodes_stopped](Service& service) {
+        return service.RecoverCluster(are_nodes_stopped);
+      },
+      EncodeRecoveries);
 }
 
 BoundCall BindListCollections(CallArguments /*arguments*/) {

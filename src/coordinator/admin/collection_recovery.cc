@@ -292,14 +292,16 @@ std::vector<EarlierLoss> ListEarlierLosses(Collection& collection,
   return losses;
 }
 
-Task<CollectionRecovery> DiscardLostData(
-    const NodeContext& context, ClusterDirectory& directory,
-    std::shared_ptr<Collection> collection) {
+Task<CollectionRecovery> DiscardLostData(const NodeContext& context,
+                                         ClusterDirectory& directory,
+                                         std::shared_ptr<Collection> collection,
+                                         bool are_nodes_stopped) {
   CollectionRecovery recovery{.name = collection->GetName()};
   const MonotonicTime deadline = context.loop.GetTime() + kLogTimeout;
   const auto last_kept_index = co_await collection->GetLog().ForceRecovery(
       SelectSpareNodes(*directory.GetView()),
-      ZoneMap(*directory.GetView(), &Member::AcceptsLogs), deadline);
+      ZoneMap(*directory.GetView(), &Member::AcceptsLogs), are_nodes_stopped,
+      deadline);
   recovery.error = last_kept_index.status();
   if (!recovery.error.ok()) co_return recovery;
   recovery.last_kept_version = *last_kept_index;
@@ -325,9 +327,9 @@ Task<CollectionRecovery> DiscardLostData(
 
 Task<CollectionRecovery> RecoverCollection(
     const NodeContext& context, ClusterDirectory& directory,
-    std::shared_ptr<Collection> collection) {
-  CollectionRecovery recovery =
-      co_await DiscardLostData(context, directory, collection);
+    std::shared_ptr<Collection> collection, bool are_nodes_stopped) {
+  CollectionRecovery recovery = co_await DiscardLostData(
+      context, directory, collection, are_nodes_stopped);
   recovery.earlier_losses = ListEarlierLosses(*collection, recovery);
   co_return recovery;
 }

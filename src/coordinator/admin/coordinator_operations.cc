@@ -16,12 +16,14 @@ constexpr Duration kDiskPollInterval = 1s;
 
 }  // namespace
 
-Service::Result<std::vector<CollectionRecovery>> Coordinator::RecoverCluster() {
+Service::Result<std::vector<CollectionRecovery>> Coordinator::RecoverCluster(
+    bool are_nodes_stopped) {
   SIVF_CO_RETURN_IF_ERROR(
       co_await registry_.RefreshCatalog(GetRequestDeadline()));
   std::vector<Task<CollectionRecovery>> tasks;
   for (const auto& [id, collection] : registry_.GetCollections()) {
-    tasks.push_back(RecoverCollection(context_, directory_, collection));
+    tasks.push_back(
+        RecoverCollection(context_, directory_, collection, are_nodes_stopped));
   }
   std::vector<CollectionRecovery> recoveries =
       co_await WaitForAll(context_.loop, std::move(tasks));

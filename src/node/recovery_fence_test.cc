@@ -1,0 +1,136 @@
+// Forced recoveries beside log replicas that are cut off but still run.
+
+#include "base/logging.h"
+#include "log/recovery_lease.h"
+#include "node/maintained_collection.h"
+
+namespace sivf {
+namespace {
+
+using replication::RecoveryLease;
+using testing::HasSubstr;
+
+constexpr const char* kName = MaintainedCollection::kName;
+
+// All five nodes are voters. Nodes 0 to 2 are the log's replicas.
+class RecoveryFenceTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static constexpr size_t kNodeCount = 5;
+
+  RecoveryFenceTest() {
+    SetMinimumSeverity(Severity::kFatal);
+    collection_.UpsertRows(0, 10);
+    nodes_.RunFor(2s);
+    for (const NodeId& node_id :
+         collection_.GetCollection().GetLog().GetStatus().replica_node_ids) {
+      replicas_.push_back(std::stoul(node_id.substr(1)));
+    }
+  }
+
+  // Cuts `node_indexes` off from the other nodes and from the store, and waits
+  // until they are no longer live.
+  void CutOff(const std::vector<size_t>& node_indexes) {
+    nodes_.PartitionNodes(node_indexes);
+    for (const size_t node : node_indexes) {
+      nodes_.GetStore().SetReachable(nodes_.GetHostName(node), false);
+    }
+    nodes_.RunFor(4s);
+  }
+
+  absl::Status Recover(size_t node, bool are_nodes_stopped = false) {
+    SIVF_ASSIGN_OR_RETURN(
+        const auto recoveries,
+        nodes_.Call(node, &Service::RecoverCluster, are_nodes_stopped));
+    absl::Status status;
+    for (const auto& recovery : recoveries) status.Update(recovery.error);
+    return status;
+  }
+
+  absl::Status UpsertRow(size_t node) {
+    return nodes_.UpsertRows(node, kName,
+                             collection_.GenerateRows(next_row_id_++, 1));
+  }
+
+  absl::Status GetRow(size_t node) {
+    return nodes_.Call(node, &Service::GetRows, kName, std::vector<RowId>{1})
+        .status();
+  }
+
+  MaintainedCollection collection_{{GetParam(), kNodeCount}};
+  SimulatedNodes& nodes_ = collection_.GetNodes();
+  std::vector<size_t> replicas_;  // The leader first.
+  RowId next_row_id_ = 100;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RecoveryFenceTest, testing::Values(1, 2, 3));
+
+TEST_P(RecoveryFenceTest, MajorityFencesAPairThatIsCutOff) {
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(UpsertRow(replicas_[0]));
+  ASSERT_OK(Recover(3));
+  EXPECT_FALSE(GetRow(replicas_[1]).ok());
+  EXPECT_FALSE(UpsertRow(replicas_[0]).ok());
+  EXPECT_THAT(nodes_.GetService(replicas_[0]).CheckReadiness().ToString(),
+              HasSubstr("majority of the voters"));
+
+  collection_.SetClientIndex(4);
+  collection_.DeleteRows(1, 1);
+  nodes_.HealPartitions();
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  collection_.SetClientIndex(replicas_[0]);
+  collection_.VerifyRows();
+}
+
+TEST_P(RecoveryFenceTest, MinorityNeedsConsentAndChangesNothingWithoutIt) {
+  CutOff({replicas_[0], replicas_[1], 3});
+  EXPECT_THAT(Recover(4).ToString(), HasSubstr("--nodes-are-stopped"));
+  // The majority serves without the store.
+  nodes_.RunFor(3 * RecoveryLease::kDuration);
+  collection_.SetClientIndex(3);
+  collection_.UpsertRows(10, 1);
+  nodes_.HealPartitions();
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  collection_.SetClientIndex(4);
+  collection_.VerifyRows();
+
+  for (const size_t node : {replicas_[0], replicas_[1], size_t{3}}) {
+    nodes_.CrashNode(node);
+  }
+  nodes_.RunFor(5s);
+  ASSERT_OK(Recover(4, /*are_nodes_stopped=*/true));
+  EXPECT_OK(UpsertRow(4));
+}
+
+TEST_P(RecoveryFenceTest, SuccessorOfACutOffVoterCompletesNoMajority) {
+  const size_t successor = nodes_.AddMachine("n3");
+  CutOff({replicas_[0], replicas_[1], 3});
+  nodes_.StartNode(successor);
+  nodes_.RunFor(15s);
+  ASSERT_OK(UpsertRow(3));
+  EXPECT_THAT(Recover(4).ToString(), HasSubstr("--nodes-are-stopped"));
+}
+
+TEST_P(RecoveryFenceTest, ReplicasServeWithTheStoreAloneButNotWithoutIt) {
+  for (const size_t node : {replicas_[2], size_t{3}, size_t{4}}) {
+    nodes_.CrashNode(node);
+  }
+  nodes_.RunFor(3 * RecoveryLease::kDuration);
+  EXPECT_OK(UpsertRow(replicas_[1]));
+  nodes_.GetStore().SetAvailable(false);
+  nodes_.RunFor(RecoveryLease::kDuration);
+  EXPECT_FALSE(GetRow(replicas_[1]).ok());
+  nodes_.GetStore().SetAvailable(true);
+  EXPECT_OK(GetRow(replicas_[1]));
+}
+
+TEST_P(RecoveryFenceTest, RecoveredLogServesDuringAnOutageOfTheStore) {
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  nodes_.GetStore().SetAvailable(false);
+  nodes_.RunFor(3 * RecoveryLease::kDuration);
+  EXPECT_OK(UpsertRow(3));
+  EXPECT_OK(GetRow(4));
+}
+
+}  // namespace
+}  // namespace sivf
