@@ -20,7 +20,7 @@ history, and running nodes ignore peers that contradict their committed entries.
 
 **Remaining.** A divergence more than 32 elections ago is [noticed only after the load](bug-clone-outlasts-lineage.md).
 One in equal epochs that older releases led can pass. Nodes of older releases check nothing. A
-clone's directory is loaded if nothing contradicts it and a second replica is of the clone too, or empty.
+clone's directory is loaded if nothing contradicts it and a second replica is of the clone too, or empty; a [later fix](bug-two-cloned-logs.md) limits that to an emptied etcd.
 
 **Tests.** `FileReviewTest`. Two existing tests changed. `ResumedReplicaIsCaughtUpOnlyOnceItHasSynced` leaves the restarted node its link to etcd, which holds no
 entries. `ReplacesEveryReplicaUnderLoad` adds the lineage's size to its limit of 100 stored bytes.

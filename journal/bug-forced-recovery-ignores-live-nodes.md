@@ -33,7 +33,3 @@ Sending the record's revision in the request was considered instead. It needs a 
 
 A recovery takes up to 6 s longer beside a silent machine. A node that runs but never loads its log must be stopped first. If the chosen
 node crashes right after its write to etcd, the command must be repeated even if the lost nodes return. No format changes.
-
-## Not handled
-
-After the log went back, a segment that the lost history had moved is looked for only on its earlier holders.

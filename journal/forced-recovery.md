@@ -26,6 +26,6 @@ The log index jumps by 2^32, so such a node restores a checkpoint. That was firs
 
 ## Not handled
 
-- Two old replicas that still run behind a partition keep their quorum, and serve the old history until they hear of the new epoch. The operator must stop them.
+- A majority that still runs behind a partition [cannot be fenced](bug-old-quorum-survives-recovery.md). The operator must stop it.
 - The lost rows' IDs are stored only in the lost files, so the report has their range and count.
 - A model that is lost on every node while its segments survive; see [bug-lost-routing-model.md](bug-lost-routing-model.md).
