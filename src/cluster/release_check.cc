@@ -15,7 +15,9 @@
 namespace sivf {
 namespace {
 
-constexpr Duration kPollInterval = 250ms;
+constexpr Duration kMinPollInterval = 250ms;
+// All nodes of a cluster poll at once, and each read returns keys of all.
+constexpr Duration kPollIntervalPerKey = 5ms;
 
 }  // namespace
 
@@ -43,7 +45,8 @@ absl::Status CheckReleases(const ClusterView& stored, const NodeId& node_id) {
 Task<absl::Status> CheckStoredReleases(EventLoop& loop, KeyValueStore& store,
                                        NodeId node_id, bool requires_store) {
   MonotonicTime refusal_time = MonotonicTime::max();
-  for (bool has_warned = false;; co_await SleepFor(loop, kPollInterval)) {
+  Duration interval = kMinPollInterval;
+  for (bool has_warned = false;; co_await SleepFor(loop, interval)) {
     const MonotonicTime start_time = loop.GetTime();
     const absl::StatusOr<KeyValueStore::Range> range =
         co_await store.ReadPrefix(std::string(kClusterKeyPrefix),
@@ -62,6 +65,7 @@ Task<absl::Status> CheckStoredReleases(EventLoop& loop, KeyValueStore& store,
         CheckReleases(ParseStoredCluster(range->entries).view, node_id);
     if (status.ok() || start_time >= refusal_time) co_return status;
     requires_store = true;
+    interval = std::clamp<Duration>(kPollIntervalPerKey * std::ssize(range->entries), kMinPollInterval, kMaxAbandonedLeaseDuration / 2);
     refusal_time =
         std::min(refusal_time, start_time + kMaxAbandonedLeaseDuration);
   }

@@ -227,6 +227,25 @@ TEST(ImportRankTest, RenewalPostponesTheExpiryButSpillsDoNot) {
   EXPECT_EQ((nodes.GetTime() - renewal_time + 1s) / 1min, 60);
 }
 
+TEST(StateLimitsTest, ApplyWhileANodeOfAnEarlierReleaseIsDown) {
+  SimulatedNodes nodes(/*seed=*/1, 3);
+  proto::NodeRegistration registration;
+  registration.set_node_id("outdated");
+  const NodeContext& context = nodes.GetContext(0);
+  ASSERT_OK(nodes.RunTask(
+      0, context.store.CompareAndSwap(
+             MakeClusterKey(KeyKind::kMember, registration.node_id()),
+             /*expected_revision=*/0, registration.SerializeAsString(),
+             /*lease_id=*/0, context.loop.GetTime() + 1s)));
+  ASSERT_TRUE(nodes.WaitUntilReady());
+  proto::CollectionSettings settings;
+  settings.set_dimension(2);
+  ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
+  const auto& collections = nodes.GetNode(0).GetRegistry().GetCollections();
+  EXPECT_TRUE(nodes.RunUntil([&] { return collections.begin()->second->GetLatestSnapshot().manifest->has_limits(); }, 10s));
+  EXPECT_OK(nodes.Call(0, &Service::StartImport, kName));
+}
+
 TEST(ImportRankTest, FailsWithoutPublishingIfEveryCopyOfItsRecordIsLost) {
   MaintainedCollection collection(MakeOptions());
   SimulatedNodes& nodes = collection.GetNodes();

@@ -5,14 +5,16 @@ import subprocess
 import tomllib
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from support.attributes import encode_part
 from support.cluster import BINARY, Cluster, run_sivf
 from support.oracle import Oracle, generate_vectors
 from support.releases import PREVIOUS_BINARY, needs_previous_binary, use_previous_release
 from support.second_process import start_second_process
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
-from support.workload import DIMENSION, assert_rows_equal, populate_collection
+from support.workload import DIMENSION, assert_rows_equal, populate_collection, run_client_command
 
 REPOSITORY = Path(__file__).parents[2]
 REFUSAL = "releases cannot be mixed"
@@ -46,9 +48,9 @@ def write_and_compact(cluster: Cluster, oracle: Oracle, node_id: str, first_id: 
     assert_rows_equal(collection, oracle)
 
 
-def get_excluded_node_id(cluster: Cluster) -> str:
-    (health,) = cluster.get_client().call("GET", "/v1/cluster")["collections"]
-    return health["excluded_log_node_id"]
+def get_excluded_node_ids(cluster: Cluster) -> set[str]:
+    collections = cluster.get_client().call("GET", "/v1/cluster")["collections"]
+    return {health["excluded_log_node_id"] for health in collections}
 
 
 def test_version_of_the_binary_and_the_packages_is_equal():
@@ -130,10 +132,11 @@ def test_upgrade_waits_for_etcd_and_continues_after_a_crash(previous_cluster):
 @needs_previous_binary
 def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previous_cluster):
     cluster, oracle = previous_cluster
+    cluster.get_collection("dropped").create(DIMENSION)
     commands = [cluster.read_command(node_id) for node_id in cluster.node_ids]
     cluster.kill("n2")
     # Two replicas restart without the third only if both disks have its exclusion.
-    wait_until(lambda: get_excluded_node_id(cluster) == "n2", "n2 is excluded")
+    wait_until(lambda: get_excluded_node_ids(cluster) == {"n2"}, "n2 is excluded")
     write_and_compact(cluster, oracle, "n0", first_id=90)
     cluster.kill("n0", "n1")
     with contextlib.ExitStack() as stack:
@@ -147,6 +150,7 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
         for node_id in ("n0", "n1"):
             wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
         write_and_compact(cluster, oracle, "n0", first_id=10)
+        cluster.get_client().call("DELETE", "/v1/collections/dropped")
         for process in upgraded:
             process.kill()
             process.wait()
@@ -176,6 +180,43 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
 
     cluster.start()
     assert_rows_equal(outdated, oracle)
+    assert outdated.client.call("GET", "/v1/collections")["collections"] == ["items"]
+
+
+@needs_previous_binary
+def test_restore_that_was_open_at_the_upgrade_undoes_no_write_when_repeated(previous_cluster):
+    cluster, _ = previous_cluster
+    collection = cluster.get_collection("restored")
+    collection.create(1)
+    open_job_id = collection.post("imports", restore_token="backup")["job_id"]
+    collection.delete([1])
+    cluster.stop()
+    cluster.start()
+    assert collection.client.wait_for_job(open_job_id)["error"]["code"] == "UNAVAILABLE"
+    collection.delete([2])
+
+    job_id = collection.post("imports", restore_token="backup")["job_id"]
+    part = encode_part([1, 2, 3], np.ones((3, 1)), [{}] * 3)
+    collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
+    collection.client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
+
+    assert collection.client.wait_for_job(job_id)["state"] == "succeeded"
+    assert collection.get_rows([1, 2, 3]) == {3: [1.0]}
+
+
+@needs_previous_binary
+def test_commands_of_the_previous_release_work_after_the_upgrade(previous_cluster, tmp_path):
+    cluster, oracle = previous_cluster
+    cluster.stop()
+    cluster.start()
+    collection = cluster.get_collection("items")
+    collection.client.call("PATCH", collection.path, {"target_recall": 0.99})
+    with use_previous_release():
+        run_client_command("backup", collection, tmp_path / "backup")
+        collection.client.call("DELETE", collection.path)
+        run_client_command("restore", collection, tmp_path / "backup")
+    assert collection.describe()["target_recall"] == 0.99
+    assert_rows_equal(collection, oracle)
 
 
 @needs_previous_binary
