@@ -65,7 +65,9 @@ Task<absl::Status> CheckStoredReleases(EventLoop& loop, KeyValueStore& store,
         CheckReleases(ParseStoredCluster(range->entries).view, node_id);
     if (status.ok() || start_time >= refusal_time) co_return status;
     requires_store = true;
-    interval = std::clamp<Duration>(kPollIntervalPerKey * std::ssize(range->entries), kMinPollInterval, kMaxAbandonedLeaseDuration / 2);
+    interval =
+        std::clamp<Duration>(kPollIntervalPerKey * std::ssize(range->entries),
+                             kMinPollInterval, kMaxAbandonedLeaseDuration / 2);
     refusal_time =
         std::min(refusal_time, start_time + kMaxAbandonedLeaseDuration);
   }

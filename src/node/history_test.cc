@@ -242,7 +242,13 @@ TEST(StateLimitsTest, ApplyWhileANodeOfAnEarlierReleaseIsDown) {
   settings.set_dimension(2);
   ASSERT_OK(nodes.Call(0, &Service::CreateCollection, kName, settings));
   const auto& collections = nodes.GetNode(0).GetRegistry().GetCollections();
-  EXPECT_TRUE(nodes.RunUntil([&] { return collections.begin()->second->GetLatestSnapshot().manifest->has_limits(); }, 10s));
+  EXPECT_TRUE(nodes.RunUntil(
+      [&] {
+        return collections.begin()
+            ->second->GetLatestSnapshot()
+            .manifest->has_limits();
+      },
+      10s));
   EXPECT_OK(nodes.Call(0, &Service::StartImport, kName));
 }
 

@@ -18,6 +18,8 @@ constexpr size_t kMaxChunksInFlight = 4;
 constexpr Duration kChunkTimeout = 5s;
 // For a slow disk or link. The transport fails a call to a silent node sooner.
 constexpr Duration kMaxChunkTimeout = 80s;
+// Exceeds the time in which a new controller finds a silent node absent.
+constexpr Duration kAvoidanceDuration = 30s;
 
 absl::Status MakeHolderError(const NodeId& holder_id,
                              const absl::Status& cause) {
@@ -39,12 +41,15 @@ FileTransfer::FileTransfer(const NodeContext& node, Rpc peer_rpc,
 std::vector<NodeId> FileTransfer::OrderPeers(
     std::vector<NodeId> node_ids) const {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
-  std::vector<std::tuple<bool, uint64_t, NodeId>> peers;
+  std::vector<std::tuple<bool, bool, uint64_t, NodeId>> peers;
   for (NodeId& node_id : node_ids) {
     if (node_id == node_.node_id) continue;
     const bool is_live =
         view && view->IsLive(node_id) && !absent_peer_ids_.contains(node_id);
-    peers.emplace_back(!is_live, node_.loop.GenerateRandomBits(),
+    const auto avoidance = avoidance_end_times_.find(node_id);
+    const bool is_avoided = avoidance != avoidance_end_times_.end() &&
+                            node_.loop.GetTime() < avoidance->second;
+    peers.emplace_back(!is_live, is_avoided, node_.loop.GenerateRandomBits(),
                        std::move(node_id));
   }
   std::ranges::sort(peers);
@@ -177,6 +182,8 @@ Task<absl::Status> FileTransfer::CopyChunks(const proto::FileReference& file,
     calls.pop_front();
     if (absl::IsDeadlineExceeded(chunk.status())) {
       chunk_timeouts_[holder_id] = std::min(2 * timeout, kMaxChunkTimeout);
+      avoidance_end_times_[holder_id] =
+          node_.loop.GetTime() + kAvoidanceDuration;
     }
     if (!chunk.ok()) co_return MakeHolderError(holder_id, chunk.status());
     SIVF_CO_RETURN_IF_ERROR(co_await store_.RunOnDisk([&] {

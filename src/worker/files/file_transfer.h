@@ -25,8 +25,9 @@ class FileTransfer {
     absent_peer_ids_ = std::move(node_ids);
   }
 
-  // Returns `node_ids` without this node, the absent ones last and otherwise
-  // in random order, which spreads the load.
+  // Returns `node_ids` without this node, the absent ones last, after those
+  // that have recently timed out, and otherwise in random order, which spreads
+  // the load.
   std::vector<NodeId> OrderPeers(std::vector<NodeId> node_ids) const;
 
   std::vector<NodeId> GetMemberIds() const;
@@ -69,6 +70,8 @@ class FileTransfer {
   std::set<NodeId> absent_peer_ids_;
   // By holder. A timeout doubles the entry, and a quick copy resets it.
   std::map<NodeId, Duration> chunk_timeouts_;
+  // By holder, until when its last timeout makes OrderPeers prefer others.
+  std::map<NodeId, MonotonicTime> avoidance_end_times_;
 };
 
 }  // namespace sivf

@@ -47,6 +47,19 @@ TEST_F(FileTasksTest, InstallRestoresACorruptCopyOfAnEarlierProcess) {
   EXPECT_TRUE(ReadFile(kReplica) == ReadFile(kBuilder));
 }
 
+TEST_F(FileTasksTest, InstallsWaitOnlyOnceForASilentNodeWithALease) {
+  std::vector<proto::ModelInfo> models(12);
+  for (proto::ModelInfo& model : models) model = TrainModel(transaction_id_);
+  cluster_.IsolateNodeFromPeers(1);
+  cluster_.RunFor(10s);
+  const MonotonicTime start_time = cluster_.GetTime();
+  for (const proto::ModelInfo& model : models) {
+    google::protobuf::RepeatedPtrField<proto::SegmentInfo> segments;
+    ASSERT_OK(InstallSegments(transaction_id_, kReplica, segments, model));
+  }
+  EXPECT_LT((cluster_.GetTime() - start_time) / 1s, 10);
+}
+
 TEST_F(FileTasksTest, RepeatedInstallSucceedsAlthoughEachChunkTakesSeconds) {
   cluster_.GetExecutorDelays().disk = {6s, 6s};
   auto request = MakeTask<proto::InstallFilesRequest>(transaction_id_);
