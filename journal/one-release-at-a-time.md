@@ -14,7 +14,7 @@ A release is installed by stopping all nodes and starting all. One constant, `kS
 | Question | Options | Choice |
 |---|---|---|
 | Where does a new node check? | In `ClusterDirectory`, which already withholds the view from a refused process. Or before any component starts. | Both, with one function. The first alone is too late, since the disk reserve and the workers' cleanup do not wait for a view. The second alone would make every start wait for etcd without `/livez`; only a directory of an earlier release waits. |
-| How long does it wait? | Refuse at the first live lease, or wait | The leases of stopped nodes outlive them, and a restart of etcd renews them. It polls for `kMaxAbandonedLeaseDuration`, 8 s, so an ordinary upgrade waits about 3 s. |
+| How long does it wait? | Refuse at the first live lease, or wait | The leases of stopped nodes outlive them, and a restart of etcd renews them. It polls for `kMaxAbandonedLeaseDuration`, 8 s, so an ordinary upgrade waits 3 to 4 s. |
 | Does an upgraded node refuse too? | Always, or only before its first registration | Only before. Otherwise one host that returns with the old binary would stop each node that restarts. |
 | What is an old node that does run? | A third member state, as `is_incompatible` was. Or down. | Down: `ParseStoredCluster` clears its `is_live` and its controller role, so no other code knows about releases. |
 | How does an old binary stop? | It has no check of its own. | `node_id` names another owner in the old syntax. The text is chosen so that the old error message explains the cause. |
@@ -28,6 +28,13 @@ configurations without instances, and `catalog` files without a directory ID.
 
 One behavior for old data changed. Before the first voter set, a member of 0.1.0 or 0.2.0 that was down counted in the catalog's quorums only after a
 loss in etcd. It now counts like any other, so a cluster that is mostly such members needs `sivf node remove` first.
+
+## Cost
+
+`sivf down` and then `sivf up`, three nodes with 3,000 rows on three cores of a busy machine: 4.0, 4.0 and 4.4 s for an upgrade from 0.3.0, against 0.6, 0.5 and 0.4 s for
+the next restart. The difference is the wait for the old leases.
+
+The HTTP, gRPC and Python client tests of 0.3.0 ran unchanged against the new nodes: 506 of 507 passed. The other expects attribute type 4 to be invalid, which is now a type.
 
 ## Wrong guesses
 

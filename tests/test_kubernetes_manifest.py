@@ -33,6 +33,7 @@ class MockKubelet:
         self._log = stack.enter_context((directory / "pods.log").open("ab"))
         self._host_numbers = itertools.count(1)
         self._addresses: dict[str, str] = {}
+        self._binaries: dict[str, Path] = {}
         self._sandboxes: dict[str, subprocess.Popen[bytes]] = {}
         self._containers: dict[str, list[subprocess.Popen[bytes]]] = {}
         (stateful_set,) = [
@@ -45,6 +46,7 @@ class MockKubelet:
         self._run_script(self._network, "ip link add name br0 type bridge; ip link set br0 up")
 
     def start_pod(self, name: str, zone: str, binary: Path = BINARY) -> None:
+        self._binaries[name] = binary
         number = next(self._host_numbers)
         address = self._addresses[name] = f"10.0.0.{number}"
         lines = [f"{value} {pod}.{DOMAIN}\n" for pod, value in self._addresses.items()]
@@ -60,7 +62,7 @@ class MockKubelet:
             sandbox, f"ip link set lo up; ip link set eth0 up; ip addr add {address}/24 dev eth0"
         )
         self._containers[name] = [
-            self._start_container(container, {"POD_NAME": name, "ZONE": zone}, binary)
+            self._start_container(container, {"POD_NAME": name, "ZONE": zone})
             for container in self._specification["containers"]
         ]
 
@@ -76,11 +78,12 @@ class MockKubelet:
         self._sandboxes[name].kill()
 
     def run_client(self, name: str, *arguments: object) -> subprocess.CompletedProcess[str]:
-        """Runs a sivf command against the pod, over its loopback interface."""
+        """Runs a command of the pod's release against it, over its loopback interface."""
         credentials = self._directory / "credentials"
         options = ["--endpoint=https://127.0.0.1:7400", f"--ca-file={credentials}/ca.pem"]
         options.append(f"--api-key-file={credentials}/read-write.key")
-        command = [*self._enter(self._sandboxes[name]), BINARY, *map(str, arguments), *options]
+        command = [*self._enter(self._sandboxes[name]), self._binaries[name]]
+        command += [*map(str, arguments), *options]
         return subprocess.run(command, capture_output=True, text=True)
 
     def call_pod(self, name: str, *arguments: object) -> dict:
@@ -92,7 +95,7 @@ class MockKubelet:
         wait_until(lambda: self.run_client(name, "ready").returncode == 0, f"{name} is ready")
 
     def _start_container(
-        self, container: dict, variables: dict[str, str], binary: Path
+        self, container: dict, variables: dict[str, str]
     ) -> subprocess.Popen[bytes]:
         name = variables["POD_NAME"]
         command = [
@@ -103,7 +106,8 @@ class MockKubelet:
         ]
         script = f"mount --bind {self._directory}/hosts /etc/hosts; exec {shlex.join(command)}"
         unshare = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-ec", script]
-        environment = os.environ | variables | {"PATH": f"{binary.parent}:{os.environ['PATH']}"}
+        search_path = f"{self._binaries[name].parent}:{os.environ['PATH']}"
+        environment = os.environ | variables | {"PATH": search_path}
         return self._start_process([*self._enter(self._sandboxes[name]), *unshare], env=environment)
 
     def _start_process(self, command: list[str], **options) -> subprocess.Popen[bytes]:
