@@ -18,6 +18,7 @@
 #include "cli/import_command.h"
 #include "cli/jobs_command.h"
 #include "cli/node_command.h"
+#include "cli/quarantine_command.h"
 #include "cli/ready_command.h"
 #include "cli/recall_command.h"
 #include "cli/retrain_command.h"
@@ -115,6 +116,7 @@ int main(int argc, char** argv) {
   sivf::AddBackupCommand(app);
   sivf::AddRestoreCommand(app);
   sivf::AddNodeCommand(app);
+  sivf::AddQuarantineCommand(app);
   sivf::AddBenchCommand(app);
   sivf::AddGenerateCommand(app);
 

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "cli/quarantine_command.h"
 #include "cli/terminal.h"
 #include "client/cluster_status.h"
 #include "client/json_fields.h"
@@ -171,6 +172,16 @@ std::string FormatCollections(const json::value& cluster) {
   return table.size() == 1 ? "No collections.\n" : FormatTable(table);
 }
 
+std::string FormatNodeQuarantines(const json::value& cluster) {
+  std::vector<std::pair<std::string, json::array>> quarantines;
+  for (const json::value& node : GetArrayField(cluster, "nodes")) {
+    quarantines.emplace_back(GetStringField(node, "node_id"),
+                             GetArrayField(node, "quarantine"));
+  }
+  const std::string table = FormatQuarantines("NODE", quarantines);
+  return table.empty() ? "" : "\n" + table;
+}
+
 absl::Status RunStatus(const ClientOptions& options) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(
@@ -181,10 +192,11 @@ absl::Status RunStatus(const ClientOptions& options) {
     return absl::OkStatus();
   }
   const std::string controller = GetStringField(cluster, "controller_node_id");
-  absl::PrintF("Controller: %s (according to %s)\n\n%s\n%s%s",
+  absl::PrintF("Controller: %s (according to %s)\n\n%s\n%s%s%s",
                controller.empty() ? "none" : controller,
                GetStringField(cluster, "node_id"), FormatNodes(cluster),
-               FormatCollections(cluster), FormatModels(cluster));
+               FormatCollections(cluster), FormatModels(cluster),
+               FormatNodeQuarantines(cluster));
   const char* separator = "\n";
   for (const json::value& warning : GetArrayField(cluster, "zone_warnings")) {
     if (!warning.is_string()) continue;

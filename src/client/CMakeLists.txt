@@ -1,2 +1,2 @@
-sivf_add_module(client DEPENDS sivf_api sivf_formats sivf_rpc Boost::json
+sivf_add_module(client DEPENDS sivf_api sivf_formats sivf_rpc sivf_worker Boost::json
                 TEST_DEPENDS sivf_simulation)

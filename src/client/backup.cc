@@ -302,15 +302,8 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
   SIVF_RETURN_IF_ERROR(InterruptHandler::CheckNotInterrupted());
   SIVF_RETURN_IF_ERROR(status);
 
-  json::object manifest = {
-      {"collection", settings.collection_name},
-      {"start_time",
-       absl::FormatTime("%FT%TZ", start_time, absl::UTCTimeZone())}};
-  for (const std::string_view name :
-       {"snapshot_version", "row_count", "settings", "trained_row_count"}) {
-    manifest[name] = GetField(job, name);
-  }
-  SIVF_RETURN_IF_ERROR(writer->Complete(std::move(manifest)));
+  SIVF_RETURN_IF_ERROR(writer->Complete(
+      MakeBackupManifest(settings.collection_name, start_time, job)));
   return BackupSummary{settings.collection_name,
                        GetStringField(job, "snapshot_version"),
                        GetCountField(job, "row_count")};

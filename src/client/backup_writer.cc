@@ -11,6 +11,20 @@
 
 namespace sivf {
 
+boost::json::object MakeBackupManifest(const std::string& collection_name,
+                                       absl::Time start_time,
+                                       const boost::json::value& description) {
+  boost::json::object manifest = {
+      {"collection", collection_name},
+      {"start_time",
+       absl::FormatTime("%FT%TZ", start_time, absl::UTCTimeZone())}};
+  for (const std::string_view name :
+       {"snapshot_version", "row_count", "settings", "trained_row_count"}) {
+    manifest[name] = GetField(description, name);
+  }
+  return manifest;
+}
+
 absl::StatusOr<std::unique_ptr<BackupWriter>> BackupWriter::Create(
     FileSystem& file_system, Path directory) {
   SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(directory));

@@ -7,10 +7,17 @@
 #include <string>
 #include <string_view>
 
+#include "absl/time/time.h"
 #include "base/file_system.h"
 #include "client/backup_format.h"
 
 namespace sivf {
+
+// Returns the argument of BackupWriter::Complete. `description` is a response
+// of POST /v1/collections/{name}/backups.
+boost::json::object MakeBackupManifest(const std::string& collection_name,
+                                       absl::Time start_time,
+                                       const boost::json::value& description);
 
 // Writes the directory of a backup. Its destruction removes the written files,
 // unless Complete has succeeded.

@@ -119,6 +119,7 @@ Task<absl::Status> AddOwnView(AsioEventLoop& loop,
   node.get_object()["warnings"] = std::move(warnings);
   node.get_object()["certificate_warnings"] =
       GetArrayField(view, "certificate_warnings");
+  node.get_object()["quarantine"] = GetArrayField(view, "quarantine");
   node.get_object()["relay_node_ids"] = GetField(view, "relay_node_ids");
   node.get_object()["available_disk_bytes"] =
       GetField(view, "available_disk_bytes");

@@ -1,1 +1,1 @@
-sivf_add_module(log DEPENDS sivf_cluster TEST_DEPENDS sivf_simulation)
+sivf_add_module(log DEPENDS sivf_quarantine TEST_DEPENDS sivf_simulation)

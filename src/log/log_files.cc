@@ -158,9 +158,7 @@ absl::StatusOr<StoredLog> LogFiles::Load(
   return stored;
 }
 
-absl::StatusOr<Path> LogFiles::SetFilesAside(uint64_t unique_id) {
-  Path target = directory_ / absl::StrFormat("unused-%016x", unique_id);
-  SIVF_RETURN_IF_ERROR(file_system_.CreateDirectories(target));
+absl::Status LogFiles::RemoveLoadedFiles() {
   SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> names,
                         file_system_.ListDirectory(directory_));
   checkpoint_version_.reset();
@@ -168,12 +166,10 @@ absl::StatusOr<Path> LogFiles::SetFilesAside(uint64_t unique_id) {
   // shows that entries are missing.
   for (const std::string& name : names) {
     if (name != kCheckpointName && !name.starts_with(kLogFilePrefix)) continue;
-    SIVF_RETURN_IF_ERROR(
-        file_system_.RenameFile(directory_ / name, target / name));
-    SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(target));
+    SIVF_RETURN_IF_ERROR(file_system_.RemovePath(directory_ / name));
     SIVF_RETURN_IF_ERROR(file_system_.SyncDirectory(directory_));
   }
-  return target;
+  return absl::OkStatus();
 }
 
 absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {

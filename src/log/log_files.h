@@ -53,9 +53,9 @@ class LogFiles {
   absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration,
                                  bool is_read_only = false);
 
-  // Moves the checkpoint and the log files to a subdirectory that is named
-  // after `unique_id`, and returns it. Call it only between two calls of Load.
-  absl::StatusOr<Path> SetFilesAside(uint64_t unique_id);
+  // Removes the checkpoint and the log files. Call it only between two calls of
+  // Load.
+  absl::Status RemoveLoadedFiles();
 
   // Writes and syncs `record`. A failed call may be followed by any record.
   absl::Status AppendRecord(proto::LogFileRecord record);

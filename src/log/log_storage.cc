@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "quarantine/quarantine_monitor.h"
 
 namespace sivf::replication {
 namespace {
@@ -25,20 +26,36 @@ constexpr size_t kMinReclaimedBytes = size_t{64} << 10;
 // Bounds the memory that one write copies.
 constexpr size_t kBatchesPerRecord = 8;
 
-}  // namespace
-
-Path GetLogDirectory(const NodeContext& node, CollectionId collection_id) {
-  return node.data_directory / "logs" / std::to_string(collection_id);
+// Returns whether one of the forced recoveries of `configuration` has kept all
+// entries up to `index`. The indexes of different histories are far apart.
+bool HasKeptEntries(const Configuration& configuration, LogIndex index) {
+  return std::ranges::any_of(
+      configuration.last_kept_indexes(), [&](LogIndex kept_index) {
+        return kept_index >= index &&
+               kept_index - index < kForcedRecoveryIndexGap / 2;
+      });
 }
+
+// Returns whether the process `incarnation_id` has begun the latest forced
+// recovery of `configuration`, which then kept even its uncommitted entries.
+bool HasLedRecovery(const Configuration& configuration,
+                    uint64_t incarnation_id) {
+  const proto::LogLineage& lineage = configuration.lineage();
+  return lineage.leader_nonces_size() == 1 &&
+         lineage.leader_nonces(0) == static_cast<uint32_t>(incarnation_id);
+}
+
+}  // namespace
 
 LogStorage::LogStorage(LogContext& context, Applier& applier,
                        FileReview& review)
     : context_(context),
       applier_(applier),
       review_(review),
-      files_(context.node.file_system,
-             GetLogDirectory(context.node, context.collection_id),
-             context.options.file_bytes),
+      files_(
+          context.node.file_system,
+          GetLogDirectory(context.node.data_directory, context.collection_id),
+          context.options.file_bytes),
       next_scrub_time_(context.GetTime() + context.options.scrub_period) {}
 
 Task<> LogStorage::Load() {
@@ -70,7 +87,9 @@ Task<> LogStorage::Run() {
       next_reclamation_time_ = context_.GetTime() + kFileCheckInterval;
       needs_new_log_file_ = true;
     }
-    if (has_obsolete_entries_ || ShouldStopStoring()) {
+    if (HasUnreviewedRecovery()) {
+      SetStorageStatus(co_await ReviewRecovery());
+    } else if (has_obsolete_entries_ || ShouldStopStoring()) {
       SetStorageStatus(co_await RemoveEntries());
     } else if (std::exchange(needs_new_log_file_, false)) {
       files_.SealFile();
@@ -125,12 +144,18 @@ Result<StoredLog> LogStorage::LoadReviewedFiles() {
     if (!is_unreadable) co_return stored;
     if (!co_await review_.CanRecoverWithoutFiles()) co_return stored;
   }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const Path directory, co_await RunOnDisk([this] {
-        return files_.SetFilesAside(context_.incarnation_id);
-      }));
-  LogError("log %d: moved the files to %s, and recovering without them: %s",
-           context_.collection_id, directory.string(), cause);
+  const SetAsideRequest request{
+      .collection_id = context_.collection_id,
+      .cause = stored.ok() ? proto::QuarantineRecord::DIVERGED_HISTORY
+                           : proto::QuarantineRecord::UNREADABLE_LOG,
+      .includes_files = stored.ok()};
+  SIVF_CO_RETURN_IF_ERROR(co_await SetFilesAside(context_.node, request));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RunOnDisk([this] { return files_.RemoveLoadedFiles(); }));
+  LogError(
+      "log %d: moved the files to the quarantine, and recovering without them: "
+      "%s",
+      context_.collection_id, cause);
   co_return co_await RunOnDisk(load);
 }
 
@@ -144,8 +169,35 @@ Task<absl::Status> LogStorage::Restore(StoredLog stored) {
     SIVF_CO_RETURN_IF_ERROR(applier_.InstallCheckpoint(std::move(parsed)));
   }
   bytes_since_checkpoint_ = stored.log.GetByteCountAfter(checkpoint_index_);
+  last_stored_index_ = stored.log.GetLastIndex();
+  const auto& kept_indexes =
+      stored.log.GetConfigurationAt(last_stored_index_).last_kept_indexes();
+  reviewed_kept_indexes_.assign(kept_indexes.begin(), kept_indexes.end());
   context_.replica.Restore(std::move(stored.log), stored.state,
                            stored.stable_index);
+  co_return absl::OkStatus();
+}
+
+bool LogStorage::HasUnreviewedRecovery() const {
+  return !std::ranges::equal(
+      context_.replica.GetConfiguration().last_kept_indexes(),
+      reviewed_kept_indexes_);
+}
+
+Task<absl::Status> LogStorage::ReviewRecovery() {
+  const Configuration configuration = context_.replica.GetConfiguration();
+  if (last_stored_index_ > 0 &&
+      !HasKeptEntries(configuration, last_stored_index_) &&
+      !HasLedRecovery(configuration, context_.incarnation_id)) {
+    // The entry shares the files, so the new history must not extend them.
+    files_.SealFile();
+    const SetAsideRequest request{
+        .collection_id = context_.collection_id,
+        .cause = proto::QuarantineRecord::FORCED_RECOVERY};
+    SIVF_CO_RETURN_IF_ERROR(co_await SetFilesAside(context_.node, request));
+  }
+  reviewed_kept_indexes_.assign(configuration.last_kept_indexes().begin(),
+                                configuration.last_kept_indexes().end());
   co_return absl::OkStatus();
 }
 
@@ -158,7 +210,8 @@ bool LogStorage::HasUnsyncedEntries() const {
 
 bool LogStorage::IsCheckpointDue() const {
   const Replica& replica = context_.replica;
-  if (is_checkpoint_in_use_ || has_obsolete_entries_ || !replica.IsStoring()) {
+  if (is_checkpoint_in_use_ || has_obsolete_entries_ || !replica.IsStoring() ||
+      HasUnreviewedRecovery()) {
     return false;
   }
   if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
@@ -224,6 +277,7 @@ Task<absl::Status> LogStorage::WriteRecord() {
   });
   context_.disk_space = disk_space;
   SIVF_CO_RETURN_IF_ERROR(status);
+  last_stored_index_ = std::max(last_stored_index_, end.index);
   bytes_since_checkpoint_ += range.byte_count;
   replica.MarkStateSynced(state);
   replica.MarkEntriesSynced(end);
@@ -238,7 +292,7 @@ Task<absl::Status> LogStorage::RemoveEntries() {
     context_.replica.StopStoring();
     context_.lost_files_status = absl::OkStatus();
     needs_new_checkpoint_ = needs_new_log_file_ = false;
-    checkpoint_index_ = removed_index_ = 0;
+    checkpoint_index_ = removed_index_ = last_stored_index_ = 0;
     checkpoint_byte_count_ = bytes_since_checkpoint_ = 0;
   }
   const proto::LogReplicaState state = context_.replica.GetState();
@@ -258,6 +312,7 @@ Task<> LogStorage::WriteCheckpoint() {
       co_await StoreCheckpoint();
   if (header.ok()) {
     checkpoint_index_ = header->position().index();
+    last_stored_index_ = std::max(last_stored_index_, checkpoint_index_);
     // The index may be unchanged while more files have become redundant.
     if (is_rewrite) removed_index_ = 0;
     checkpoint_byte_count_ = header->byte_count();

@@ -1,13 +1,14 @@
 #pragma once
 
+#include <vector>
+
 #include "log/applier.h"
 #include "log/file_review.h"
 #include "log/log_context.h"
 #include "log/log_files.h"
+#include "quarantine/data_layout.h"
 
 namespace sivf::replication {
-
-Path GetLogDirectory(const NodeContext& node, CollectionId collection_id);
 
 // The interval between two attempts to remove a dropped log's directory.
 inline constexpr Duration kDirectoryRemovalRetryDelay = 5s;
@@ -15,7 +16,8 @@ inline constexpr Duration kDirectoryRemovalRetryDelay = 5s;
 // Keeps the files up to date with the replica in memory. Each write syncs all
 // that has accumulated during the previous one; a failed write is repeated. The
 // files are loaded only at the start. Periodically verifies them, and replaces
-// corrupt or missing ones by a new checkpoint and a new log file.
+// corrupt or missing ones by a new checkpoint and a new log file. Entries that
+// the cluster has given up go to the quarantine before they are replaced.
 class LogStorage {
  public:
   LogStorage(LogContext& context, Applier& applier, FileReview& review);
@@ -37,6 +39,10 @@ class LogStorage {
   // Yields the contents of the files that may be restored.
   Result<StoredLog> LoadReviewedFiles();
   Task<absl::Status> Restore(StoredLog stored);
+  // Returns whether the replica knows of a forced recovery that has not been
+  // compared with the files. No file may change meanwhile.
+  bool HasUnreviewedRecovery() const;
+  Task<absl::Status> ReviewRecovery();
   bool HasUnsyncedEntries() const;
   bool IsCheckpointDue() const;
   bool ShouldReclaimSpace() const;
@@ -62,6 +68,9 @@ class LogStorage {
   bool needs_new_log_file_ = false;
   bool has_obsolete_entries_ = false;
   LogIndex checkpoint_index_ = 0;
+  LogIndex last_stored_index_ = 0;  // Of the entries and the checkpoint.
+  // The last_kept_indexes of the configuration that the files continue.
+  std::vector<LogIndex> reviewed_kept_indexes_;
   LogIndex removed_index_ = 0;  // The log files up to it are removed.
   size_t checkpoint_byte_count_ = 0;
   size_t bytes_since_checkpoint_ = 0;

@@ -5,12 +5,19 @@
 #include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "base/logging.h"
+#include "cluster/record_file.h"
+#include "quarantine/quarantine_monitor.h"
 
 namespace sivf {
 namespace {
 
 // How long the node that began a drop has to finish it.
 constexpr Duration kDropTimeout = 5s;
+
+// How long a log outlasts its catalog entry, so that the nodes that lag
+// slightly still apply the drop.
+constexpr Duration kDropPropagationTimeout = 1s;
+constexpr Duration kSetAsideRetryDelay = 1s;
 
 // Further requests for unknown names share reads of the whole catalog.
 constexpr size_t kMaxNameReadCount = 4;
@@ -37,11 +44,11 @@ absl::Status ConvertReadError(const absl::Status& status) {
       "cannot read the catalog from etcd: %s", status.message()));
 }
 
-// Returns the IDs that name a directory of logs or of segment files.
+// Returns the IDs of the collections that have any file here.
 std::set<CollectionId> ListStoredIds(FileSystem& file_system,
                                      const Path& data_directory) {
   std::set<CollectionId> ids;
-  for (const char* parent : {"logs", "files"}) {
+  for (const char* parent : {"logs", "files", "histories"}) {
     const auto names = file_system.ListDirectory(data_directory / parent);
     if (!names.ok()) continue;
     for (const std::string& name : *names) {
@@ -56,12 +63,14 @@ std::set<CollectionId> ListStoredIds(FileSystem& file_system,
 CollectionRegistry::CollectionRegistry(const NodeContext& context,
                                        ClusterDirectory& directory,
                                        const LogOptions& log_options)
-    : loop_(context.loop),
+    : context_(context),
+      loop_(context.loop),
       disk_executor_(context.disk_executor),
       directory_(directory),
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
-          AddDirectory(log_options, directory))) {
+          AddDirectory(log_options, directory))),
+      quarantine_(std::make_unique<QuarantineMonitor>(context)) {
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);
@@ -70,9 +79,10 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       });
   Spawn(loop_, RenewLivenessProofs());
   directory_.Subscribe([this] { ApplyCatalog(); });
-  Spawn(loop_,
-        FindUnopenedDirectories(context.file_system, context.data_directory));
+  Spawn(loop_, FindUnopenedDirectories());
 }
+
+CollectionRegistry::~CollectionRegistry() = default;
 
 void CollectionRegistry::AddListener(Listener listener) {
   listeners_.push_back(std::move(listener));
@@ -217,10 +227,7 @@ void CollectionRegistry::ApplyCatalog() {
     creation_times_.erase(id);
     open.mapped()->Close();
     drop_finished_.NotifyAll();
-    // Until the catalog file has the drop, the log is its only record here.
-    Spawn(loop_, directory_.GetCatalog().WaitUntilFileIsSaved(),
-          [collection = open.mapped()] { collection->GetLog().Drop(); });
-    NotifyDrop(id);
+    Spawn(loop_, HandleDrop(id, open.mapped()));
   }
   for (const auto& [id, entry] : view->collections) {
     if (!collections_.contains(id)) OpenCollection(entry);
@@ -229,9 +236,7 @@ void CollectionRegistry::ApplyCatalog() {
   has_applied_view_ = true;
   std::erase_if(unopened_ids_, [&](CollectionId id) {
     if (!view->dropped_ids.Contains(id)) return collections_.contains(id);
-    Spawn(loop_, directory_.GetCatalog().WaitUntilFileIsSaved(),
-          [this, id] { log_service_->DeleteLogFiles(id); });
-    NotifyDrop(id);
+    Spawn(loop_, HandleDrop(id, /*collection=*/nullptr));
     return true;
   });
 }
@@ -252,17 +257,85 @@ void CollectionRegistry::OpenCollection(const proto::CatalogEntry& entry) {
   }
 }
 
-void CollectionRegistry::NotifyDrop(CollectionId collection_id) {
+Task<> CollectionRegistry::HandleDrop(CollectionId collection_id,
+                                      std::shared_ptr<Collection> collection) {
+  retained_ids_.insert(collection_id);
   for (const Listener& listener : listeners_) {
     if (listener.on_drop) listener.on_drop(collection_id);
   }
+  const MonotonicTime deadline = loop_.GetTime() + kDropPropagationTimeout;
+  const auto has_applied_drop = [&] {
+    return collection && collection->GetLatestSnapshot().manifest->is_dropped();
+  };
+  if (collection && !has_applied_drop()) {
+    (co_await collection->GetFreshSnapshot(deadline)).IgnoreError();
+  }
+  // Only its own log proves to a node that the drop is not a clone's.
+  if (!has_applied_drop()) {
+    proto::HistoryRecord history;
+    if (collection) {
+      history.set_collection_name(collection->GetName());
+      *history.mutable_settings() =
+          collection->GetLatestSnapshot().manifest->settings();
+    } else if (const auto saved = saved_entries_.extract(collection_id)) {
+      history.set_collection_name(saved.mapped().name());
+      *history.mutable_settings() = saved.mapped().initial_settings();
+    }
+    co_await SetMissedDropAside(collection_id, std::move(history));
+  }
+  retained_ids_.erase(collection_id);
+  files_released_.NotifyAll();
+  // Until the catalog file has the drop, the log is its only record here.
+  co_await directory_.GetCatalog().WaitUntilFileIsSaved();
+  if (collection == nullptr) {
+    log_service_->DeleteLogFiles(collection_id);
+    co_return;
+  }
+  co_await SleepFor(loop_, deadline - loop_.GetTime());
+  collection->GetLog().Drop();
 }
 
-Task<> CollectionRegistry::FindUnopenedDirectories(FileSystem& file_system,
-                                                   Path data_directory) {
+Task<> CollectionRegistry::SetMissedDropAside(CollectionId collection_id,
+                                              proto::HistoryRecord history) {
+  const SetAsideRequest request{.collection_id = collection_id,
+                                .cause = proto::QuarantineRecord::MISSED_DROP,
+                                .default_history = std::move(history)};
+  absl::Status previous_status;
+  while (true) {
+    const absl::Status status = co_await SetFilesAside(context_, request);
+    if (status.ok()) co_return;
+    const bool is_disk_full = absl::IsResourceExhausted(status);
+    if (is_disk_full || status.code() != previous_status.code()) {
+      LogWarning(
+          "%s the files of dropped collection %d, which cannot be set aside: "
+          "%s",
+          is_disk_full ? "removing" : "keeping", collection_id,
+          GetMessage(status));
+    }
+    if (is_disk_full) co_return;
+    previous_status = status;
+    co_await SleepFor(loop_, kSetAsideRetryDelay);
+  }
+}
+
+Task<> CollectionRegistry::WaitUntilFilesAreReleased(
+    CollectionId collection_id) {
+  while (retained_ids_.contains(collection_id)) {
+    co_await files_released_.WaitUntil(MonotonicTime::max());
+  }
+}
+
+Task<> CollectionRegistry::FindUnopenedDirectories() {
+  proto::CatalogFile saved;
   unopened_ids_ = co_await RunOn(loop_, disk_executor_, [&] {
-    return ListStoredIds(file_system, data_directory);
+    ReadRecordFile(context_.file_system, context_.data_directory / "catalog",
+                   saved)
+        .IgnoreError();
+    return ListStoredIds(context_.file_system, context_.data_directory);
   });
+  for (const proto::CatalogEntry& entry : saved.collections()) {
+    saved_entries_[entry.collection_id()] = entry;
+  }
   if (unopened_ids_.empty()) co_return;
   while (directory_.GetView() == nullptr)
     co_await SleepFor(loop_, kStoreRetryDelay);

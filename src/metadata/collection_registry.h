@@ -16,6 +16,11 @@
 #include "metadata/collection.h"
 
 namespace sivf {
+namespace proto {
+class HistoryRecord;
+}  // namespace proto
+
+class QuarantineMonitor;
 
 // Keeps one Collection open for each entry of the catalog. Use it on the loop.
 class CollectionRegistry {
@@ -28,6 +33,7 @@ class CollectionRegistry {
 
   CollectionRegistry(const NodeContext& context, ClusterDirectory& directory,
                      const LogOptions& log_options = {});
+  ~CollectionRegistry();
 
   // Requires that the loop has not run since construction.
   void AddListener(Listener listener);
@@ -38,6 +44,11 @@ class CollectionRegistry {
   }
 
   LogService& GetLogService() const { return *log_service_; }
+  const QuarantineMonitor& GetQuarantine() const { return *quarantine_; }
+
+  // Yields once the files of a dropped collection may be removed. If this node
+  // has missed the drop in the log, they are in the quarantine by then.
+  Task<> WaitUntilFilesAreReleased(CollectionId collection_id);
 
   // Both yield NotFound only after a linearizable read of a catalog that the
   // nodes have confirmed to be complete.
@@ -69,7 +80,11 @@ class CollectionRegistry {
  private:
   void ApplyCatalog();
   void OpenCollection(const proto::CatalogEntry& entry);
-  void NotifyDrop(CollectionId collection_id);
+  // `collection` is null if it was never opened.
+  Task<> HandleDrop(CollectionId collection_id,
+                    std::shared_ptr<Collection> collection);
+  Task<> SetMissedDropAside(CollectionId collection_id,
+                            proto::HistoryRecord history);
 
   // Reads each log once after each interruption of the store, so that
   // Catalog::SetLivenessCheck also covers idle collections.
@@ -77,7 +92,7 @@ class CollectionRegistry {
 
   // Finds the directories of collections that were dropped while this node was
   // down.
-  Task<> FindUnopenedDirectories(FileSystem& file_system, Path data_directory);
+  Task<> FindUnopenedDirectories();
 
   std::shared_ptr<Collection> FindByName(const std::string& name) const;
 
@@ -94,15 +109,23 @@ class CollectionRegistry {
   // Completes a DropCollection that another node began and did not finish.
   Task<> ResumeDrop(std::shared_ptr<Collection> collection);
 
+  const NodeContext context_;
   EventLoop& loop_;
   Executor& disk_executor_;
   ClusterDirectory& directory_;
   std::unique_ptr<LogService> log_service_;
+  std::unique_ptr<QuarantineMonitor> quarantine_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;
   bool has_applied_view_ = false;
   std::map<CollectionId, MonotonicTime> creation_times_;
   // Have files here, and are neither open nor known to be dropped.
   std::set<CollectionId> unopened_ids_;
+  // Their entries in the catalog file that this process started with, which a
+  // data directory of an older release has instead of history records.
+  std::map<CollectionId, proto::CatalogEntry> saved_entries_;
+  // Are dropped, and their files are not yet released.
+  std::set<CollectionId> retained_ids_;
+  Notifier files_released_{loop_};
   std::vector<Listener> listeners_;
   size_t name_read_count_ = 0;  // In progress.
   std::set<CollectionId> finishing_drop_ids_;

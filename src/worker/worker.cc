@@ -174,6 +174,7 @@ class WorkerImpl final : public Worker {
     const auto opened = collections_.extract(collection_id);
     FileStore unopened_store(node_, disk_slots_, collection_id);
     FileStore& store = opened ? opened.mapped().context->store : unopened_store;
+    co_await registry_.WaitUntilFilesAreReleased(collection_id);
     while (true) {
       const absl::Status status = co_await store.RemoveDirectory();
       if (status.ok()) co_return;

@@ -250,6 +250,10 @@ void WriteClusterMetrics(const ClusterDescription& cluster,
                        "Free space for this node's data directory.");
     writer.AddSample({}, *cluster.available_disk_bytes);
   }
+  writer.StartFamily(
+      "quarantine_entries", "gauge",
+      "Histories and missed drops that this node has set aside.");
+  writer.AddSample({}, cluster.quarantine.size());
   WriteCollectionMetrics(cluster.collections, writer);
   WriteRecallMetrics(cluster.collections, writer);
 }

@@ -240,6 +240,18 @@ json::object ConvertHealth(const CollectionHealth& health) {
       {"tail_row_count", health.tail_row_count}};
 }
 
+json::object ConvertQuarantineEntry(const QuarantineDescription& entry) {
+  return {{"name", entry.name},
+          {"collection", entry.collection_name},
+          {"cause", entry.cause},
+          {"byte_count", entry.byte_count},
+          {"has_log", entry.has_log},
+          {"creation_time", entry.creation_time},
+          {"expiry_time", entry.expiry_time.empty()
+                              ? json::value()
+                              : json::value(entry.expiry_time)}};
+}
+
 json::object ConvertDiscardedSegment(const proto::SegmentInfo& segment) {
   return {{"segment_id", std::to_string(segment.segment_id())},
           {"row_count", segment.row_count() - segment.deleted_row_count()},
@@ -448,8 +460,15 @@ std::string EncodeCluster(const ClusterDescription& cluster) {
                                            cluster.certificate_warnings.end())},
       {"zone_warnings", ConvertStrings(cluster.zone_warnings)},
       {"relay_node_ids", json::value_from(cluster.relay_node_ids)},
+      {"quarantine", ConvertArray(cluster.quarantine, ConvertQuarantineEntry)},
       {"nodes", ConvertArray(cluster.nodes, ConvertNode)},
       {"collections", ConvertArray(cluster.collections, ConvertHealth)}});
+}
+
+std::string EncodeQuarantine(
+    const std::vector<QuarantineDescription>& entries) {
+  return json::serialize(json::object{
+      {"quarantine", ConvertArray(entries, ConvertQuarantineEntry)}});
 }
 
 std::string EncodeRecoveries(

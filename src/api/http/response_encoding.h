@@ -42,6 +42,8 @@ std::string EncodeJob(const JobDescription& job);
 std::string EncodeJobs(const std::vector<JobDescription>& jobs);
 std::string EncodeBackup(const BackupDescription& backup);
 std::string EncodeCluster(const ClusterDescription& cluster);
+// Returns an object with the field "quarantine" of EncodeCluster.
+std::string EncodeQuarantine(const std::vector<QuarantineDescription>& entries);
 std::string EncodeRecoveries(const std::vector<CollectionRecovery>& recoveries);
 std::string EncodeRecall(const RecallResult& result);
 

@@ -10,11 +10,13 @@
 
 #include "absl/strings/str_join.h"
 #include "cluster/zone_map.h"
+#include "coordinator/admin/quarantine_description.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
 #include "metadata/manifest.h"
+#include "quarantine/quarantine_monitor.h"
 
 namespace sivf {
 namespace {
@@ -363,6 +365,8 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
                    log_zones, cluster.zone_warnings);
   }
   cluster.available_disk_bytes = available_disk_bytes_;
+  cluster.quarantine =
+      DescribeQuarantine(registry_.GetQuarantine().GetEntries());
   cluster.relay_node_ids = registry_.GetLogService().GetRelayNodeIds();
   std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
   return cluster;

@@ -5,11 +5,17 @@
 #include <vector>
 
 #include "base/crc32c.h"
+#include "cluster/record_file.h"
+#include "quarantine/data_layout.h"
+#include "quarantine/quarantine.h"
 
 namespace sivf {
 namespace {
 
 constexpr std::string_view kTemporarySuffix = ".tmp";
+
+// Stands for the history record among the locks. No file has the owner 0.
+constexpr FileKey kHistoryRecordKey;
 
 // The change history cannot be trimmed without bitmaps and import records.
 DiskPriority ChoosePriority(FileKey key, DiskPriority requested) {
@@ -32,7 +38,8 @@ absl::Status CheckFileChecksum(const proto::FileReference& file,
 FileStore::FileStore(const NodeContext& node, Semaphore disk_slots,
                      CollectionId collection_id)
     : node_(node),
-      directory_(node.data_directory / "files" / std::to_string(collection_id)),
+      directory_(GetFileDirectory(node.data_directory, collection_id)),
+      history_path_(GetHistoryRecordPath(node.data_directory, collection_id)),
       disk_slots_(std::move(disk_slots)),
       sync_mutex_(node.loop, 1) {}
 
@@ -81,6 +88,15 @@ Task<absl::Status> FileStore::WriteFile(FileKey key, DiskPriority priority,
   } else {
     // Garbage collection repeats a failed removal.
     (co_await RemoveTemporaryFile(key)).IgnoreError();
+  }
+  if (absl::IsResourceExhausted(version.status())) {
+    // A large file can fail long before the quarantine's monitor sees a full
+    // disk. The caller repeats the write.
+    co_await RunOnDisk([this] {
+      Quarantine(node_.file_system, node_.data_directory)
+          .RemoveExpiringEntries(absl::Now(), /*is_disk_full=*/true)
+          .IgnoreError();
+    });
   }
   co_return version.status();
 }
@@ -266,13 +282,30 @@ Task<absl::Status> FileStore::RemoveTemporaryFile(FileKey key) {
   });
 }
 
+Task<absl::Status> FileStore::ReadHistoryRecord(proto::HistoryRecord& record) {
+  return RunOnDisk([this, &record] {
+    return ReadRecordFile(node_.file_system, history_path_, record);
+  });
+}
+
+Task<absl::Status> FileStore::WriteHistoryRecord(
+    const proto::HistoryRecord& record) {
+  if (is_removed_) co_return absl::NotFoundError("the collection was dropped");
+  const FileLock lock = co_await LockFile(kHistoryRecordKey);
+  co_return co_await RunOnDisk([&] {
+    return WriteRecordFile(node_.file_system, history_path_, record);
+  });
+}
+
 Task<absl::Status> FileStore::RemoveDirectory() {
   is_removed_ = true;
   for (DropIdleMutexes(); !file_mutexes_.empty(); DropIdleMutexes()) {
     co_await LockFile(file_mutexes_.begin()->first);
   }
-  co_return co_await RunOnDisk(
-      [this] { return node_.file_system.RemovePath(directory_); });
+  co_return co_await RunOnDisk([this] {
+    SIVF_RETURN_IF_ERROR(node_.file_system.RemovePath(directory_));
+    return node_.file_system.RemovePath(history_path_);
+  });
 }
 
 Path FileStore::GetPath(FileKey key) const {

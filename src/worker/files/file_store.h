@@ -16,6 +16,9 @@
 #include "worker/files/file_key.h"
 
 namespace sivf {
+namespace proto {
+class HistoryRecord;
+}  // namespace proto
 
 // The unit in which files are copied and verified. The loop serializes a chunk
 // in well under a millisecond.
@@ -76,7 +79,8 @@ class FileStore {
   // an import part, and renames it, replacing any earlier copy. After an error
   // the earlier copy remains. Requires the lock. Yields ResourceExhausted if
   // the disk has no space for `priority`, or for kDeletion if the file is a
-  // bitmap or an import record.
+  // bitmap or an import record. That empties the quarantine of expiring
+  // entries.
   Task<absl::Status> WriteFile(FileKey key, DiskPriority priority,
                                ContentWriter write_contents);
 
@@ -132,7 +136,12 @@ class FileStore {
   Task<absl::Status> RemoveFile(FileKey key);
   Task<absl::Status> RemoveTemporaryFile(FileKey key);
 
-  // Refuses further writes, waits for the running ones and removes all files.
+  // Have the contracts of ReadRecordFile and WriteRecordFile.
+  Task<absl::Status> ReadHistoryRecord(proto::HistoryRecord& record);
+  Task<absl::Status> WriteHistoryRecord(const proto::HistoryRecord& record);
+
+  // Refuses further writes, waits for the running ones, and removes all files
+  // and the history record.
   Task<absl::Status> RemoveDirectory();
 
  private:
@@ -156,6 +165,7 @@ class FileStore {
 
   const NodeContext& node_;
   const Path directory_;
+  const Path history_path_;
   Semaphore disk_slots_;
   std::map<FileKey, Semaphore> file_mutexes_;
   std::map<FileKey, TrackedFile> tracked_files_;

@@ -9,6 +9,7 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "worker/files/history_guard.h"
 
 namespace sivf {
 namespace {
@@ -107,7 +108,9 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
 }
 
 Task<absl::Status> CollectGarbage(CollectionContext& context,
-                                  RecoveryTracker& recoveries) {
+                                  RecoveryTracker& recoveries,
+                                  HistoryGuard& guard) {
+  SIVF_CO_RETURN_IF_ERROR(co_await guard.LoadRecord());
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
                            co_await context.store.ListFiles());
   absl::Status status;
@@ -116,6 +119,8 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
       status.Update(co_await context.store.RemoveTemporaryFile(key));
     }
   }
+  SIVF_CO_RETURN_IF_ERROR(co_await guard.ReviewFiles(listing.files));
+  if (guard.NeedsReview()) co_return status;
   // Selects and locks without suspending: a task that requires one of the files
   // later waits for its removal, then fetches it again.
   listing.files.merge(context.cache.GetKeys());
@@ -136,9 +141,11 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
 
 Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context) {
   RecoveryTracker recoveries;
+  HistoryGuard guard(*context);
   absl::Status previous_status;
   while (!context->collection->IsClosed()) {
-    const absl::Status status = co_await CollectGarbage(*context, recoveries);
+    const absl::Status status =
+        co_await CollectGarbage(*context, recoveries, guard);
     if (!status.ok() && previous_status.ok()) {
       LogWarning("collection %s: garbage collection failed: %s",
                  context->collection->GetName(), GetMessage(status));

@@ -1,0 +1,373 @@
+#include "client/quarantine_export.h"
+
+#include <algorithm>
+#include <boost/json/value_from.hpp>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <utility>
+
+#include "absl/container/flat_hash_set.h"
+#include "absl/strings/str_join.h"
+#include "api/http/response_encoding.h"
+#include "attributes/record.h"
+#include "base/crc32c.h"
+#include "client/backup_writer.h"
+#include "client/json_fields.h"
+#include "cluster/record_file.h"
+#include "log/applier.h"
+#include "metadata/collection_state.h"
+#include "metadata/manifest.h"
+#include "quarantine/data_layout.h"
+#include "quarantine/quarantine.h"
+#include "worker/files/file_store.h"
+#include "worker/tasks/row_selection.h"
+
+namespace sivf {
+namespace {
+
+constexpr size_t kPartBytes = size_t{6} << 20;
+
+// Divides rows or centroids into the files of a backup.
+class PartWriter {
+ public:
+  PartWriter(BackupWriter& writer, const BackupSequence& sequence,
+             size_t dimension)
+      : writer_(writer), sequence_(sequence), rows_{.dimension = dimension} {}
+
+  void AppendRow(RowId id, std::span<const float> vector,
+                 std::string_view attribute_record) {
+    rows_.AppendRow(id, vector, attribute_record);
+    ++row_count_;
+    byte_count_ += sizeof(id) + vector.size_bytes() + attribute_record.size();
+    if (byte_count_ >= kPartBytes) WritePart();
+  }
+
+  // Returns the row count, or the first error of any write.
+  absl::StatusOr<uint64_t> Finish() {
+    if (byte_count_ > 0) WritePart();
+    SIVF_RETURN_IF_ERROR(status_);
+    return row_count_;
+  }
+
+ private:
+  void WritePart() {
+    if (status_.ok()) {
+      status_ =
+          writer_.WritePart(sequence_, part_count_++,
+                            EncodePartWithAttributes(rows_, sequence_.has_ids));
+    }
+    rows_ = {.dimension = rows_.dimension};
+    byte_count_ = 0;
+  }
+
+  BackupWriter& writer_;
+  const BackupSequence sequence_;
+  RowBatch rows_;
+  size_t byte_count_ = 0;  // Of `rows_`.
+  size_t part_count_ = 0;
+  uint64_t row_count_ = 0;
+  absl::Status status_;
+};
+
+using RowVisitor =
+    std::function<void(RowId, std::span<const float>, std::string_view)>;
+
+absl::Status VisitLiveRows(const LiveSegment& live,
+                           const ChangeSnapshot& changes,
+                           const RowVisitor& visit) {
+  const uint64_t row_count = live.segment->GetRowCount();
+  const uint64_t chunk_rows = GetMaxStratumCount(proto::RowSelection::ALL,
+                                                 live.segment->GetDimension());
+  for (uint64_t begin = 0; begin < row_count; begin += chunk_rows) {
+    proto::RowSelection selection;
+    selection.set_begin(begin);
+    selection.set_end(std::min(row_count, begin + chunk_rows));
+    selection.set_stratum_count(selection.end() - begin);
+    SIVF_ASSIGN_OR_RETURN(const RowChunk chunk,
+                          SelectSegmentRows(live, changes, selection));
+    for (size_t i = 0; i < chunk.rows.ids.size(); ++i) {
+      visit(chunk.rows.ids[i], chunk.rows.GetVectors().GetRow(i),
+            GetAttributeRecord(chunk.rows.attribute_records, i));
+    }
+  }
+  return absl::OkStatus();
+}
+
+class Exporter {
+ public:
+  Exporter(FileSystem& file_system, const ExportSettings& settings)
+      : file_system_(file_system), settings_(settings) {}
+
+  absl::StatusOr<ExportSummary> Run() {
+    SIVF_RETURN_IF_ERROR(FindEntry());
+    SIVF_RETURN_IF_ERROR(FindRelatedFiles());
+    SIVF_ASSIGN_OR_RETURN(const Snapshot snapshot, ReplayLog());
+    SIVF_ASSIGN_OR_RETURN(
+        const std::unique_ptr<BackupWriter> writer,
+        BackupWriter::Create(file_system_, settings_.output_directory));
+    BackupDescription backup{.snapshot_version = snapshot.index,
+                             .settings = snapshot.manifest->settings()};
+    SIVF_ASSIGN_OR_RETURN(backup.row_count, WriteRows(snapshot, *writer));
+    SIVF_ASSIGN_OR_RETURN(backup.trained_row_count,
+                          WriteCentroids(*snapshot.manifest, *writer));
+    if (!missing_.empty() && !settings_.allows_partial) {
+      return absl::DataLossError(absl::StrFormat(
+          "the export would lack %s. Add the --data-dir of other nodes, or "
+          "pass --allow-partial",
+          absl::StrJoin(missing_, "; ")));
+    }
+    SIVF_ASSIGN_OR_RETURN(const boost::json::value description,
+                          ParseResponseBody(EncodeBackup(backup)));
+    boost::json::object manifest = MakeBackupManifest(
+        record_.collection_name(),
+        absl::FromUnixSeconds(record_.creation_time_s()), description);
+    manifest["missing"] = boost::json::value_from(missing_);
+    SIVF_RETURN_IF_ERROR(writer->Complete(std::move(manifest)));
+    return ExportSummary{{record_.collection_name(),
+                          std::to_string(snapshot.index), backup.row_count},
+                         missing_};
+  }
+
+ private:
+  absl::Status FindEntry() {
+    absl::Status status;
+    for (const Path& data_directory : settings_.data_directories) {
+      const Quarantine quarantine(file_system_, data_directory);
+      const auto entry = quarantine.GetEntry(settings_.entry_name);
+      status.Update(entry.status());
+      if (!entry.ok()) continue;
+      record_ = entry->record;
+      log_directory_ = quarantine.GetLogDirectory(entry->name);
+      directories_ = {quarantine.GetFileDirectory(entry->name)};
+      return absl::OkStatus();
+    }
+    return status;
+  }
+
+  // The name of a file is unique, so any directory may supply it.
+  absl::Status FindRelatedFiles() {
+    const CollectionId id = record_.collection_id();
+    for (const Path& data_directory : settings_.data_directories) {
+      SIVF_RETURN_IF_ERROR(file_system_.ListDirectory(data_directory).status());
+      const Quarantine quarantine(file_system_, data_directory);
+      SIVF_ASSIGN_OR_RETURN(const auto entries, quarantine.ListEntries());
+      for (const QuarantineEntry& entry : entries) {
+        if (entry.record.collection_id() != id) continue;
+        directories_.push_back(quarantine.GetFileDirectory(entry.name));
+        AdoptDescription(entry.record);
+      }
+      directories_.push_back(GetFileDirectory(data_directory, id));
+      proto::HistoryRecord history;
+      ReadRecordFile(file_system_, GetHistoryRecordPath(data_directory, id),
+                     history)
+          .IgnoreError();
+      AdoptDescription(history);
+    }
+    return absl::OkStatus();
+  }
+
+  void AdoptDescription(const auto& other) {
+    if (record_.settings().dimension() != 0) return;
+    record_.set_collection_name(other.collection_name());
+    *record_.mutable_settings() = other.settings();
+  }
+
+  // Returns a snapshot at index 0 if the entry has no log entries.
+  absl::StatusOr<Snapshot> ReplayLog() {
+    SIVF_ASSIGN_OR_RETURN(
+        const replication::StoredLog stored,
+        replication::LogFiles(file_system_, log_directory_, /*file_bytes=*/0)
+            .Load({}, /*is_read_only=*/true));
+    const replication::EntryLog& log = stored.log;
+    std::unique_ptr<CollectionState> state;
+    if (stored.checkpoint) {
+      SIVF_ASSIGN_OR_RETURN(
+          state, CollectionState::RestoreCheckpoint(log.GetBase().index,
+                                                    stored.checkpoint->data));
+    } else if (record_.settings().dimension() != 0) {
+      state = std::make_unique<CollectionState>(record_.settings());
+    } else {
+      return absl::DataLossError(
+          "the entry lacks the collection's settings; add the --data-dir of "
+          "another node");
+    }
+    std::string fragments;
+    for (LogIndex index = log.GetBase().index + 1; index <= log.GetLastIndex();
+         ++index) {
+      std::string buffer;
+      const auto command =
+          ParseMessage<proto::Command>(replication::AssemblePayload(
+              *log.GetEntry(index), fragments, buffer));
+      // The nodes have rejected the same commands.
+      state->ApplyCommand(index, command.value_or(proto::Command()))
+          .IgnoreError();
+    }
+    if (log.GetLastIndex() == 0) {
+      missing_.emplace_back(
+          "the log, so deleted rows may reappear, and only the segments of "
+          "this entry are included");
+    } else if (!stored.state.is_complete()) {
+      missing_.push_back(
+          absl::StrFormat("any writes after snapshot_version %d, because the "
+                          "log was corrupt or still being recovered",
+                          log.GetLastIndex()));
+    }
+    return state->GetSnapshot();
+  }
+
+  // Returns the first intact copy of `reference`.
+  absl::StatusOr<std::unique_ptr<File>> OpenIntactFile(
+      const proto::FileReference& reference) const {
+    const std::string name = GetFileKey(reference).GetFileName();
+    absl::Status status =
+        absl::NotFoundError(absl::StrFormat("no directory has %s", name));
+    for (const Path& directory : directories_) {
+      auto file =
+          file_system_.OpenFile(directory / name, FileSystem::OpenMode::kRead);
+      if (absl::IsNotFound(file.status())) continue;
+      const auto mapping = file.ok() ? (*file)->Map() : file.status();
+      if (mapping.ok()) (*mapping)->Prefetch((*mapping)->GetBytes());
+      status = mapping.ok()
+                   ? CheckFileChecksum(reference,
+                                       ComputeCrc32c((*mapping)->GetBytes()))
+                   : mapping.status();
+      if (status.ok()) return file;
+    }
+    return status;
+  }
+
+  absl::StatusOr<std::string> ReadIntactFile(
+      const proto::FileReference& reference) const {
+    SIVF_ASSIGN_OR_RETURN(const auto file, OpenIntactFile(reference));
+    std::string contents(reference.byte_count(), '\0');
+    SIVF_RETURN_IF_ERROR(file->ReadAt(0, contents));
+    return contents;
+  }
+
+  absl::StatusOr<LiveSegment> OpenSegment(const proto::SegmentInfo& info,
+                                          size_t dimension) const {
+    LiveSegment live{.info = &info};
+    SIVF_ASSIGN_OR_RETURN(const auto file, OpenIntactFile(info.file()));
+    SIVF_ASSIGN_OR_RETURN(
+        live.segment, Segment::OpenWithoutModel(*file, dimension,
+                                                GetChecksumSeed(info.file())));
+    if (!info.has_delete_bitmap()) return live;
+    SIVF_ASSIGN_OR_RETURN(const std::string bytes,
+                          ReadIntactFile(info.delete_bitmap()));
+    SIVF_ASSIGN_OR_RETURN(DeleteBitmap bitmap,
+                          DeleteBitmap::Parse(bytes, info.row_count()));
+    live.bitmap = std::make_shared<const DeleteBitmap>(std::move(bitmap));
+    return live;
+  }
+
+  absl::Status VisitSnapshotRows(const Snapshot& snapshot,
+                                 const RowVisitor& visit) {
+    snapshot.tail.VisitRowsWithAttributes(
+        [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
+            std::string_view attributes) { visit(id, vector, attributes); });
+    for (const proto::SegmentInfo& info : snapshot.manifest->segments()) {
+      const absl::StatusOr<LiveSegment> live =
+          OpenSegment(info, snapshot.manifest->settings().dimension());
+      if (live.ok()) {
+        SIVF_RETURN_IF_ERROR(VisitLiveRows(*live, snapshot.changes, visit));
+        continue;
+      }
+      missing_.push_back(absl::StrFormat(
+          "segment %d with up to %d rows and IDs from %d to %d, which %s held "
+          "(%s)",
+          info.segment_id(), info.row_count() - info.deleted_row_count(),
+          info.min_row_id(), info.max_row_id(),
+          absl::StrJoin(info.node_ids(), " and "), GetMessage(live.status())));
+    }
+    return absl::OkStatus();
+  }
+
+  // The segment with the later owner has the newer row of an ID.
+  absl::Status VisitUnlistedRows(const RowVisitor& visit) {
+    const Path& directory = directories_.front();
+    SIVF_ASSIGN_OR_RETURN(const auto names,
+                          file_system_.ListDirectory(directory));
+    std::vector<FileKey> keys;
+    for (const std::string& name : names) {
+      const std::optional<FileKey> key = FileKey::ParseFileName(name);
+      if (key && key->kind == proto::FileReference::SEGMENT) {
+        keys.push_back(*key);
+      }
+    }
+    std::ranges::stable_sort(keys, std::greater(), &FileKey::owner_id);
+    absl::flat_hash_set<RowId> visited_ids;
+    const auto visit_new_row = [&](RowId id, std::span<const float> vector,
+                                   std::string_view attributes) {
+      if (visited_ids.insert(id).second) visit(id, vector, attributes);
+    };
+    const auto visit_file = [&](FileKey key) -> absl::Status {
+      SIVF_ASSIGN_OR_RETURN(const auto file,
+                            file_system_.OpenFile(directory / key.GetFileName(),
+                                                  FileSystem::OpenMode::kRead));
+      LiveSegment live{.info = &proto::SegmentInfo::default_instance()};
+      SIVF_ASSIGN_OR_RETURN(
+          live.segment,
+          Segment::OpenWithoutModel(*file, record_.settings().dimension(),
+                                    key.GetChecksumSeed()));
+      return VisitLiveRows(live, {}, visit_new_row);
+    };
+    for (const FileKey& key : keys) {
+      if (const absl::Status status = visit_file(key); !status.ok()) {
+        missing_.push_back(absl::StrFormat("rows of %s (%s)", key.GetFileName(),
+                                           GetMessage(status)));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+  absl::StatusOr<uint64_t> WriteRows(const Snapshot& snapshot,
+                                     BackupWriter& writer) {
+    PartWriter rows(writer, kBackupRows,
+                    snapshot.manifest->settings().dimension());
+    const RowVisitor append = std::bind_front(&PartWriter::AppendRow, &rows);
+    SIVF_RETURN_IF_ERROR(snapshot.index == 0
+                             ? VisitUnlistedRows(append)
+                             : VisitSnapshotRows(snapshot, append));
+    return rows.Finish();
+  }
+
+  // Returns the trained_row_count of the model, or 0 without one.
+  absl::StatusOr<uint64_t> WriteCentroids(const proto::Manifest& manifest,
+                                          BackupWriter& writer) {
+    const proto::ModelInfo* info =
+        FindModel(manifest, manifest.current_fingerprint());
+    if (info == nullptr) return 0;
+    const absl::StatusOr<std::string> bytes = ReadIntactFile(info->file());
+    const auto model = bytes.ok()
+                           ? RoutingModel::Parse(*bytes, info->fingerprint())
+                           : bytes.status();
+    if (!model.ok()) {
+      missing_.push_back(absl::StrFormat("the routing model (%s)",
+                                         GetMessage(model.status())));
+      return 0;
+    }
+    PartWriter centroids(writer, kBackupCentroids, (*model)->GetDimension());
+    for (size_t list = 0; list < (*model)->GetListCount(); ++list) {
+      centroids.AppendRow(0, (*model)->GetCentroids().GetRow(list), "");
+    }
+    SIVF_RETURN_IF_ERROR(centroids.Finish().status());
+    return info->trained_row_count();
+  }
+
+  FileSystem& file_system_;
+  const ExportSettings& settings_;
+  proto::QuarantineRecord record_;
+  Path log_directory_;
+  std::vector<Path> directories_;  // Of files; the first is the entry's.
+  std::vector<std::string> missing_;
+};
+
+}  // namespace
+
+absl::StatusOr<ExportSummary> ExportQuarantineEntry(
+    FileSystem& file_system, const ExportSettings& settings) {
+  return Exporter(file_system, settings).Run();
+}
+
+}  // namespace sivf

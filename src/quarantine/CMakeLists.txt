@@ -1,0 +1,1 @@
+sivf_add_module(quarantine DEPENDS sivf_cluster TEST_DEPENDS sivf_simulation)
