@@ -9,6 +9,7 @@
 #include "absl/strings/escaping.h"
 #include "api/access_control.h"
 #include "api/http/json_decoder.h"
+#include "base/quoted_text.h"
 #include "cluster/key_file.h"
 
 namespace sivf {
@@ -47,6 +48,20 @@ template <typename T>
 T GetValidOptionValue(absl::StatusOr<T> value) {
   if (value.ok()) return *std::move(value);
   throw CLI::ValidationError(std::string(GetMessage(value.status())));
+}
+
+// Returns an error message if the first of several components of `path` ends
+// with a colon, as in s3://bucket, dbfs:/backups and host:/backups.
+std::string CheckPathIsLocal(const std::string& path) {
+  const size_t slash = path.find('/');
+  if (slash == 0 || slash == std::string::npos || path[slash - 1] != ':') {
+    return "";
+  }
+  return absl::StrFormat(
+      "%s is a URL, expected a local path; mount or copy the storage, or give "
+      "a "
+      "local path of that name as an absolute one",
+      QuoteText(path));
 }
 
 // No option takes the key itself, because all users can read a command line.
@@ -112,6 +127,20 @@ void AddSecurityOptions(CLI::App& command, SecurityOptions& options) {
       ->type_name("DIRECTORY");
   command.add_flag("--insecure", options.is_insecure,
                    "Permit listening beyond loopback without credentials");
+}
+
+void RefuseUrlsAsPaths(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    for (const std::string& name :
+         {option->get_name(), option->get_type_name()}) {
+      if (name == "FILE" || name == "DIRECTORY")
+        option->check(CheckPathIsLocal);
+    }
+  }
+  // Includes the option groups.
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
+    RefuseUrlsAsPaths(*subcommand);
+  }
 }
 
 absl::Status ValidateUtf8(std::string_view name, const std::string& value) {

@@ -35,6 +35,10 @@ void AddCollectionOption(CLI::App& command, std::string& name);
 // Adds --credentials-dir and --insecure to a subcommand that listens.
 void AddSecurityOptions(CLI::App& command, SecurityOptions& options);
 
+// Makes each option of `command` and its subcommands whose name or type name is
+// FILE or DIRECTORY refuse a URL, which would otherwise name a local path.
+void RefuseUrlsAsPaths(CLI::App& command);
+
 // Returns InvalidArgument unless `value`, of the option `name`, is UTF-8, which
 // protobuf requires of a string that it parses.
 absl::Status ValidateUtf8(std::string_view name, const std::string& value);

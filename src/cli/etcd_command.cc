@@ -84,6 +84,7 @@ void AddEtcdCommand(CLI::App& app) {
   command.add_option("--name", options->name, "This member's name")->required();
   command
       .add_option("--data-dir", process.data_directory, "This member's files")
+      ->type_name("DIRECTORY")
       ->required();
   command
       .add_option("--members", options->members,

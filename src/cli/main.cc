@@ -119,6 +119,7 @@ int main(int argc, char** argv) {
   sivf::AddQuarantineCommand(app);
   sivf::AddBenchCommand(app);
   sivf::AddGenerateCommand(app);
+  sivf::RefuseUrlsAsPaths(app);
 
   try {
     app.parse(argc, argv);

@@ -196,8 +196,10 @@ void AddQueryOptions(CLI::App& command, SearchArguments& arguments) {
   source.require_option(1);
   source.add_option("--vector", arguments.vector_text,
                     "Components, separated by commas or spaces");
-  CLI::Option* file = source.add_option("--file", arguments.query_path,
-                                        "Vector file in any format of import");
+  CLI::Option* file = source
+                          .add_option("--file", arguments.query_path,
+                                      "Vector file in any format of import")
+                          ->type_name("FILE");
   AddIntegerOption(command, "--row", arguments.first_row, 0,
                    std::numeric_limits<uint64_t>::max(),
                    "Row of --file to search for (default: 0)")

@@ -54,6 +54,7 @@ void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
         return id.empty() ? "expected a non-empty name" : "";
       });
   command.add_option("--data-dir", server.data_directory, "This node's files")
+      ->type_name("DIRECTORY")
       ->required();
   command
       .add_option("--etcd-endpoints", server.etcd_endpoints,
@@ -88,8 +89,8 @@ void AddApiCertificateOptions(CLI::App& command, TlsFiles& files) {
   CLI::Option* const private_key =
       command.add_option("--api-private-key", files.private_key,
                          "PEM file with the key of --api-certificate");
-  certificate->needs(private_key);
-  private_key->needs(certificate);
+  certificate->type_name("FILE")->needs(private_key);
+  private_key->type_name("FILE")->needs(certificate);
 }
 
 void AddTuningOptions(CLI::App& command, ServeOptions& options) {
@@ -164,7 +165,8 @@ void AddServeCommand(CLI::App& app) {
       *app.add_subcommand("serve", "Run one node in the foreground");
   command.option_defaults()->always_capture_default();
   // CLI11 reads configuration files only in the top-level command.
-  app.set_config("--config", "", "TOML file with a [serve] table of options");
+  app.set_config("--config", "", "TOML file with a [serve] table of options")
+      ->type_name("FILE");
   // By default CLI11 ignores a misspelled option in the file.
   app.allow_config_extras(CLI::config_extras_mode::error);
   command.fallthrough();

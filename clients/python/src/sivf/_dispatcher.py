@@ -20,6 +20,7 @@ from urllib.parse import urlsplit
 
 import orjson
 
+from sivf._validation import convert_path
 from sivf.errors import (
     ConnectionFailedError,
     InvalidArgumentError,
@@ -217,7 +218,7 @@ class Dispatcher:
 def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:
     path = ca_file or os.environ.get("SIVF_CA_FILE") or None
     try:
-        return ssl.create_default_context(cafile=path)
+        return ssl.create_default_context(cafile=path and convert_path(path))
     except OSError as error:
         raise InvalidArgumentError(f"cannot load the CA file {path}: {error}") from None
 

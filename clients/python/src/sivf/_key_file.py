@@ -3,12 +3,13 @@
 import re
 from pathlib import Path
 
+from sivf._validation import convert_path
 from sivf.errors import InvalidArgumentError
 
 
 def read_api_key(path: Path) -> str:
     """Raises InvalidArgumentError, which quotes no key, unless the file has exactly one."""
-    text = path.read_text("utf-8-sig", errors="replace")
+    text = convert_path(path).read_text("utf-8-sig", errors="replace")
     keys = re.sub(r"(?<!\S)#.*", "", text).split()
     if len(keys) != 1:
         raise InvalidArgumentError(f"{path} contains {len(keys)} API keys, expected 1")

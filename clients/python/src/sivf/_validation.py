@@ -5,8 +5,10 @@ Each function raises InvalidArgumentError. `first_row` is the index that message
 
 import contextlib
 import math
+import os
 import re
 from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -45,6 +47,17 @@ def make_collection_path(name: str) -> str:
     if not re.fullmatch(pattern, name):
         raise InvalidArgumentError(f"the collection name {name!r} does not match {pattern}")
     return f"/v1/collections/{name}"
+
+
+def convert_path(path: str | os.PathLike[str]) -> Path:
+    """Refuses a URL, also after `Path` has shortened s3://bucket to s3:/bucket."""
+    text = os.fspath(path)
+    if re.match(r"[^/]*:/", text) and not os.path.splitdrive(text)[0]:
+        raise InvalidArgumentError(
+            f"{text!r} is a URL, expected a local path; mount or copy the storage, or give a local"
+            " path of that name as an absolute one"
+        )
+    return Path(text)
 
 
 def convert_positive_number(name: str, value: Any) -> float:

@@ -17,7 +17,7 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from sivf._containers import list_values
-from sivf._validation import MAX_ID, convert_vectors
+from sivf._validation import MAX_ID, convert_path, convert_vectors
 from sivf.errors import InvalidArgumentError
 from sivf.importer.attribute_columns import (
     check_inferred_type,
@@ -435,7 +435,7 @@ def _find_id_column(shards: list[Shard]) -> str | None:
 def _list_paths(paths: Paths) -> list[Path]:
     if isinstance(paths, set | frozenset):
         raise InvalidArgumentError("the paths are a set, which has no order; expected a sequence")
-    return list(map(Path, [paths] if isinstance(paths, str | os.PathLike) else paths))
+    return list(map(convert_path, [paths] if isinstance(paths, str | os.PathLike) else paths))
 
 
 def _open_shards(

@@ -16,7 +16,7 @@ import orjson
 
 from sivf._encoding import encode_fields, encode_import_part, encode_json
 from sivf._operations import wait_for_job
-from sivf._validation import check_attributes, check_vectors, make_collection_path
+from sivf._validation import check_attributes, check_vectors, convert_path, make_collection_path
 from sivf.client import Client
 from sivf.errors import InvalidArgumentError, NotFoundError, SivfError
 from sivf.importer.dataset import Dataset
@@ -55,6 +55,10 @@ class ImportOptions:
     # Records the upload, so that an equal call resumes it. Deleted once the job has ended.
     state_file: Path | None = None
     report_progress: Callable[[Progress], None] = lambda progress: None
+
+    def __post_init__(self) -> None:
+        if self.state_file is not None:
+            convert_path(self.state_file)
 
 
 @dataclass
