@@ -95,6 +95,9 @@ std::string FormatCollectionState(const json::value& collection) {
     problems.push_back(absl::StrFormat("%d segments under-replicated",
                                        under_replicated_count));
   }
+  if (GetBoolField(GetField(collection, "description"), "restoring")) {
+    problems.emplace_back("refuses reads until its restore is published");
+  }
   if (GetField(collection, "description").is_object()) {
     return problems.empty() ? "ready" : absl::StrJoin(problems, "; ");
   }

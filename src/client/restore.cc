@@ -37,12 +37,17 @@ std::string MakeRestoreToken(const OpenedBackup& backup) {
 }
 
 // Returns whether the collection exists, or an error if it has rows or a model.
+// Sets `is_restoring` unless it is null.
 absl::StatusOr<bool> CheckUnused(const ClusterEndpoints& endpoints,
-                                 const std::string& collection_path) {
+                                 const std::string& collection_path,
+                                 bool* is_restoring = nullptr) {
   const absl::StatusOr<json::value> collection =
       CallCluster(endpoints, {"GET", collection_path}, kCollectionCallTimeout);
   if (absl::IsNotFound(collection.status())) return false;
   SIVF_RETURN_IF_ERROR(collection.status());
+  if (is_restoring != nullptr) {
+    *is_restoring = GetBoolField(*collection, "restoring");
+  }
   const uint64_t row_count = GetCountField(*collection, "row_count");
   if (row_count == 0 && GetCountField(*collection, "model_list_count") == 0) {
     return true;
@@ -119,8 +124,8 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
   }
   const json::object body = GetSettings(backup, settings.replication_factor);
   json::object request = body;
-  // If this attempt gets no job, the token keeps a repetition from undoing the
-  // writes since the creation.
+  // With the token, the collection refuses reads from its creation, and all its
+  // writes rank above this restore and its repetitions.
   if (!has_existed && (centroids.GetRowCount() > 0 || rows.GetRowCount() > 0)) {
     request["restore_token"] = MakeRestoreToken(backup);
   }
@@ -143,7 +148,9 @@ absl::StatusOr<BackupSummary> RestoreCollection(
                         MakeCollectionPath(name));
   // The server accepts a used collection only if its rows were written since a
   // failed attempt of this restore.
-  const absl::StatusOr<bool> lookup = CheckUnused(endpoints, collection_path);
+  bool was_restoring = false;
+  const absl::StatusOr<bool> lookup =
+      CheckUnused(endpoints, collection_path, &was_restoring);
   if (!absl::IsAlreadyExists(lookup.status())) {
     SIVF_RETURN_IF_ERROR(lookup.status());
   }
@@ -199,6 +206,16 @@ absl::StatusOr<BackupSummary> RestoreCollection(
     CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id},
                 kCollectionCallTimeout)
         .IgnoreError();
+    // A backup without rows is restored now. A collection with other settings
+    // was never this restore's target.
+    if (readers.ok() ||
+        (absl::IsAlreadyExists(readers.status()) && !was_restoring)) {
+      SIVF_RETURN_IF_ERROR(
+          CallCluster(endpoints,
+                      {"PATCH", collection_path, R"({"restoring": false})"},
+                      kCollectionCallTimeout)
+              .status());
+    }
   }
   SIVF_RETURN_IF_ERROR(readers.status());
   return BackupSummary{name,

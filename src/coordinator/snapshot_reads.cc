@@ -154,6 +154,7 @@ Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
       .snapshot_version = scope.snapshot.index,
       .max_list_row_count = std::ranges::max(list_row_counts),
       .default_probe_count = manifest.calibration().probe_count()};
+  description.is_restoring = manifest.is_restoring();
   if (const auto* model = FindModel(manifest, manifest.current_fingerprint())) {
     description.model_list_count = model->list_count();
   }

@@ -74,10 +74,12 @@ absl::Status SetMissFactor(const proto::SetMissFactor& command,
 
 }  // namespace
 
-CollectionState::CollectionState(const proto::CollectionSettings& settings) {
+CollectionState::CollectionState(const proto::CollectionSettings& settings,
+                                 const std::string& restore_token) {
   auto manifest = std::make_shared<proto::Manifest>();
   *manifest->mutable_settings() = settings;
-  manifest_ = std::move(manifest);
+  if (!restore_token.empty()) StartRestoring(restore_token, *manifest);
+  SetManifest(std::move(manifest));
   tail_ = CreateTail();
 }
 
@@ -242,6 +244,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
               manifest.restart_index()) {
         return absl::AbortedError(
             "a node was drained or restarted during this request");
+      }
+      if (command.update_settings().abandons_restore()) {
+        manifest.set_is_restoring(false);
       }
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());

@@ -21,7 +21,9 @@ class CollectionState {
  public:
   using CheckpointSerializer = std::function<absl::StatusOr<std::string>()>;
 
-  explicit CollectionState(const proto::CollectionSettings& settings);
+  // Unless `restore_token` is empty, that restore has created the collection.
+  explicit CollectionState(const proto::CollectionSettings& settings,
+                           const std::string& restore_token = "");
 
   // The inverse of CaptureCheckpoint. Returns DataLoss for malformed `bytes`.
   static absl::StatusOr<std::unique_ptr<CollectionState>> RestoreCheckpoint(

@@ -59,6 +59,24 @@ void FailExclusiveImports(const proto::Job& published, LogIndex index,
   }
 }
 
+bool HasUnpublishedRestore(const proto::Manifest& manifest) {
+  return std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
+    return job.has_import_record() && !job.restore_token().empty();
+  });
+}
+
+proto::Job MakePlaceholder(const std::string& restore_token, LogIndex index) {
+  proto::Job placeholder;
+  placeholder.set_job_id(index);
+  placeholder.set_update_index(index);
+  placeholder.set_kind(proto::Job::IMPORT);
+  placeholder.set_state(proto::Job::UPLOADING);
+  placeholder.set_is_exclusive(true);
+  placeholder.set_is_placeholder(true);
+  placeholder.set_restore_token(restore_token);
+  return placeholder;
+}
+
 // Returns the index in `record` of the file that `command` only gives new
 // holders, or nothing if `command` appends files.
 std::optional<int> FindMovedFile(const proto::ImportRecord& record,
@@ -154,6 +172,16 @@ const proto::Job* FindRestore(const proto::Manifest& manifest,
   return nullptr;
 }
 
+void StartRestoring(const std::string& restore_token,
+                    proto::Manifest& manifest) {
+  // The first entry of a log is its own, so no other job has this ID.
+  constexpr LogIndex kFirstIndex = 1;
+  proto::Job& job = *manifest.add_jobs();
+  job = MakePlaceholder(restore_token, kFirstIndex);
+  job.mutable_import_record()->set_spilled_index(kFirstIndex);
+  manifest.set_is_restoring(true);
+}
+
 absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest) {
@@ -194,6 +222,10 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   job.set_replaces_no_rows(command.job().replaces_no_rows());
   job.set_restore_token(restore_token);
   job.set_rank_index(rank_index);
+  if (command.starts_restoring()) {
+    job.set_has_started_restoring(!manifest.is_restoring());
+    manifest.set_is_restoring(true);
+  }
   if (record.has_value()) *job.mutable_import_record() = *std::move(record);
   return absl::OkStatus();
 }
@@ -203,20 +235,20 @@ absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
   const proto::Job* job = FindJob(manifest, command.job_id());
   if (job == nullptr || job->restore_token().empty() ||
       !job->has_import_record() || job->is_placeholder() ||
-      command.error_code() == 0 ||
-      command.error_code() ==
-          static_cast<int>(absl::StatusCode::kAlreadyExists)) {
+      command.error_code() == 0) {
     return FinishJob(command, index, manifest);
   }
-  proto::Job placeholder;
-  placeholder.set_job_id(index);
-  placeholder.set_update_index(index);
-  placeholder.set_kind(proto::Job::IMPORT);
-  placeholder.set_state(proto::Job::UPLOADING);
-  placeholder.set_is_exclusive(true);
-  placeholder.set_is_placeholder(true);
+  if (command.error_code() ==
+      static_cast<int>(absl::StatusCode::kAlreadyExists)) {
+    const bool has_started_restoring = job->has_started_restoring();
+    SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));
+    if (has_started_restoring && !HasUnpublishedRestore(manifest)) {
+      manifest.set_is_restoring(false);
+    }
+    return absl::OkStatus();
+  }
+  proto::Job placeholder = MakePlaceholder(job->restore_token(), index);
   placeholder.set_rank_index(GetRankIndex(*job));
-  placeholder.set_restore_token(job->restore_token());
   *placeholder.mutable_import_record() = job->import_record();
   SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));
   *manifest.add_jobs() = std::move(placeholder);
@@ -230,6 +262,7 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
     return absl::OkStatus();
   }
   FailExclusiveImports(*job, index, manifest);
+  if (!HasUnpublishedRestore(manifest)) manifest.set_is_restoring(false);
   for (const LogIndex job_id : ListEarlierImports(manifest, command.job_id())) {
     const auto extension = std::ranges::find(
         command.earlier_imports(), job_id, &proto::ExtendImportRecord::job_id);

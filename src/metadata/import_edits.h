@@ -39,6 +39,11 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
 const proto::Job* FindRestore(const proto::Manifest& manifest,
                               const std::string& restore_token);
 
+// Edits the initial manifest of a collection that a restore creates. Its
+// placeholder lets every write rank above that restore.
+void StartRestoring(const std::string& restore_token,
+                    proto::Manifest& manifest);
+
 // Submits the job of `command`. A restore fails an unpublished attempt with the
 // same token and continues its record, or returns Aborted if that attempt is
 // neither a placeholder nor `rank_job_id`. Without one, it returns
@@ -49,12 +54,14 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
 
 // Finishes the job of `command`. The record of an unpublished restore moves to
 // a placeholder job, which expires like any abandoned upload. That of one
-// which fails with AlreadyExists does not, since it lacks a conflicting write.
+// which fails with AlreadyExists does not, since it lacks a conflicting write;
+// such a refusal also undoes the job's change of `is_restoring`.
 absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
                                     LogIndex index, proto::Manifest& manifest);
 
 // If `command` publishes an import, fails the exclusive imports that conflict
-// with it, and adds its IDs to the records of the earlier imports.
+// with it, and adds its IDs to the records of the earlier imports. Clears
+// `is_restoring` unless a restore remains unpublished.
 absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                                    LogIndex index, proto::Manifest& manifest);
 

@@ -305,13 +305,19 @@ absl::StatusOr<proto::CollectionSettings> DecodeCreateRequest(
 
 absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
   SettingsUpdate update;
+  std::optional<bool> is_restoring;
   SIVF_RETURN_IF_ERROR(DecodeWithIdentity(
       body,
       {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
        {"layout", MakeLayoutDecoder(update.layout)},
+       {"restoring", MakeBoolDecoder(is_restoring)},
        MakeTargetRecallField(update.target_recall),
        MakeReplicationFactorField(update.replication_factor)},
       update.identity));
+  if (is_restoring.value_or(false)) {
+    return absl::InvalidArgumentError("restoring is true, expected false");
+  }
+  update.abandons_restore = is_restoring.has_value();
   return update;
 }
 

@@ -408,6 +408,7 @@ std::string EncodeCollection(const CollectionDescription& collection) {
        {"max_list_row_count", collection.max_list_row_count},
        {"model_list_count", ConvertZeroToNull(collection.model_list_count)},
        {"default_nprobe", ConvertZeroToNull(collection.default_probe_count)},
+       {"restoring", collection.is_restoring},
        {"measured_recall", ConvertMeasuredRecall(collection.recall)},
        {"segments", ConvertArray(collection.segments, ConvertSegment)}});
   return json::serialize(object);

@@ -214,7 +214,10 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
   const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
     absl::StatusOr<proto::CatalogEntry> planned =
         PlanCollection(name, settings, view);
-    if (planned.ok()) planned->set_restore_token(restore_token);
+    if (planned.ok()) {
+      planned->set_restore_token(restore_token);
+      planned->set_starts_restoring(!restore_token.empty());
+    }
     return planned;
   };
   // A repeated request succeeds although the cluster may have shrunk since.
@@ -267,12 +270,14 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
       co_await CallWithCollection(
           name, deadline, [&](const CollectionPointer& collection) {
             return ReadFreshSnapshot(
-                fanout_, *collection, deadline, [&](const ReadScope& scope) {
+                fanout_, *collection, deadline,
+                [&](const ReadScope& scope) {
                   log_node_ids =
                       collection->GetLog().GetStatus().replica_node_ids;
                   recall = recall_sampler_.GetMeasuredRecall(scope.snapshot);
                   return DescribeSnapshot(search_context_, scope);
-                });
+                },
+                ReadKind::kMetadata);
           }));
   description.name = std::move(name);
   description.log_node_ids = std::move(log_node_ids);
@@ -288,6 +293,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
   if (update.auto_compaction) {
     settings.set_auto_compaction(*update.auto_compaction);
   }
+  settings.set_abandons_restore(update.abandons_restore);
   if (update.layout) settings.set_layout(*update.layout);
   if (update.target_recall) settings.set_target_recall(*update.target_recall);
   absl::Status status = absl::AbortedError("the request has timed out");

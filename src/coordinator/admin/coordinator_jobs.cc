@@ -160,6 +160,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   submit.mutable_job()->set_is_exclusive(is_exclusive);
   submit.mutable_job()->set_upload_timeout_ms(conditions.idle_timeout_ms);
   submit.mutable_job()->set_restore_token(conditions.restore_token);
+  submit.set_starts_restoring(!conditions.restore_token.empty());
   submit.mutable_job()->set_replaces_no_rows(conditions.requires_unwritten);
   std::optional<CollectionId> rank_collection_id;
   if (!conditions.rank_job_id.empty()) {

@@ -59,7 +59,8 @@ Service::Result<RecallTrials> Coordinator::MeasureCalibrationTrials(
       fanout_, *collection, context_.loop.GetTime() + kMaxSearchTimeout,
       [&](const ReadScope& scope) {
         return RunCalibrationTrials(search_context_, scope, queries);
-      });
+      },
+      ReadKind::kMetadata);
 }
 
 Task<> Coordinator::MonitorDiskSpace() {
