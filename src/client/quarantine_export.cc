@@ -295,7 +295,7 @@ class Exporter {
         keys.push_back(*key);
       }
     }
-    std::ranges::stable_sort(keys, std::greater(), &FileKey::owner_id);
+    std::ranges::sort(keys, std::greater(), &FileKey::owner_id);
     absl::flat_hash_set<RowId> visited_ids;
     const auto visit_new_row = [&](RowId id, std::span<const float> vector,
                                    std::string_view attributes) {

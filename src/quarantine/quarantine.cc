@@ -119,8 +119,8 @@ absl::StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
     }
     entries.push_back(std::move(entry));
   }
-  std::ranges::stable_sort(entries, {}, [](const QuarantineEntry& entry) {
-    return entry.record.creation_time_s();
+  std::ranges::sort(entries, {}, [](const QuarantineEntry& entry) {
+    return std::pair(entry.record.creation_time_s(), entry.name);
   });
   return entries;
 }
