@@ -14,6 +14,7 @@ import numpy as np
 import pytest
 
 from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
+from support.backups import SCHEMA, generate_rows, read_backup_rows
 from support.client import BRUTE_FORCE, Collection, encode_rows
 from support.cluster import BINARY, COMMAND_TIMEOUT_S, Cluster, run_sivf
 from support.http_proxy import HttpProxy
@@ -21,13 +22,13 @@ from support.oracle import generate_vectors
 from support.waiting import wait_until
 from support.workload import (
     DIMENSION,
+    assert_error,
     get_fingerprints,
     import_vectors,
     repeat_concurrently,
     run_client_command,
 )
 
-SCHEMA = {"name": "keyword", "price": "float", "stock": "integer", "active": "bool"}
 SETTING_NAMES = ["dimension", "metric", "replication_factor", "attributes", "list_count"]
 SETTING_NAMES += ["segment_rows", "auto_compaction", "layout", "target_recall"]
 SOURCE_SETTINGS = {"segment_rows": 1000, "auto_compaction": False, "target_recall": 0.97}
@@ -35,17 +36,6 @@ EXTREME_VECTOR = np.array([-0.0, 1e-45, 1e18, -1e-38, 1 / 3, 0, 1, 2], np.float3
 EXTREME_ATTRIBUTES = {"name": '\0"\\é\U0001f45c', "price": 5e-324, "stock": -(2**63)}
 # Many more files than a client requests at a time.
 SMALL_FILES = ["--file-rows", 100]
-
-
-def generate_rows(ids, seed: int):
-    random = np.random.default_rng(seed)
-    attributes = [
-        {"name": f"n{row_id % 7}", "price": random.random(), "stock": seed, "active": True}
-        if row_id % 5
-        else {}
-        for row_id in ids
-    ]
-    return ids, generate_vectors(len(ids), DIMENSION, seed), attributes
 
 
 def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
@@ -58,22 +48,6 @@ def populate_mirror(collection: Collection, **settings) -> MirroredCollection:
     mirror.upsert(*generate_rows(range(3900, 4150), seed=3))
     mirror.upsert([2**64 - 1], EXTREME_VECTOR[None], [EXTREME_ATTRIBUTES])
     return mirror
-
-
-def read_backup_rows(directory: Path) -> dict:
-    """Reads a backup as docs/backup.md specifies it, in the form of `get_row_bits`."""
-    subprocess.run(["sha256sum", "--check", "--quiet", "SHA256SUMS"], cwd=directory, check=True)
-    manifest = json.loads((directory / "backup.json").read_text())
-    rows = []
-    for index in range(len(manifest["rows"])):
-        with open(directory / f"rows-{index:06}.bin", "rb") as file:
-            count, dimension = np.frombuffer(file.read(8), "<u4").tolist()
-            vectors = [file.read(4 * dimension) for _ in range(count)]
-            ids = np.frombuffer(file.read(8 * count), "<u8").tolist()
-            attributes = json.loads(file.read() or "null") or [{}] * count
-        rows += zip(ids, zip(vectors, attributes, strict=True), strict=True)
-    assert len(rows) == len(dict(rows)) == manifest["row_count"]
-    return dict(rows)
 
 
 def get_settings(collection: Collection) -> dict:
@@ -92,6 +66,20 @@ def search_exactly(collection: Collection, **options) -> list:
 
 def list_segment_files(cluster: Cluster) -> set[Path]:
     return cluster.list_files("n*/files/*/*.segment")
+
+
+def assert_reads_are_refused(collection: Collection) -> None:
+    assert collection.describe()["restoring"]
+    vector = [1] * DIMENSION
+    for action, fields in [
+        ("search", {"vector": vector, "k": 1, "timeout_ms": 60_000}),
+        ("search", {"vector": vector, "k": 1, "timeout_ms": 60_000, "allow_partial": True}),
+        ("search_batch", {"vectors": [vector], "k": 1, "timeout_ms": 60_000}),
+        ("get", {"ids": [1]}),
+        ("recall", {}),
+        ("backups", {}),
+    ]:
+        assert_error(collection.send(action, **fields), 503, "UNAVAILABLE", "is being restored")
 
 
 @pytest.fixture
@@ -335,16 +323,64 @@ def test_stopped_backup_cannot_be_restored_and_its_snapshot_is_released(
     wait_until(lambda: not any(map(Path.exists, pinned_files)), "the release of the files")
 
 
-def test_killed_restore_publishes_nothing_and_can_be_repeated(collection, target, tmp_path):
+@pytest.mark.parametrize("is_created_first", [False, True])
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_stopped_restore_publishes_nothing_serves_no_read_and_can_be_repeated(
+    collection, target, tmp_path, signal_number, is_created_first
+):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path)
+    if is_created_first:
+        target.create(DIMENSION, attributes=SCHEMA, **SOURCE_SETTINGS)
 
     with suspend_command(target, "/parts/0", "restore", tmp_path) as process:
-        process.kill()
+        assert_reads_are_refused(target)
+        process.send_signal(signal_number)
+        process.wait(COMMAND_TIMEOUT_S)
 
     assert target.describe()["row_count"] == 0
+    assert_reads_are_refused(target)
     run_client_command("restore", target, tmp_path)
     assert_stored_rows_equal(target, expected_rows)
+    assert not target.describe()["restoring"]
+
+
+def test_reads_stay_refused_after_a_restart_until_the_restore_is_abandoned(
+    start_cluster, collection, tmp_path
+):
+    populate_mirror(collection)
+    run_client_command("backup", collection, tmp_path / "backup")
+    cluster = start_cluster()
+    target = cluster.get_collection("items")
+    mirror = MirroredCollection(target)
+    with suspend_command(target, "/parts/0", "restore", tmp_path / "backup") as process:
+        mirror.upsert(*generate_rows([6], seed=4))
+        process.kill()
+    cluster.restart(*cluster.node_ids)
+
+    for node_id in cluster.node_ids:
+        assert_reads_are_refused(cluster.get_collection("items", node_id))
+    assert "refuses reads" in run_sivf("status", "--endpoint", target.client.endpoint).stdout
+    response = target.client.send("PATCH", target.path, {"restoring": True})
+    assert_error(response, 400, "INVALID_ARGUMENT", "restoring")
+    assert not target.client.call("PATCH", target.path, {"restoring": False})["restoring"]
+    assert_stored_rows_equal(target, get_row_bits(mirror.rows))
+
+
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_existing_target_serves_after_a_refused_or_empty_restore(
+    collection, target, tmp_path, is_empty
+):
+    collection.create(DIMENSION)
+    if not is_empty:
+        collection.upsert([1], generate_vectors(1, DIMENSION, seed=1))
+    run_client_command("backup", collection, tmp_path)
+    target.create(DIMENSION, metric="l2" if is_empty else "dot")
+
+    result = run_client_command("restore", target, tmp_path, check=False)
+
+    assert (result.returncode == 0) == is_empty
+    assert target.search([1] * DIMENSION, k=1)["hits"] == []
 
 
 @pytest.mark.parametrize("state", ["empty", "untrained", "emptied"])
@@ -525,39 +561,14 @@ def test_damaged_backup_names_the_cause_and_creates_no_collection(collection, ta
         assert target.client.send("GET", target.path).status == 404
 
 
-def test_restore_is_refused_after_a_write_between_its_collection_and_its_job(
-    collection, target, tmp_path
-):
-    populate_mirror(collection)
-    run_client_command("backup", collection, tmp_path)
-
-    def delete_row(method: str, path: str) -> bool:
-        if (method, path) == ("PUT", target.path):
-            target.delete([7])
-        return False
-
-    with HttpProxy(target.client) as proxy:
-        proxy.drops_response = delete_row
-        arguments = ["--endpoint", proxy.endpoint, "--collection", target.name, tmp_path]
-        result = run_sivf("restore", *arguments, check=False)
-
-    assert result.returncode == 1
-    assert "exists with upserts or deletes" in result.stderr
-    assert target.describe()["row_count"] == 0
-
-    # The refused attempt's record lacks the delete, so no repetition may continue it.
-    target.upsert([7], generate_vectors(1, DIMENSION, seed=1))
-    arguments[1] = target.client.endpoint
-    assert "exists with 1 rows" in run_sivf("restore", *arguments, check=False).stderr
-
-
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_repeated_restore_undoes_no_delete_that_preceded_its_first_job(
+def test_writes_between_the_collection_and_the_job_of_a_restore_win(
     collection, target, tmp_path, is_killed
 ):
-    populate_mirror(collection)
+    expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path)
     is_created, is_deleted = threading.Event(), threading.Event()
+    mirror = MirroredCollection(target)
 
     def delay_creation_response(method: str, path: str) -> bool:
         if (method, path) == ("PUT", target.path):
@@ -571,18 +582,20 @@ def test_repeated_restore_undoes_no_delete_that_preceded_its_first_job(
         with subprocess.Popen([BINARY, "restore", *arguments]) as process:
             try:
                 assert is_created.wait(COMMAND_TIMEOUT_S)
+                assert_reads_are_refused(target)
+                mirror.upsert(*generate_rows([6], seed=4))
                 target.delete([7])
                 if is_killed:
                     process.kill()
             finally:
                 is_deleted.set()
-    assert process.returncode != 0
+    assert (process.returncode != 0) == is_killed
+    if is_killed:
+        assert_reads_are_refused(target)
+        run_client_command("restore", target, tmp_path)
 
-    result = run_client_command("restore", target, tmp_path, check=False)
-
-    assert result.returncode == 1
-    assert "exists with upserts or deletes" in result.stderr
-    assert target.describe()["row_count"] == 0
+    del expected_rows[7]
+    assert_stored_rows_equal(target, expected_rows | get_row_bits(mirror.rows))
 
 
 def test_restore_accepts_a_target_whose_rows_were_deleted(collection, target, tmp_path):

@@ -76,7 +76,8 @@ class FileReviewTest : public LogTestFixture {
   bool HasSetFilesAside(size_t node) {
     return std::ranges::any_of(
         cluster_->GetFileSystem(node).SaveImage(), [](const auto& file) {
-          return absl::StrContains(file.first, "/logs/quarantine/") && file.second;
+          return absl::StrContains(file.first, "/logs/quarantine/") &&
+                 file.second;
         });
   }
 

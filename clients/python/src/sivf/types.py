@@ -93,6 +93,7 @@ class CollectionInfo(TypedDict):
     max_list_row_count: int
     model_list_count: int | None
     default_nprobe: int | None
+    restoring: bool
     measured_recall: MeasuredRecall
     segments: list[SegmentInfo]
 

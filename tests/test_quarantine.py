@@ -1,0 +1,288 @@
+"""The files that a node sets aside, and `sivf quarantine`."""
+
+import contextlib
+import json
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+import pytest
+
+from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
+from support.backups import SCHEMA, generate_rows, read_backup_rows
+from support.client import Json
+from support.cluster import Cluster, run_sivf
+from support.disks import mount_tmpfs
+from support.waiting import wait_until
+from support.workload import DIMENSION, get_fingerprints
+
+
+def create_mirror(cluster: Cluster, **settings: object) -> MirroredCollection:
+    """Creates segments with delete bitmaps, later changes of their rows, and a tail."""
+    collection = cluster.get_collection("items")
+    collection.create(
+        DIMENSION, attributes=SCHEMA, segment_rows=1000, auto_compaction=False, **settings
+    )
+    mirror = MirroredCollection(collection)
+    mirror.import_rows(*generate_rows(range(2500), seed=1))
+    mirror.import_rows(*generate_rows(range(900, 1100), seed=2))
+    mirror.delete(range(2000, 2100))
+    mirror.upsert(*generate_rows(range(2400, 2600), seed=3))
+    return mirror
+
+
+def list_entries(cluster: Cluster, node_id: str) -> list[Json]:
+    directory = cluster.get_data_directory(node_id)
+    output = run_sivf("quarantine", "list", "--data-dir", directory, "--json").stdout
+    return json.loads(output)[str(directory)]["quarantine"]
+
+
+def wait_for_entry(cluster: Cluster, node_id: str, has_log: bool = True) -> Json:
+    def find_entry() -> Json | None:
+        entries = list_entries(cluster, node_id)
+        return next((entry for entry in entries if entry["has_log"] == has_log), None)
+
+    return wait_until(find_entry, f"{node_id} has a quarantine entry")
+
+
+def export_entry(cluster: Cluster, node_ids: Iterable[str], entry: Json, *arguments: object):
+    options = [f"--data-dir={cluster.get_data_directory(node_id)}" for node_id in node_ids]
+    return run_sivf("quarantine", "export", *options, entry["name"], *arguments, check=False)
+
+
+def copy_directories(source: Path, target: Path, names: Iterable[str]) -> None:
+    for name in names:
+        shutil.rmtree(target / name, ignore_errors=True)
+        shutil.copytree(source / name, target / name)
+
+
+def read_collection_files(directories: Iterable[Path]) -> dict[str, bytes]:
+    paths = [path for directory in directories for path in directory.iterdir()]
+    return {path.name: path.read_bytes() for path in paths if path.suffix != ".tmp"}
+
+
+def wait_until_segments_are_collected(cluster: Cluster) -> None:
+    segments = cluster.get_collection("items").describe()["segments"]
+    expected_count = sum(len(segment["node_ids"]) for segment in segments)
+    wait_until(
+        lambda: len(cluster.list_files("n*/files/*/*.segment")) == expected_count,
+        "garbage collection",
+    )
+
+
+def test_drop_by_two_directories_of_a_clone_keeps_the_files(start_cluster, tmp_path):
+    cluster = start_cluster()
+    mirror = create_mirror(cluster, replication_factor=3)
+    fingerprints = get_fingerprints(mirror.collection)
+    names = list(cluster.get_processes())
+    # The last write needs n0, whose log would otherwise be allowed to lag.
+    cluster.kill("n2")
+    mirror.delete([5])
+    cluster.kill(*set(names) - {"n2"})
+    copy_directories(cluster.directory, tmp_path / "original", names)
+    cluster.start()
+    mirror.collection.client.call("DELETE", mirror.collection.path)
+    wait_until(lambda: not cluster.list_files("n*/logs/[0-9]*"), "the clone removes the logs")
+    cluster.kill(*names)
+    copy_directories(tmp_path / "original", cluster.directory, set(names) - {"n1", "n2"})
+    expected_files = read_collection_files(cluster.list_files("n0/files/[0-9]*"))
+
+    cluster.start()
+
+    entry = wait_for_entry(cluster, "n0")
+    assert (entry["collection"], entry["cause"]) == ("items", "missed_drop")
+    assert entry["expiry_time"] > entry["creation_time"]
+    wait_until(lambda: not cluster.list_files("n0/[fl]*s/[0-9]*"), "n0 removes the originals")
+    kept_files = read_collection_files(cluster.list_files(f"n0/quarantine/{entry['name']}"))
+    assert {Path(name).suffix for name in expected_files} >= {".segment", ".bitmap", ".model"}
+    assert expected_files.items() <= kept_files.items()
+    endpoint = ["--endpoint", cluster.get_client("n1").endpoint]
+    wait_until(lambda: entry["name"] in run_sivf("status", *endpoint).stdout, "status names it")
+
+    result = export_entry(cluster, ["n0"], entry, tmp_path / "export")
+    assert result.returncode == 0, result.stderr
+    assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
+    run_sivf("restore", *endpoint, tmp_path / "export")
+    assert_stored_rows_equal(mirror.collection, get_row_bits(mirror.rows))
+    assert get_fingerprints(mirror.collection) == fingerprints
+
+    run_sivf("quarantine", "delete", "--data-dir", cluster.directory / "n0", entry["name"])
+    assert not cluster.list_files("n0/quarantine/*") | cluster.list_files("n0/logs/quarantine/*")
+    wait_until(lambda: entry["name"] not in run_sivf("status", *endpoint).stdout, "status omits it")
+
+
+def test_export_names_the_segments_that_it_lacks(start_cluster, tmp_path):
+    cluster = start_cluster()
+    mirror = create_mirror(cluster)
+    segments = mirror.collection.describe()["segments"]
+    node_id = min(set(cluster.node_ids) - set(segments[0]["node_ids"]))
+    other_ids = sorted(set(cluster.node_ids) - {node_id})
+    cluster.kill(other_ids[0])
+    mirror.collection = cluster.get_collection("items", node_id)
+    mirror.delete([5])
+    cluster.start()
+    segments = mirror.collection.describe()["segments"]
+    copy_directories(cluster.directory, tmp_path, [f"{other_ids[0]}/files"])
+    cluster.kill(node_id)
+    cluster.get_client(other_ids[0]).call("DELETE", mirror.collection.path)
+    cluster.start()
+    entry = wait_for_entry(cluster, node_id)
+    lacked_segments = [segment for segment in segments if node_id not in segment["node_ids"]]
+
+    refusal = export_entry(cluster, [node_id], entry, tmp_path / "partial")
+    partial = export_entry(cluster, [node_id], entry, tmp_path / "partial", "--allow-partial")
+    other_directory = f"--data-dir={tmp_path / other_ids[0]}"
+    complete = export_entry(cluster, [node_id], entry, tmp_path / "complete", other_directory)
+
+    assert (refusal.returncode, partial.returncode, complete.returncode) == (1, 0, 0)
+    missing = json.loads((tmp_path / "partial/backup.json").read_text())["missing"]
+    assert len(missing) == len(lacked_segments)
+    for segment, description in zip(lacked_segments, missing, strict=True):
+        assert description.startswith(f"segment {segment['segment_id']} ")
+        assert description in refusal.stderr
+        assert description in partial.stdout
+    partial_rows = read_backup_rows(tmp_path / "partial")
+    expected_rows = get_row_bits(mirror.rows)
+    assert len(partial_rows) == len(expected_rows) - sum(s["row_count"] for s in lacked_segments)
+    assert all(expected_rows[row_id] == row for row_id, row in partial_rows.items())
+    assert read_backup_rows(tmp_path / "complete") == expected_rows
+
+
+def test_drop_that_all_nodes_apply_sets_nothing_aside(start_cluster):
+    cluster = start_cluster(node_count=4)
+    collection = create_mirror(cluster).collection
+    collection.client.call("DELETE", collection.path)
+    for parent in ("logs", "files", "histories"):
+        wait_until(lambda parent=parent: not cluster.list_files(f"n*/{parent}/[0-9]*"), parent)
+    assert not cluster.list_files("n*/quarantine/*")
+
+
+@pytest.mark.parametrize("has_separate_log_disk", [False, True])
+def test_nearly_full_disk_evicts_a_missed_drop(tmp_path, has_separate_log_disk):
+    cluster = Cluster(tmp_path / "cluster")
+    directory = cluster.get_data_directory("n2") / ("logs" if has_separate_log_disk else "")
+    with contextlib.ExitStack() as stack:
+        mount_tmpfs(directory, "64m", stack)
+        stack.enter_context(cluster)
+        collection = create_mirror(cluster, replication_factor=3).collection
+        cluster.kill("n2")
+        collection.client.call("DELETE", collection.path)
+        cluster.start()
+        entry = wait_for_entry(cluster, "n2")
+
+        (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (8 << 20)))
+
+        message = f"removed quarantine entry {entry['name']} (missed_drop), because the disk"
+        wait_until(lambda: message in cluster.read_log("n2"), "n2 evicts the entry")
+        assert list_entries(cluster, "n2") == []
+
+
+def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=5)
+    mirror = create_mirror(cluster)
+    # The next flush must not depend on the holders of these segments.
+    mirror.collection.post("compact")
+    lost_ids = mirror.collection.describe()["log_node_ids"][:2]
+    surviving_ids = sorted(set(cluster.node_ids) - set(lost_ids))
+    survivor = cluster.get_collection("items", surviving_ids[0])
+    mirror.collection = cluster.get_collection("items", lost_ids[0])
+    with cluster.keep_paused(*surviving_ids):
+        wait_until(
+            lambda: sum(n["live"] for n in list_nodes(cluster, lost_ids[0])) == len(lost_ids),
+            "the leases of the paused nodes expire",
+        )
+        mirror.upsert(*generate_rows(range(3000, 3200), seed=4))
+        mirror.collection.client.wait_for_job(
+            mirror.collection.post("compact", wait=False)["job_id"]
+        )
+        mirror.delete(range(3000, 3010))
+        mirror.upsert(*generate_rows(range(3190, 3210), seed=5))
+        cluster.kill(*lost_ids)
+    expected_names = {path.name for path in cluster.list_files(f"{lost_ids[0]}/files/*/*.segment")}
+    expected_states = {node_id: node_id in surviving_ids for node_id in cluster.node_ids}
+    wait_until(
+        lambda: (
+            {n["node_id"]: n["live"] for n in list_nodes(cluster, surviving_ids[0])}
+            == expected_states
+        ),
+        "only the surviving nodes are live",
+    )
+    run_sivf("node", "recover", "--accept-data-loss", "--endpoint", survivor.client.endpoint)
+    assert survivor.get_rows([3100, 3205]) == {}
+
+    cluster.start()
+    wait_until_segments_are_collected(cluster)
+
+    for node_id in lost_ids:
+        entry = wait_for_entry(cluster, node_id)
+        assert (entry["cause"], entry["expiry_time"]) == ("forced_recovery", None)
+        result = export_entry(cluster, cluster.node_ids, entry, tmp_path / node_id)
+        assert result.returncode == 0, result.stderr
+        assert read_backup_rows(tmp_path / node_id) == get_row_bits(mirror.rows)
+    survivor.client.call("DELETE", survivor.path)
+    wait_until(lambda: not cluster.list_files("n*/files/*"), "the nodes apply the drop")
+    kept_paths = cluster.list_files(f"{lost_ids[0]}/quarantine/*/*.segment")
+    assert {path.name for path in kept_paths} >= expected_names
+
+
+def list_nodes(cluster: Cluster, node_id: str) -> list[Json]:
+    return cluster.get_client(node_id).call("GET", "/v1/cluster")["nodes"]
+
+
+def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
+    cluster = start_cluster(node_count=4)
+    mirror = create_mirror(cluster, replication_factor=4)
+    original_rows = dict(mirror.rows)
+    replica_id = mirror.collection.describe()["log_node_ids"][0]
+    (worker_id,) = set(cluster.node_ids) - set(mirror.collection.describe()["log_node_ids"])
+    names = list(cluster.get_processes())
+    cluster.kill(*names)
+    copy_directories(cluster.directory, tmp_path / "original", names)
+    cluster.start()
+    mirror.upsert(*generate_rows(range(3000, 3200), seed=4))
+    (history_path,) = cluster.list_files(f"{worker_id}/histories/*[0-9]")
+    earlier_history = history_path.read_bytes()
+    mirror.collection.post("compact")
+    wait_until(lambda: history_path.read_bytes() != earlier_history, "the worker records the flush")
+    # The last write needs the replica, whose log would otherwise be allowed to lag.
+    killed_id = max(set(cluster.node_ids) - {replica_id, worker_id})
+    cluster.kill(killed_id)
+    mirror.collection = cluster.get_collection("items", replica_id)
+    mirror.delete([5])
+    cluster.kill(*set(names) - {killed_id})
+    copy_directories(cluster.directory, tmp_path / "clone", [replica_id, worker_id])
+    copy_directories(tmp_path / "original", cluster.directory, names)
+    cluster.start()
+    for _ in range(50):
+        mirror.collection.delete([10**6])
+
+    for node_id in (worker_id, replica_id):
+        cluster.kill(node_id)
+        copy_directories(tmp_path / "clone", cluster.directory, [node_id])
+        cluster.start()
+    wait_until_segments_are_collected(cluster)
+
+    assert_stored_rows_equal(mirror.collection, get_row_bits(original_rows))
+    entry = wait_for_entry(cluster, replica_id)
+    assert (entry["cause"], entry["expiry_time"]) == ("diverged_history", None)
+    result = export_entry(cluster, [replica_id], entry, tmp_path / "replica")
+    assert result.returncode == 0, result.stderr
+    assert read_backup_rows(tmp_path / "replica") == get_row_bits(mirror.rows)
+    entry = wait_for_entry(cluster, worker_id, has_log=False)
+    result = export_entry(cluster, [worker_id], entry, tmp_path / "worker", "--allow-partial")
+    assert "The export lacks the log, so deleted rows may reappear" in result.stdout
+    worker_rows = read_backup_rows(tmp_path / "worker")
+    assert all(worker_rows[row_id] == row for row_id, row in get_row_bits(mirror.rows).items())
+
+
+def test_unknown_entry_or_directory_is_refused(shared_cluster, tmp_path):
+    directory = shared_cluster.get_data_directory("n0")
+    for arguments, message in [
+        (["list", "--data-dir", tmp_path], "not the directory of a node"),
+        (["delete", "--data-dir", directory, "../files"], "has no quarantine entry '../files'"),
+        (["export", "--data-dir", directory, "0", tmp_path / "out"], "has no quarantine entry"),
+    ]:
+        result = run_sivf("quarantine", *arguments, check=False)
+        assert result.returncode == 1
+        assert message in result.stderr
+    assert not list(tmp_path.iterdir())
