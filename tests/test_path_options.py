@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -73,7 +74,8 @@ def test_local_path_may_contain_a_colon(tmp_path, name):
 
 
 @pytest.mark.parametrize("option", ["", "--metadata", "--state-file", "--api-key-file"])
-def test_sivf_import_refuses_a_url(collection, option):
+def test_sivf_import_refuses_a_url(collection, monkeypatch, option):
+    monkeypatch.setenv("PYTHONPATH", str(Path(sivf.__file__).parents[1]))
     target = ["--endpoint", collection.client.endpoint, "--collection", collection.name]
     command = [sys.executable, "-m", "sivf._import_command", *target, "a.npy"]
     result = subprocess.run([*command, *option.split(), URL], capture_output=True, text=True)

@@ -61,13 +61,12 @@ def read_collection_files(directories: Iterable[Path]) -> dict[str, bytes]:
     return {path.name: path.read_bytes() for path in paths if path.suffix != ".tmp"}
 
 
-def wait_until_segments_are_collected(cluster: Cluster) -> None:
-    segments = cluster.get_collection("items").describe()["segments"]
-    expected_count = sum(len(segment["node_ids"]) for segment in segments)
-    wait_until(
-        lambda: len(cluster.list_files("n*/files/*/*.segment")) == expected_count,
-        "garbage collection",
-    )
+def list_segment_names(cluster: Cluster, pattern: str) -> set[str]:
+    return {path.name for path in cluster.list_files(f"{pattern}/*/*.segment")}
+
+
+def list_nodes(cluster: Cluster, node_id: str) -> list[Json]:
+    return cluster.get_client(node_id).call("GET", "/v1/cluster")["nodes"]
 
 
 def test_drop_by_two_directories_of_a_clone_keeps_the_files(start_cluster, tmp_path):
@@ -186,6 +185,7 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
     surviving_ids = sorted(set(cluster.node_ids) - set(lost_ids))
     survivor = cluster.get_collection("items", surviving_ids[0])
     mirror.collection = cluster.get_collection("items", lost_ids[0])
+    earlier_names = list_segment_names(cluster, "n*/files")
     with cluster.keep_paused(*surviving_ids):
         wait_until(
             lambda: sum(n["live"] for n in list_nodes(cluster, lost_ids[0])) == len(lost_ids),
@@ -198,7 +198,8 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
         mirror.delete(range(3000, 3010))
         mirror.upsert(*generate_rows(range(3190, 3210), seed=5))
         cluster.kill(*lost_ids)
-    expected_names = {path.name for path in cluster.list_files(f"{lost_ids[0]}/files/*/*.segment")}
+    lost_names = list_segment_names(cluster, "n*/files") - earlier_names
+    assert lost_names
     expected_states = {node_id: node_id in surviving_ids for node_id in cluster.node_ids}
     wait_until(
         lambda: (
@@ -211,7 +212,7 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
     assert survivor.get_rows([3100, 3205]) == {}
 
     cluster.start()
-    wait_until_segments_are_collected(cluster)
+    wait_until(lambda: not lost_names & list_segment_names(cluster, "n*/files"), "their removal")
 
     for node_id in lost_ids:
         entry = wait_for_entry(cluster, node_id)
@@ -221,12 +222,7 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
         assert read_backup_rows(tmp_path / node_id) == get_row_bits(mirror.rows)
     survivor.client.call("DELETE", survivor.path)
     wait_until(lambda: not cluster.list_files("n*/files/*"), "the nodes apply the drop")
-    kept_paths = cluster.list_files(f"{lost_ids[0]}/quarantine/*/*.segment")
-    assert {path.name for path in kept_paths} >= expected_names
-
-
-def list_nodes(cluster: Cluster, node_id: str) -> list[Json]:
-    return cluster.get_client(node_id).call("GET", "/v1/cluster")["nodes"]
+    assert list_segment_names(cluster, f"{lost_ids[0]}/quarantine") >= lost_names
 
 
 def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
@@ -251,7 +247,10 @@ def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
     mirror.delete([5])
     cluster.kill(*set(names) - {killed_id})
     copy_directories(cluster.directory, tmp_path / "clone", [replica_id, worker_id])
+    cloned_names = list_segment_names(cluster, "n*/files")
     copy_directories(tmp_path / "original", cluster.directory, names)
+    cloned_names -= list_segment_names(cluster, "n*/files")
+    assert cloned_names
     cluster.start()
     for _ in range(50):
         mirror.collection.delete([10**6])
@@ -260,7 +259,7 @@ def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
         cluster.kill(node_id)
         copy_directories(tmp_path / "clone", cluster.directory, [node_id])
         cluster.start()
-    wait_until_segments_are_collected(cluster)
+    wait_until(lambda: not cloned_names & list_segment_names(cluster, "n*/files"), "their removal")
 
     assert_stored_rows_equal(mirror.collection, get_row_bits(original_rows))
     entry = wait_for_entry(cluster, replica_id)
