@@ -65,8 +65,16 @@ def list_segment_names(cluster: Cluster, pattern: str) -> set[str]:
     return {path.name for path in cluster.list_files(f"{pattern}/*/*.segment")}
 
 
-def list_nodes(cluster: Cluster, node_id: str) -> list[Json]:
-    return cluster.get_client(node_id).call("GET", "/v1/cluster")["nodes"]
+def view_cluster(cluster: Cluster, node_id: str) -> Json:
+    return cluster.get_client(node_id).call("GET", "/v1/cluster")
+
+
+def wait_for_live_nodes(cluster: Cluster, node_ids: list[str]) -> None:
+    def list_live_ids() -> set[str]:
+        nodes = view_cluster(cluster, node_ids[0])["nodes"]
+        return {node["node_id"] for node in nodes if node["live"]}
+
+    wait_until(lambda: list_live_ids() == set(node_ids), f"only {node_ids} are live")
 
 
 def test_drop_by_two_directories_of_a_clone_keeps_the_files(start_cluster, tmp_path):
@@ -187,27 +195,20 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
     mirror.collection = cluster.get_collection("items", lost_ids[0])
     earlier_names = list_segment_names(cluster, "n*/files")
     with cluster.keep_paused(*surviving_ids):
-        wait_until(
-            lambda: sum(n["live"] for n in list_nodes(cluster, lost_ids[0])) == len(lost_ids),
-            "the leases of the paused nodes expire",
-        )
+        wait_for_live_nodes(cluster, lost_ids)
         mirror.upsert(*generate_rows(range(3000, 3200), seed=4))
-        mirror.collection.client.wait_for_job(
-            mirror.collection.post("compact", wait=False)["job_id"]
+        # The job also calibrates, which waits for the holders of the other segments.
+        mirror.collection.post("compact", wait=False)
+        wait_until(
+            lambda: view_cluster(cluster, lost_ids[0])["collections"][0]["tail_row_count"] == 0,
+            "the flush",
         )
         mirror.delete(range(3000, 3010))
         mirror.upsert(*generate_rows(range(3190, 3210), seed=5))
         cluster.kill(*lost_ids)
     lost_names = list_segment_names(cluster, "n*/files") - earlier_names
     assert lost_names
-    expected_states = {node_id: node_id in surviving_ids for node_id in cluster.node_ids}
-    wait_until(
-        lambda: (
-            {n["node_id"]: n["live"] for n in list_nodes(cluster, surviving_ids[0])}
-            == expected_states
-        ),
-        "only the surviving nodes are live",
-    )
+    wait_for_live_nodes(cluster, surviving_ids)
     run_sivf("node", "recover", "--accept-data-loss", "--endpoint", survivor.client.endpoint)
     assert survivor.get_rows([3100, 3205]) == {}
 

@@ -75,7 +75,10 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
   }
 
   std::vector<std::string> ListLogDirectories(size_t node_index) {
-    return nodes_.GetFileSystem(node_index).ListDirectory("/data/logs").value();
+    std::vector<std::string> names =
+        nodes_.GetFileSystem(node_index).ListDirectory("/data/logs").value();
+    std::erase(names, "quarantine");
+    return names;
   }
 
   // Returns the disk of node 2 in a clone of the cluster that ran `change`, and

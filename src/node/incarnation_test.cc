@@ -42,6 +42,8 @@ class IncarnationSimulationTest : public testing::Test {
         collection_.GetManifest().settings();
     ASSERT_OK(collection_.Call(&Service::DropCollection, kName));
     ASSERT_OK(collection_.Call(&Service::CreateCollection, kName, settings));
+    // Until its replicas remove it, the dropped log tells a write's outcome.
+    nodes_.RunFor(2s);
   }
 
   absl::Status ResumeRequest() {
