@@ -7,7 +7,29 @@ passes `sivf ready`. Of 160 starts with random damage, 8 left the member diverge
 
 **Cause.** etcd 3.4 has no checksum of its database, and the supervisor and the nodes accept any successful read.
 
-**State.** Open, not attempted. The supervisor could compare the revision or hash with both other members and rejoin if only its own differs. That
-would erase a directory automatically, which needs more testing than there was time for.
+**Fix.** `etcd_integrity.cc` has two checks, which the supervisor, `sivf up` and every join use.
 
-**Test.** `tests/known_bugs/operations/flipped_etcd_index_freezes_a_voting_member.py`, expected to fail.
+- A member is frozen if three writes through a peer are acknowledged, its applied index rises each time, and its revision does not. That needs no majority: no
+  healthy member can show it, and a slow one only times out. A sole member writes through itself, and there the writes time out.
+- Two stores differ if their revisions are not linearizable, or their hashes at one revision differ, three times in succession. A member stops only if both others agree, so
+  they keep the quorum.
+
+After a power loss only two members start, so a difference has no majority. A learner cannot decide, since a corrupt leader may send it a snapshot. But one of
+the two has the damaged directory, so the third is intact, and may start with its own log.
+
+The first version refused every learner while two stores differed. After a forced restart by release 0.1.0, the first learner's store differed from the sole member's, and the
+third never joined. A learner now joins if no snapshot exists, since it then replays the log, which has checksums.
+
+| Option | Verdict |
+|---|---|
+| etcd's own corruption check | It skips a lagging member, and a frozen one looks like that. |
+| A nonce in every round | It raises the revision of an idle store, by which nodes notice a rollback. Writes occur only at a start, a join or a difference. |
+| Treat the lower revision as corrupt | A flipped revision is as likely to be higher, and the healthy member would stop. |
+| `/v3/maintenance/hash` | The first version. On 3.4.23 that path is `Hash`, which ignores the revision, and `HashKV` has none. The peers' `/members/hashkv` is used. |
+
+**Remaining.** A wrong value is served for up to 5 s, or, after etcd's first snapshot, until it is overwritten if its member continued alone or no third log decides. Leases are outside the hash.
+Under `sivf up`, nothing checks a running member.
+
+**Cost.** A frozen member stops even if the third machine is down, and etcd then waits for that machine or for consent.
+
+**Tests.** `EtcdIntegrityTest`, `FlippedBitTest` and `tests/test_etcd_members.py`.

@@ -5,22 +5,25 @@
 **Symptom.** One member continues alone with `--accept-data-loss` and fails. The other two continue with that flag. When all three start together,
 etcd loses an acknowledged write, and the pair keeps its data as `abandoned-member-*`. Release 0695b4c passed one run.
 
-**Cause.** A forced restart of two members does not raise `forced_restart_count`, so the single member outranks them.
+**Cause.** At first, a forced restart of two members was not recorded. The first fix ordered forced restarts by the wall clock, so the wrong side still won after a
+clock had been an hour ahead. Without a common observer, nothing but a clock can order two restarts that were unaware of each other.
 
-**Fix.** A member that restarts with its log while the flag disregards another raises the count once it serves, and its partner adopts it, now also in a
-cluster of two. A count rises at least to the Unix time in milliseconds, since neither side can know the other's. The plan never restarts a stopped sole member that a
-higher count has given up. If two members exclude each other and their clocks differ by more than their counts, all wait and keep their files. A joining member
-keeps its data whenever its count differs from the others'.
+**Fix.** They are no longer ordered. Each forced restart adds a random ID to a set, the lineage, which members of one cluster merge. A superset wins. Of two branches,
+the one with two members wins, since it could serve anyway. Stopped branches of one member each wait; consent on one of them merges both lineages into its own, and so chooses it.
+The field is that of the former count, which protobuf reads as a list of one ID.
 
-**Rejected.** Raising the count by one gives both sides the same count. Raising it before the start would let an attempt that never had a quorum outrank a member with writes.
+**Rejected.**
 
-**Remaining.** The other side still wins, and the loser keeps its data as `abandoned-member-*`, if a clock was wrong by more than the time between the
-two restarts and has been corrected since, if both supervisors die between the first write and their record, or if the given-up member already serves when the others start.
-An independent model-run test also saw it win with a clock that is ahead, if the power fails within 3 s of the later restart, and saw etcd wait for an operator after an earlier
-forced restart, a later one and a wrong clock. Without a common observer, only clocks can order two restarts that were unaware of each other.
-`tests/known_bugs/operations/returning_forced_member_rolls_back_etcd.py` has the corrected clock, and is expected to fail.
+- A sequence of IDs: two partners that both have consent each add one, in opposite orders.
+- Recording a pair's ID before its start: an attempt that never had a quorum would outrank a member with writes.
+- A wait between two single members that both serve: each has writes, and stopping both saves none of them.
 
-**Tests.** `test_sole_member_that_was_given_up_joins_the_two_that_continued`, `EtcdRecoveryPlanTest.NeverRestartsASoleMemberThatWasGivenUp` and
-`WaitsIfClockOffsetsExceedTheTimeBetweenRestarts`. Differing clocks are tested only on the plan.
+**Failed attempt.** The rule for two members first counted a sole member that its own descendant had given up, and then ignored the descendant's partner.
+`NeverRestartsASoleMemberThatWasGivenUp` showed that.
 
-**Cost.** One optional field, and one call to the partner's supervisor per round of 0.5 s while a member is excluded.
+**Remaining.** An earlier pair wins against a later single member. Counts that older releases stored are branches, so upgrade after all members have rejoined. If both
+supervisors of a pair die between its first write and their record, it counts as not forced. In each case, the losing side keeps its directory.
+
+**Tests.** `tests/faults/test_etcd_clocks.py`, `test_consent_chooses_between_two_members_that_continued_alone` and `EtcdRecoveryPlanTest`.
+
+**Cost.** A wait for the operator where clocks used to choose between two single members.

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,16 @@ PORTS_PER_HOST = 10
 ETCD_PORT_OFFSET = 2
 # Covers several attempts to start a member.
 FULL_DISK_DURATION_S = 5
+
+
+def pause_supervisor(pid: int) -> list[int]:
+    """Also pauses its member, and returns the IDs of its children."""
+    os.kill(pid, signal.SIGSTOP)
+    child_pids = list_child_pids(pid)
+    for child_pid in child_pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(child_pid, signal.SIGSTOP)
+    return child_pids
 
 
 class Deployment:
@@ -77,9 +88,7 @@ class Deployment:
     def kill_etcd_at_once(self) -> None:
         """Pauses all members first. A node would otherwise see its own fail beside a quorum."""
         for path in self.directory.glob("etcd*.pid"):
-            pid = int(path.read_text())
-            for member_pid in [pid, *list_child_pids(pid)]:
-                os.kill(member_pid, signal.SIGSTOP)
+            pause_supervisor(int(path.read_text()))
         self.kill_hosts(*HOST_INDEXES, prefix="etcd")
 
     def remove_directories(self, *names: str) -> None:
@@ -112,15 +121,38 @@ class Deployment:
             self.wait_for_log_line(f"etcd{index}", "records that etcd2 is excluded")
 
     @contextlib.contextmanager
-    def run_member_with_consent(self, index: int) -> Iterator[subprocess.Popen[bytes]]:
-        """Runs `sivf etcd --accept-data-loss` for a stopped host."""
+    def run_member(self, index: int, *options: str) -> Iterator[subprocess.Popen[bytes]]:
+        """Runs `sivf etcd` for a stopped host, with a new log file."""
         printed = subprocess.check_output(self.command, text=True).splitlines()
         (line,) = (line for line in printed if f"'--name' 'etcd{index}'" in line)
-        with subprocess.Popen(["bash", "-c", f"exec {line} --accept-data-loss"]) as supervisor:
+        arguments = ["bash", "-c", " ".join(["exec", line, *options])]
+        with (
+            (self.directory / f"etcd{index}.log").open("w") as log_file,
+            subprocess.Popen(arguments, stderr=log_file) as supervisor,
+        ):
             try:
                 yield supervisor
             finally:
+                child_pids = pause_supervisor(supervisor.pid)
                 supervisor.kill()
+                wait_until(lambda: not any(map(is_running, child_pids)), f"etcd{index} exits")
+
+    @contextlib.contextmanager
+    def run_members(self, *indexes: int) -> Iterator[list[subprocess.Popen[bytes]]]:
+        """Pauses all before it kills any, so that none reacts to another's exit."""
+        with contextlib.ExitStack() as stack:
+            supervisors = [stack.enter_context(self.run_member(index)) for index in indexes]
+            yield supervisors
+            for supervisor in supervisors:
+                pause_supervisor(supervisor.pid)
+
+    def run_member_with_consent(
+        self, index: int
+    ) -> AbstractContextManager[subprocess.Popen[bytes]]:
+        return self.run_member(index, "--accept-data-loss")
+
+    def list_abandoned_members(self) -> list[str]:
+        return sorted(path.parent.name for path in self.directory.glob("*/abandoned-member-*"))
 
     def call_etcd(self, index: int, verb: str, **fields: bytes) -> dict:
         client = self.get_etcd_client(index)
@@ -470,12 +502,12 @@ def test_sole_member_that_was_given_up_joins_the_two_that_continued(deployment):
     with deployment.run_member_with_consent(1):
         deployment.call_etcd(1, "put", key=b"new")
 
-        def has_adopted_restart_count() -> bool:
+        def has_adopted_lineage() -> bool:
             with contextlib.suppress(FileNotFoundError):
                 return record_path.read_bytes() != previous_record
             return False
 
-        wait_until(has_adopted_restart_count, "etcd0 records the forced restart")
+        wait_until(has_adopted_lineage, "etcd0 records the forced restart")
         deployment.kill_hosts(0)
     assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
     deployment.assert_key_on_all_members(b"new")

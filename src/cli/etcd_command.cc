@@ -100,7 +100,7 @@ void AddEtcdCommand(CLI::App& app) {
   AddSecurityOptions(command, process.security);
   command.add_flag("--accept-data-loss", options->supervisor.accepts_data_loss,
                    "Start without the unreachable members, or with the only "
-                   "remaining log. Pass it for one start only");
+                   "remaining log. It expires once the member has served");
   SetCommandAction(command, [options] { return RunEtcd(*options); });
 }
 

@@ -100,14 +100,22 @@ absl::Status LocalEtcdMonitor::CheckMembers() const {
 
 Task<LocalEtcdMonitor::ReadResults> LocalEtcdMonitor::ReadFromMembers(
     std::vector<std::string> urls) {
-  std::vector<Task<std::optional<std::string>>> reads;
+  std::vector<Task<std::optional<ReadResponse>>> reads;
   reads.reserve(urls.size());
-  for (const std::string& url : urls) reads.push_back(ReadMemberId(url));
-  const auto member_ids = co_await WaitForAll(loop_, std::move(reads));
+  for (const std::string& url : urls) reads.push_back(ReadFromMember(url));
+  auto responses = co_await WaitForAll(loop_, std::move(reads));
+  int64_t max_revision = 0;
+  for (const auto& response : responses) {
+    if (response) max_revision = std::max(max_revision, response->revision);
+  }
   ReadResults results;
   for (size_t i = 0; i < urls.size(); ++i) {
-    if (const auto& member_id = member_ids[i]) {
-      results.serving_ids.insert(*member_id);
+    std::optional<ReadResponse>& response = responses[i];
+    if (response && response->revision < max_revision) {
+      response = co_await ReadFromMember(urls[i]);
+    }
+    if (response && response->revision >= max_revision) {
+      results.serving_ids.insert(response->member_id);
     } else {
       results.failed_urls.push_back(urls[i]);
     }
@@ -115,8 +123,8 @@ Task<LocalEtcdMonitor::ReadResults> LocalEtcdMonitor::ReadFromMembers(
   co_return results;
 }
 
-Task<std::optional<std::string>> LocalEtcdMonitor::ReadMemberId(
-    std::string url) {
+Task<std::optional<LocalEtcdMonitor::ReadResponse>>
+LocalEtcdMonitor::ReadFromMember(std::string url) {
   if (!gateways_by_url_.contains(url)) {
     absl::StatusOr<EtcdGateway> gateway =
         EtcdGateway::Create(loop_, {{url}, endpoints_.credentials});
@@ -127,7 +135,9 @@ Task<std::optional<std::string>> LocalEtcdMonitor::ReadMemberId(
   const auto response = co_await gateways_by_url_.at(url).Call(
       "/v3/kv/range", read, loop_.GetTime() + kReadTimeout);
   if (!response.ok()) co_return std::nullopt;
-  co_return std::string(GetJsonString(response->body, "/header/member_id"));
+  co_return ReadResponse{
+      std::string(GetJsonString(response->body, "/header/member_id")),
+      GetJsonInteger(response->body, "/header/revision")};
 }
 
 Task<absl::Status> LocalEtcdMonitor::CheckAllMembers() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
@@ -66,10 +67,15 @@ class LocalEtcdMonitor {
         endpoints_(std::move(endpoints)),
         all_members_(std::move(all_members)) {}
 
-  // Sends a linearizable read to each of `urls`.
+  struct ReadResponse {
+    std::string member_id;
+    int64_t revision = 0;
+  };
+
+  // Sends a linearizable read to each of `urls`. A member fails if it stays
+  // below a revision that another has returned, since it skips writes.
   Task<ReadResults> ReadFromMembers(std::vector<std::string> urls);
-  // Yields the ID of the member at `url` if it answers a linearizable read.
-  Task<std::optional<std::string>> ReadMemberId(std::string url);
+  Task<std::optional<ReadResponse>> ReadFromMember(std::string url);
   Task<bool> IsServing(EtcdGateway& gateway);
   Task<> MonitorMember(LocalMember& member);
 

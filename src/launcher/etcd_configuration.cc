@@ -6,33 +6,18 @@
 
 #include "absl/strings/escaping.h"
 #include "cluster/etcd_gateway.h"
+#include "launcher/etcd_calls.h"
+#include "launcher/etcd_integrity.h"
 
 namespace sivf {
 namespace {
 
 namespace json = boost::json;
 
-absl::StatusOr<json::value> CallEtcd(const ClusterEndpoints& endpoints,
-                                     std::string target,
-                                     const json::value& request,
-                                     Duration timeout = kEtcdCallTimeout) {
-  AsioEventLoop loop;
-  SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
-                        EtcdGateway::Create(loop, endpoints));
-  SIVF_ASSIGN_OR_RETURN(EtcdGateway::Response response,
-                        loop.RunTask(gateway.Call(std::move(target), request,
-                                                  loop.GetTime() + timeout)));
-  return std::move(response.body);
-}
-
-ClusterEndpoints GetEndpoints(const EtcdMember& member) {
-  return {{member.GetClientUrl()}, {member.client_tls}};
-}
-
 absl::StatusOr<json::value> CallClusterApi(const EtcdMember& member,
                                            const std::string& verb,
                                            const json::object& request) {
-  return CallEtcd(GetEndpoints(member), "/v3/cluster/member/" + verb, request);
+  return CallEtcdMember(member, "/v3/cluster/member/" + verb, request);
 }
 
 json::array MakeUrlList(const std::string& url) {
@@ -71,26 +56,25 @@ std::optional<size_t> FindServingPeer(const EtcdMembers& members,
   return std::nullopt;
 }
 
-}  // namespace
-
-bool HasEtcdQuorum(const EtcdMembers& members,
-                   const EtcdMemberIndexes& indexes) {
-  ClusterEndpoints endpoints{.credentials = {members.front().client_tls}};
-  for (const size_t index : indexes) {
-    endpoints.urls.push_back(members[index].GetClientUrl());
+absl::Status CheckSeedingVoters(const std::vector<EtcdMember>& voters,
+                                bool accepts_replay) {
+  const absl::StatusOr<std::optional<std::string>> corrupt_name =
+      FindCorruptEtcdMember(voters);
+  if (absl::IsDataLoss(corrupt_name.status()) && accepts_replay &&
+      std::ranges::all_of(voters, HasWholeEtcdLog)) {
+    return absl::OkStatus();
   }
-  return CallEtcd(endpoints, "/v3/kv/range", MakeQuorumRead()).ok();
+  SIVF_ASSIGN_OR_RETURN(const std::optional<std::string> name, corrupt_name);
+  if (!name.has_value()) return absl::OkStatus();
+  return absl::UnavailableError(
+      absl::StrFormat("member '%s' has a corrupt database", *name));
 }
 
-bool IsEtcdServing(const EtcdMember& member, Duration timeout) {
-  return CallEtcd(GetEndpoints(member), "/v3/kv/range", MakeQuorumRead(),
-                  timeout)
-      .ok();
-}
+}  // namespace
 
 absl::Status SyncEtcdConfiguration(const EtcdMember& voter) {
   const json::object request = {{"key", absl::Base64Escape("/sivf/absent")}};
-  return CallEtcd(GetEndpoints(voter), "/v3/kv/deleterange", request).status();
+  return CallEtcdMember(voter, "/v3/kv/deleterange", request).status();
 }
 
 absl::StatusOr<EtcdConfiguration> ReadEtcdConfiguration(
@@ -117,7 +101,8 @@ absl::Status UpdateEtcdPeerUrl(const EtcdMember& voter, const std::string& id,
 }
 
 absl::StatusOr<EtcdConfiguration> AssignNewEtcdIdentity(
-    const EtcdMembers& members, size_t index, bool is_learner) {
+    const EtcdMembers& members, size_t index, bool is_learner,
+    bool accepts_replay) {
   // After a linearizable read, the peer's configuration is the current one.
   const std::optional<size_t> peer_index = FindServingPeer(members, index);
   if (!peer_index) return absl::UnavailableError("no other member serves");
@@ -125,17 +110,21 @@ absl::StatusOr<EtcdConfiguration> AssignNewEtcdIdentity(
   SIVF_ASSIGN_OR_RETURN(const EtcdConfiguration configuration,
                         ReadEtcdConfiguration(members, peer));
   EtcdConfiguration predecessors;
+  std::vector<EtcdMember> voters;
   for (const ConfiguredEtcdMember& entry : configuration) {
     const bool is_kept = std::ranges::any_of(
         ListOtherEtcdMembers(index),
         [&](size_t other) { return members[other].name == entry.name; });
     if (!is_kept) predecessors.push_back(entry);
+    if (is_kept && !entry.is_learner)
+      voters.push_back(static_cast<const EtcdMember&>(entry));
     if (entry.is_learner || IsEtcdServing(entry) == is_kept) continue;
     return absl::UnavailableError(absl::StrFormat(
         "member '%s' at %s %s", entry.name, entry.GetClientUrl(),
         is_kept ? "does not serve, and the quorum would need it"
                 : "still serves; stop it, or correct --members"));
   }
+  SIVF_RETURN_IF_ERROR(CheckSeedingVoters(voters, accepts_replay));
   for (const ConfiguredEtcdMember& entry : predecessors) {
     SIVF_RETURN_IF_ERROR(RemoveEtcdMember(peer, entry.id));
   }

@@ -12,8 +12,6 @@
 
 namespace sivf {
 
-inline constexpr Duration kEtcdCallTimeout = 2s;
-
 // A member as etcd knows it, which may differ from the command line.
 struct ConfiguredEtcdMember : EtcdMember {
   std::string id;
@@ -22,14 +20,6 @@ struct ConfiguredEtcdMember : EtcdMember {
 };
 
 using EtcdConfiguration = std::vector<ConfiguredEtcdMember>;
-
-// Returns whether one of the members `indexes` answers a linearizable read.
-bool HasEtcdQuorum(const EtcdMembers& members,
-                   const EtcdMemberIndexes& indexes);
-
-// Returns whether `member` answers a linearizable read. A learner never does.
-bool IsEtcdServing(const EtcdMember& member,
-                   Duration timeout = kEtcdCallTimeout);
 
 // Commits an entry without effect through `voter`, which a learner refuses. A
 // restarted member applies only the membership changes up to its stored commit
@@ -51,8 +41,11 @@ absl::Status UpdateEtcdPeerUrl(const EtcdMember& voter, const std::string& id,
 // other than the other two of `members`, and then adds that member, because its
 // directory may lack votes and entries that the others rely on. Returns the new
 // configuration. Changes nothing and returns Unavailable if a predecessor still
-// serves, or if a voter that would remain does not.
+// serves, or if a voter that would remain does not or is corrupt, since it may
+// seed the new member. Returns DataLoss if the stores of those voters differ,
+// unless `accepts_replay` and the new member would copy neither.
 absl::StatusOr<EtcdConfiguration> AssignNewEtcdIdentity(
-    const EtcdMembers& members, size_t index, bool is_learner);
+    const EtcdMembers& members, size_t index, bool is_learner,
+    bool accepts_replay = false);
 
 }  // namespace sivf

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "absl/strings/str_join.h"
+#include "base/logging.h"
 #include "rpc/endpoint.h"
 
 namespace sivf {
@@ -11,14 +12,16 @@ namespace {
 // The ratio that etcd's documentation recommends.
 constexpr int kHeartbeatsPerElectionTimeout = 10;
 
+// etcd preallocates two log files of 64 MB, which leaves 6 MB for its database.
+constexpr uint64_t kNewMemberBytes = uint64_t{128} << 20;
+
 constexpr std::array kCommonFlags = {
     "--pre-vote",
     // The check refuses membership changes for 5 s after any member starts.
     "--strict-reconfig-check=false",
     // These bound the disk space.
     "--auto-compaction-mode=revision", "--auto-compaction-retention=1000",
-    "--snapshot-count=10000", "--max-snapshots=2", "--max-wals=2",
-    "--logger=zap", "--log-level=warn"};
+    "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-level=warn"};
 
 void AppendTlsFlags(const TlsFiles& files,
                     std::vector<std::string>& arguments) {
@@ -74,6 +77,7 @@ std::vector<std::string> BuildEtcdArguments(
       "--listen-peer-urls=" + listener.GetPeerUrl(),
       "--initial-advertise-peer-urls=" + member.GetPeerUrl(),
       "--initial-cluster=" + peers,
+      absl::StrFormat("--snapshot-count=%d", kEtcdSnapshotEntryCount),
       absl::StrFormat("--election-timeout=%d", election_timeout_ms),
       absl::StrFormat("--heartbeat-interval=%d",
                       election_timeout_ms / kHeartbeatsPerElectionTimeout)};
@@ -93,17 +97,42 @@ absl::Status RemoveEtcdData(const Path& data_directory) {
   return GetPosixFileSystem().RemovePath(data_directory / "member");
 }
 
-absl::StatusOr<Path> SetEtcdDataAside(const Path& data_directory) {
+absl::Status SetEtcdDataAside(const Path& data_directory) {
   const auto time = std::chrono::system_clock::now().time_since_epoch();
-  Path target =
+  const Path target =
       data_directory / absl::StrFormat("abandoned-member-%d", time / 1ms);
-  SIVF_RETURN_IF_ERROR(
-      GetPosixFileSystem().RenameFile(data_directory / "member", target));
-  return target;
+  const absl::Status status =
+      GetPosixFileSystem().RenameFile(data_directory / "member", target);
+  if (!status.ok()) return absl::IsNotFound(status) ? absl::OkStatus() : status;
+  LogWarning(
+      "the member keeps the data of the abandoned cluster or corrupt "
+      "store in %s",
+      target.string());
+  if (const absl::Status release_status =
+          ReleaseEtcdLogSpace(GetPosixFileSystem(), target);
+      !release_status.ok()) {
+    LogWarning("%s", release_status.message());
+  }
+  return absl::OkStatus();
 }
 
-EtcdMemberIndexes ListOtherEtcdMembers(size_t index) {
-  return {(index + 1) % kEtcdMemberCount, (index + 2) % kEtcdMemberCount};
+absl::Status CheckSpaceForNewEtcdMember(const Path& data_directory) {
+  FileSystem& file_system = GetPosixFileSystem();
+  SIVF_ASSIGN_OR_RETURN(const DiskSpace space,
+                        file_system.GetDiskSpace(data_directory));
+  uint64_t available_bytes = space.available_bytes;
+  const Path log_directory = data_directory / "member" / "wal";
+  for (const std::string& name : file_system.ListDirectory(log_directory)
+                                     .value_or(std::vector<std::string>())) {
+    available_bytes += file_system.GetFileVersion(log_directory / name)
+                           .value_or(FileVersion())
+                           .byte_count;
+  }
+  if (available_bytes >= kNewMemberBytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "%s has space for %d bytes, expected at least %d for a new member of "
+      "etcd",
+      data_directory.string(), available_bytes, kNewMemberBytes));
 }
 
 }  // namespace sivf

@@ -15,6 +15,8 @@
 namespace sivf {
 
 inline constexpr uint16_t kEtcdPeerPortOffset = 1;
+// A member takes a snapshot, and truncates its log, after this many entries.
+inline constexpr int64_t kEtcdSnapshotEntryCount = 10'000;
 
 struct EtcdMember {
   // Returns the client address with `offset` added to its port.
@@ -57,11 +59,12 @@ std::vector<std::string> BuildEtcdArguments(
 // mount point.
 absl::Status RemoveEtcdData(const Path& data_directory);
 
-// Renames a stopped member's data to `abandoned-member-N`, and returns that
-// path.
-absl::StatusOr<Path> SetEtcdDataAside(const Path& data_directory);
+// Renames a stopped member's data, if any, to `abandoned-member-N`, and
+// releases the preallocated space of its log.
+absl::Status SetEtcdDataAside(const Path& data_directory);
 
-// Returns the indexes of all members but `index`.
-EtcdMemberIndexes ListOtherEtcdMembers(size_t index);
+// Returns ResourceExhausted unless etcd can preallocate a new log in the
+// existing `data_directory` once the stopped member's data is removed.
+absl::Status CheckSpaceForNewEtcdMember(const Path& data_directory);
 
 }  // namespace sivf

@@ -2,12 +2,13 @@
 
 #include <algorithm>
 #include <chrono>
-#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "absl/algorithm/container.h"
 #include "base/logging.h"
+#include "launcher/etcd_calls.h"
+#include "launcher/etcd_integrity.h"
 
 namespace sivf {
 namespace {
@@ -17,6 +18,27 @@ constexpr Duration kExclusionDelay = 3s;
 constexpr Duration kMaxElectionWait = 2s;
 // For a read from a member whose supervisor is unreachable.
 constexpr Duration kSilentMemberTimeout = 1s;
+constexpr Duration kIntegrityCheckInterval = 5s;
+
+// Returns whether the cluster of the member `other` prevails over that of
+// `own`, if both serve.
+bool IsSuperseding(const proto::EtcdState& other, const std::string& other_name,
+                   const proto::EtcdMembershipRecord& own,
+                   const std::string& own_name) {
+  const EtcdLineage other_lineage = ParseLineage(other);
+  const EtcdLineage own_lineage = ParseLineage(own);
+  const bool are_branches = AreBranches(other_lineage, own_lineage);
+  if (!are_branches && other_lineage != own_lineage) {
+    return IsDescendant(other_lineage, own_lineage);
+  }
+  if (other.excluded_names_size() == own.excluded_names_size()) {
+    return other_name > own_name;
+  }
+  // Of two branches, the one with two members prevails. Without a difference,
+  // the single member is from a release that recorded no forced restart.
+  return (other.excluded_names_size() < own.excluded_names_size()) ==
+         are_branches;
+}
 
 }  // namespace
 
@@ -36,11 +58,14 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
     }
   }
   SIVF_RETURN_IF_ERROR(RecordConfiguration(configuration));
+  serving_voters_ = {member_};
+  voter_count_ = std::ranges::count(configuration, false,
+                                    &ConfiguredEtcdMember::is_learner);
   if (configuration.size() != kEtcdMemberCount) {
     for (const ConfiguredEtcdMember& peer : peers) {
       if (peer.is_learner) continue;
       const auto state = exchange_.RequestState(peer, /*omits_position=*/true);
-      if (state.ok()) SIVF_RETURN_IF_ERROR(AdoptForcedRestartCount(*state));
+      if (state.ok()) SIVF_RETURN_IF_ERROR(ObservePeer(peer, *state));
     }
     // No further voter is excluded, but etcd admits only one learner at a time.
     std::erase_if(peers, [](const auto& peer) { return !peer.is_learner; });
@@ -49,23 +74,41 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
 }
 
 const EtcdMember* EtcdMembershipKeeper::FindSupersedingMember() {
-  // Older releases count no forced restarts, but each leaves a single member.
-  const std::tuple own_rank(exchange_.GetForcedRestartCount(),
-                            static_cast<int>(excluded_names_.size()),
-                            member_.name);
   for (const EtcdMember& other : members_) {
     if (!absl::c_linear_search(excluded_names_, other.name)) continue;
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(other, /*omits_position=*/true);
     if (state.ok() &&
         absl::c_linear_search(state->excluded_names(), member_.name) &&
-        std::tuple(state->forced_restart_count(), state->excluded_names_size(),
-                   other.name) > own_rank &&
+        IsSuperseding(*state, other.name, exchange_.GetRecord(),
+                      member_.name) &&
         IsEtcdServing(other)) {
       return &other;
     }
   }
   return nullptr;
+}
+
+absl::StatusOr<bool> EtcdMembershipKeeper::IsMemberCorrupt() {
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  // A call to a silent voter would delay its exclusion.
+  if (now < next_check_time_ ||
+      serving_voters_.size() < std::min(voter_count_, kEtcdQuorumSize)) {
+    return false;
+  }
+  if (has_passed_write_check_) {
+    next_check_time_ = now + kIntegrityCheckInterval;
+    // Only a difference causes writes, so an idle store keeps its revision.
+    if (serving_voters_.size() == 1) return false;
+    SIVF_ASSIGN_OR_RETURN(const bool are_equal,
+                          HaveEqualEtcdStores(member_, serving_voters_.back()));
+    if (are_equal) return false;
+  }
+  const auto corrupt_name = FindCorruptEtcdMember(serving_voters_);
+  has_passed_write_check_ |=
+      corrupt_name.ok() || absl::IsDataLoss(corrupt_name.status());
+  SIVF_RETURN_IF_ERROR(corrupt_name.status());
+  return *corrupt_name == member_.name;
 }
 
 absl::Status EtcdMembershipKeeper::PromoteLearner(
@@ -86,8 +129,7 @@ absl::Status EtcdMembershipKeeper::PromoteLearner(
       return absl::UnavailableError(absl::StrFormat(
           "%s has not recorded the addition of %s", voter.name, member_.name));
     }
-    SIVF_RETURN_IF_ERROR(
-        exchange_.RaiseForcedRestartCount(state.forced_restart_count()));
+    SIVF_RETURN_IF_ERROR(exchange_.ExtendLineage(ParseLineage(state)));
   }
   return PromoteEtcdLearner(learner == configuration.begin()
                                 ? configuration.back()
@@ -119,13 +161,16 @@ absl::Status EtcdMembershipKeeper::RecordConfiguration(
   return absl::OkStatus();
 }
 
-absl::Status EtcdMembershipKeeper::AdoptForcedRestartCount(
-    const proto::EtcdState& peer_state) {
+absl::Status EtcdMembershipKeeper::ObservePeer(const ConfiguredEtcdMember& peer,
+                                               const proto::EtcdState& state) {
   // The address may now be that of a member of a second cluster.
-  if (!absl::c_linear_search(peer_state.recorded_member_ids(), own_id_)) {
+  if (!absl::c_linear_search(state.recorded_member_ids(), own_id_)) {
     return absl::OkStatus();
   }
-  return exchange_.RaiseForcedRestartCount(peer_state.forced_restart_count());
+  if (!peer.is_learner) {
+    serving_voters_.push_back(static_cast<const EtcdMember&>(peer));
+  }
+  return exchange_.ExtendLineage(ParseLineage(state));
 }
 
 absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
@@ -142,7 +187,7 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(peer, /*omits_position=*/true);
     if (state.ok()) {
-      SIVF_RETURN_IF_ERROR(AdoptForcedRestartCount(*state));
+      SIVF_RETURN_IF_ERROR(ObservePeer(peer, *state));
       witness = &peer;
       continue;
     }

@@ -29,13 +29,19 @@ class EtcdMembershipKeeper {
   // must join, or nullptr. Call it after MaintainMembership has succeeded.
   const EtcdMember* FindSupersedingMember();
 
+  // Returns whether the member's database is corrupt, or false until the next
+  // check is due. Call it after MaintainMembership has succeeded.
+  absl::StatusOr<bool> IsMemberCorrupt();
+
   // Promotes the member, which joined `configuration` as a learner, once every
   // voter has synced that it is no longer excluded, and it has caught up.
   absl::Status PromoteLearner(const EtcdConfiguration& configuration);
 
  private:
   absl::Status RecordConfiguration(const EtcdConfiguration& configuration);
-  absl::Status AdoptForcedRestartCount(const proto::EtcdState& peer_state);
+  // Adopts the lineage of a peer that is in this cluster.
+  absl::Status ObservePeer(const ConfiguredEtcdMember& peer,
+                           const proto::EtcdState& state);
   absl::Status ExcludeUnreachableMember(const EtcdConfiguration& peers);
 
   const EtcdMembers& members_;
@@ -43,6 +49,12 @@ class EtcdMembershipKeeper {
   EtcdStateExchange& exchange_;
   std::vector<std::string> excluded_names_;  // As last recorded.
   std::string own_id_;
+  // This member, and the voters whose supervisors have confirmed in the latest
+  // round that they serve this cluster.
+  std::vector<EtcdMember> serving_voters_;
+  size_t voter_count_ = 0;
+  bool has_passed_write_check_ = false;
+  MonotonicTime next_check_time_;
   MonotonicTime last_round_time_;  // Of ExcludeUnreachableMember.
   // By member ID, since when each call to its supervisor has failed.
   std::map<std::string, MonotonicTime> failure_start_times_;

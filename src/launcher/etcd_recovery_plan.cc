@@ -1,7 +1,6 @@
 #include "launcher/etcd_recovery_plan.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <functional>
 #include <utility>
 
@@ -27,47 +26,32 @@ EtcdMemberIndexes ListAwaitedMembers(const EtcdMemberStates& states) {
   return indexes;
 }
 
-// Returns two members that exclude each other after forced restarts whose order
-// the difference between their clocks may have reversed, or no member.
-EtcdMemberIndexes FindUnorderedRestarts(const EtcdMemberStates& states) {
-  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
-    const EtcdMemberState& earlier = states[index];
-    if (earlier.forced_restart_count == 0) continue;
-    for (const size_t other : earlier.excluded_indexes) {
-      const EtcdMemberState& later = states[other];
-      if (absl::c_linear_search(later.excluded_indexes, index) &&
-          later.forced_restart_count > earlier.forced_restart_count &&
-          std::cmp_less_equal(
-              later.forced_restart_count - earlier.forced_restart_count,
-              std::abs(later.clock_offset_ms - earlier.clock_offset_ms))) {
-        return {index, other};
-      }
-    }
-  }
-  return {};
+bool HasExclusion(const EtcdMemberStates& states, size_t left, size_t right) {
+  return absl::c_linear_search(states[left].excluded_indexes, right) ||
+         absl::c_linear_search(states[right].excluded_indexes, left);
+}
+
+// Returns whether forced restarts have put two members into separate clusters.
+// Partners that both had consent also have an ID each, until they exchange it.
+bool HaveForked(const EtcdMemberStates& states, size_t left, size_t right) {
+  return AreBranches(states[left].lineage, states[right].lineage) &&
+         HasExclusion(states, left, right);
 }
 
 // The members that a forced restart gave up may have the higher terms.
-auto GetLogRank(const EtcdMemberState& state) {
-  return std::pair(state.forced_restart_count,
-                   std::max(state.position, state.refused_position));
+bool HasLaterLog(const EtcdMemberState& state, const EtcdMemberState& other) {
+  if (IsDescendant(other.lineage, state.lineage)) return false;
+  return IsDescendant(state.lineage, other.lineage) ||
+         std::max(state.position, state.refused_position) >
+             std::max(other.position, other.refused_position);
 }
 
 // Treats excluded members as having no log. A member that has joined since its
 // exclusion has a later log than the record's holder, whose disk is then older.
 void ApplyExclusions(EtcdMemberStates& states) {
   for (EtcdMemberState& holder : states) {
-    // A sole member that a forced restart gave up would serve by itself.
-    if (!holder.is_running &&
-        holder.excluded_indexes.size() == kEtcdMemberCount - 1 &&
-        std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
-          return states[index].forced_restart_count >
-                 holder.forced_restart_count;
-        })) {
-      holder = {};
-    }
     if (std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
-          return GetLogRank(states[index]) > GetLogRank(holder);
+          return HasLaterLog(states[index], holder);
         })) {
       holder.excluded_indexes.clear();
     }
@@ -75,22 +59,34 @@ void ApplyExclusions(EtcdMemberStates& states) {
   }
 }
 
-// Treats a member as having no log if that predates a forced restart after
-// which both others got theirs. Its terms may exceed theirs.
-void IgnoreAbandonedLog(EtcdMemberStates& states) {
-  const uint64_t latest_count =
-      std::ranges::max(states, {}, &EtcdMemberState::forced_restart_count)
-          .forced_restart_count;
-  const auto has_latest_log = [&](const EtcdMemberState& state) {
-    return state.position.has_value() &&
-           state.forced_restart_count == latest_count;
-  };
-  if (std::cmp_less(std::ranges::count_if(states, has_latest_log),
-                    kEtcdQuorumSize)) {
-    return;
+// Treats a stopped sole member as having no log if a forced restart gave it up,
+// since it would serve by itself.
+void IgnoreAbandonedSoleMembers(EtcdMemberStates& states) {
+  for (EtcdMemberState& holder : states) {
+    if (!holder.is_running &&
+        holder.excluded_indexes.size() == kEtcdMemberCount - 1 &&
+        std::ranges::any_of(holder.excluded_indexes, [&](size_t index) {
+          return IsDescendant(states[index].lineage, holder.lineage);
+        })) {
+      holder = {};
+    }
   }
-  for (EtcdMemberState& state : states) {
-    if (state.forced_restart_count < latest_count) state = {};
+}
+
+// Treats a member as having no log if both others have continued on one branch
+// by a forced restart that it lacks. Its terms may exceed theirs.
+void IgnoreAbandonedLog(EtcdMemberStates& states) {
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    const auto has_continued = [&](size_t other) {
+      return states[other].position.has_value() &&
+             !std::ranges::includes(states[index].lineage,
+                                    states[other].lineage);
+    };
+    const EtcdMemberIndexes others = ListOtherEtcdMembers(index);
+    if (std::ranges::all_of(others, has_continued) &&
+        !HaveForked(states, others.front(), others.back())) {
+      states[index] = {};
+    }
   }
 }
 
@@ -102,19 +98,38 @@ bool HasAllWrites(const EtcdMemberState& survivor,
   // A learner may have been promoted without recording it.
   return std::ranges::any_of(states, &EtcdMemberState::is_learner) &&
          std::ranges::none_of(states, [&](const EtcdMemberState& state) {
-           return GetLogRank(state) > GetLogRank(survivor);
+           return HasLaterLog(state, survivor);
          });
 }
 
 }  // namespace
 
+EtcdMemberIndexes ListOtherEtcdMembers(size_t index) {
+  return {(index + 1) % kEtcdMemberCount, (index + 2) % kEtcdMemberCount};
+}
+
+bool IsDescendant(const EtcdLineage& lineage, const EtcdLineage& ancestor) {
+  return lineage != ancestor && std::ranges::includes(lineage, ancestor);
+}
+
+bool AreBranches(const EtcdLineage& left, const EtcdLineage& right) {
+  return !std::ranges::includes(left, right) &&
+         !std::ranges::includes(right, left);
+}
+
 EtcdRecoveryPlan PlanEtcdRecovery(EtcdMemberStates states) {
   using Action = EtcdRecoveryPlan::Action;
   const EtcdMemberIndexes awaited = ListAwaitedMembers(states);
   if (!awaited.empty()) return {Action::kAwaitStates, awaited};
-  const EtcdMemberIndexes unordered = FindUnorderedRestarts(states);
-  if (!unordered.empty()) return {Action::kAwaitChoice, unordered};
+  IgnoreAbandonedSoleMembers(states);
   IgnoreAbandonedLog(states);
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    const size_t next = (index + 1) % kEtcdMemberCount;
+    if (HaveForked(states, index, next)) {
+      return {Action::kAwaitChoice,
+              {std::min(index, next), std::max(index, next)}};
+    }
+  }
   ApplyExclusions(states);
   EtcdMemberIndexes running;
   EtcdMemberIndexes stopped;

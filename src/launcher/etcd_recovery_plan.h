@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "launcher/etcd_wal.h"
@@ -20,6 +21,17 @@ inline constexpr size_t kEtcdQuorumSize = (kEtcdMemberCount / 2) + 1;
 
 using EtcdMemberIndexes = std::vector<size_t>;
 
+// Returns the indexes of all members but `index`.
+EtcdMemberIndexes ListOtherEtcdMembers(size_t index);
+
+// See proto::EtcdMembershipRecord. Two lineages are branches if each has an ID
+// that the other lacks.
+using EtcdLineage = std::set<uint64_t>;
+
+// Returns whether `lineage` has every ID of `ancestor`, and more.
+bool IsDescendant(const EtcdLineage& lineage, const EtcdLineage& ancestor);
+bool AreBranches(const EtcdLineage& left, const EtcdLineage& right);
+
 struct EtcdMemberState {
   bool is_running = false;               // Includes a paused process.
   std::optional<RaftPosition> position;  // Absent without a usable log.
@@ -28,13 +40,11 @@ struct EtcdMemberState {
   // Whether its address differs from that in etcd's configuration, or its log
   // may lack the other members.
   bool has_moved = false;
-  bool is_reachable = true;           // Otherwise the other fields are unknown.
-  uint64_t forced_restart_count = 0;  // See proto::EtcdMembershipRecord.
+  bool is_reachable = true;  // Otherwise the other fields are unknown.
+  EtcdLineage lineage;
   // The end of a log that exists but is not usable.
   std::optional<RaftPosition> refused_position;
   bool is_learner = false;  // It has a new identity, and awaits its promotion.
-  // By how much its machine's clock is ahead of the caller's.
-  int64_t clock_offset_ms = 0;
 };
 
 using EtcdMemberStates = std::array<EtcdMemberState, kEtcdMemberCount>;
@@ -56,7 +66,7 @@ struct EtcdRecoveryPlan {
     // The unreachable `member_indexes` may have the most recent log.
     kAwaitStates,
     // The two `member_indexes` were forced to continue without each other, and
-    // their clocks differ by too much to tell which of them was given up.
+    // the third member is on neither branch.
     kAwaitChoice,
   };
 

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "launcher/etcd_state_exchange.h"
+
 namespace sivf {
 namespace {
 
@@ -75,13 +77,13 @@ TEST(EtcdRecoveryPlanTest, IgnoresTheRevokedExclusionOnAnOlderDisk) {
 TEST(EtcdRecoveryPlanTest, ForcedRestartOutranksTheLogsThatItGaveUp) {
   const EtcdMemberState holder = AddExclusion(kNewer, {2});
   EtcdMemberState forced = AddExclusion(kOlder, {0, 1});
-  forced.forced_restart_count = 1;
+  forced.lineage = {1};
   ExpectPlan({holder, holder, forced}, Action::kContinueAlone, {2});
 }
 
 TEST(EtcdRecoveryPlanTest, IgnoresALogThatPredatesAForcedRestartOfBothOthers) {
   EtcdMemberState forced = kOlder;
-  forced.forced_restart_count = 1;
+  forced.lineage = {1};
   ExpectPlan({kNewer, forced, forced}, Action::kRestart, {1, 2});
   // The partner of a forced member may not have recorded the restart yet.
   ExpectPlan({kNewer, kEmpty, forced}, Action::kRestart, {0, 2});
@@ -91,26 +93,53 @@ TEST(EtcdRecoveryPlanTest, IgnoresALogThatPredatesAForcedRestartOfBothOthers) {
 
 TEST(EtcdRecoveryPlanTest, NeverRestartsASoleMemberThatWasGivenUp) {
   EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
-  sole.forced_restart_count = 1000;
+  sole.lineage = {7};
   EtcdMemberState forced = kOlder;
-  forced.forced_restart_count = 2000;
+  forced.lineage = {3, 7};
   ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
   ExpectPlan({sole, kOlder, forced}, Action::kRestart, {1, 2});
 }
 
-TEST(EtcdRecoveryPlanTest, WaitsIfClockOffsetsExceedTheTimeBetweenRestarts) {
+TEST(EtcdRecoveryPlanTest, PrefersTheBranchWithTwoMembersWhateverItsId) {
+  for (const uint64_t id : {1, 9}) {
+    EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
+    sole.lineage = {5};
+    EtcdMemberState forced = kOlder;
+    forced.lineage = {id};
+    ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
+    // Each partner had consent, and they have not yet exchanged their IDs.
+    EtcdMemberState partner = kOlder;
+    partner.lineage = {id + 1};
+    ExpectPlan({sole, forced, partner}, Action::kRestart, {1, 2});
+    ExpectPlan({kNewer, forced, partner}, Action::kRestart, {1, 2});
+  }
+}
+
+TEST(EtcdRecoveryPlanTest, WaitsBetweenTwoBranchesOfOneMemberEach) {
   EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
-  sole.forced_restart_count = 1000;
-  EtcdMemberState forced = AddExclusion(kOlder, {0});
-  forced.forced_restart_count = 2000;
-  forced.clock_offset_ms = 999;
-  ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
-  forced.clock_offset_ms = 1000;
-  ExpectPlan({sole, forced, forced}, Action::kAwaitChoice, {0, 1});
-  ExpectPlan({kEmpty, forced, forced}, Action::kRestart, {1, 2});
-  sole.forced_restart_count = 0;
-  forced.clock_offset_ms = 5000;
-  ExpectPlan({sole, forced, forced}, Action::kRestart, {1, 2});
+  sole.lineage = {5};
+  EtcdMemberState forced = kOlder;
+  forced.lineage = {6};
+  ExpectPlan({sole, forced, kEmpty}, Action::kAwaitChoice, {0, 1});
+  ExpectPlan({sole, kOlder, forced}, Action::kAwaitChoice, {0, 2});
+}
+
+TEST(EtcdRecoveryPlanTest, PrefersADescendantOfBothBranches) {
+  EtcdMemberState sole = AddExclusion(kNewer, {1, 2});
+  sole.lineage = {5};
+  EtcdMemberState forced = AddExclusion(kNewer, {0});
+  forced.lineage = {6};
+  EtcdMemberState chosen = AddExclusion(kOlder, {0, 1});
+  chosen.lineage = {1, 5, 6};
+  ExpectPlan({sole, forced, chosen}, Action::kContinueAlone, {2});
+  ExpectPlan({sole, kEmpty, chosen}, Action::kContinueAlone, {2});
+}
+
+TEST(EtcdRecoveryPlanTest, RestartCountOfAnOlderReleaseIsALineageOfOneId) {
+  proto::EtcdMembershipRecord record;
+  // The varint 300 in field 4.
+  ASSERT_TRUE(record.ParseFromString("\x20\xac\x02"));
+  EXPECT_EQ(ParseLineage(record), EtcdLineage{300});
 }
 
 TEST(EtcdRecoveryPlanTest, HonorsTheExclusionOfARefusedLogUnlessRevoked) {

@@ -1,7 +1,6 @@
 #include "launcher/etcd_state_exchange.h"
 
 #include <algorithm>
-#include <chrono>
 #include <future>
 #include <utility>
 
@@ -18,10 +17,6 @@ constexpr Method<proto::EtcdStateRequest, proto::EtcdState> kGetState{{1}};
 constexpr Duration kCallTimeout = 1s;
 
 }  // namespace
-
-int64_t GetUnixTimeMs() {
-  return std::chrono::system_clock::now().time_since_epoch() / 1ms;
-}
 
 absl::StatusOr<std::unique_ptr<EtcdStateExchange>> EtcdStateExchange::Start(
     const EtcdMember& member, const EtcdProcessOptions& process,
@@ -77,8 +72,9 @@ void EtcdStateExchange::SetProcessState(bool is_running, bool is_log_usable) {
 
 absl::Status EtcdStateExchange::SaveRecord(proto::EtcdMembershipRecord record) {
   record.set_peer_url(peer_url_);
-  record.set_forced_restart_count(
-      std::max(record.forced_restart_count(), GetForcedRestartCount()));
+  EtcdLineage lineage = GetLineage();
+  lineage.merge(ParseLineage(record));
+  record.mutable_lineage()->Assign(lineage.begin(), lineage.end());
   return ReplaceRecord(std::move(record));
 }
 
@@ -98,9 +94,9 @@ absl::Status EtcdStateExchange::ReplaceRecord(
   return absl::OkStatus();
 }
 
-absl::Status EtcdStateExchange::RaiseForcedRestartCount(uint64_t count) {
+absl::Status EtcdStateExchange::ExtendLineage(const EtcdLineage& ids) {
   proto::EtcdMembershipRecord record = record_;
-  record.set_forced_restart_count(count);
+  record.mutable_lineage()->Add(ids.begin(), ids.end());
   return SaveRecord(std::move(record));
 }
 
@@ -134,7 +130,7 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   proto::EtcdState state = state_;
   const auto add_record = [&] {
     *state.mutable_excluded_names() = record_.excluded_names();
-    state.set_forced_restart_count(record_.forced_restart_count());
+    *state.mutable_lineage() = record_.lineage();
   };
   if (omits_position) {
     add_record();
@@ -147,7 +143,6 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   if (record_.is_learner()) state.set_is_running(false);
   state.set_is_learner(record_.is_learner());
   if (!position_.has_value()) co_return state;
-  state.set_unix_time_ms(GetUnixTimeMs());
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
   // A member that a refused log excludes still lacks the later writes.
   add_record();

@@ -21,8 +21,10 @@ namespace sivf {
 // A supervisor reports its member's state on the client port plus this offset.
 inline constexpr uint16_t kEtcdSupervisorPortOffset = 2;
 
-// Returns the time of this machine's wall clock.
-int64_t GetUnixTimeMs();
+// `message` is a proto::EtcdState or a proto::EtcdMembershipRecord.
+EtcdLineage ParseLineage(const auto& message) {
+  return {message.lineage().begin(), message.lineage().end()};
+}
 
 // Holds the state of one member, reports it to the other supervisors and
 // requests theirs. A thread of its own answers them during the blocking calls
@@ -42,18 +44,15 @@ class EtcdStateExchange {
   void SetProcessState(bool is_running, bool is_log_usable);
 
   // Syncs `record` into the member's directory, and then reports it. Sets its
-  // `peer_url` to the present one, and never lowers `forced_restart_count`.
+  // `peer_url` to the present one, and removes no ID from the lineage.
   absl::Status SaveRecord(proto::EtcdMembershipRecord record);
 
   // Like SaveRecord, but stores `record` unchanged.
   absl::Status ReplaceRecord(proto::EtcdMembershipRecord record);
   const proto::EtcdMembershipRecord& GetRecord() const { return record_; }
 
-  // Adopts the count of another member of the same cluster.
-  absl::Status RaiseForcedRestartCount(uint64_t count);
-  uint64_t GetForcedRestartCount() const {
-    return record_.forced_restart_count();
-  }
+  absl::Status ExtendLineage(const EtcdLineage& ids);
+  EtcdLineage GetLineage() const { return ParseLineage(record_); }
 
   // Removes the stopped member's data and its record.
   absl::Status RemoveData();

@@ -4,13 +4,16 @@
 #include <chrono>
 #include <memory>
 #include <optional>
+#include <random>
 #include <string>
 #include <thread>
 #include <utility>
+#include <vector>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_join.h"
 #include "base/logging.h"
+#include "launcher/etcd_calls.h"
 #include "launcher/etcd_configuration.h"
 #include "launcher/etcd_membership_keeper.h"
 #include "launcher/etcd_state_exchange.h"
@@ -25,7 +28,9 @@ using Action = EtcdRecoveryPlan::Action;
 
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kFullDiskDelay = 1s;
-// At its start, etcd preallocates 64 MB for its write-ahead log.
+// Each comparison of the others' stores writes to them.
+constexpr Duration kIntegrityRetryDelay = 2s;
+// A member that starts with its log preallocates 64 MB for the next file.
 constexpr uint64_t kMinAvailableBytes = uint64_t{64} << 20;
 // The child of a killed supervisor releases its ports a moment later.
 constexpr Duration kPortTimeout = 5s;
@@ -35,13 +40,17 @@ constexpr Duration kIsolationTimeout = 10s;
 
 MonotonicTime GetTime() { return std::chrono::steady_clock::now(); }
 
+uint64_t GenerateRestartId() {
+  std::random_device device;
+  return std::uniform_int_distribution<uint64_t>()(device);
+}
+
 class EtcdSupervisor {
  public:
   explicit EtcdSupervisor(const EtcdSupervisorOptions& options)
       : options_(options),
         members_(options.members),
-        index_(options.member_index),
-        accepts_data_loss_(options.accepts_data_loss) {}
+        index_(options.member_index) {}
 
   absl::Status Run() {
     SIVF_ASSIGN_OR_RETURN(const MutualTls tls, LoadTls());
@@ -49,6 +58,7 @@ class EtcdSupervisor {
     SIVF_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(
         options_.process.data_directory));
     SIVF_RETURN_IF_ERROR(WaitForFreePorts());
+    SIVF_RETURN_IF_ERROR(LoadConsent());
     SIVF_ASSIGN_OR_RETURN(
         exchange_,
         EtcdStateExchange::Start(members_[index_], options_.process, tls));
@@ -68,6 +78,47 @@ class EtcdSupervisor {
     if (!security.HasCredentials()) return MutualTls();
     return LoadMutualTls(security.GetTlsFiles(),
                          members_[index_].client_address.host);
+  }
+
+  // The file is outside `member`, so that it outlasts a new identity.
+  Path GetUsedConsentPath() const {
+    return options_.process.data_directory / "accept-data-loss.used";
+  }
+
+  absl::Status LoadConsent() {
+    const Path path = GetUsedConsentPath();
+    const absl::Status status =
+        GetPosixFileSystem().GetFileVersion(path).status();
+    if (absl::IsNotFound(status)) {
+      accepts_data_loss_ = has_unrecorded_consent_ = options_.accepts_data_loss;
+      return absl::OkStatus();
+    }
+    if (!options_.accepts_data_loss) {
+      return GetPosixFileSystem().RemovePath(path);
+    }
+    LogWarning(
+        "%s ignores --accept-data-loss, which an earlier start has used; "
+        "remove the option, or remove %s and restart to consent again",
+        members_[index_].name, path.string());
+    return absl::OkStatus();
+  }
+
+  // Call it whenever the member serves.
+  absl::Status ExpireConsent() {
+    accepts_data_loss_ = false;
+    // Recording the ID only now keeps a restart that never had a quorum from
+    // outranking a log. The partner adopts it.
+    if (has_unrecorded_restart_) {
+      SIVF_RETURN_IF_ERROR(
+          exchange_->ExtendLineage(ComputeLineage(/*is_forced=*/true)));
+      has_unrecorded_restart_ = false;
+    }
+    if (has_unrecorded_consent_) {
+      SIVF_RETURN_IF_ERROR(
+          WriteFileAtomically(GetPosixFileSystem(), GetUsedConsentPath(), ""));
+      has_unrecorded_consent_ = false;
+    }
+    return absl::OkStatus();
   }
 
   NetworkAddress GetListenAddress(uint16_t offset) const {
@@ -90,14 +141,10 @@ class EtcdSupervisor {
   }
 
   EtcdMemberState ParseState(const proto::EtcdState& message) const {
-    EtcdMemberState state{
-        .is_running = message.is_running(),
-        .has_moved = message.has_moved(),
-        .forced_restart_count = message.forced_restart_count(),
-        .is_learner = message.is_learner()};
-    if (message.unix_time_ms() != 0) {
-      state.clock_offset_ms = message.unix_time_ms() - GetUnixTimeMs();
-    }
+    EtcdMemberState state{.is_running = message.is_running(),
+                          .has_moved = message.has_moved(),
+                          .lineage = ParseLineage(message),
+                          .is_learner = message.is_learner()};
     if (message.has_refused_position()) {
       state.refused_position = {message.refused_position().term(),
                                 message.refused_position().index()};
@@ -126,8 +173,7 @@ class EtcdSupervisor {
           exchange_->RequestState(members_[index], /*omits_position=*/false);
       if (state.ok()) {
         has_refused_log |= state->has_refused_log();
-        max_planned_restart_count_ =
-            std::max(max_planned_restart_count_, state->forced_restart_count());
+        planned_lineage_.merge(ParseLineage(*state));
         states[index] = ParseState(*state);
       } else {
         has_unreachable_member = true;
@@ -138,8 +184,10 @@ class EtcdSupervisor {
         accepts_data_loss_ && (has_unreachable_member || has_refused_log);
     EtcdRecoveryPlan plan = PlanEtcdRecovery(states);
     if (accepts_data_loss_) {
-      if (plan.action == Action::kAwaitConsent && IsSelected(plan)) {
-        plan.action = Action::kContinueAlone;
+      if ((plan.action == Action::kAwaitConsent ||
+           plan.action == Action::kAwaitChoice) &&
+          IsSelected(plan) && states[index_].position.has_value()) {
+        plan = {Action::kContinueAlone, {index_}};
       }
     } else if (has_refused_log && plan.action == Action::kBootstrap) {
       return absl::UnavailableError(
@@ -169,10 +217,8 @@ class EtcdSupervisor {
     }
     if (plan.action == Action::kAwaitChoice) {
       return absl::StrFormat(
-          "an operator, since %s each continued with --accept-data-loss, and "
-          "their clocks differ by more than the time between those restarts; "
-          "before correcting the clocks, stop the members that were given up "
-          "and start them with empty directories",
+          "an operator, since %s each continued with --accept-data-loss; "
+          "restart the one whose data should remain with that option",
           names);
     }
     if (plan.action != Action::kAwaitConsent)
@@ -193,18 +239,20 @@ class EtcdSupervisor {
     const absl::StatusOr<EtcdRecoveryPlan> plan = PlanRecovery();
     if (!plan.ok()) return ReportWait(GetMessage(plan.status()));
     if (plan->action == Action::kBootstrap) {
+      SIVF_RETURN_IF_ERROR(
+          CheckSpaceForNewEtcdMember(options_.process.data_directory));
       SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
       if (accepts_data_loss_) {
         SIVF_RETURN_IF_ERROR(
-            exchange_->SaveRecord(MakeRecord(/*is_forced=*/true)));
+            exchange_->ExtendLineage(ComputeLineage(/*is_forced=*/true)));
       }
       return RunMember("in a new cluster", EtcdStartMode::kBootstrap);
     }
     if (plan->action == Action::kRestart && IsSelected(*plan)) {
-      has_uncounted_restart_ = ignores_member_;
+      has_unrecorded_restart_ = ignores_member_;
       const absl::Status status =
           RunMember("with its log", EtcdStartMode::kJoin);
-      has_uncounted_restart_ = false;
+      has_unrecorded_restart_ = false;
       return status;
     }
     if (plan->action == Action::kContinueAlone && IsSelected(*plan)) {
@@ -213,50 +261,20 @@ class EtcdSupervisor {
     return ReportWait(DescribeWait(*plan));
   }
 
-  // Returns this member's count if no other supervisor responds.
-  uint64_t FindMaxPeerRestartCount() {
-    std::optional<uint64_t> count;
-    for (const size_t other : ListOtherEtcdMembers(index_)) {
-      const absl::StatusOr<proto::EtcdState> state =
-          exchange_->RequestState(members_[other], /*omits_position=*/true);
-      if (state.ok()) {
-        count = std::max(count.value_or(0), state->forced_restart_count());
-      }
-    }
-    return count.value_or(exchange_->GetForcedRestartCount());
-  }
-
-  // Returns a count above `peer_count` and this member's. The clock also puts
-  // it above the counts of unreachable members.
-  uint64_t ComputeNextRestartCount(uint64_t peer_count) const {
-    return std::max(
-        std::max(peer_count, exchange_->GetForcedRestartCount()) + 1,
-        static_cast<uint64_t>(std::max<int64_t>(GetUnixTimeMs(), 0)));
-  }
-
-  // Call it once the member serves, so that a forced restart that never had a
-  // quorum outranks no log. The partner adopts the count.
-  absl::Status CountForcedRestart() {
-    if (!has_uncounted_restart_) return absl::OkStatus();
-    SIVF_RETURN_IF_ERROR(exchange_->RaiseForcedRestartCount(
-        ComputeNextRestartCount(max_planned_restart_count_)));
-    has_uncounted_restart_ = false;
-    return absl::OkStatus();
-  }
-
-  // A forced restart outranks the logs of all members. Any other adopts the
-  // highest count, lest it seem to have been given up.
-  proto::EtcdMembershipRecord MakeRecord(bool is_forced) {
-    proto::EtcdMembershipRecord record;
-    record.set_forced_restart_count(
-        is_forced ? ComputeNextRestartCount(FindMaxPeerRestartCount())
-                  : max_planned_restart_count_);
-    return record;
+  // A forced restart descends from the logs of all reachable members. Any other
+  // adopts their IDs, lest it seem to have been given up.
+  EtcdLineage ComputeLineage(bool is_forced) const {
+    EtcdLineage lineage = planned_lineage_;
+    if (is_forced) lineage.insert(GenerateRestartId());
+    return lineage;
   }
 
   absl::Status ContinueAlone() {
     // The record keeps the others from starting with their logs.
-    proto::EtcdMembershipRecord record = MakeRecord(accepts_data_loss_);
+    proto::EtcdMembershipRecord record;
+    for (const uint64_t id : ComputeLineage(accepts_data_loss_)) {
+      record.add_lineage(id);
+    }
     for (const size_t other : ListOtherEtcdMembers(index_)) {
       record.add_excluded_names(members_[other].name);
     }
@@ -282,33 +300,75 @@ class EtcdSupervisor {
     absl::Status status =
         RunMember("as the only member, and the others join it",
                   EtcdStartMode::kForceNewCluster);
-    // Without an election, it has taken no write that the others lack.
-    if (read_term() == start_term) {
+    const bool is_alone = exchange_->GetRecord().excluded_names_size() ==
+                          record.excluded_names_size();
+    // Without an election, or while frozen, it has taken no write that the
+    // others lack.
+    if (read_term() == start_term || (is_corrupt_ && is_alone)) {
       status.Update(exchange_->ReplaceRecord(std::move(previous_record)));
     }
     return status;
   }
 
+  // Returns the states of the other supervisors that respond.
+  std::vector<proto::EtcdState> RequestPeerStates() {
+    std::vector<proto::EtcdState> states;
+    for (const size_t other : ListOtherEtcdMembers(index_)) {
+      absl::StatusOr<proto::EtcdState> state =
+          exchange_->RequestState(members_[other], /*omits_position=*/true);
+      if (state.ok()) states.push_back(*std::move(state));
+    }
+    return states;
+  }
+
+  bool HasLineageOf(const std::vector<proto::EtcdState>& states) const {
+    return std::ranges::all_of(states, [&](const proto::EtcdState& state) {
+      return ParseLineage(state) == exchange_->GetLineage();
+    });
+  }
+
+  // Returns whether the member's log may still belong to a voter of the others.
+  bool CanVoteWithLog() {
+    const absl::StatusOr<proto::EtcdState> own_state =
+        exchange_->RequestState(members_[index_], /*omits_position=*/false);
+    const std::vector<proto::EtcdState> states = RequestPeerStates();
+    const auto excludes_none = [](const proto::EtcdState& state) {
+      return state.excluded_names().empty();
+    };
+    // The log of a sole member would serve by itself.
+    return own_state.ok() && own_state->has_position() &&
+           !own_state->has_moved() &&
+           own_state->excluded_names_size() < std::ssize(members_) - 1 &&
+           HasLineageOf(states) && std::ranges::all_of(states, excludes_none);
+  }
+
   absl::Status Rejoin() {
-    const absl::StatusOr<EtcdConfiguration> configuration =
+    SIVF_RETURN_IF_ERROR(
+        CheckSpaceForNewEtcdMember(options_.process.data_directory));
+    absl::StatusOr<EtcdConfiguration> configuration =
         AssignNewEtcdIdentity(members_, index_, /*is_learner=*/true);
+    if (absl::IsDataLoss(configuration.status())) {
+      // One of the others has the damaged directory, so this one is intact.
+      if (CanVoteWithLog()) {
+        return RunMember("with its log, since the others' stores differ",
+                         EtcdStartMode::kJoin);
+      }
+      configuration =
+          AssignNewEtcdIdentity(members_, index_, /*is_learner=*/true,
+                                /*accepts_replay=*/true);
+      if (!configuration.ok())
+        std::this_thread::sleep_for(kIntegrityRetryDelay);
+    }
     if (!configuration.ok()) {
       return ReportWait(absl::StrFormat("a new identity: %s",
                                         configuration.status().message()));
     }
     // A member can exit before it notices the second cluster. A learner's
     // directory is only a copy of a voter's.
-    if (std::exchange(is_superseded_, false) ||
+    if (std::exchange(keeps_data_, false) ||
         (!exchange_->GetRecord().is_learner() &&
-         FindMaxPeerRestartCount() != exchange_->GetForcedRestartCount())) {
-      const auto path = SetEtcdDataAside(options_.process.data_directory);
-      if (path.ok()) {
-        LogWarning("%s keeps the data of the abandoned cluster in %s",
-                   members_[index_].name, path->string());
-        ReportError(ReleaseEtcdLogSpace(GetPosixFileSystem(), *path));
-      } else if (!absl::IsNotFound(path.status())) {
-        return path.status();
-      }
+         !HasLineageOf(RequestPeerStates()))) {
+      SIVF_RETURN_IF_ERROR(SetEtcdDataAside(options_.process.data_directory));
     }
     SIVF_RETURN_IF_ERROR(exchange_->RemoveData());
     proto::EtcdMembershipRecord record;
@@ -336,6 +396,7 @@ class EtcdSupervisor {
     if (!joined_configuration.empty()) {
       WaitForPromotion(child, keeper, joined_configuration);
     }
+    is_corrupt_ = false;
     const bool has_served = SuperviseVoter(child, keeper, mode);
     const bool was_killed = child.WaitForExit();
     LogWarning("%s exited", member.name);
@@ -344,7 +405,7 @@ class EtcdSupervisor {
     // directory or a former identity.
     const bool has_refused = !has_served && !was_killed;
     exchange_->SetProcessState(/*is_running=*/false,
-                               /*is_log_usable=*/!has_refused);
+                               /*is_log_usable=*/!has_refused && !is_corrupt_);
     is_awaiting_space_ = has_refused && !space_status.ok();
     return is_awaiting_space_ ? space_status : absl::OkStatus();
   }
@@ -388,21 +449,18 @@ class EtcdSupervisor {
     MonotonicTime isolation_deadline = MonotonicTime::max();
     while (!child.HasExited()) {
       if (IsEtcdServing(member)) {
-        ReportError(CountForcedRestart());
+        ReportError(ExpireConsent());
         if (!std::exchange(has_served, true)) {
           LogInfo("%s serves at %s", member.name, member.GetClientUrl());
         }
-        accepts_data_loss_ = false;
         isolation_deadline = MonotonicTime::max();
         const MonotonicTime next_round_time = GetTime() + kMaintenanceInterval;
         const absl::Status status = keeper.MaintainMembership();
         ReportError(status);
-        if (const EtcdMember* other =
-                status.ok() ? keeper.FindSupersedingMember() : nullptr) {
-          LogError("%s stops, because %s has continued as a second cluster",
-                   member.name, other->name);
-          is_superseded_ = true;
+        if (status.ok() && MustAbandonData(keeper)) {
+          keeps_data_ = true;
           child.Kill();
+          break;
         }
         PollUntil([&] { return child.HasExited(); }, next_round_time);
         continue;
@@ -424,6 +482,22 @@ class EtcdSupervisor {
     return has_served;
   }
 
+  bool MustAbandonData(EtcdMembershipKeeper& keeper) {
+    const std::string& name = members_[index_].name;
+    if (const EtcdMember* other = keeper.FindSupersedingMember()) {
+      LogError("%s stops, because %s has continued as a second cluster", name,
+               other->name);
+      return true;
+    }
+    const absl::StatusOr<bool> is_corrupt = keeper.IsMemberCorrupt();
+    ReportError(is_corrupt.status());
+    is_corrupt_ = is_corrupt.value_or(false);
+    if (is_corrupt_) {
+      LogError("%s stops, because its database is corrupt", name);
+    }
+    return is_corrupt_;
+  }
+
   void ReportError(const absl::Status& status) {
     if (status.ok() || status == last_error_) return;
     last_error_ = status;
@@ -441,14 +515,17 @@ class EtcdSupervisor {
   const EtcdSupervisorOptions& options_;
   EtcdMembers members_;
   const size_t index_;
-  bool accepts_data_loss_;
+  bool accepts_data_loss_ = false;
+  bool has_unrecorded_consent_ = false;
   // The latest plan disregarded an unreachable member or a refused log.
   bool ignores_member_ = false;
   // The member runs by such a plan, and its record does not yet say so.
-  bool has_uncounted_restart_ = false;
-  uint64_t max_planned_restart_count_ = 0;  // In the states of any plan.
+  bool has_unrecorded_restart_ = false;
+  EtcdLineage planned_lineage_;     // The IDs in the states of any plan.
   bool is_awaiting_space_ = false;  // The log was refused on a full disk.
-  bool is_superseded_ = false;  // The member's data is of an abandoned cluster.
+  // The member's data is corrupt or of an abandoned cluster.
+  bool keeps_data_ = false;
+  bool is_corrupt_ = false;  // The verdict that ended the latest run.
   std::string waiting_reason_;
   absl::Status last_error_;
   std::unique_ptr<EtcdStateExchange> exchange_;

@@ -12,7 +12,8 @@ struct EtcdSupervisorOptions {
   size_t member_index = 0;
   EtcdProcessOptions process;
   // Until the member first serves, treats unreachable members as lost, and
-  // continues with one log if no second one exists.
+  // continues with one log if no second one exists. Once it has served, this
+  // has no effect until a run without it.
   bool accepts_data_loss = false;
 };
 

@@ -1,12 +1,20 @@
 #include "launcher/local_etcd.h"
 
+#include <algorithm>
 #include <array>
+#include <chrono>
 #include <memory>
+#include <optional>
+#include <string>
+#include <vector>
 
 #include "absl/algorithm/container.h"
 #include "absl/strings/str_join.h"
 #include "base/logging.h"
+#include "launcher/etcd_calls.h"
 #include "launcher/etcd_configuration.h"
+#include "launcher/etcd_integrity.h"
+#include "launcher/process.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/http_client.h"
 
@@ -35,7 +43,10 @@ class EtcdStarter {
 
   absl::Status StartMembers() {
     if (ListStoppedMembers().empty()) return absl::OkStatus();
-    SIVF_RETURN_IF_ERROR(EstablishQuorum());
+    for (bool is_verified = false; !is_verified;) {
+      SIVF_RETURN_IF_ERROR(EstablishQuorum());
+      SIVF_ASSIGN_OR_RETURN(is_verified, VerifyStores());
+    }
     table_.GetCluster().set_is_etcd_bootstrapped(true);
     SIVF_RETURN_IF_ERROR(table_.Save());
     for (const size_t index : ListStoppedMembers()) {
@@ -84,6 +95,61 @@ class EtcdStarter {
       if (!absl::IsFailedPrecondition(status)) return status;
       LogWarning("%s", status.message());
     }
+  }
+
+  // Returns the running members, except one that does not serve in time.
+  std::vector<EtcdMember> WaitForServingMembers() const {
+    std::vector<EtcdMember> serving;
+    for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+      const auto is_decided = [&] {
+        if (!IsRunning(table_.GetProcess(kEtcd, index))) return true;
+        if (!IsEtcdServing(members_[index])) return false;
+        serving.push_back(members_[index]);
+        return true;
+      };
+      PollUntil(is_decided,
+                std::chrono::steady_clock::now() + kEtcdCallTimeout);
+    }
+    return serving;
+  }
+
+  // Returns whether the serving members have intact stores. Otherwise it has
+  // stopped a corrupt member, or started a third one to identify it.
+  absl::StatusOr<bool> VerifyStores() {
+    absl::StatusOr<std::optional<std::string>> corrupt_name;
+    const auto is_decided = [&] {
+      const std::vector<EtcdMember> voters = WaitForServingMembers();
+      const size_t running_count =
+          kEtcdMemberCount - ListStoppedMembers().size();
+      corrupt_name = absl::UnavailableError("etcd has lost its quorum");
+      if (voters.size() < std::min(running_count, kEtcdQuorumSize))
+        return false;
+      corrupt_name = FindCorruptEtcdMember(voters);
+      return corrupt_name.ok() || absl::IsDataLoss(corrupt_name.status());
+    };
+    PollUntil(is_decided, options_.deadline);
+    if (absl::IsDataLoss(corrupt_name.status())) {
+      // One of the two has the damaged directory, so the third is intact.
+      SIVF_ASSIGN_OR_RETURN(const EtcdMemberStates states, ReadStates());
+      for (const size_t index : ListStoppedMembers()) {
+        if (!states[index].position.has_value()) continue;
+        was_restarted_[index] = true;
+        SIVF_RETURN_IF_ERROR(StartMember(index, EtcdStartMode::kJoin));
+        return false;
+      }
+    }
+    SIVF_RETURN_IF_ERROR(corrupt_name.status());
+    for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+      if (members_[index].name != *corrupt_name) continue;
+      LogWarning("%s has a corrupt database", members_[index].name);
+      const proto::LocalProcess& process = table_.GetProcess(kEtcd, index);
+      SIVF_RETURN_IF_ERROR(KillProcess({process.pid(), process.start_time()}));
+      SIVF_RETURN_IF_ERROR(table_.WaitForExit(kEtcd, index, options_.deadline));
+      SIVF_RETURN_IF_ERROR(
+          SetEtcdDataAside(table_.GetDataDirectory(kEtcd, index)));
+      return false;
+    }
+    return true;
   }
 
   // Starts a new cluster, with the data of the member in `survivors` if any.
@@ -189,6 +255,11 @@ class EtcdStarter {
 
   absl::Status StartMember(size_t index, EtcdStartMode mode,
                            const std::vector<EtcdMember>& configuration = {}) {
+    if (mode == EtcdStartMode::kBootstrap || !configuration.empty()) {
+      const Path directory = table_.GetDataDirectory(kEtcd, index);
+      SIVF_RETURN_IF_ERROR(GetPosixFileSystem().CreateDirectories(directory));
+      SIVF_RETURN_IF_ERROR(CheckSpaceForNewEtcdMember(directory));
+    }
     const EtcdProcessOptions process = {
         options_.executable, table_.GetDataDirectory(kEtcd, index),
         kLoopbackHost, kElectionTimeout, options_.security};

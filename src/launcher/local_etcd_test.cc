@@ -18,10 +18,6 @@ enum class Damage : uint8_t {
 
 class LocalEtcdTest : public EtcdTest {
  protected:
-  Path GetMemberDirectory(size_t index) const {
-    return table_->GetDataDirectory(kEtcd, index);
-  }
-
   void KillAllMembers() {
     ASSERT_OK(table_->KillProcesses(kEtcd, GetDeadline()));
   }
@@ -81,6 +77,40 @@ TEST_F(LocalEtcdTest, NeedsConsentAfterTwoMembersLoseTheirData) {
   ASSERT_OK(StartEtcd(60s, /*accepts_data_loss=*/true));
   ExpectAllMembersRunWithKey("a");
 }
+
+// The parameters are whether member 0 is frozen instead of having a wrong
+// value, and whether member 1 lags, so that only the other two start at first.
+class FlippedBitTest
+    : public LocalEtcdTest,
+      public testing::WithParamInterface<std::tuple<bool, bool>> {};
+
+TEST_P(FlippedBitTest, ReplacesOnlyTheCorruptMemberAndKeepsItsData) {
+  const auto [is_frozen, has_lagging_member] = GetParam();
+  CreateKey("old");
+  WaitUntilStored(0, "present");
+  if (has_lagging_member) {
+    SignalMember(1, SIGKILL);
+    CreateKey("last");
+  }
+  KillAllMembers();
+  if (is_frozen) {
+    FreezeMember(0);
+  } else {
+    FlipDatabaseBit(0, "present", 0);
+  }
+  ASSERT_OK(StartEtcd());
+  CreateKey("new");
+  ExpectAllMembersRunWithKey("old");
+  ExpectAllMembersRunWithKey("new");
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    EXPECT_EQ(
+        GetPosixFileSystem().ListDirectory(GetMemberDirectory(index))->size(),
+        index == 0 ? 2 : 1);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AllCases, FlippedBitTest,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 // The parameters are the damage to member 0 and the number of members killed.
 class DamagedMemberTest

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <random>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/temporary_directory.h"
@@ -83,6 +84,52 @@ class EtcdTest : public LauncherTest {
     if (signal == SIGKILL) {
       ASSERT_OK(table_->WaitForExit(kEtcd, index, GetDeadline()));
     }
+  }
+
+  Path GetMemberDirectory(size_t index) const {
+    return table_->GetDataDirectory(kEtcd, index);
+  }
+
+  Path GetDatabasePath(size_t index) const {
+    return GetMemberDirectory(index) / "member/snap/db";
+  }
+
+  std::string ReadDatabase(size_t index) const {
+    return ReadWholeFile(GetPosixFileSystem(), GetDatabasePath(index)).value();
+  }
+
+  // Waits until the member has committed the value `text` to its database.
+  void WaitUntilStored(size_t index, std::string_view text) {
+    const auto wait_for_text = [&](std::string_view expected) {
+      const auto has_text = [&] {
+        return ReadDatabase(index).find(expected) != std::string::npos;
+      };
+      ASSERT_TRUE(PollUntil(has_text, GetDeadline()));
+    };
+    wait_for_text(text);
+    // The pages of a later transaction show that this one is complete.
+    CreateKey("later-key");
+    wait_for_text("later-key");
+  }
+
+  // Flips a bit `offset` bytes into each copy of `text` in the database.
+  void FlipDatabaseBit(size_t index, std::string_view text, size_t offset) {
+    const std::string bytes = ReadDatabase(index);
+    ASSERT_OK_AND_ASSIGN(
+        const auto file,
+        GetPosixFileSystem().OpenFile(GetDatabasePath(index),
+                                      FileSystem::OpenMode::kReadWrite));
+    for (size_t start = bytes.find(text); start != std::string::npos;
+         start = bytes.find(text, start + 1)) {
+      const char flipped = static_cast<char>(bytes[start + offset] ^ 1);
+      ASSERT_OK(file->WriteAt(start + offset, std::string(1, flipped)));
+    }
+  }
+
+  // Makes a stopped member skip the next 2^40 entries of its log.
+  void FreezeMember(size_t index) {
+    const std::string_view key = "consistent_index";
+    FlipDatabaseBit(index, key, key.size() + 2);
   }
 
   // Returns the value of `key`, or "absent". Retries during an election.

@@ -1,0 +1,153 @@
+#include "launcher/etcd_integrity.h"
+
+#include <boost/json/parse.hpp>
+#include <cstddef>
+#include <cstdint>
+#include <thread>
+
+#include "absl/strings/escaping.h"
+#include "cluster/etcd_gateway.h"
+#include "launcher/etcd_calls.h"
+
+namespace sivf {
+namespace {
+
+namespace json = boost::json;
+
+// One observation may result from a compaction between two calls, or from the
+// stale read that etcd 3.4.23 can return after a pause.
+constexpr int kConfirmationCount = 3;
+constexpr Duration kConfirmationDelay = 100ms;
+constexpr const char* kProbeKey = "/sivf/etcd-probe";
+
+// Returns the revision after a linearizable read.
+absl::StatusOr<int64_t> ReadRevision(const EtcdMember& member) {
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      CallEtcdMember(member, "/v3/kv/range", MakeQuorumRead()));
+  return GetJsonInteger(response, "/header/revision");
+}
+
+absl::StatusOr<int64_t> ReadAppliedIndex(const EtcdMember& member) {
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      CallEtcdMember(member, "/v3/maintenance/status", json::object()));
+  return GetJsonInteger(response, "/raftAppliedIndex");
+}
+
+// Returns the hash of the history up to `revision`, and the compacted revision
+// on which it depends. The gateway of etcd 3.4 has no path for HashKV, so this
+// is the call that members make to each other.
+absl::StatusOr<json::value> ReadHash(const EtcdMember& member,
+                                     int64_t revision) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const auto client,
+      HttpClient::Create(loop, member.GetPeerUrl(), {member.client_tls}));
+  SIVF_ASSIGN_OR_RETURN(const HttpResponse response,
+                        loop.RunTask(client->Send(
+                            {"GET", "/members/hashkv",
+                             absl::StrFormat(R"({"revision":%d})", revision)},
+                            loop.GetTime() + kEtcdCallTimeout)));
+  json::error_code error;
+  json::value hash = json::parse(response.body, error);
+  // The header has the member's latest revision.
+  if (hash.is_object() && hash.as_object().erase("header") == 1) return hash;
+  return absl::UnavailableError(
+      absl::StrFormat("%s has no hash of its store: %d %.200s", member.name,
+                      response.status_code, response.body));
+}
+
+absl::StatusOr<bool> CompareStoresOnce(const EtcdMember& left,
+                                       const EtcdMember& right) {
+  SIVF_ASSIGN_OR_RETURN(const int64_t min_revision, ReadRevision(left));
+  SIVF_ASSIGN_OR_RETURN(const int64_t revision, ReadRevision(right));
+  SIVF_ASSIGN_OR_RETURN(const int64_t max_revision, ReadRevision(left));
+  if (revision < min_revision || revision > max_revision) return false;
+  SIVF_ASSIGN_OR_RETURN(const json::value left_hash, ReadHash(left, revision));
+  SIVF_ASSIGN_OR_RETURN(const json::value hash, ReadHash(right, revision));
+  return left_hash == hash;
+}
+
+// Returns whether `member` passes over the entries of writes through `writer`
+// without applying them, as it does below a corrupt `consistent_index`.
+absl::StatusOr<bool> IsFrozen(const EtcdMember& member,
+                              const EtcdMember& writer) {
+  SIVF_ASSIGN_OR_RETURN(const int64_t first_revision, ReadRevision(member));
+  const json::object put = {{"key", absl::Base64Escape(kProbeKey)}};
+  for (int attempt = 0; attempt < kConfirmationCount; ++attempt) {
+    SIVF_ASSIGN_OR_RETURN(const int64_t old_index, ReadAppliedIndex(member));
+    const absl::Status status =
+        CallEtcdMember(writer, "/v3/kv/put", put).status();
+    // A frozen member never responds to a write. A sole one drops no proposal.
+    if (writer.name != member.name || !absl::IsDeadlineExceeded(status)) {
+      SIVF_RETURN_IF_ERROR(status);
+    }
+    SIVF_ASSIGN_OR_RETURN(const int64_t revision, ReadRevision(member));
+    if (revision != first_revision) return false;
+    SIVF_ASSIGN_OR_RETURN(const int64_t new_index, ReadAppliedIndex(member));
+    if (new_index == old_index) {
+      return absl::UnavailableError("it has not received a write");
+    }
+  }
+  SIVF_ASSIGN_OR_RETURN(const int64_t last_revision, ReadRevision(member));
+  return last_revision == first_revision;
+}
+
+}  // namespace
+
+absl::StatusOr<bool> HaveEqualEtcdStores(const EtcdMember& left,
+                                         const EtcdMember& right) {
+  for (int attempt = 0; attempt < kConfirmationCount; ++attempt) {
+    if (attempt > 0) std::this_thread::sleep_for(kConfirmationDelay);
+    SIVF_ASSIGN_OR_RETURN(const bool are_equal, CompareStoresOnce(left, right));
+    if (are_equal) return true;
+  }
+  return false;
+}
+
+absl::StatusOr<std::optional<std::string>> FindCorruptEtcdMember(
+    std::span<const EtcdMember> voters) {
+  const auto get_voter = [&](size_t index) -> const EtcdMember& {
+    return voters[index % voters.size()];
+  };
+  absl::Status status;
+  for (size_t index = 0; index < voters.size(); ++index) {
+    const EtcdMember& voter = voters[index];
+    const absl::StatusOr<bool> is_frozen =
+        IsFrozen(voter, get_voter(index + 1));
+    if (is_frozen.value_or(false)) return voter.name;
+    // The writer may be the frozen member.
+    status.Update(AddContext(is_frozen.status(), "cannot check " + voter.name));
+  }
+  SIVF_RETURN_IF_ERROR(status);
+  for (size_t index = 0; index + 1 < voters.size(); ++index) {
+    const EtcdMember& left = voters[index];
+    const EtcdMember& right = voters[index + 1];
+    SIVF_ASSIGN_OR_RETURN(const bool are_equal,
+                          HaveEqualEtcdStores(left, right));
+    if (are_equal) continue;
+    if (voters.size() == kEtcdMemberCount) {
+      const EtcdMember& third = get_voter(index + 2);
+      SIVF_ASSIGN_OR_RETURN(const bool is_left_confirmed,
+                            HaveEqualEtcdStores(left, third));
+      SIVF_ASSIGN_OR_RETURN(const bool is_right_confirmed,
+                            HaveEqualEtcdStores(right, third));
+      if (is_left_confirmed != is_right_confirmed) {
+        return is_left_confirmed ? right.name : left.name;
+      }
+    }
+    return absl::DataLossError(absl::StrFormat(
+        "the stores of %s and %s differ, and no third member confirms either; "
+        "start the corrupt one with an empty directory",
+        left.name, right.name));
+  }
+  return std::nullopt;
+}
+
+bool HasWholeEtcdLog(const EtcdMember& voter) {
+  const absl::StatusOr<int64_t> index = ReadAppliedIndex(voter);
+  return index.ok() && *index < kEtcdSnapshotEntryCount / 2;
+}
+
+}  // namespace sivf
