@@ -10,9 +10,10 @@ from typing import BinaryIO
 
 import pytest
 
+from support.deployment import HOST_INDEXES, Deployment, pause_supervisor
 from support.disks import mount_tmpfs
 from support.waiting import wait_until
-from test_deployment import HOST_INDEXES, Deployment, pause_supervisor, stopped_deployment  # noqa: F401
+from test_deployment import stopped_deployment  # noqa: F401
 
 VALUE = b"the original value"
 

@@ -58,6 +58,7 @@ class PartitionProxy:
     def __init__(self, cluster: Cluster):
         self._cluster = cluster
         self._blocked_links: set[tuple[str, str]] = set()
+        self._blocked_target: str | None = None
         self._runner = asyncio.Runner(loop_factory=asyncio.new_event_loop)
         self._is_stopped = asyncio.Event()
         self._thread = threading.Thread(target=lambda: self._runner.run(self._is_stopped.wait()))
@@ -87,6 +88,15 @@ class PartitionProxy:
             yield
         finally:
             self._blocked_links = set()
+
+    @contextlib.contextmanager
+    def block_calls_to(self, node_id: str) -> Iterator[None]:
+        """Blocks the bytes to the RPC port of `node_id`. The connections that it opens work."""
+        self._blocked_target = node_id
+        try:
+            yield
+        finally:
+            self._blocked_target = None
 
     @contextlib.contextmanager
     def add_process(self, name: str, pid: int, port: int) -> Iterator[None]:
@@ -120,17 +130,21 @@ class PartitionProxy:
             if source := await asyncio.to_thread(self._find_source_node, address, port):
                 target_reader, target_writer = await asyncio.open_connection("127.0.0.1", port)
                 await asyncio.gather(
-                    self._copy_bytes((source, target), reader, target_writer),
-                    self._copy_bytes((target, source), target_reader, writer),
+                    self._copy_bytes((source, target), reader, target_writer, is_call=True),
+                    self._copy_bytes((target, source), target_reader, writer, is_call=False),
                 )
 
     async def _copy_bytes(
-        self, link: tuple[str, str], reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        link: tuple[str, str],
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        is_call: bool,
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
             while True:
                 data = await reader.read(BUFFER_SIZE)
-                while link in self._blocked_links:
+                while link in self._blocked_links or (is_call and link[1] == self._blocked_target):
                     await asyncio.sleep(BLOCKED_POLL_INTERVAL_S)
                 if not data:
                     return

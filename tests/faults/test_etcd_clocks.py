@@ -4,7 +4,8 @@ import contextlib
 
 from preload import preload_library
 
-from test_deployment import HOST_INDEXES, stopped_deployment  # noqa: F401
+from support.deployment import HOST_INDEXES
+from test_deployment import stopped_deployment  # noqa: F401
 from test_etcd_members import members  # noqa: F401
 
 

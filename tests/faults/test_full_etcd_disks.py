@@ -2,7 +2,8 @@
 
 from preload import preload_library
 
-from test_deployment import HOST_INDEXES, stopped_deployment  # noqa: F401
+from support.deployment import HOST_INDEXES
+from test_deployment import stopped_deployment  # noqa: F401
 
 
 def test_members_start_again_once_their_disks_have_space(

@@ -1,6 +1,7 @@
 """Small file systems that a test can fill."""
 
 import contextlib
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -17,8 +18,8 @@ def mount_tmpfs(directory: Path, size: str, stack: contextlib.ExitStack) -> None
     stack.callback(subprocess.run, ["umount", "--lazy", str(directory)], check=True)
 
 
-def fill_disk(filler_path: Path) -> None:
-    """Extends `filler_path` until its file system has no space left."""
+def fill_disk(filler_path: Path, free_bytes: int = 0) -> None:
+    """Extends `filler_path` until its file system has at most `free_bytes` left."""
     with filler_path.open("ab", buffering=0) as file, contextlib.suppress(OSError):
-        while True:
+        while shutil.disk_usage(filler_path).free > free_bytes:
             file.write(bytes(1 << 20))
