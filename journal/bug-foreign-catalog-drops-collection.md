@@ -24,7 +24,7 @@ name of an original renames that, and deletes nothing. While a node of 0.1.0 is 
 
 **Tests.** In `CatalogRecoveryTest`: `RunningNodeOfACloneChangesNoCollection`, `NodeOfACloneDropsNoCollectionThroughAnEmptyStore`, `MajorityFromACloneDropsNoCollection`,
 `CloneDropsNoCollectionWhenAllNodesStartTogether`.
-`tests/known_bugs/log/two_foreign_directories_drop_collection.py` shows a limit, and is expected to fail.
+`test_two_directories_of_a_clone_drop_no_collection` in `tests/known_bugs/test_forks.py` shows a limit, and is expected to fail.
 
 **Failed attempt.** Commit e0a99ac refuted a drop whose copy names a process that both etcd and that node's directory lack, and passed the script of the open case.
 It was undone: in an independent model-run test, a rollback of etcd alone then left all three nodes unready for good, because a node's present process

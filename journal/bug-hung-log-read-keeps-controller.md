@@ -9,4 +9,4 @@
 
 **State.** Open, not attempted. A time limit on the load could report it, but must exceed the load of the largest checkpoint.
 
-**Test.** `tests/known_bugs/storage/controller_with_hung_log_read_stops_jobs.py`, expected to fail.
+**Test.** `tests/known_bugs/test_hung_read.py`, expected to fail.

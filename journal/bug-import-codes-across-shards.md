@@ -14,4 +14,4 @@ that has a value such as `1.10`.
 `+5` for a type that the user had declared. A collection would have to record which types were inferred.
 
 **Tests.** `test_texts_of_different_shards_that_become_one_number_are_refused` in `tests/python_client/test_import_values.py`.
-`tests/known_bugs/clients/later_import_reads_code_as_number.py` is expected to fail.
+[Exact values](exact-values.md) later fixed the later import; see `tests/python_client/test_import_types.py`.

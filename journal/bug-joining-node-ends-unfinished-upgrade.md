@@ -23,6 +23,6 @@ collection. An attempt before the registration no longer ends the wait for readi
 Awaiting only its readiness did not suffice, since the revived leases of stopped nodes end that wait.
 
 **Open.** If that new node restarts once before the others start, it still ends the upgrade. Its file could record that it has never been confirmed; that was not attempted.
-`tests/known_bugs/operations/restarted_new_node_ends_upgrade.py` is expected to fail.
+That case ended with [mixed releases](one-release-at-a-time.md).
 
 **Tests.** `UnfinishedUpgradeTest`, and `test_joining_node_ends_no_upgrade_after_etcd_has_lost_the_older_node`.

@@ -16,4 +16,4 @@ the drop is a later entry of the same log.
 | Record the drop in the catalog alone | A node with a stale catalog could serve the collection after the drop was acknowledged. |
 | Discard the entry | Unsafe without a new epoch, since a replica may have stored it. |
 
-**Test.** `tests/known_bugs/storage/large_write_blocks_drop_on_full_disks.py`, expected to fail.
+**Test.** `tests/known_bugs/test_drop_on_full_disks.py`, expected to fail.

@@ -17,4 +17,4 @@ that reads only the code would take an applied write for unapplied, which is wor
 
 No write is lost or misreported: each gets an error that says to open a new session. A new `Collection` object, or a restart of the program, ends it.
 
-**Test.** `tests/known_bugs/operations/released_client_cannot_write_after_upgrade.py`, expected to fail.
+**State.** Not fixed. Clients of older releases are [no longer supported](one-release-at-a-time.md), so its test was removed.

@@ -11,7 +11,7 @@ cost another round.
 **Fix.** After a timeout, the 3 s count from the previous round, at most 2 s earlier, and are checked after each probe. A slow round is followed at once by the next.
 The read from the silent member waits 1 s, and the witness is asked after it.
 
-**Test.** Only `tests/known_bugs/log/silent_etcd_member_is_excluded_late.py`, which depends on real time and so can still fail on an overloaded machine. It passed five
+**Test.** Only `tests/known_bugs/test_running_majority.py`, in its last test, which depends on real time and so can still fail on an overloaded machine. It passed five
 of five runs on a busy one.
 
 **Cost.** A paused machine is excluded, and so copies the store, after a shorter pause.

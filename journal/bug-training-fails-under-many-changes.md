@@ -13,4 +13,4 @@ lasting write rate, every attempt would meet the same limit, and would delay the
 **State.** Open, and a fix is possible. It needs both folds of the segments that a training has locked, and a spilled record of the changes for the
 rebuilt ones. A mistake in either would return deleted rows, whereas the present failure publishes nothing.
 
-**Test.** `tests/known_bugs/known/k29_training_fails_under_many_changes.py`, expected to fail.
+**Test.** `tests/known_bugs/test_long_training.py`, expected to fail.

@@ -67,8 +67,7 @@ every write, but it cannot show that the other two elected nobody while it was c
 
 The collection's `waiting_reason` names each replica as unreachable, excluded, restarted or recovered, and says what an election needs.
 
-**Tests.** `tests/known_bugs/known/k19_two_running_replicas_do_not_serve.py`, `tests/known_bugs/known/k19_two_running_etcd_members_do_not_serve.py`,
-expected to fail for these five cases.
+**Tests.** `tests/known_bugs/test_running_majority.py`, expected to fail for these five cases.
 
 **Independent check.** A model-run review accepted the arguments for `leader_restart`, `follower_reboot` and both etcd cases. It rejected two. The other history of
 `unjoined_replica` needs two lost disks. For the log's `excluded_returns`, etcd could be a witness, since a write would be lost only if it and the leader's disk were both

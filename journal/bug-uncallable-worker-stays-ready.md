@@ -9,4 +9,4 @@ next machine stops.
 
 **State.** Open, not attempted. The check for a restart could repeat that call.
 
-**Test.** `tests/known_bugs/history/worker_without_incoming_connections_stays_ready.py`, expected to fail.
+**Test.** `tests/known_bugs/test_readiness.py`, expected to fail.

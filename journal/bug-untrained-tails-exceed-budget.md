@@ -22,7 +22,7 @@ untrained collection got 429. Such tails now count only for each other, and a ta
 now keeps submitting trainings until it would end; see `OneRefusalTrainsABacklogOfUntrainedTails`. Its third find, [unpaced calibrations](bug-small-calibrations-delay-searches.md), is open.
 
 **Open.** A collection that lacks the workers for its `replication_factor` still gets 429 while such tails use twice the limit, although writes are promised with one node down. Admitting them
-would remove the bound on memory. `tests/known_bugs/storage/untrained_upserts_stop_with_one_node_down.py` is expected to fail.
+would remove the bound on memory. [The later tail rule](memory-budget.md) narrowed this; `tests/known_bugs/test_blocked_tails.py` shows the rest.
 
 **Tests.** `TailBudgetTest.BoundsManyUntrainedTailsAndAdmitsEveryUpsertAfterRetries` and `RefusesUpsertsIntoUntrainedTailsWhileTrainingsAreSlow` fail without the
 fix. `untrained_tails_exceed_memory_budget.py` passes.

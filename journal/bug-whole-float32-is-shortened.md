@@ -9,4 +9,4 @@
 **State.** Open. The value does not tell which integer was meant. Always keeping every digit would store the float32 of 10^11 as 99999997952, and break
 the filters of programs that follow the released manual. A refusal for `integer` attributes alone needs the schema in every upsert, and was not tried.
 
-**Test.** `tests/known_bugs/clients/whole_float32_changes_integer_attribute.py`, expected to fail.
+[Exact values](exact-values.md) later fixed this; see `tests/python_client/test_exact_values.py`.

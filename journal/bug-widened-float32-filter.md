@@ -37,4 +37,4 @@ No rule on the value can close both. A row from a float32 4.1 must match `eq 4.1
 `eq 4.099999904632568` would have to match the first but not the second. The rule was removed for a time, and restored: without it
 nearly every value from `tolist()` misses its row, while its own error needs a row at one particular value.
 
-`float32_filter_misses_own_row.py` and `float64_operand_matches_shorter_decimal.py` in `tests/known_bugs/clients` are expected to fail.
+[Exact values](exact-values.md) later fixed both; see `tests/python_client/test_exact_values.py`.
