@@ -30,6 +30,15 @@ third never joined. A learner now joins if no snapshot exists, since it then rep
 **Remaining.** A wrong value is served for up to 5 s, or, after etcd's first snapshot, until it is overwritten if its member continued alone or no third log decides. Leases are outside the hash.
 Under `sivf up`, nothing checks a running member.
 
-**Cost.** A frozen member stops even if the third machine is down, and etcd then waits for that machine or for consent.
+**Cost.** A frozen member stops even if the third machine is down, and etcd then waits for that machine or for consent. Three alternating runs on three cores of a
+machine with a load average of 90, with a nearly empty store, showed no cost above the noise:
+
+| | Before | After |
+|---|---|---|
+| A restarted member votes, in s | 0.46, 0.61, 0.55 | 0.58, 0.52, 0.57 |
+| `sivf up` after `sivf down`, in s | 0.20, 0.27, 0.31 | 0.25, 0.26, 0.30 |
+| Idle CPU time of three members in 10 s, in s | 1.00, 1.10, 1.15 | 1.14, 1.28, 0.89 |
+
+One run of 67 random pauses and restarts, under 16,991 writes and compactions, found no member corrupt and lost no write.
 
 **Tests.** `EtcdIntegrityTest`, `FlippedBitTest` and `tests/test_etcd_members.py`.
