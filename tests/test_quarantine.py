@@ -226,6 +226,24 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
     assert list_segment_names(cluster, f"{lost_ids[0]}/quarantine") >= lost_names
 
 
+def test_holder_of_a_discarded_segment_keeps_it(outage, tmp_path):
+    cluster, collection, oracle, holder_ids = outage
+    cluster.kill(*holder_ids)
+    wait_for_live_nodes(cluster, sorted(set(cluster.node_ids) - holder_ids))
+    run_sivf("node", "recover", "--accept-data-loss", "--endpoint", collection.client.endpoint)
+    lost_ids = oracle.rows.keys() - collection.get_rows(oracle.rows).keys()
+    assert lost_ids
+
+    cluster.start()
+
+    for node_id in holder_ids:
+        entry = wait_for_entry(cluster, node_id, has_log=False)
+        assert (entry["cause"], entry["expiry_time"]) == ("forced_recovery", None)
+        export_entry(cluster, [node_id], entry, tmp_path / node_id, "--allow-partial")
+        rows = read_backup_rows(tmp_path / node_id)
+        assert all(rows[i][0] == oracle.rows[i].astype("<f4").tobytes() for i in lost_ids)
+
+
 def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
     cluster = start_cluster(node_count=4)
     mirror = create_mirror(cluster, replication_factor=4)

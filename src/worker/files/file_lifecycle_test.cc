@@ -4,6 +4,8 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "quarantine/quarantine.h"
+#include "worker/files/file_store.h"
 #include "worker/test_support.h"
 
 namespace sivf {
@@ -336,6 +338,33 @@ TEST_F(FileLifecycleTest, KeepsFileWhoseOwnerIsNotAppliedYet) {
   DeleteRows(0, 1);
   cluster_.RunFor(kCleanupTime);
   ExpectExactlyAssignedFiles();
+}
+
+TEST_F(FileLifecycleTest, RefusedFileEvictsAMissedDropFromADiskWithFreeSpace) {
+  constexpr size_t kFileBytes = size_t{1} << 20;
+  MemoryFileSystem& disk = cluster_.GetFileSystem(kReplica);
+  ASSERT_OK(disk.CreateDirectories("/data/files/1"));
+  ASSERT_OK(WriteFileAtomically(disk, "/data/files/1/rows",
+                                std::string(4 * kFileBytes, 'x')));
+  const Quarantine quarantine(disk, "/data");
+  ASSERT_OK(quarantine.SetAside(
+      {.collection_id = 1, .cause = proto::QuarantineRecord::MISSED_DROP}));
+  ASSERT_OK(disk.RemovePath("/data/files/1"));
+  disk.SetCapacity(32 * kFileBytes);
+  cluster_.RunFor(kCleanupTime);
+  ASSERT_THAT(quarantine.ListEntries().value(), testing::SizeIs(1));
+
+  const NodeContext& node = cluster_.GetContext(kReplica);
+  FileStore store(node, Semaphore(node.loop, 1), /*collection_id=*/2);
+  const std::string contents(disk.GetDiskSpace("/data")->available_bytes, 'y');
+  const auto create_file = [&] {
+    return cluster_.RunTask(
+        kReplica, store.CreateFile(proto::FileReference::SEGMENT,
+                                   /*owner_id=*/1, contents));
+  };
+  EXPECT_THAT(create_file(), IsError(StatusCode::kResourceExhausted, "space"));
+  EXPECT_THAT(quarantine.ListEntries().value(), IsEmpty());
+  EXPECT_OK(create_file());
 }
 
 TEST_F(FileLifecycleTest, RemovesDirectoryOnTombstoneAlsoAfterDowntime) {
