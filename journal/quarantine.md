@@ -52,6 +52,8 @@ evicts too. Expiry uses the wall clock, since operators read the date; a clock t
 
 ## Costs
 
+- A node that had missed a drop linked 202 files (231 MB) within 30 ms of its start. Exporting their 400,000 rows of dimension 128 took 0.7 to 1.1 s
+  from the page cache, in three runs on a loaded machine.
 - A dropped collection's log is removed 1 s later.
 - Each node syncs one small file when it first opens a collection, and at most once per second while the collection gains files.
 - A node whose disk is too full for a directory and its links cannot leave a superseded history until it has space. The reserve file covers that.

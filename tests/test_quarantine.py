@@ -13,8 +13,11 @@ from support.backups import SCHEMA, generate_rows, read_backup_rows
 from support.client import Json
 from support.cluster import Cluster, run_sivf
 from support.disks import mount_tmpfs
+from support.voters import wait_until_all_nodes_vote
 from support.waiting import wait_until
 from support.workload import DIMENSION, get_fingerprints
+
+RECOVERY_COMMAND = ["node", "recover", "--accept-data-loss", "--nodes-are-stopped"]
 
 
 def create_mirror(cluster: Cluster, **settings: object) -> MirroredCollection:
@@ -81,6 +84,7 @@ def test_drop_by_two_directories_of_a_clone_keeps_the_files(start_cluster, tmp_p
     cluster = start_cluster()
     mirror = create_mirror(cluster, replication_factor=3)
     fingerprints = get_fingerprints(mirror.collection)
+    wait_until_all_nodes_vote(cluster)
     names = list(cluster.get_processes())
     # The last write needs n0, whose log would otherwise be allowed to lag.
     cluster.kill("n2")
@@ -125,11 +129,11 @@ def test_export_names_the_segments_that_it_lacks(start_cluster, tmp_path):
     node_id = min(set(cluster.node_ids) - set(segments[0]["node_ids"]))
     other_ids = sorted(set(cluster.node_ids) - {node_id})
     cluster.kill(other_ids[0])
+    copy_directories(cluster.directory, tmp_path, [f"{other_ids[0]}/files"])
     mirror.collection = cluster.get_collection("items", node_id)
     mirror.delete([5])
     cluster.start()
     segments = mirror.collection.describe()["segments"]
-    copy_directories(cluster.directory, tmp_path, [f"{other_ids[0]}/files"])
     cluster.kill(node_id)
     cluster.get_client(other_ids[0]).call("DELETE", mirror.collection.path)
     cluster.start()
@@ -153,15 +157,6 @@ def test_export_names_the_segments_that_it_lacks(start_cluster, tmp_path):
     assert len(partial_rows) == len(expected_rows) - sum(s["row_count"] for s in lacked_segments)
     assert all(expected_rows[row_id] == row for row_id, row in partial_rows.items())
     assert read_backup_rows(tmp_path / "complete") == expected_rows
-
-
-def test_drop_that_all_nodes_apply_sets_nothing_aside(start_cluster):
-    cluster = start_cluster(node_count=4)
-    collection = create_mirror(cluster).collection
-    collection.client.call("DELETE", collection.path)
-    for parent in ("logs", "files", "histories"):
-        wait_until(lambda parent=parent: not cluster.list_files(f"n*/{parent}/[0-9]*"), parent)
-    assert not cluster.list_files("n*/quarantine/*")
 
 
 @pytest.mark.parametrize("has_separate_log_disk", [False, True])
@@ -209,7 +204,7 @@ def test_history_that_a_forced_recovery_gave_up_is_kept(start_cluster, tmp_path)
     lost_names = list_segment_names(cluster, "n*/files") - earlier_names
     assert lost_names
     wait_for_live_nodes(cluster, surviving_ids)
-    run_sivf("node", "recover", "--accept-data-loss", "--endpoint", survivor.client.endpoint)
+    run_sivf(*RECOVERY_COMMAND, "--endpoint", survivor.client.endpoint)
     assert survivor.get_rows([3100, 3205]) == {}
 
     cluster.start()
@@ -230,7 +225,7 @@ def test_holder_of_a_discarded_segment_keeps_it(outage, tmp_path):
     cluster, collection, oracle, holder_ids = outage
     cluster.kill(*holder_ids)
     wait_for_live_nodes(cluster, sorted(set(cluster.node_ids) - holder_ids))
-    run_sivf("node", "recover", "--accept-data-loss", "--endpoint", collection.client.endpoint)
+    run_sivf(*RECOVERY_COMMAND, "--endpoint", collection.client.endpoint)
     lost_ids = oracle.rows.keys() - collection.get_rows(oracle.rows).keys()
     assert lost_ids
 
@@ -250,6 +245,7 @@ def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
     original_rows = dict(mirror.rows)
     replica_id = mirror.collection.describe()["log_node_ids"][0]
     (worker_id,) = set(cluster.node_ids) - set(mirror.collection.describe()["log_node_ids"])
+    wait_until_all_nodes_vote(cluster)
     names = list(cluster.get_processes())
     cluster.kill(*names)
     copy_directories(cluster.directory, tmp_path / "original", names)

@@ -358,9 +358,9 @@ TEST_F(FileLifecycleTest, RefusedFileEvictsAMissedDropFromADiskWithFreeSpace) {
   FileStore store(node, Semaphore(node.loop, 1), /*collection_id=*/2);
   const std::string contents(disk.GetDiskSpace("/data")->available_bytes, 'y');
   const auto create_file = [&] {
-    return cluster_.RunTask(
-        kReplica, store.CreateFile(proto::FileReference::SEGMENT,
-                                   /*owner_id=*/1, contents));
+    return cluster_.RunTask(kReplica,
+                            store.CreateFile(proto::FileReference::SEGMENT,
+                                             /*owner_id=*/1, contents));
   };
   EXPECT_THAT(create_file(), IsError(StatusCode::kResourceExhausted, "space"));
   EXPECT_THAT(quarantine.ListEntries().value(), IsEmpty());
@@ -383,6 +383,10 @@ TEST_F(FileLifecycleTest, RemovesDirectoryOnTombstoneAlsoAfterDowntime) {
     EXPECT_THAT(
         cluster_.GetFileSystem(node).ListDirectory("/data/files").value(),
         IsEmpty());
+    MemoryFileSystem& disk = cluster_.GetFileSystem(node);
+    EXPECT_THAT(disk.ListDirectory("/data/histories").value(), IsEmpty());
+    EXPECT_THAT(Quarantine(disk, "/data").ListEntries().value(),
+                testing::SizeIs(node == kReplica ? 1 : 0));
   }
 }
 
