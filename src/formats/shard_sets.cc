@@ -32,7 +32,7 @@ struct Shard {
 std::optional<Shard> ParseShard(const Path& path) {
   // Hugging Face appends a hash of each shard's content to the count.
   static const std::regex pattern(
-      "(|.*?[^0-9])([0-9]{1,9})([-_]of[-_]([0-9]{1,9}))(?![0-9])"
+      "(|.*?[^0-9])([0-9]{1,9})([-_.]?of[-_.]?([0-9]{1,9}))(?![0-9])"
       "(?:-[0-9a-f]{8,})?(.*)",
       std::regex::icase);
   const std::string name = path.filename();
@@ -68,8 +68,29 @@ std::vector<Shard> ListNamedShards(const std::vector<Path>& paths) {
   return shards;
 }
 
-// Adds the shards of the same sets that exist beside `shards`.
-void AddSiblings(std::vector<Shard>& shards) {
+std::string RemoveDigits(const Path& path) {
+  std::string name = path.filename();
+  std::erase_if(name, absl::ascii_isdigit);
+  return name;
+}
+
+// A failed writer leaves a shard's directory without its file, which a glob
+// then omits. `file_kinds` are results of RemoveDigits.
+bool HasData(const Path& path, const std::set<std::string>& file_kinds) {
+  std::error_code error;
+  if (!std::filesystem::is_directory(path, error)) return true;
+  for (std::filesystem::recursive_directory_iterator entry(path, error), end;
+       !error && entry != end; entry.increment(error)) {
+    if (file_kinds.contains(RemoveDigits(entry->path()))) return true;
+  }
+  return false;
+}
+
+// Adds the shards of the same sets that exist beside `shards`, those of
+// `paths`.
+void AddSiblings(const std::vector<Path>& paths, std::vector<Shard>& shards) {
+  std::set<std::string> file_kinds;
+  for (const Path& path : paths) file_kinds.insert(RemoveDigits(path));
   std::set<std::pair<Shard::SetKey, int>> sets;
   std::set<Path> directories;
   for (const Shard& shard : shards) {
@@ -81,7 +102,8 @@ void AddSiblings(std::vector<Shard>& shards) {
     for (std::filesystem::directory_iterator entry(directory, error), end;
          !error && entry != end; entry.increment(error)) {
       std::optional<Shard> shard = ParseShard(entry->path());
-      if (shard.has_value() && sets.contains({shard->set_key, shard->count})) {
+      if (shard.has_value() && sets.contains({shard->set_key, shard->count}) &&
+          HasData(shard->path, file_kinds)) {
         shards.push_back(*std::move(shard));
       }
     }
@@ -170,7 +192,7 @@ absl::Status CheckShardSets(const std::vector<Path>& paths,
   std::vector<Shard> shards = ListNamedShards(paths);
   SIVF_RETURN_IF_ERROR(CheckNoMixedSets(shards));
   if (allows_missing_shards) return absl::OkStatus();
-  AddSiblings(shards);
+  AddSiblings(paths, shards);
   return CheckNoMissingShard(shards);
 }
 

@@ -51,6 +51,15 @@ TEST(CheckShardSetsTest, NamesTheMissingShard) {
               IsRefusal("en/0-of-2.npy"));
   EXPECT_THAT(CheckFiles({"0-of-3/a.npy", "2-of-3/a.npy"}),
               IsRefusal("shard 1-of-3 is missing"));
+  EXPECT_THAT(CheckFiles({"part1of3.npy", "part3of3.npy"}),
+              IsRefusal("shard part2of3 is missing"));
+}
+
+TEST(CheckShardSetsTest, OmittedDirectoryCountsOnlyWithItsFile) {
+  const std::vector<std::string> names = {"0-of-3/emb0.npy", "2-of-3/emb2.npy"};
+  EXPECT_OK(CheckFiles(names, {"1-of-3/emb1.npy"}));
+  EXPECT_THAT(CheckFiles(names, {"1-of-3/ids1.npy", "1-of-3/emb1.npy.tmp"}),
+              IsRefusal("shard 1-of-3 is missing"));
 }
 
 TEST(CheckShardSetsTest, AcceptsADeliberateSelection) {

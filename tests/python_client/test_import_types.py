@@ -101,8 +101,24 @@ def test_times_become_timestamps(path, write_table):
 
 
 def test_offsets_of_databases_are_read():
-    cells = ["2026-06-01 14:00:00+02", "2026-06-01 12:00:00 UTC", "NA"]
-    assert read_values(open_cells(cells)) == ["2026-06-01T12:00:00Z"] * 2 + [None]
+    times = ["14:00:00+02", "12:00:00 UTC", "14:00:00 +0200", "05:00:00.0000000 -07:00"]
+    cells = [f"2026-06-01 {time}" for time in times]
+    assert read_values(open_cells([*cells, "NA"])) == ["2026-06-01T12:00:00Z"] * 4 + [None]
+
+
+def test_int96_timestamps_of_spark_keep_distant_years():
+    times = [datetime.datetime(year, 12, 31, tzinfo=datetime.UTC) for year in (1600, 2026, 9999)]
+    pq.write_table(pa.table({"x": times}), "m.parquet", use_deprecated_int96_timestamps=True)
+    texts = read_values(open_metadata("m.parquet", 3, time_zone="UTC"))
+    assert list(map(datetime.datetime.fromisoformat, texts)) == times
+
+
+def test_time_zone_makes_local_times_in_text_timestamps():
+    shards = [["2026-06-01 14:00:00"], ["2026-06-01 13:00:00+01", "2026-06-01T14:00"], [""]]
+    assert open_cells(shards[0]).attribute_types["x"] == "keyword"
+    dataset = open_cells(*shards, time_zone="Europe/Berlin")
+    assert dataset.attribute_types == {"x": "timestamp", "y": "integer"}
+    assert read_values(dataset) == ["2026-06-01T12:00:00Z"] * 3 + [None]
 
 
 def test_time_without_an_offset_needs_a_time_zone():
@@ -214,6 +230,21 @@ def test_delimiter_is_that_of_the_header(path, delimiter):
         [70],
         frame.drop(columns="id").to_dict("records"),
     )
+
+
+def test_dot_that_may_separate_thousands_is_refused_beside_semicolons():
+    def open_rows(text: str, **options) -> Dataset:
+        Path("m.csv").write_text(text)
+        return open_metadata("m.csv", 2, **options)
+
+    ambiguous_text = "id;x\n1;950\n2;1.200\n"
+    with pytest.raises(sivf.InvalidArgumentError, match=r"'1\.200', whose dot .* x=float"):
+        open_rows(ambiguous_text)
+    with pytest.raises(sivf.InvalidArgumentError, match="ID column 'id' has dots"):
+        open_rows("id;x\n999;1\n1.000;2\n")
+    assert read_values(open_rows(ambiguous_text, attribute_types={"x": "float"})) == [950, 1.2]
+    assert read_values(open_rows(ambiguous_text.replace(";", ","))) == [950, 1.2]
+    assert read_values(open_rows("id;x\n1;0.125\n2;1.200\n")) == [0.125, 1.2]
 
 
 @pytest.mark.parametrize("method_name", ["to_csv", "to_parquet"])

@@ -431,6 +431,7 @@ def test_complete_sets_of_shards_are_read(stems):
         (["train-00000-of-00003", "train-00002-of-00003"], "shard train-00001-of-00003 is missing"),
         (["a-0-of-3", "a-1-of-3"], "shard a-2-of-3 is missing"),
         (["2_of_3", "3_of_3"], "shard 1_of_3 is missing"),
+        (["part1of3", "part3of3"], "shard part2of3 is missing"),
         (["a-0-of-2", "b-1-of-2"], "shard a-1-of-2 is missing"),
         (["a-0-of-2", "a-1-of-2", "a-1-of-2 (1)"], r"beside .*a-1-of-2 \(1\)"),
         (["en/0-of-2", "de/0-of-2", "de/1-of-2"], "shard 1-of-2 is missing beside .*en/0-of-2"),
@@ -442,6 +443,16 @@ def test_missing_shard_is_named_for_a_directory_and_a_glob(stems, message):
         with pytest.raises(sivf.InvalidArgumentError, match=message):
             open_dataset(arguments)
         assert open_dataset(arguments, allow_missing_shards=True).row_count == len(stems)
+
+
+def test_omitted_directory_of_a_shard_counts_only_with_its_file():
+    *paths, omitted_path, _ = write_vector_shards(
+        "0-of-3/emb0", "2-of-3/emb2", "1-of-3/emb1", "1-of-3/ids1"
+    )
+    assert open_dataset(paths).row_count == 2
+    Path(omitted_path).rename(f"{omitted_path}.tmp")
+    with pytest.raises(sivf.InvalidArgumentError, match="shard 1-of-3 is missing"):
+        open_dataset(paths)
 
 
 def test_missing_metadata_shard_is_named():

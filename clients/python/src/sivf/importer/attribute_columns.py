@@ -26,12 +26,16 @@ from sivf.importer.text_values import (
 from sivf.types import AttributeType, AttributeValue
 
 
-def infer_attribute_type(sources: Sequence[ColumnSource], name: str) -> AttributeType:
+def infer_attribute_type(
+    sources: Sequence[ColumnSource], name: str, has_time_zone: bool
+) -> AttributeType:
     """Returns the narrowest type that fits the column `name` of all `sources`."""
     common_types = ATTRIBUTE_TYPES
     for source in sources:
         with report_file_errors(source.path):
             types = source.list_attribute_types(name)
+            if has_time_zone and source.has_only_times(name):
+                types = ("timestamp", "keyword")
             if set(types).isdisjoint(common_types):
                 raise InvalidArgumentError(
                     f"column {name!r} has type {types[0]}, expected {common_types[0]} as in earlier"

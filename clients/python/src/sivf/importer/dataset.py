@@ -369,15 +369,18 @@ def open_dataset(
     has_default_attributes = attribute_columns is None
     if attribute_columns is None:
         attribute_columns = [name for name in columns if name != id_column]
-    types = _choose_attribute_types(shards, attribute_columns, given_types)
     zone = None if time_zone is None else _load_time_zone(time_zone)
+    types = _choose_attribute_types(shards, attribute_columns, given_types, zone is not None)
     return Dataset(
         shards, id_column, first_id, types, has_default_attributes, frozenset(given_types), zone
     )
 
 
 def _choose_attribute_types(
-    shards: list[Shard], columns: Sequence[str], given_types: Mapping[str, AttributeType]
+    shards: list[Shard],
+    columns: Sequence[str],
+    given_types: Mapping[str, AttributeType],
+    has_time_zone: bool,
 ) -> dict[str, AttributeType]:
     for name, attribute_type in given_types.items():
         if name not in columns or attribute_type not in ATTRIBUTE_TYPES:
@@ -389,7 +392,8 @@ def _choose_attribute_types(
             with report_file_errors(source.path):
                 source.check_attribute_column(name)
     return {
-        name: given_types.get(name) or infer_attribute_type(_list_sources(shards, name), name)
+        name: given_types.get(name)
+        or infer_attribute_type(_list_sources(shards, name), name, has_time_zone)
         for name in columns
     }
 

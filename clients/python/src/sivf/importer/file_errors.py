@@ -16,7 +16,7 @@ def report_file_errors(path: Path) -> Iterator[None]:
         yield
     except InvalidArgumentError as error:
         raise InvalidArgumentError(f"{path}: {error}") from None
-    except (OSError, ValueError, pa.ArrowException) as error:
+    except (OSError, ValueError, OverflowError, pa.ArrowException) as error:
         raise InvalidArgumentError(
             f"{path}: the file is unreadable, truncated or corrupt: {error}"
         ) from error

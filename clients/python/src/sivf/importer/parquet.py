@@ -16,6 +16,8 @@ from sivf.errors import InvalidArgumentError
 from sivf.importer.text_values import ATTRIBUTE_TYPES, MAX_EXACT_FLOAT_INTEGER
 from sivf.types import AttributeType
 
+# Of Spark's timestamps. Arrow's default, nanoseconds, wraps around outside the years 1677 to 2262.
+INT96_UNIT = "us"
 # Without a buffer, Arrow reads each column of a row group into memory at once.
 READ_BUFFER_BYTES = 1 << 20
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
@@ -53,6 +55,10 @@ class ColumnSource(abc.ABC):
         """Raises InvalidArgumentError if the column is absent, or fits no attribute type."""
         self.list_attribute_types(name)
 
+    def has_only_times(self, name: str) -> bool:
+        """Returns whether the column has text, and all of it is times with or without offsets."""
+        return False
+
     def may_have_codes(self, name: str) -> bool:
         """Returns false if the format states that the column's texts are numbers."""
         return True
@@ -71,7 +77,7 @@ class ParquetFile(ColumnSource):
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        with pq.ParquetFile(path) as file:
+        with pq.ParquetFile(path, coerce_int96_timestamp_unit=INT96_UNIT) as file:
             check_unique_names(file.schema_arrow.names)
             self.row_count = file.metadata.num_rows
             self.column_types = {field.name: field.type for field in file.schema_arrow}
@@ -177,6 +183,7 @@ class ParquetFile(ColumnSource):
             buffer_size=READ_BUFFER_BYTES,
             pre_buffer=False,
             page_checksum_verification=True,
+            coerce_int96_timestamp_unit=INT96_UNIT,
         ) as file:
             pending: list[pa.RecordBatch] = []
             for batch in file.iter_batches(row_count, columns=columns):

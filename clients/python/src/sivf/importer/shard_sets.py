@@ -12,7 +12,7 @@ from sivf.importer.shard_names import list_words, remove_extension
 
 # Hugging Face appends a hash of each shard's content to the count.
 SHARD_NAME = re.compile(
-    r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]{1,9})(?P<total>[-_]of[-_](?P<count>[0-9]{1,9}))"
+    r"(?P<prefix>.*?)(?<![0-9])(?P<index>[0-9]{1,9})(?P<total>[-_.]?of[-_.]?(?P<count>[0-9]{1,9}))"
     r"(?![0-9])(-[0-9a-f]{8,})?(?P<suffix>.*)",
     re.IGNORECASE,
 )
@@ -46,10 +46,24 @@ def check_shard_sets(
         return
     named_shards = _parse_shards(_list_entries(root, arguments))
     named_sets = {(shard.set_key, shard.shard_count) for shard in named_shards}
+    file_kinds = set(map(_remove_digits, files))
     for directory in {shard.path.parent for shard in named_shards}:
-        siblings = _parse_shards(directory.iterdir())
-        shards += [shard for shard in siblings if (shard.set_key, shard.shard_count) in named_sets]
+        shards += [
+            shard
+            for shard in _parse_shards(directory.iterdir())
+            if (shard.set_key, shard.shard_count) in named_sets
+            and _has_data(shard.path, file_kinds)
+        ]
     _check_no_missing_shard(shards)
+
+
+def _remove_digits(path: Path) -> str:
+    return re.sub("[0-9]", "", path.name)
+
+
+def _has_data(path: Path, file_kinds: set[str]) -> bool:
+    """A failed writer leaves a shard's directory without its file, which a glob then omits."""
+    return not path.is_dir() or any(_remove_digits(file) in file_kinds for file in path.rglob("*"))
 
 
 def _list_entries(root: Path, paths: Sequence[Path]) -> set[Path]:

@@ -41,8 +41,14 @@ class TextFile(ColumnSource):
         self._fitting_types: dict[str, tuple[AttributeType, ...]] = {}
         self._column_errors: dict[str, str] = {}
         self.match_counts: dict[str, dict[str, MatchCounts]] = {}
+        self._has_only_times: dict[str, bool] = {}
         for name in table.column_names:
-            self._inspect_column(name, table[name])
+            values = text_values.list_distinct_values(table[name])
+            self._has_only_times[name] = text_values.are_all_times(values)
+            self._inspect_column(name, table[name], values)
+
+    def has_only_times(self, name: str) -> bool:
+        return self._has_only_times[name]
 
     def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
         self.get_column_type(name)
@@ -62,8 +68,8 @@ class TextFile(ColumnSource):
         """Returns columns of strings, with null for an absent value."""
 
     @abc.abstractmethod
-    def _inspect_column(self, name: str, column: Any) -> None:
-        """Records the column's fitting types and match counts, or its error."""
+    def _inspect_column(self, name: str, column: Any, values: Any) -> None:
+        """Records the fitting types and match counts, or an error. `values` are distinct."""
 
 
 class CsvFile(TextFile):
@@ -74,8 +80,16 @@ class CsvFile(TextFile):
     ) -> None:
         self._requested_columns = requested_columns
         self._expected_row_count = expected_row_count
+        self._delimiter = CSV_DELIMITERS[path.suffix.lower()]
         self.padded_fractions: dict[str, Any] = {}
         super().__init__(path)
+
+    def check_id_column(self, name: str) -> None:
+        super().check_id_column(name)
+        if name in self._column_errors:
+            raise InvalidArgumentError(
+                f"the ID column {name!r} has dots or commas, expected integers without separators"
+            )
 
     def check_attribute_column(self, name: str) -> None:
         self.get_column_type(name)  # Any cell is a valid keyword.
@@ -83,8 +97,7 @@ class CsvFile(TextFile):
     def read_distinct_values(self, name: str) -> Any:
         return text_values.list_distinct_values(self._read_table()[name])
 
-    def _inspect_column(self, name: str, column: Any) -> None:
-        values = text_values.list_distinct_values(column)
+    def _inspect_column(self, name: str, column: Any, values: Any) -> None:
         self._fitting_types[name] = text_values.list_fitting_types(values)
         self.match_counts[name] = count_matches(self.path, column)
         self.padded_fractions[name] = text_values.select_padded_fractions(values)
@@ -93,12 +106,18 @@ class CsvFile(TextFile):
                 f"has the number {text!r}, whose comma is ambiguous; save it without thousands"
                 f" separators and with a decimal point, keep it as text with --type {name}=keyword"
             )
+        # Spreadsheets write semicolons in the locales that have a decimal comma.
+        elif self._delimiter == ";" and (text := text_values.find_grouped_integer(values)):
+            self._column_errors[name] = (
+                f"has the number {text!r}, whose dot is ambiguous in a file with semicolons; save"
+                f" it without thousands separators, read a decimal point with --type {name}=float"
+            )
 
     def _read_table(self) -> pa.Table:
         content = self.path.read_bytes().removeprefix(codecs.BOM_UTF8)
         if not content or content.isspace():
             return pa.table({})
-        delimiter = _select_delimiter(content, CSV_DELIMITERS[self.path.suffix.lower()])
+        delimiter = self._delimiter = _select_delimiter(content, self._delimiter)
         try:
             table = _parse_csv(content, delimiter)
         except (pa.ArrowInvalid, UnicodeDecodeError) as error:
@@ -206,8 +225,7 @@ class JsonLinesFile(TextFile):
     def may_have_codes(self, name: str) -> bool:
         return "strings" in self._value_kinds[name]
 
-    def _inspect_column(self, name: str, column: Any) -> None:
-        values = text_values.list_distinct_values(column)
+    def _inspect_column(self, name: str, column: Any, values: Any) -> None:
         types = text_values.list_fitting_types(values, may_be_codes=False)
         has_numbers = "numbers" in self._value_kinds[name]
         self.match_counts[name] = count_matches(self.path, column, has_numbers)

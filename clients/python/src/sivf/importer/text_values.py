@@ -38,7 +38,10 @@ FORMATTED_NUMBER_PATTERN = (
 )
 _LOCAL_TIME_PATTERN = r"(?i)^[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]{2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?"
 # Besides RFC 3339, Polars writes +0200, DuckDB and PostgreSQL write +02, and BigQuery writes UTC.
-TIMESTAMP_PATTERN = _LOCAL_TIME_PATTERN + r"(Z| UTC|[-+][0-9]{2}(:?[0-5][0-9]){0,2})$"
+# Ruby, Snowflake and SQL Server write a space before the offset.
+_OFFSET_PATTERN = r"(Z| UTC| ?[-+][0-9]{2}(:?[0-5][0-9]){0,2})"
+TIMESTAMP_PATTERN = f"{_LOCAL_TIME_PATTERN}{_OFFSET_PATTERN}$"
+_TIME_PATTERN = f"{_LOCAL_TIME_PATTERN}{_OFFSET_PATTERN}?$"
 
 
 def mask_present_values(texts: Any) -> Any:
@@ -79,6 +82,17 @@ def find_formatted_number(values: Any) -> str | None:
     others = values.filter(pc.invert(pc.match_substring_regex(values, NUMBER_PATTERN)))
     has_only_numbers = len(others) > 0 and _match_all(others, FORMATTED_NUMBER_PATTERN)
     return str(others[0].as_py()) if has_only_numbers else None
+
+
+def find_grouped_integer(values: Any) -> str | None:
+    """Returns a value such as 1.200, if all `values` are integers with dots between thousands."""
+    others = values.filter(pc.invert(pc.match_substring_regex(values, INTEGER_PATTERN)))
+    is_grouped = len(others) > 0 and _match_all(others, r"^[-+]?[1-9][0-9]{0,2}(\.[0-9]{3})+$")
+    return str(others[0].as_py()) if is_grouped else None
+
+
+def are_all_times(values: Any) -> bool:
+    return len(values) > 0 and _match_all(values, _TIME_PATTERN)
 
 
 def select_padded_fractions(values: Any) -> Any:
@@ -130,9 +144,11 @@ def parse_text(
 def normalize_timestamp(text: str, time_zone: datetime.tzinfo | None) -> str:
     """Returns the text that the server returns. `time_zone` applies if `text` has no offset."""
     try:
-        if not (re.match(TIMESTAMP_PATTERN, text) or re.fullmatch(_LOCAL_TIME_PATTERN, text)):
+        if not re.fullmatch(_TIME_PATTERN, text):
             raise ValueError("expected a date and a time, as in 2026-06-01T12:00:00Z")
-        time = datetime.datetime.fromisoformat(text.upper().replace(" UTC", "Z"))
+        time = datetime.datetime.fromisoformat(
+            re.sub(" (?=[-+])", "", text.upper().replace(" UTC", "Z"))
+        )
         if time.tzinfo is None:
             if time_zone is None:
                 raise ValueError(
