@@ -115,6 +115,14 @@ def test_write_of_an_unknown_session_is_refused(collection):
         assert "session" in response.body["error"]["message"]
 
 
+def test_unknown_session_skips_no_check_of_the_replication_factor(collection):
+    collection.create(1)
+    identity = {"session_id": collection.post("sessions")["session_id"] + "000"}
+    body = {"replication_factor": 5, "sequence_number": 1, **identity}
+    assert collection.client.send("PATCH", collection.path, body).status == 400
+    assert collection.describe()["replication_factor"] == 2
+
+
 def test_oversized_body_is_refused_before_it_is_sent(collection):
     with contextlib.closing(collection.client.connect()) as connection:
         connection.putrequest("POST", f"{collection.path}/upsert")

@@ -132,7 +132,8 @@ def test_upgrade_waits_for_etcd_and_continues_after_a_crash(previous_cluster):
 @needs_previous_binary
 def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previous_cluster):
     cluster, oracle = previous_cluster
-    cluster.get_collection("dropped").create(DIMENSION)
+    for name in ("dropped", "recreated"):
+        cluster.get_collection(name).create(DIMENSION)
     commands = [cluster.read_command(node_id) for node_id in cluster.node_ids]
     cluster.kill("n2")
     # Two replicas restart without the third only if both disks have its exclusion.
@@ -150,7 +151,8 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
         for node_id in ("n0", "n1"):
             wait_until(cluster.get_client(node_id).is_ready, f"{node_id} is ready")
         write_and_compact(cluster, oracle, "n0", first_id=10)
-        cluster.get_client().call("DELETE", "/v1/collections/dropped")
+        for name in ("dropped", "recreated"):
+            cluster.get_client().call("DELETE", f"/v1/collections/{name}")
         for process in upgraded:
             process.kill()
             process.wait()
@@ -181,6 +183,9 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
     cluster.start()
     assert_rows_equal(outdated, oracle)
     assert outdated.client.call("GET", "/v1/collections")["collections"] == ["items"]
+    cluster.get_collection("recreated").create(1)
+    cluster.get_collection("recreated").upsert([1], [[2]])
+    assert cluster.get_collection("recreated", "n2").get_rows([1]) == {1: [2.0]}
 
 
 @needs_previous_binary
@@ -190,18 +195,19 @@ def test_restore_that_was_open_at_the_upgrade_undoes_no_write_when_repeated(prev
     collection.create(1)
     open_job_id = collection.post("imports", restore_token="backup")["job_id"]
     collection.delete([1])
+    collection.upsert([4], [[2]])
     cluster.stop()
     cluster.start()
     assert collection.client.wait_for_job(open_job_id)["error"]["code"] == "UNAVAILABLE"
     collection.delete([2])
 
     job_id = collection.post("imports", restore_token="backup")["job_id"]
-    part = encode_part([1, 2, 3], np.ones((3, 1)), [{}] * 3)
+    part = encode_part([1, 2, 3, 4], np.ones((4, 1)), [{}] * 4)
     collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
     collection.client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
 
     assert collection.client.wait_for_job(job_id)["state"] == "succeeded"
-    assert collection.get_rows([1, 2, 3]) == {3: [1.0]}
+    assert collection.get_rows([1, 2, 3, 4]) == {3: [1.0], 4: [2.0]}
 
 
 @needs_previous_binary

@@ -1,5 +1,7 @@
 // Files that have the contents of other files, and errors that the scrub meets.
 
+#include "base/thread_pool.h"
+#include "segment/build/segment_writer.h"
 #include "worker/peer_methods.h"
 #include "worker/test_support.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 class FileIdentityTest : public WorkerTest {
  protected:
+  static constexpr size_t kFeaturesOffset = 14;
+
   std::string ReadFile(size_t node, const proto::FileReference& file) {
     return ReadWholeFile(cluster_.GetFileSystem(node), GetPath(file)).value();
   }
@@ -26,10 +30,53 @@ class FileIdentityTest : public WorkerTest {
     FlushTail(/*max_segment_rows=*/100);
     return GetManifest().segments(0).file();
   }
+
+  // Rewrites all rows into one segment in the format of 0.1.0 and 0.2.0.
+  void MergeWithoutSeed() {
+    const proto::ModelInfo model_info = GetManifest().models(0);
+    const LogIndex transaction_id = BeginTransaction();
+    auto request =
+        MakeTaskOnAllRows<proto::BuildSegmentsRequest>(transaction_id);
+    *request.mutable_model() = model_info;
+    request.set_max_segment_rows(expected_rows_.size());
+    proto::CommitTransactions edit;
+    *edit.mutable_added_segments() =
+        Call(kBuilder, kBuildSegments, request).value().segments();
+    proto::FileReference& file =
+        *edit.mutable_added_segments(0)->mutable_file();
+
+    RowBatch rows{kDimension};
+    for (const auto& [id, vector] : expected_rows_) {
+      rows.ids.push_back(id);
+      rows.values.insert(rows.values.end(), vector.begin(), vector.end());
+    }
+    const auto model =
+        RoutingModel::Parse(ReadFile(kBuilder, model_info.file()),
+                            model_info.fingerprint())
+            .value();
+    cluster_.CrashNode(kBuilder, SimulatedCluster::CrashMode::kProcessKill);
+    const auto output =
+        cluster_.GetFileSystem(kBuilder)
+            .OpenFile(GetPath(file), FileSystem::OpenMode::kCreate)
+            .value();
+    ThreadPool executor("segment", 1);
+    const SegmentSummary summary =
+        sivf::WriteSegment(*model, rows, {}, executor, *output,
+                           kNoSegmentFeatures)
+            .value();
+    file = GetFileKey(file).MakeReference(summary.byte_count, summary.checksum);
+    cluster_.StartNode(kBuilder);
+    cluster_.RunFor(5s);
+
+    ASSERT_OK(InstallSegments(transaction_id, kReplica,
+                              *edit.mutable_added_segments(), model_info));
+    for (const SegmentId id : GetSegmentIds()) edit.add_removed_segment_ids(id);
+    edit.set_flush_tail(true);
+    Commit(transaction_id, edit);
+  }
 };
 
 TEST_F(FileIdentityTest, SeedsTheChecksumsOfASegment) {
-  constexpr size_t kFeaturesOffset = 14;
   EXPECT_EQ(ReadFile(kBuilder, WriteSegment())[kFeaturesOffset], 2);
 }
 
@@ -37,22 +84,26 @@ TEST_F(FileIdentityTest, NeverServesAPredecessorUnderASegmentsName) {
   // One list, so that files of the same IDs have the same size.
   UpsertRows(0, 1);
   FlushTail(/*max_segment_rows=*/100);
-  const auto rewrite_rows = [&] {
-    UpsertRows(0, 50);
-    MergeSegments(/*max_segment_rows=*/100);
-    return GetManifest().segments(0).file();
-  };
-  const std::string predecessor = ReadFile(kReplica, rewrite_rows());
-  ReplaceFileAndStart(kReplica, rewrite_rows(), predecessor);
-  cluster_.GetExecutorDelays().disk = {20ms, 20ms};
-  size_t served_count = 0;
-  for (int step = 0; step < 1000 && served_count < 20; ++step) {
-    cluster_.RunFor(5ms);
-    const auto rows = LookUpRows(kReplica, MakeRead());
-    ASSERT_TRUE(!rows.ok() || *rows == expected_rows_);
-    served_count += rows.ok() ? 1 : 0;
+  for (const bool is_seeded : {false, true}) {
+    const auto rewrite_rows = [&] {
+      UpsertRows(0, 50);
+      is_seeded ? MergeSegments(/*max_segment_rows=*/100) : MergeWithoutSeed();
+      return GetManifest().segments(0).file();
+    };
+    const std::string predecessor = ReadFile(kReplica, rewrite_rows());
+    ASSERT_EQ(predecessor[kFeaturesOffset] != 0, is_seeded);
+    ReplaceFileAndStart(kReplica, rewrite_rows(), predecessor);
+    cluster_.GetExecutorDelays().disk = {20ms, 20ms};
+    size_t served_count = 0;
+    for (int step = 0; step < 1000 && served_count < 20; ++step) {
+      cluster_.RunFor(5ms);
+      const auto rows = LookUpRows(kReplica, MakeRead());
+      ASSERT_TRUE(!rows.ok() || *rows == expected_rows_) << is_seeded;
+      served_count += rows.ok() ? 1 : 0;
+    }
+    EXPECT_GT(served_count, 0);
+    cluster_.GetExecutorDelays() = {};
   }
-  EXPECT_GT(served_count, 0);
 }
 
 TEST_F(FileIdentityTest, ReadsNoRowOfAnotherPartUnderAPartsName) {
