@@ -1,6 +1,6 @@
 # The tests of known issues
 
-**Problem.** `tests/known_bugs` had 25 scripts on seven harnesses of 134 to 434 lines, each with its own cluster, HTTP client and runner. The
+**Problem.** `tests/known_bugs` had 26 scripts on seven harnesses of 134 to 434 lines, each with its own cluster, HTTP client and runner. The
 pytest wrapper turned any failure of a script's setup into a skip. When mixed releases were refused, two scripts lost their setup, and the stage would have stayed green.
 
 **Decision.** Plain pytest files on `tests/support`. Only `KnownIssueError` is an expected failure, so a broken setup fails.
