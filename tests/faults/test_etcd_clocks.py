@@ -1,7 +1,5 @@
 """Forced restarts of `sivf etcd` while a wall clock is wrong."""
 
-import contextlib
-
 from preload import preload_library
 
 from support.deployment import HOST_INDEXES
@@ -21,14 +19,7 @@ def test_member_that_was_given_up_under_a_fast_clock_rolls_nothing_back(
         environment.setenv("SIVF_CLOCK_OFFSET_LINK", str(link_path))
         with members.run_member_with_consent(0):
             members.call_etcd(0, "put", key=b"abandoned")
-    with contextlib.ExitStack() as stack:
-        with members.run_member(2):
-            members.wait_for_log_line("etcd2", "waits for")
-            stack.enter_context(members.run_member_with_consent(1))
-            members.wait_for_log_line("etcd1", "starts")
-        stack.enter_context(members.run_member_with_consent(2))
-        for index in (1, 2):
-            members.wait_for_log_line(f"etcd{index}", "serves at")
+    with members.run_pair_with_consent():
         members.call_etcd(1, "put", key=b"new")
     with members.run_members(*HOST_INDEXES):
         members.assert_key_on_all_members(b"new")

@@ -167,6 +167,19 @@ class Deployment:
     ) -> AbstractContextManager[subprocess.Popen[bytes]]:
         return self.run_member(index, "--accept-data-loss")
 
+    @contextlib.contextmanager
+    def run_pair_with_consent(self) -> Iterator[None]:
+        """Makes etcd1 and etcd2 continue with their logs, without etcd0."""
+        with contextlib.ExitStack() as stack:
+            with self.run_member(2):
+                self.wait_for_log_line("etcd2", "waits for")
+                stack.enter_context(self.run_member_with_consent(1))
+                self.wait_for_log_line("etcd1", "starts")
+            stack.enter_context(self.run_member_with_consent(2))
+            for index in (1, 2):
+                self.wait_for_log_line(f"etcd{index}", "serves at")
+            yield
+
     def list_abandoned_members(self) -> list[str]:
         return sorted(path.parent.name for path in self.directory.glob("*/abandoned-member-*"))
 
