@@ -42,3 +42,4 @@ machine with a load average of 90, with a nearly empty store, showed no cost abo
 One run of 67 random pauses and restarts, under 16,991 writes and compactions, found no member corrupt and lost no write.
 
 **Tests.** `EtcdIntegrityTest`, `FlippedBitTest` and `tests/test_etcd_members.py`.
+`tests/known_bugs/test_etcd_without_majority.py` shows the copied value, and is expected to fail.

@@ -25,5 +25,6 @@ The field is that of the former count, which protobuf reads as a list of one ID.
 supervisors of a pair die between its first write and their record, it counts as not forced. In each case, the losing side keeps its directory.
 
 **Tests.** `tests/faults/test_etcd_clocks.py`, `test_consent_chooses_between_two_members_that_continued_alone` and `EtcdRecoveryPlanTest`.
+`tests/known_bugs/test_etcd_without_majority.py` shows the earlier pair, and is expected to fail.
 
 **Cost.** A wait for the operator where clocks used to choose between two single members.

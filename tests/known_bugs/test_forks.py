@@ -30,7 +30,7 @@ def test_rollback_of_two_replicas_and_etcd_loses_no_write(start_cluster):
 
 
 @pytest.mark.release_only
-@mark_known_issue("Two losses of state at once can lose data without notice")
+@mark_known_issue("Two directories of a clone can drop a collection")
 def test_two_directories_of_a_clone_drop_no_collection(start_cluster):
     cluster = start_cluster()
     collection = cluster.get_collection("items")

@@ -178,6 +178,10 @@ class Deployment:
             stack.enter_context(self.run_member_with_consent(2))
             for index in (1, 2):
                 self.wait_for_log_line(f"etcd{index}", "serves at")
+            wait_until(
+                lambda: self._read_lineage(1) == self._read_lineage(2),
+                "each has adopted the other's forced restart",
+            )
             yield
 
     def list_abandoned_members(self) -> list[str]:
@@ -205,6 +209,11 @@ class Deployment:
         wait_until(
             lambda: any(text in path.read_text() for path in paths), f"{pattern} logs '{text}'"
         )
+
+    def _read_lineage(self, index: int) -> bytes:
+        """Returns the member's serialized EtcdMembershipRecord after the tag of `lineage`."""
+        record = (self.directory / f"etcd{index}/member/membership").read_bytes()
+        return record.partition(b"\x22")[2]
 
     def _list_pid_paths(self, indexes: Iterable[int], prefix: str) -> list[Path]:
         return [path for i in indexes for path in self.directory.glob(f"{prefix}{i}.pid")]
