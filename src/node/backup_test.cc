@@ -117,6 +117,8 @@ TEST_F(CheckpointedBackupTest, DrainWaitsIfTheOtherHoldersHaveLostTheirPins) {
     collection_.UpsertRows(0, 1000);
     nodes_.RunFor(1s);
   }
+  // An idle log releases its entries, which a node could otherwise replay too.
+  nodes_.RunFor(70s);
   const size_t drained_index =
       (collection_.GetClientIndex() + 1) % nodes_.GetNodeCount();
   for (size_t index = 0; index < nodes_.GetNodeCount(); ++index) {
