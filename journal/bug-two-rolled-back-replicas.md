@@ -9,6 +9,9 @@ returns 200 without the rows.
 stored position is not elected. This replaces the repetition of the configuration every 3 s during an exclusion. Only a position that two replicas
 have synced is stored, so a power loss cannot look like a rollback.
 
+**A second path.** Seed 101891 of the new simulation, beyond its default 200, gave stale reads with the witness in place. The pair had deposed the third replica, was
+rolled back to before that, and recovered from it without an election: each disk confirmed the old epoch to the other. A replica whose peer is not recovered now asks etcd too.
+
 ## Options
 
 | Option | Verdict |

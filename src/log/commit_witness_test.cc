@@ -102,6 +102,22 @@ TEST_P(RollbackTest, ThirdReplicaRestoresTheLastWriteOfAHealthyLog) {
   ExpectFreshRead(leader_);
 }
 
+TEST_P(RollbackTest, PairDoesNotRecoverFromTheLeaderThatItHadDeposed) {
+  const size_t deposed = std::exchange(leader_, other_follower_);
+  SavePair();
+  cluster_->IsolateNode(deposed);
+  AppendEntries(follower_, 1);
+  for (const auto& [node, image] : images_) {
+    cluster_->CrashNode(node, CrashMode::kProcessKill);
+  }
+  for (const auto& [node, image] : images_) {
+    cluster_->GetFileSystem(node).RestoreImage(image);
+    cluster_->StartNode(node);
+    cluster_->RestoreLink(node, deposed);
+  }
+  EXPECT_FALSE(cluster_->Read(follower_).ok());
+}
+
 TEST_P(RollbackTest, OnlyOneWriteWaitsForAStoreThatIsDown) {
   cluster_->GetStore().SetAvailable(false);
   cluster_->CrashNode(other_follower_);

@@ -103,22 +103,31 @@ Task<> Follower::ConfirmLeader(NodeId leader_node_id, Epoch epoch) {
     co_return;
   }
   // Every quorum of voters includes one of the confirming replicas.
-  const auto is_confirmed_by_peers = [&](const StatusMap& statuses) {
+  const auto is_confirmed_by = [&](const StatusMap& statuses,
+                                   bool needs_recovered_peers) {
     return HasQuorum(leader->configuration(), statuses, [&](const auto& peer) {
       return peer.first != context_.node.node_id && peer.second.is_complete() &&
+             (peer.second.is_recovered() || !needs_recovered_peers) &&
              peer.second.promised_epoch() <= epoch;
     });
   };
-  if (!is_confirmed_by_peers(co_await context_.CollectStatuses(
-          GetMembers(leader->configuration()), kGetStatus, request,
-          is_confirmed_by_peers))) {
-    // A candidate claims its epoch in the store before it requests votes.
+  const auto is_confirmed_by_disks = [&](const StatusMap& statuses) {
+    return is_confirmed_by(statuses, /*needs_recovered_peers=*/false);
+  };
+  const StatusMap statuses = co_await context_.CollectStatuses(
+      GetMembers(leader->configuration()), kGetStatus, request,
+      is_confirmed_by_disks);
+  if (!is_confirmed_by(statuses, /*needs_recovered_peers=*/true)) {
+    // A candidate claims its epoch in the store before it requests votes. So
+    // the store also knows of a successor that two rolled-back disks have
+    // forgotten.
     const absl::StatusOr<StoredEpoch> stored =
         co_await ReadStoredEpoch(context_);
-    if (!stored.ok() || stored->record.epoch() != epoch ||
-        stored->record.candidate_node_id() != leader_node_id) {
-      co_return;
-    }
+    if (stored.ok() && stored->record.epoch() > epoch) co_return;
+    const bool is_confirmed_by_store =
+        stored.ok() && stored->record.epoch() == epoch &&
+        stored->record.candidate_node_id() == leader_node_id;
+    if (!is_confirmed_by_store && !is_confirmed_by_disks(statuses)) co_return;
   }
   if (context_.replica.NeedsRecoveryTarget()) {
     context_.replica.SetRecoveryTarget(Position::FromProto(leader->last()));
