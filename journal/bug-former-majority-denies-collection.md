@@ -39,3 +39,25 @@ Closing all three means that `sivf node remove` and `sivf node recover` never re
 harms a far more ordinary fault and leaves the rollback open. Of three nodes one was down and etcd was emptied: the list then got 503, as creations and unknown names do, and the advised
 `sivf node remove` got 400, since only two log hosts would remain. It also brings back the first symptom of [the withheld drops](bug-catalog-review-withholds-real-drops.md), and failed five tests of `CatalogRecoveryTest`.
 Requiring all voters only in processes that started after the loss was not run; `OneNodeRestoresADropThatItsOnlyPeerMissed` has such processes, and would fail too.
+
+## Second fix: all voters, and consent
+
+The failed attempt lacked only an exit, so it was repeated with one.
+
+- A removed voter counts until an ordinary change of the voters replaces it, and `SetIntent` needs the ordinary quorum. `sivf node remove` thus gives up nothing, and needs no flag of its own.
+- `Catalog::ReplaceAbsentVoters`, called only by `sivf node recover`, is the one way to give up voters. Its set has only live nodes, or a later start would await the absent ones again.
+- On an emptied etcd, all voters must respond. That includes the rule for [erased voters](bug-erased-voter-denies-collection.md), so `VoterSet.directory_ids` was deleted.
+
+**Rejected.** A process that has run since before the loss could accept a majority, if nodes that were given up are really stopped. A paused one would then deny collections.
+
+**Cost.** While a voter is down after etcd was emptied, the list, creations, drops by name and unknown names get 503, until it starts or `sivf node recover` runs. Known collections are served.
+
+**Remainders.** In each, the nodes that run have the same files, the same etcd and the same messages as a cluster that must serve. The rows are kept.
+
+| Case | Equal to |
+|---|---|
+| A majority was given up, and starts alone on an etcd from before that | A restart of a majority. Refusing would mean awaiting all voters after every restart. |
+| All voters were given up, or the others were erased, and they start on an emptied etcd | An emptied etcd while only nodes without a vote are down. Refusing would mean awaiting all of 400 nodes. |
+
+**Tests.** `NewNodesDoNotOutvoteAnAbsentMajority`, `RecoveryEndsTheWaitForVotersOnAnEmptiedStore`, and `tests/test_catalog.py` on real processes.
+`FormerMajorityDeniesNoCollectionAfterARollback` is expected to fail.

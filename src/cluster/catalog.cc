@@ -132,7 +132,11 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
     entry.set_creation_id(open_id);
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
-      entry.add_initial_directory_ids(GetRegisteredDirectoryId(view_, node_id));
+      const auto member = view_.members.find(node_id);
+      entry.add_initial_directory_ids(
+          member == view_.members.end()
+              ? 0
+              : member->second.registration.directory_id());
     }
     const StoreMirror::Write write{
         .key = MakeClusterKey(KeyKind::kName, entry.name()),
@@ -209,6 +213,10 @@ Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
           absl::AsciiStrToLower(proto::NodeIntent::State_Name(known.state()))));
     }
     if (check) SIVF_CO_RETURN_IF_ERROR(check(view_));
+    if (!CheckLiveNodeCount().ok()) {
+      SIVF_CO_RETURN_IF_ERROR(co_await WaitForLiveNodes(deadline));
+      continue;
+    }
     // Release 0.1.0 resets the version, but a node that is down may still have
     // an earlier one. The key's revision exceeds that.
     intent.set_version((known.version() == 0 ? static_cast<uint64_t>(revision)
@@ -226,16 +234,7 @@ Task<absl::Status> Catalog::SetIntent(proto::NodeIntent intent,
   *change.add_intents() = copy_.GetIntent(intent.node_id());
   // No request has ever changed the node's state.
   if (change.intents(0).node_id().empty()) co_return absl::OkStatus();
-  // Removing the nodes that are gone is how an operator regains a quorum.
-  const CopyCountRule get_required_count = [&](const auto& node_ids) {
-    const size_t count = GetWriteQuorumSize(node_ids);
-    const size_t live_count =
-        std::ranges::count_if(node_ids, [&](const NodeId& id) {
-          return id == context_.node_id || view_.IsLive(id);
-        });
-    return view_.IsLive(intent.node_id()) ? count : std::min(count, live_count);
-  };
-  co_return co_await WaitForCopies(std::move(change), get_required_count,
+  co_return co_await WaitForCopies(std::move(change), GetWriteQuorumSize,
                                    deadline);
 }
 
@@ -287,7 +286,6 @@ Task<absl::Status> Catalog::MarkCollectionRecovered(CollectionId collection_id,
     if (entry.recovery_count() > *initial_count) {
       proto::CatalogFile change;
       *change.add_collections() = std::move(entry);
-      SIVF_CO_RETURN_IF_ERROR(co_await ReplaceAbsentVoters(deadline));
       // Most nodes may be gone.
       const CopyCountRule get_required_count =
           [this](const auto& node_ids) -> size_t {

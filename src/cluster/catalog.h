@@ -45,6 +45,9 @@ class Catalog {
   // The same for the random ID of the data directory, which is never 0.
   uint64_t GetDirectoryId() const { return directory_id_; }
 
+  // Has the contract of CatalogCopy::GetClusterId.
+  uint64_t GetClusterId() const { return copy_.GetClusterId(); }
+
   // Returns the generation of this process's predecessor if only other nodes
   // remember it, or else 0.
   uint64_t GetLostGeneration() const { return lost_generation_; }
@@ -158,7 +161,9 @@ class Catalog {
   }
   bool HasLiveMajority() const;
 
-  // Needs no quorum, and so abandons the changes that only absent voters have.
+  // Makes live nodes the voters, unless the live ones can confirm the
+  // completeness. That abandons the changes that only absent voters have, so it
+  // requires an operator's consent. No other method gives up a quorum.
   Task<absl::Status> ReplaceAbsentVoters(MonotonicTime deadline);
 
   // Returns the version of the member's state in the view.
@@ -177,7 +182,6 @@ class Catalog {
   Task<> WaitUntilFileIsSaved();
 
   // Records a forced recovery, which voids the drops that absent nodes have.
-  // Unless a majority of the voters is live, the live nodes replace them.
   Task<absl::Status> MarkCollectionRecovered(CollectionId collection_id,
                                              MonotonicTime deadline);
 
@@ -263,6 +267,12 @@ class Catalog {
     return GetDurableCopyCount(node_ids.size());
   }
 
+  // An operator may have given up any of the voters that a copy lists, except
+  // one. So on an emptied store, all must restore their copies.
+  size_t GetReadQuorumSize(const std::vector<NodeId>& node_ids) const {
+    return is_store_emptied_ ? node_ids.size() : GetMajoritySize(node_ids);
+  }
+
   // Returns a quorum per group of voters. The last quorum has all members that
   // may run, and requires at most `max_member_count` of them.
   std::vector<CatalogQuorum> ListQuorums(
@@ -270,6 +280,7 @@ class Catalog {
       size_t max_member_count = kMinCopyCount) const;
   NodeIdSet ListLiveNodeIds() const;
   absl::Status CheckLiveNodeCount() const;
+  bool HasLiveReadQuorum() const;
 
   // Yields OK once enough nodes have `change` in their files, or Unavailable.
   Task<absl::Status> WaitForCopies(proto::CatalogFile change,
@@ -277,13 +288,22 @@ class Catalog {
                                    MonotonicTime deadline,
                                    size_t max_member_count = kMinCopyCount);
 
-  // On the controller, makes the voters follow the nodes that join and leave.
+  // On the controller, makes the voters follow the nodes that join and leave,
+  // and then assigns the ID of a new cluster.
   Task<> MaintainVoters();
   std::optional<proto::VoterSet> PlanVoterChange(
       const Absences& absences) const;
 
   // Attempts to write `next`, a result of PlanVoterChange, once that is safe.
   Task<absl::Status> ChangeVoters(proto::VoterSet next, MonotonicTime deadline);
+
+  bool HasStoredClusterId() const {
+    return GetKeyRevision(MakeClusterKey(KeyKind::kClusterId, "")) != 0;
+  }
+
+  // Returns Unavailable if the store has no cluster ID although a member has.
+  absl::Status CheckClusterIdIsRestored() const;
+  Task<> AttemptClusterIdAssignment();
 
   // The view tells whether the write has applied.
   Task<absl::Status> WriteVoters(proto::VoterSet voters,
@@ -355,7 +375,7 @@ class Catalog {
   MonotonicTime observation_start_time_ = start_time_;
   MonotonicTime live_majority_time_ = MonotonicTime::min();  // The latest.
   std::optional<uint64_t> confirmed_loss_count_;  // At the last confirmation.
-  // Whether the next confirmation needs GetRestorationQuorumSize voters.
+  // Whether the next confirmation needs all voters.
   bool is_store_emptied_ = false;
   bool has_read_store_ = false;
   bool awaits_initial_completeness_ = false;

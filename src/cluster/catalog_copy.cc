@@ -91,7 +91,8 @@ CatalogCopy::CatalogCopy(const proto::CatalogFile& file)
                        file.started_log_ids().end()),
       refuted_drop_ids_(file.refuted_drop_ids().begin(),
                         file.refuted_drop_ids().end()),
-      voters_(file.voters()) {
+      voters_(file.voters()),
+      cluster_id_(file.cluster_id()) {
   for (const auto& entry : file.collections()) {
     collections_[entry.collection_id()] = entry;
   }
@@ -110,11 +111,14 @@ proto::CatalogFile CatalogCopy::ToProto() const {
   file.mutable_refuted_drop_ids()->Add(refuted_drop_ids_.begin(),
                                        refuted_drop_ids_.end());
   *file.mutable_voters() = voters_;
+  file.set_cluster_id(GetClusterId());
   return file;
 }
 
 std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
                                                    bool restores_drops) {
+  std::deque<Repair> repairs;
+  MergeClusterId(stored, repairs);
   if (dropped_ids_.HasMissedDrops(stored.dropped_ids)) {
     // This copy is too old to tell a lost collection from a dropped one.
     collections_.clear();
@@ -127,7 +131,6 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
   std::erase_if(refuted_drop_ids_,
                 [&](CollectionId id) { return stored_drops.Contains(id); });
   dropped_ids_.Merge(stored_drops);
-  std::deque<Repair> repairs;
   if (restores_drops && !stored_drops.ContainsAll(dropped_ids_)) {
     // This copy advances too. Otherwise the generations that its own repair
     // forgets would make it too old to restore its collections.
@@ -180,6 +183,18 @@ uint64_t CatalogCopy::GetLostGeneration(const NodeId& node_id) const {
 bool CatalogCopy::MarkLogStarted(CollectionId collection_id) {
   return collections_.contains(collection_id) &&
          started_log_ids_.insert(collection_id).second;
+}
+
+// The ID is the first repair, so that it names the cluster of the later ones.
+void CatalogCopy::MergeClusterId(const StoredCluster& stored,
+                                 std::deque<Repair>& repairs) {
+  if (GetClusterId() == 0 ||
+      (stored.cluster_id != 0 && stored.HasCollectionsOrDrops())) {
+    cluster_id_ = stored.cluster_id;
+  } else if (cluster_id_ != stored.cluster_id) {
+    repairs.push_back({{MakeClusterKey(KeyKind::kClusterId, ""),
+                        std::to_string(cluster_id_)}});
+  }
 }
 
 void CatalogCopy::MergeCollections(const StoredCluster& stored) {

@@ -47,6 +47,12 @@ class CatalogCopy {
     return members_.contains(node_id);
   }
 
+  // Returns 0 while the copy has no collection and no drop, since it may then
+  // join any cluster.
+  uint64_t GetClusterId() const {
+    return collections_.empty() && dropped_ids_.IsEmpty() ? 0 : cluster_id_;
+  }
+
   const proto::VoterSet& GetVoters() const { return voters_; }
 
   // Returns the default intent if the node has none.
@@ -78,6 +84,7 @@ class CatalogCopy {
   }
 
  private:
+  void MergeClusterId(const StoredCluster& stored, std::deque<Repair>& repairs);
   void MergeCollections(const StoredCluster& stored);
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
   void MergeVoters(const StoredCluster& stored);
@@ -93,6 +100,7 @@ class CatalogCopy {
   std::map<NodeId, uint64_t> lost_generations_;
   std::map<NodeId, proto::NodeIntent> intents_;
   proto::VoterSet voters_;
+  uint64_t cluster_id_ = 0;
 };
 
 }  // namespace sivf

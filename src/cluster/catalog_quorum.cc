@@ -3,6 +3,7 @@
 // completeness.
 
 #include <algorithm>
+#include <functional>
 #include <limits>
 #include <utility>
 
@@ -20,7 +21,7 @@ constexpr Duration kMaxRenewalGap = 1500ms;
 absl::Status Catalog::MakeUnconfirmedError(const std::string& node_ids) {
   return absl::UnavailableError(absl::StrFormat(
       "etcd's catalog may lack collections that %s would restore; start those "
-      "nodes, or run `sivf node remove` for those that are gone",
+      "nodes, or run `sivf node recover --accept-data-loss` if they are gone",
       node_ids.empty() ? "other nodes" : node_ids));
 }
 
@@ -28,7 +29,7 @@ std::vector<CatalogQuorum> Catalog::ListQuorums(
     const CopyCountRule& get_required_count, size_t max_member_count) const {
   std::vector<CatalogQuorum> quorums;
   for (auto& node_ids : ListVoterGroups(view_, copy_.GetVoters())) {
-    // The operator has removed the whole group.
+    // No member has registered yet.
     if (node_ids.empty()) continue;
     const size_t required_count = get_required_count(node_ids);
     quorums.push_back({std::move(node_ids), required_count});
@@ -63,7 +64,8 @@ absl::Status Catalog::CheckLiveNodeCount() const {
   const std::vector<NodeId> missing_ids = ListMissingNodeIds(*quorum, live_ids);
   return absl::UnavailableError(absl::StrFormat(
       "%d voters are live, expected at least %d to save a change of the "
-      "catalog; start %s, or run `sivf node remove` for those that are gone",
+      "catalog; start %s, or run `sivf node recover --accept-data-loss "
+      "--nodes-are-stopped` if they are gone",
       quorum->node_ids.size() - missing_ids.size(), quorum->required_count,
       absl::StrJoin(missing_ids, ", ")));
 }
@@ -171,6 +173,18 @@ void Catalog::DetectEmptiedStore() {
   // The first request may come when fewer voters run.
   Spawn(loop_, ConfirmCompleteness(MonotonicTime::max()),
         [](const absl::Status& /*status*/) {});
+}
+
+absl::Status Catalog::CheckClusterIdIsRestored() const {
+  if (HasStoredClusterId()) return absl::OkStatus();
+  for (const auto& [node_id, member] : view_.members) {
+    if (member.registration.cluster_id() == 0 || !member.MayRun()) continue;
+    return absl::UnavailableError(absl::StrFormat(
+        "etcd's catalog may lack collections that %s would restore; start "
+        "more nodes of its cluster, or stop it and run `sivf node remove %s`",
+        node_id, node_id));
+  }
+  return absl::OkStatus();
 }
 
 void Catalog::ExpireCompleteness() {
@@ -304,11 +318,8 @@ Task<> Catalog::AttemptConfirmation() {
   // Before its registration, a process may have no address of another node.
   const bool was_registered = HasStoredRegistration(context_.node_id);
   const auto list_quorums = [this] {
-    std::vector<CatalogQuorum> quorums = ListQuorums([this](const auto& ids) {
-      return is_store_emptied_
-                 ? GetRestorationQuorumSize(view_, copy_.GetVoters(), ids)
-                 : GetMajoritySize(ids);
-    });
+    std::vector<CatalogQuorum> quorums =
+        ListQuorums(std::bind_front(&Catalog::GetReadQuorumSize, this));
     // A single node may be an empty one on an emptied store.
     quorums.back().required_count = kMinCopyCount;
     return quorums;
@@ -336,8 +347,9 @@ Task<> Catalog::AttemptConfirmation() {
       confirmed_ids.size() >= kMinCopyCount &&
       std::ranges::includes(confirmed_ids, ListLiveNodeIds());
   ExpireCompletenessAfterRenewalGap();
-  if (!review_.has_value() && loss_count == loss_count_ &&
-      expiry_count == expiry_count_ &&
+  const absl::Status cluster_id_status = CheckClusterIdIsRestored();
+  if (cluster_id_status.ok() && !review_.has_value() &&
+      loss_count == loss_count_ && expiry_count == expiry_count_ &&
       (unsatisfied == nullptr ||
        (have_all_live_confirmed && !is_store_emptied_ &&
         live_majority_time_ >
@@ -346,11 +358,12 @@ Task<> Catalog::AttemptConfirmation() {
     confirmed_loss_count_ = loss_count;
     is_store_emptied_ = false;
   } else {
-    completeness_ = MakeUnconfirmedError(absl::StrJoin(
+    completeness_ = cluster_id_status;
+    completeness_.Update(MakeUnconfirmedError(absl::StrJoin(
         ListMissingNodeIds(
             unsatisfied != nullptr ? *unsatisfied : quorums.back(),
             confirmed_ids),
-        ", "));
+        ", ")));
     co_await SleepFor(loop_, kStoreRetryDelay);
     // Nodes that have registered again restore the store by themselves, so cut
     // links between them must not keep all of them unready.

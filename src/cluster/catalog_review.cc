@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "absl/algorithm/container.h"
+#include "absl/strings/str_join.h"
 #include "cluster/catalog_copy.h"
 
 namespace sivf {
@@ -93,6 +94,10 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
       (current.collections().empty() && current.dropped_ids().ranges().empty());
 
   Verdict verdict;
+  if (!is_trusted_ && file.cluster_id() != 0) {
+    verdict.admission = CheckClusterId(file.cluster_id(), stored);
+    if (!verdict.admission.ok()) return verdict;
+  }
   // A node that has not responded may hold a collection that `file` drops.
   verdict.are_drops_confirmed =
       is_trusted_ || IsCopyAuthentic() ||
@@ -153,6 +158,39 @@ bool CatalogReview::IsCopyAuthentic() const {
            return absl::c_linear_search(copy.earlier_incarnation_ids(),
                                         accepted_incarnation_id_);
          }) > 1;
+}
+
+absl::Status CatalogReview::CheckClusterId(uint64_t cluster_id,
+                                           const StoredCluster& stored) const {
+  if (stored.cluster_id == cluster_id) return absl::OkStatus();
+  size_t own_count = 1;
+  size_t foreign_count = 0;
+  size_t empty_count = 0;
+  for (const auto& [id, member] : stored.view.members) {
+    if (id == node_id_) continue;
+    const uint64_t other_id = member.registration.cluster_id();
+    own_count += other_id == cluster_id ? 1 : 0;
+    empty_count += other_id == 0 ? 1 : 0;
+    foreign_count += other_id != 0 && other_id != cluster_id ? 1 : 0;
+  }
+  if (stored.cluster_id == 0) {
+    // The last intact disk must be able to restore its cluster on empty ones.
+    if (own_count > foreign_count && own_count + empty_count > 1) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(absl::StrFormat(
+        "etcd has no cluster ID, and %d nodes have registered with this "
+        "directory's, %016x, and %d with another; expected more of %.200s",
+        own_count, cluster_id, foreign_count, absl::StrJoin(peer_ids_, ", ")));
+  }
+  // Empty nodes that start first on an emptied store form a new cluster.
+  if (!stored.HasCollectionsOrDrops() &&
+      own_count > std::max<size_t>(foreign_count, 1)) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "etcd belongs to cluster %016x, but this directory to cluster %016x",
+      stored.cluster_id, cluster_id));
 }
 
 absl::Status CatalogReview::CheckChange(const std::string& change,

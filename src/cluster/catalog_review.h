@@ -63,6 +63,11 @@ class CatalogReview {
   // saved this copy's drops. No process of a clone was ever a member here.
   bool IsCopyAuthentic() const;
 
+  // Checks that `stored` has, or may take, the nonzero `cluster_id` of the
+  // copy.
+  absl::Status CheckClusterId(uint64_t cluster_id,
+                              const StoredCluster& stored) const;
+
   absl::Status CheckChange(const std::string& change, size_t min_count,
                            CopyPredicate has_change) const;
 

@@ -2,9 +2,12 @@
 // Between them, quorums of both the previous and the new voters are required.
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <utility>
 
+#include "absl/strings/str_join.h"
+#include "base/logging.h"
 #include "cluster/catalog.h"
 #include "rpc/serialization.h"
 
@@ -43,10 +46,26 @@ Task<> Catalog::MaintainVoters() {
       co_await SleepFor(
           loop_, (kVoterWriteIntervalPerNode * std::ssize(view_.members)) +
                      (status.ok() ? 0ms : kVoterCheckInterval));
+    } else if (copy_.GetVoters().version() != 0 && !HasStoredClusterId()) {
+      co_await AttemptClusterIdAssignment();
+      co_await SleepFor(loop_, kVoterCheckInterval);
     } else {
       co_await changed_.WaitUntil(now + kVoterCheckInterval);
     }
   }
+}
+
+Task<> Catalog::AttemptClusterIdAssignment() {
+  const MonotonicTime deadline = loop_.GetTime() + kStoreTimeout;
+  const absl::Status status = co_await ConfirmCompleteness(deadline);
+  if (!status.ok() || HasStoredClusterId() ||
+      !CheckClusterIdIsRestored().ok()) {
+    co_return;
+  }
+  const StoreMirror::Write write{
+      MakeClusterKey(KeyKind::kClusterId, ""),
+      std::to_string(loop_.GenerateRandomBits() | 1)};
+  co_await mirror_.AttemptWrite(write, deadline);
 }
 
 std::optional<proto::VoterSet> Catalog::PlanVoterChange(
@@ -56,22 +75,18 @@ std::optional<proto::VoterSet> Catalog::PlanVoterChange(
   next.set_version(voters.version() + 1);
   if (!voters.previous_node_ids().empty()) {
     *next.mutable_node_ids() = voters.node_ids();
-    RecordDirectoryIds(view_, next);
     return next;
   }
   const std::vector<NodeId> node_ids = SelectVoterIds(view_, voters, absences);
   next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
-  RecordDirectoryIds(view_, next);
   if (node_ids.size() < kMinVoterCount ||
-      (std::ranges::equal(node_ids, voters.node_ids()) &&
-       std::ranges::equal(next.directory_ids(), voters.directory_ids()))) {
+      std::ranges::equal(node_ids, voters.node_ids())) {
     return std::nullopt;
   }
   const std::vector<NodeId> previous_ids =
       ListVoterGroups(view_, voters).front();
   next.mutable_previous_node_ids()->Add(previous_ids.begin(),
                                         previous_ids.end());
-  RecordDirectoryIds(view_, next);
   return next;
 }
 
@@ -122,22 +137,33 @@ Task<absl::Status> Catalog::RemoveDrainingVoter(NodeId node_id,
   co_return absl::OkStatus();
 }
 
+bool Catalog::HasLiveReadQuorum() const {
+  return FindUnsatisfiedQuorum(
+             ListQuorums(std::bind_front(&Catalog::GetReadQuorumSize, this)),
+             ListLiveNodeIds()) == nullptr;
+}
+
 Task<absl::Status> Catalog::ReplaceAbsentVoters(MonotonicTime deadline) {
-  while (copy_.GetVoters().version() != 0 && !HasLiveMajority()) {
-    if (loop_.GetTime() >= deadline) {
-      co_return absl::UnavailableError("cannot write the voters to etcd");
-    }
+  if (HasLiveReadQuorum()) co_return absl::OkStatus();
+  do {
     const std::vector<NodeId> node_ids =
         SelectVoterIds(view_, proto::VoterSet(), /*absences=*/{});
+    if (node_ids.size() < kMinCopyCount) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "%d nodes are live, expected at least %d to keep the catalog",
+          node_ids.size(), kMinCopyCount));
+    }
     proto::VoterSet next;
-    next.set_version(copy_.GetVoters().version());
+    next.set_version(copy_.GetVoters().version() + 1);
     next.mutable_node_ids()->Add(node_ids.begin(), node_ids.end());
-    if (AreVoterSetsEqual(next, copy_.GetVoters())) break;
-    next.set_version(next.version() + 1);
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await WriteVoters(std::move(next), MonotonicTime::max()));
-  }
-  co_return absl::OkStatus();
+    LogWarning("giving up the catalog's absent voters; the new ones are %s",
+               absl::StrJoin(node_ids, ", "));
+    SIVF_CO_RETURN_IF_ERROR(co_await WriteVoters(std::move(next), deadline));
+  } while (!HasLiveReadQuorum());
+  proto::CatalogFile change;
+  *change.mutable_voters() = copy_.GetVoters();
+  co_return co_await WaitForCopies(std::move(change), GetWriteQuorumSize,
+                                   deadline);
 }
 
 Task<absl::Status> Catalog::WriteVoters(proto::VoterSet voters,

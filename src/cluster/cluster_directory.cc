@@ -106,11 +106,13 @@ class StoreBackedDirectory final : public ClusterDirectory {
     // Nodes that review their catalog files find each other by registrations.
     state_changed_.NotifyAll();
     if (!claim_.IsClaimed()) return Catalog::ClaimState::kRefused;
-    return member != stored.members.end() &&
-                   member->second.registration.incarnation_id() ==
-                       registration_.incarnation_id()
-               ? Catalog::ClaimState::kStored
-               : Catalog::ClaimState::kClaimed;
+    if (member != stored.members.end() &&
+        member->second.registration.incarnation_id() ==
+            registration_.incarnation_id()) {
+      return Catalog::ClaimState::kStored;
+    }
+    claim_.SetClusterId(catalog_.GetClusterId());
+    return Catalog::ClaimState::kClaimed;
   }
 
   // Withholds `view` unless this process has the node ID, so that no other one

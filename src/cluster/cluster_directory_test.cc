@@ -1,5 +1,7 @@
 #include "cluster/cluster_directory.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <memory>
 #include <set>
@@ -128,6 +130,31 @@ TEST(ClusterDirectoryTest, DelayedCreationDoesNotRecreateADroppedCollection) {
     EXPECT_FALSE(cluster.GetStore().GetImage().entries.contains(
         MakeClusterKey(KeyKind::kName, "items")));
   }
+}
+
+TEST(ClusterDirectoryTest, WriteInTransitDuringARollbackRecreatesNothing) {
+  size_t recreation_count = 0;
+  // Each iteration delays another message of the creation.
+  for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+    DirectoryCluster cluster;
+    cluster.GetStore().SetLatency({1ms, 1ms});
+    Spawn(cluster.GetContext(0).loop, cluster.StartCreate(0, "items"),
+          [](const auto& /*entry*/) {});
+    cluster.RunFor(offset);
+    cluster.GetStore().SetLatency({20s, 20s});
+    cluster.RunFor(1ms);
+    cluster.GetStore().SetLatency({1ms, 1ms});
+    const SimulatedStore::Image image = cluster.GetStore().GetImage();
+    const MonotonicTime rollback_time = cluster.GetTime() + 19'990ms;
+    cluster.RunFor(5s);
+    ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
+    cluster.RunFor(rollback_time - cluster.GetTime());
+    cluster.GetStore().RestoreImage(image);
+    cluster.RunFor(10s);
+    recreation_count += cluster.GetView(1).collections.size();
+  }
+  // Expected to fail; see journal/bug-rollback-revives-creation-session.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recreation_count, 0), "recreation_count");
 }
 
 TEST(ClusterDirectoryTest, RestartedNodeTakesOverTheKeysOfItsPredecessor) {
@@ -704,6 +731,60 @@ TEST(ClusterDirectoryTest, AcknowledgedCreatesSurviveRandomFaults) {
   // The faults leave about one seed in 400 without an acknowledged creation,
   // and the average one with 5.8 of the 7 names.
   EXPECT_GE(acknowledged_count, 5 * 200);
+}
+
+// Crashes or starts a node, or takes the store back to one of `images`.
+void InjectRandomLoss(DirectoryCluster& cluster,
+                      std::vector<SimulatedStore::Image>& images) {
+  Random& random = cluster.GetRandom();
+  const size_t node_index = random.GenerateIndex(cluster.GetNodeCount());
+  if (!cluster.IsRunning(node_index)) {
+    cluster.StartNode(node_index);
+  } else if (random.GenerateBool(0.7)) {
+    cluster.CrashNode(node_index);
+  }
+  images.push_back(cluster.GetStore().GetImage());
+  if (random.GenerateBool(0.15)) {
+    cluster.GetStore().RestoreImage(
+        images[random.GenerateIndex(images.size())]);
+    cluster.GetStore().CloseConnections();
+  }
+  cluster.RunFor(random.GenerateDuration({0s, 8s}));
+}
+
+TEST(ClusterDirectoryTest, ConfirmedCatalogIsCompleteWhileTheVotersChange) {
+  SetMinimumSeverity(Severity::kFatal);
+  size_t confirmation_count = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    DirectoryCluster cluster(seed, 9);
+    std::vector<SimulatedStore::Image> images = {{}};
+    std::vector<std::string> names;
+    for (size_t step = 0; step < 60; ++step) {
+      InjectRandomLoss(cluster, images);
+      const size_t index = step % cluster.GetNodeCount();
+      if (!cluster.IsRunning(index)) continue;
+      Catalog& catalog = cluster.GetDirectory(index).GetCatalog();
+      if (!cluster.Refresh(index).ok() ||
+          !cluster
+               .RunTask(index,
+                        catalog.ConfirmCompleteness(cluster.GetDeadline(index)))
+               .ok()) {
+        continue;
+      }
+      ++confirmation_count;
+      ASSERT_LE(catalog.GetVoters().node_ids().size(), kMaxVoterCount);
+      for (const std::string& name : names) {
+        ASSERT_NE(cluster.GetView(index).FindCollection(name), nullptr)
+            << "step=" << step << ", name=" << name;
+      }
+      const std::string name = std::to_string(step);
+      if (cluster.RunTask(index, cluster.StartCreate(index, name)).ok()) {
+        names.push_back(name);
+      }
+    }
+  }
+  EXPECT_GE(confirmation_count, 200);
 }
 
 TEST(ClusterDirectoryTest, RequestsPerNodeDoNotGrowWithTheNodeCount) {

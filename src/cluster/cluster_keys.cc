@@ -6,6 +6,7 @@
 #include <set>
 #include <utility>
 
+#include "absl/strings/numbers.h"
 #include "base/logging.h"
 #include "base/state_version.h"
 #include "rpc/rpc.h"
@@ -14,9 +15,9 @@ namespace sivf {
 namespace {
 
 // Indexed by KeyKind.
-constexpr std::array<std::string_view, 8> kKindPrefixes = {
-    "members/",     "liveness/", "controller", "names/",
-    "collections/", "intents/",  "dropped",    "voters"};
+constexpr std::array<std::string_view, 9> kKindPrefixes = {
+    "members/", "liveness/", "controller", "names/",    "collections/",
+    "intents/", "dropped",   "voters",     "cluster_id"};
 
 bool HasKind(const KeyValue& entry, KeyKind kind) {
   return std::string_view(entry.key)
@@ -94,6 +95,14 @@ absl::Status AddKey(KeyValue entry, StoredCluster& stored,
     SIVF_ASSIGN_OR_RETURN(const auto ranges,
                           DroppedIds::ParseValue(entry.value));
     stored.dropped_ids = DroppedIds(ranges);
+  } else if (HasKind(entry, KeyKind::kClusterId)) {
+    uint64_t cluster_id = 0;
+    // No release has written this key without a checksum.
+    if (entry.integrity != KeyValue::Integrity::kVerified ||
+        !absl::SimpleAtoi(entry.value, &cluster_id)) {
+      return absl::DataLossError("expected a number with a checksum");
+    }
+    stored.cluster_id = cluster_id;
   }
   if (entry.integrity == KeyValue::Integrity::kUnchecked) {
     stored.unchecked_keys.push_back(std::move(entry));

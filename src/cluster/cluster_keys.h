@@ -28,6 +28,7 @@ enum class KeyKind : uint8_t {
   kIntent,      // By node ID: a NodeIntent. Absent means ACTIVE.
   kDroppedIds,  // One key: DroppedIdRanges.
   kVoters,      // One key: a VoterSet.
+  kClusterId,   // One key: a random number, in decimal.
 };
 
 std::string MakeClusterKey(KeyKind kind, std::string_view suffix);
@@ -47,6 +48,10 @@ struct StoredCluster {
     KeyValue key;  // Without the value.
   };
 
+  bool HasCollectionsOrDrops() const {
+    return !name_keys.empty() || !id_keys.empty() || !dropped_ids.IsEmpty();
+  }
+
   // Has the members, without their states, and the controller.
   ClusterView view;
   std::vector<CollectionKey> name_keys;
@@ -55,6 +60,7 @@ struct StoredCluster {
   std::vector<CollectionKey> placeholder_keys;
   std::map<NodeId, proto::NodeIntent> intents;
   proto::VoterSet voters;
+  uint64_t cluster_id = 0;
   DroppedIds dropped_ids;  // Without the tombstones in `id_keys`.
   int64_t revision = 0;    // The highest of any key.
   // The keys whose values fail their checksums or are malformed.

@@ -37,6 +37,7 @@ class DroppedIds {
       const std::string& value);
   std::string EncodeValue() const;
 
+  bool IsEmpty() const { return ranges_.empty(); }
   bool Contains(CollectionId id) const { return ContainsRange(id, id); }
   bool ContainsAll(const DroppedIds& other) const;
 

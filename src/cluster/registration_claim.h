@@ -31,6 +31,7 @@ class RegistrationClaim {
   void SupersedeGeneration(uint64_t generation);
 
   void SetDirectoryId(uint64_t id) { registration_.set_directory_id(id); }
+  void SetClusterId(uint64_t id) { registration_.set_cluster_id(id); }
 
   // Returns Aborted, naming the other process, if `other` supersedes the claim.
   absl::Status CheckNotReplaced(const proto::NodeRegistration& other) const;

@@ -1,10 +1,11 @@
 #include "cluster/voter_set.h"
 
 #include <algorithm>
-#include <iterator>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <utility>
 
 #include "absl/functional/function_ref.h"
@@ -13,9 +14,6 @@
 namespace sivf {
 namespace {
 
-// A majority of this many voters survives the failure of any two.
-constexpr size_t kRetainedVoterCount = 5;
-
 using MemberPredicate = absl::FunctionRef<bool(const NodeId&, const Member&)>;
 
 // An operator may stop any other node without waiting for a repair.
@@ -23,6 +21,10 @@ bool HasActiveRole(const Member& member) {
   return member.AcceptsLogs() || member.AcceptsSegments() ||
          (member.state == proto::NodeIntent::ACTIVE &&
           member.registration.is_controller());
+}
+
+bool IsVoter(const proto::VoterSet& voters, const NodeId& node_id) {
+  return std::ranges::count(voters.node_ids(), node_id) > 0;
 }
 
 void MoveLiveNodesToFront(const ClusterView& view,
@@ -48,21 +50,40 @@ void LimitLargestZone(const ClusterView& view, std::set<NodeId>& node_ids) {
   }
 }
 
-// Returns the sorted IDs of the members that satisfy `predicate`, and of others
-// up to kMinVoterCount.
-std::vector<NodeId> SelectMemberIds(const ClusterView& view,
-                                    MemberPredicate predicate) {
-  std::set<NodeId> node_ids;
-  for (const auto& [node_id, member] : view.members) {
-    if (predicate(node_id, member)) node_ids.insert(node_id);
-  }
-  for (const bool has_active_role : {true, false}) {
-    for (const auto& [node_id, member] : view.members) {
-      if (node_ids.size() < kMinVoterCount && member.MayRun() &&
-          HasActiveRole(member) == has_active_role) {
-        node_ids.insert(node_id);
-      }
+// Adds members that satisfy `predicate` until `node_ids` has `count`. Each
+// comes from a zone with the fewest, and is one of `voters` if possible.
+void AddMembers(const ClusterView& view, const proto::VoterSet& voters,
+                MemberPredicate predicate, size_t count,
+                std::set<NodeId>& node_ids) {
+  while (node_ids.size() < count) {
+    std::multiset<std::string> zones;
+    for (const NodeId& id : node_ids) {
+      zones.insert(GetRegisteredZone(view.members.at(id).registration));
     }
+    std::optional<std::tuple<size_t, bool, NodeId>> best;
+    for (const auto& [id, member] : view.members) {
+      if (node_ids.contains(id) || !predicate(id, member)) continue;
+      const std::tuple rank(zones.count(GetRegisteredZone(member.registration)),
+                            !IsVoter(voters, id), id);
+      if (!best.has_value() || rank < *best) best = rank;
+    }
+    if (!best.has_value()) return;
+    node_ids.insert(std::get<NodeId>(*best));
+  }
+}
+
+// Adds members that satisfy `predicate` up to kMinVoterCount, those with an
+// active role first, and returns the sorted IDs after LimitLargestZone.
+std::vector<NodeId> CompleteVoterIds(const ClusterView& view,
+                                     const proto::VoterSet& voters,
+                                     MemberPredicate predicate,
+                                     std::set<NodeId> node_ids) {
+  for (const bool has_active_role : {true, false}) {
+    const auto is_candidate = [&](const NodeId& id, const Member& member) {
+      return member.MayRun() && HasActiveRole(member) == has_active_role &&
+             predicate(id, member);
+    };
+    AddMembers(view, voters, is_candidate, kMinVoterCount, node_ids);
   }
   LimitLargestZone(view, node_ids);
   return {node_ids.begin(), node_ids.end()};
@@ -104,18 +125,17 @@ std::vector<NodeId> SelectQuorumNodeIds(
 std::vector<std::vector<NodeId>> ListVoterGroups(
     const ClusterView& view, const proto::VoterSet& voters) {
   if (voters.version() == 0) {
-    return {SelectMemberIds(view, [](const NodeId&, const Member& member) {
-      return member.is_live || HasActiveRole(member);
-    })};
+    std::set<NodeId> node_ids;
+    for (const auto& [id, member] : view.members) {
+      if (member.is_live || HasActiveRole(member)) node_ids.insert(id);
+    }
+    return {CompleteVoterIds(
+        view, voters, [](const NodeId&, const Member&) { return true; },
+        std::move(node_ids))};
   }
   std::vector<std::vector<NodeId>> groups;
   for (const auto* ids : {&voters.node_ids(), &voters.previous_node_ids()}) {
-    if (ids->empty()) continue;
-    std::ranges::copy_if(
-        *ids, std::back_inserter(groups.emplace_back()), [&](const NodeId& id) {
-          const auto member = view.members.find(id);
-          return member == view.members.end() || member->second.MayRun();
-        });
+    if (!ids->empty()) groups.emplace_back(ids->begin(), ids->end());
   }
   return groups;
 }
@@ -123,57 +143,21 @@ std::vector<std::vector<NodeId>> ListVoterGroups(
 std::vector<NodeId> SelectVoterIds(const ClusterView& view,
                                    const proto::VoterSet& voters,
                                    const Absences& absences) {
-  std::set<NodeId> omitted_ids = absences.lost_ids;
-  const auto is_selected = [&](const NodeId& id, const Member& member) {
-    return HasActiveRole(member) &&
-           (member.is_live || (!omitted_ids.contains(id) &&
-                               std::ranges::count(voters.node_ids(), id) > 0));
+  const auto is_live_or_voter = [&](const NodeId& id, const Member& member) {
+    return member.is_live || IsVoter(voters, id);
   };
-  std::vector<NodeId> node_ids = SelectMemberIds(view, is_selected);
-  for (const NodeId& absent_id : absences.absent_ids) {
-    const size_t present_count = std::ranges::count_if(
-        node_ids,
-        [&](const NodeId& id) { return !absences.absent_ids.contains(id); });
-    if (present_count > GetMajoritySize(node_ids)) break;
-    omitted_ids.insert(absent_id);
-    std::vector<NodeId> remaining_ids = SelectMemberIds(view, is_selected);
-    if (present_count == GetMajoritySize(node_ids) &&
-        node_ids.size() >= kRetainedVoterCount &&
-        remaining_ids.size() < kRetainedVoterCount) {
-      break;
-    }
-    node_ids = std::move(remaining_ids);
-  }
-  return node_ids;
-}
-
-uint64_t GetRegisteredDirectoryId(const ClusterView& view,
-                                  const NodeId& node_id) {
-  const auto member = view.members.find(node_id);
-  return member == view.members.end()
-             ? 0
-             : member->second.registration.directory_id();
-}
-
-void RecordDirectoryIds(const ClusterView& view, proto::VoterSet& voters) {
-  voters.clear_directory_ids();
-  for (const auto* ids : {&voters.node_ids(), &voters.previous_node_ids()}) {
-    for (const NodeId& id : *ids)
-      voters.add_directory_ids(GetRegisteredDirectoryId(view, id));
-  }
-}
-
-size_t GetRestorationQuorumSize(const ClusterView& view,
-                                const proto::VoterSet& voters,
-                                const std::vector<NodeId>& node_ids) {
-  const bool has_replaced_directory =
-      !voters.directory_ids().empty() &&
-      std::ranges::any_of(node_ids, [&](const NodeId& id) {
-        return std::ranges::count(voters.directory_ids(),
-                                  GetRegisteredDirectoryId(view, id)) == 0;
-      });
-  if (has_replaced_directory) return node_ids.size();
-  return std::max(GetMajoritySize(node_ids) + 1, node_ids.size()) - 1;
+  std::set<NodeId> node_ids;
+  const auto add_members_except = [&](const std::set<NodeId>& omitted_ids) {
+    const auto is_candidate = [&](const NodeId& id, const Member& member) {
+      return HasActiveRole(member) && is_live_or_voter(id, member) &&
+             !omitted_ids.contains(id);
+    };
+    AddMembers(view, voters, is_candidate, kMaxVoterCount, node_ids);
+    return CompleteVoterIds(view, voters, is_live_or_voter, node_ids);
+  };
+  std::vector<NodeId> present_ids = add_members_except(absences.absent_ids);
+  std::vector<NodeId> retained_ids = add_members_except(absences.lost_ids);
+  return retained_ids.size() == kMaxVoterCount ? retained_ids : present_ids;
 }
 
 bool AreVoterSetsEqual(const proto::VoterSet& left,

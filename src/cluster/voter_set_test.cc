@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "absl/strings/str_join.h"
 #include "base/test_support.h"
 
 namespace sivf {
@@ -27,17 +28,41 @@ TEST(VoterSetTest, MajoritySurvivesTheLargestZone) {
               ElementsAre("a0", "a1", "b0", "b1", "c0"));
 }
 
-TEST(VoterSetTest, AbsentVotersLeaveOnlyAsNeededUntilTheyAreLost) {
+TEST(VoterSetTest, SelectsFiveVotersAcrossZonesAndPrefersThePresentOnes) {
+  const ClusterView view =
+      MakeView({"a0", "a1", "a2", "b0", "b1", "b2", "c0", "c1", "c2"});
+  EXPECT_THAT(SelectVoterIds(view, {}, {}),
+              ElementsAre("a0", "a1", "b0", "b1", "c0"));
+  proto::VoterSet voters;
+  for (const char* id : {"a2", "b0", "b1", "b2", "c2"}) voters.add_node_ids(id);
+  EXPECT_THAT(SelectVoterIds(view, voters, {}),
+              ElementsAre("a0", "a2", "b0", "b1", "c2"));
+}
+
+TEST(VoterSetTest, RemovedVoterCountsUntilAChangeReplacesIt) {
+  ClusterView view = MakeView({"n0", "n1", "n2", "n3"});
+  view.members["n0"].is_live = false;
+  view.members["n0"].state = proto::NodeIntent::REMOVED;
+  proto::VoterSet voters;
+  voters.set_version(1);
+  for (const char* id : {"n0", "n1", "n2"}) voters.add_node_ids(id);
+  EXPECT_THAT(ListVoterGroups(view, voters),
+              ElementsAre(ElementsAre("n0", "n1", "n2")));
+  EXPECT_THAT(SelectVoterIds(view, voters, {}), ElementsAre("n1", "n2", "n3"));
+}
+
+TEST(VoterSetTest, FiveVotersStayUntilTheyAreReplacedOrLost) {
   ClusterView view = MakeView({"n0", "n1", "n2", "n3", "n4", "n5", "n6"});
   proto::VoterSet voters;
   for (const auto& [id, member] : view.members) voters.add_node_ids(id);
   Absences absences;
-  for (const int expected_count : {7, 7, 5, 5}) {
+  for (const std::string expected_ids : {"n1 n2 n3 n4 n5", "n2 n3 n4 n5 n6",
+                                         "n2 n3 n4 n5 n6", "n2 n3 n4 n5 n6"}) {
     const NodeId node_id = "n" + std::to_string(absences.absent_ids.size());
     view.members[node_id].is_live = false;
     absences.absent_ids.insert(node_id);
     const std::vector<NodeId> node_ids = SelectVoterIds(view, voters, absences);
-    EXPECT_THAT(node_ids, testing::SizeIs(expected_count)) << node_id;
+    EXPECT_EQ(absl::StrJoin(node_ids, " "), expected_ids) << node_id;
     voters.mutable_node_ids()->Assign(node_ids.begin(), node_ids.end());
   }
   absences.lost_ids = absences.absent_ids;

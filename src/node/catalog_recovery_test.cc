@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/strings/str_join.h"
 #include "base/logging.h"
 #include "base/test_support.h"
 #include "cluster/checksummed_store.h"
@@ -137,6 +138,32 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
     intent.set_node_id(SimulatedNodes::GetNodeId(node_index));
     intent.set_state(state);
     return nodes_.Call(caller_index, &Service::SetNodeState, intent).status();
+  }
+
+  absl::Status GiveUpAbsentNodes(size_t caller_index) {
+    return nodes_
+        .Call(caller_index, &Service::RecoverCluster,
+              /*are_nodes_stopped=*/true)
+        .status();
+  }
+
+  proto::VoterSet GetStoredVoters() {
+    const auto& entries = nodes_.GetStore().GetImage().entries;
+    return ParseMessage<proto::VoterSet>(
+               entries.at(MakeClusterKey(KeyKind::kVoters, "")).key_value.value)
+        .value();
+  }
+
+  // Returns the disk of node 2 of an unrelated cluster, whose only collection
+  // is "foreign".
+  MemoryFileSystem::Image RunOtherCluster() {
+    SimulatedNodes other(GetParam() + 100, 3);
+    EXPECT_TRUE(other.WaitUntilReady());
+    proto::CollectionSettings settings;
+    settings.set_dimension(2);
+    EXPECT_OK(other.Call(0, &Service::CreateCollection, "foreign", settings));
+    other.RunFor(5s);
+    return other.GetFileSystem(2).SaveImage();
   }
 
   // Returns the stored keys without a matching checksum.
@@ -286,6 +313,18 @@ TEST_P(CatalogRecoveryTest, RenamesALostCollectionWhoseNameWasCreatedAgain) {
   for (int i = 0; i < 3; ++i) nodes_.AddNode();
   nodes_.RunFor(1s);
   CreateWithRows(3, "items", 5);
+  // They have formed another cluster, so the merge requires consent.
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  ASSERT_THAT(ListNames(3).value(), ElementsAre("items"));
+  for (size_t i = 0; i < 3; ++i) {
+    EXPECT_THAT(nodes_.GetService(i).CheckReadiness(),
+                testing::Not(absl::OkStatus()));
+    nodes_.CrashNode(i);
+    MemoryFileSystem::Image disk = nodes_.GetFileSystem(i).SaveImage();
+    disk["/data/trust-catalog"] = "";
+    nodes_.GetFileSystem(i).RestoreImage(disk);
+  }
   for (int restart = 0; restart < 2; ++restart) {
     StartStoppedNodes();
     const std::vector<std::string> names = ListNames(3).value();
@@ -314,6 +353,83 @@ TEST_P(CatalogRecoveryTest, NodeOfAnotherClusterAddsNoCollection) {
   CreateWithRows(0, "items", 2);
   nodes_.CrashNode(2);
   ExpectDiskChangesNoCollection(disk);
+}
+
+TEST_P(CatalogRecoveryTest, NewClusterAcceptsNoDirectoryOfAnotherOne) {
+  const size_t machine = nodes_.AddMachine("n9");
+  nodes_.GetFileSystem(machine).RestoreImage(RunOtherCluster());
+  nodes_.StartNode(machine);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(ListNames(0).value(), IsEmpty());
+  EXPECT_THAT(ListNames(machine),
+              IsError(StatusCode::kUnavailable, "etcd belongs to cluster"));
+}
+
+TEST_P(CatalogRecoveryTest, EmptiedStoreAcceptsNoDirectoryOfAnotherCluster) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  const size_t machine = nodes_.AddMachine("n9");
+  nodes_.GetFileSystem(machine).RestoreImage(RunOtherCluster());
+  CrashAllAndRestoreStore({});
+  for (const size_t index : {machine, size_t{0}, size_t{1}, size_t{2}}) {
+    nodes_.StartNode(index);
+    nodes_.RunFor(10s);
+  }
+  EXPECT_THAT(ListNames(0).value(), ElementsAre("items"));
+  EXPECT_EQ(CountRows(0, "items").value(), 2);
+  EXPECT_FALSE(nodes_.GetService(machine).CheckReadiness().ok());
+}
+
+TEST_P(CatalogRecoveryTest, ForeignDirectoryBesideEmptyOnesAddsNoCollection) {
+  CrashAllAndRestoreStore({});
+  for (const size_t index : {0, 1}) nodes_.GetFileSystem(index).Wipe();
+  nodes_.GetFileSystem(2).RestoreImage(RunOtherCluster());
+  for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  ASSERT_OK_AND_ASSIGN(const auto names, ListNames(0));
+  // Expected to fail; see journal/bug-empty-etcd-accepts-foreign-catalog.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(names, IsEmpty()), "foreign");
+}
+
+TEST_P(CatalogRecoveryTest, TwoNodesOfAnotherClusterAddNoCollection) {
+  CreateWithRows(0, "items", 2);
+  const MemoryFileSystem::Image disk = RunOtherCluster();
+  for (const char* node_id : {"n8", "n9"}) {
+    const size_t machine = nodes_.AddMachine(node_id);
+    nodes_.GetFileSystem(machine).RestoreImage(disk);
+    nodes_.StartNode(machine);
+  }
+  nodes_.RunFor(15s);
+  EXPECT_THAT(ListNames(0).value(), ElementsAre("items"));
+}
+
+TEST_P(CatalogRecoveryTest, ClusterReturnsAfterEmptyNodesHaveStartedFirst) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  CrashAllAndRestoreStore({});
+  for (int i = 0; i < 3; ++i) nodes_.AddNode();
+  nodes_.RunFor(5s);
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_EQ(CountRows(3, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, EmptyNodesAwaitARegisteredDirectoryOfACluster) {
+  CreateWithRows(0, "items", 2);
+  nodes_.RunFor(1s);
+  CrashAllAndRestoreStore({});
+  nodes_.StartNode(0);
+  nodes_.RunFor(1s);
+  nodes_.CrashNode(0);
+  for (const size_t index : {1, 2}) {
+    nodes_.GetFileSystem(index).Wipe();
+    nodes_.StartNode(index);
+  }
+  nodes_.RunFor(15s);
+  EXPECT_THAT(CountRows(1, "items"),
+              IsError(StatusCode::kUnavailable, "that n0 would"));
+  nodes_.StartNode(0);
+  nodes_.RunFor(5s);
+  EXPECT_THAT(ListNames(1).value(), ElementsAre("items"));
 }
 
 TEST_P(CatalogRecoveryTest, DropOfOneNodeDoesNotApplyAfterALossOfTheStore) {
@@ -615,20 +731,40 @@ TEST_P(CatalogRecoveryTest, LookupsOfAnUnknownNameReadNoPrefix) {
 }
 
 TEST_P(CatalogRecoveryTest,
-       RefusesChangesThatAMajorityWouldMissUntilNodesAreRemoved) {
-  CreateWithRows(0, "items", 2);
+       RefusesChangesThatAMajorityWouldMissUntilNodesAreGivenUp) {
   AddNodes(4);
-  for (size_t i = 3; i < 7; ++i) nodes_.CrashNode(i);
+  CreateWithRows(0, "items", 2);
+  // Three of the five voters fail, but the log keeps two of its replicas.
+  const std::vector<size_t> replicas = ListReplicaIndexes("items");
+  const size_t live_index = replicas[0];
+  const proto::VoterSet voters = GetStoredVoters();
+  std::vector<NodeId> absent_ids;
+  for (const NodeId& node_id : voters.node_ids()) {
+    const size_t index = std::stoul(node_id.substr(1));
+    if (absent_ids.size() < 3 && index != replicas[0] && index != replicas[1]) {
+      nodes_.CrashNode(index);
+      absent_ids.push_back(node_id);
+    }
+  }
   nodes_.RunFor(5s);
-  EXPECT_THAT(nodes_.Call(0, &Service::DropCollection, "items"),
-              IsError(StatusCode::kUnavailable, "n3, n4, n5, n6"));
-  EXPECT_THAT(Create(0, "other"),
-              IsError(StatusCode::kUnavailable, "n3, n4, n5, n6"));
-  ASSERT_THAT(ListNames(0).value(), ElementsAre("items"));
+  const auto names_absent_nodes =
+      IsError(StatusCode::kUnavailable, absl::StrJoin(absent_ids, ", "));
+  const size_t absent_index = std::stoul(absent_ids[0].substr(1));
+  EXPECT_THAT(nodes_.Call(live_index, &Service::DropCollection, "items"),
+              names_absent_nodes);
+  EXPECT_THAT(
+      SetNodeState(live_index, absent_index, proto::NodeIntent::REMOVED),
+      names_absent_nodes);
+  EXPECT_THAT(nodes_.Call(live_index, &Service::RecoverCluster,
+                          /*are_nodes_stopped=*/false),
+              IsError(StatusCode::kInvalidArgument, "--nodes-are-stopped"));
+  EXPECT_THAT(Create(live_index, "other"), names_absent_nodes);
+  ASSERT_THAT(ListNames(live_index).value(), ElementsAre("items"));
 
-  ASSERT_OK(SetNodeState(0, 6, proto::NodeIntent::REMOVED));
-  Drop("items");
-  CreateWithRows(0, "other", 1);
+  ASSERT_OK(GiveUpAbsentNodes(live_index));
+  ASSERT_OK(SetNodeState(live_index, absent_index, proto::NodeIntent::REMOVED));
+  ASSERT_OK(nodes_.Call(live_index, &Service::DropCollection, "items"));
+  CreateWithRows(live_index, "other", 1);
 }
 
 TEST_P(CatalogRecoveryTest, KeepsTheLogAndAcknowledgesNoDropThatIsNotSaved) {
@@ -890,10 +1026,67 @@ TEST_P(CatalogRecoveryTest, NewNodesDoNotOutvoteAnAbsentMajority) {
   for (int i = 0; i < 2; ++i) nodes_.AddNode();
   nodes_.RunFor(10s);
   EXPECT_THAT(Create(0, "items"), IsError(StatusCode::kUnavailable, "n1, n2"));
+  ASSERT_OK(GiveUpAbsentNodes(0));
   for (const size_t index : {1, 2}) {
     ASSERT_OK(SetNodeState(0, index, proto::NodeIntent::REMOVED));
   }
+  ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
+
+  // The nodes that were given up are all voters but one.
+  CrashAllAndRestoreStore({});
+  for (const size_t index : {1, 2}) nodes_.StartNode(index);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(CountRows(2, "items"),
+              IsError(StatusCode::kUnavailable, "that n0 would"));
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_EQ(CountRows(0, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, FormerMajorityDeniesNoCollectionAfterARollback) {
+  const SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  for (const size_t index : {1, 2}) nodes_.CrashNode(index);
+  for (int i = 0; i < 2; ++i) nodes_.AddNode();
+  nodes_.RunFor(10s);
+  ASSERT_OK(GiveUpAbsentNodes(0));
+  ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
+  CrashAllAndRestoreStore(image);
+  for (const size_t index : {1, 2}) nodes_.StartNode(index);
+  nodes_.RunFor(15s);
+  // Expected to fail; see journal/bug-former-majority-denies-collection.md.
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_THAT(CountRows(2, "items"), IsError(StatusCode::kUnavailable, "")),
+      "NOT_FOUND");
+  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
+  EXPECT_EQ(CountRows(2, "items").value(), 2);
+}
+
+TEST_P(CatalogRecoveryTest, FiveVotersSucceedTheNineOfAnOlderRelease) {
+  AddNodes(6);
   CreateWithRows(0, "items", 2);
+  proto::VoterSet voters = GetStoredVoters();
+  ASSERT_EQ(voters.node_ids_size(), 5);
+  voters.set_version(voters.version() + 1);
+  voters.clear_node_ids();
+  for (size_t i = 0; i < 9; ++i) {
+    voters.add_node_ids(SimulatedNodes::GetNodeId(i));
+  }
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  KeyValue& entry =
+      image.entries.at(MakeClusterKey(KeyKind::kVoters, "")).key_value;
+  voters.DiscardUnknownFields();
+  entry.value = SerializeMessage(voters).value();
+  CrashAllAndRestoreStore(image);
+  // These would be a majority of five voters, but are none of nine.
+  for (size_t i = 0; i < 4; ++i) nodes_.StartNode(i);
+  nodes_.RunFor(15s);
+  EXPECT_EQ(GetStoredVoters().node_ids_size(), 9);
+  EXPECT_FALSE(Create(0, "other").ok());
+  nodes_.StartNode(8);
+  nodes_.RunFor(10s);
+  EXPECT_THAT(GetStoredVoters().node_ids(),
+              ElementsAre("n0", "n1", "n2", "n3", "n8"));
+  EXPECT_THAT(GetStoredVoters().previous_node_ids(), IsEmpty());
+  EXPECT_OK(Create(0, "other"));
 }
 
 TEST_P(CatalogRecoveryTest, FormerMajorityDeniesNoCollectionOnAnEmptiedStore) {
@@ -901,6 +1094,7 @@ TEST_P(CatalogRecoveryTest, FormerMajorityDeniesNoCollectionOnAnEmptiedStore) {
   ASSERT_OK(ListNames(0));
   for (size_t i = 2; i < 5; ++i) nodes_.CrashNode(i);
   nodes_.RunFor(5s);
+  ASSERT_OK(GiveUpAbsentNodes(0));
   ASSERT_OK(SetNodeState(0, 4, proto::NodeIntent::REMOVED));
   ASSERT_NO_FATAL_FAILURE(CreateWithRows(0, "items", 2));
   CrashAllAndRestoreStore({});
@@ -912,13 +1106,13 @@ TEST_P(CatalogRecoveryTest, FormerMajorityDeniesNoCollectionOnAnEmptiedStore) {
     EXPECT_THAT(CountRows(2, "items"),
                 IsError(StatusCode::kUnavailable, "n0, n1"));
   }
-  nodes_.StartNode(0);
+  for (const size_t index : {0, 1}) nodes_.StartNode(index);
   nodes_.RunFor(5s);
   ASSERT_OK_AND_ASSIGN(const auto names, ListNames(2));
   EXPECT_THAT(names, ElementsAre("items"));
 }
 
-TEST_P(CatalogRecoveryTest, RemovalEndsTheWaitForVotersOnAnEmptiedStore) {
+TEST_P(CatalogRecoveryTest, RecoveryEndsTheWaitForVotersOnAnEmptiedStore) {
   CreateWithRows(0, "items", 2);
   AddNodes(2);
   CrashAllAndRestoreStore({});
@@ -926,7 +1120,12 @@ TEST_P(CatalogRecoveryTest, RemovalEndsTheWaitForVotersOnAnEmptiedStore) {
   nodes_.RunFor(5s);
   EXPECT_OK(CountRows(0, "items"));
   ASSERT_OK(SetNodeState(0, 4, proto::NodeIntent::REMOVED));
+  EXPECT_THAT(Create(0, "other"), IsError(StatusCode::kUnavailable, "n3, n4"));
+  ASSERT_OK(GiveUpAbsentNodes(0));
   EXPECT_OK(Create(0, "other"));
+  for (size_t i = 0; i < 3; ++i) nodes_.RestartNode(i);
+  nodes_.RunFor(5s);
+  EXPECT_THAT(ListNames(1).value(), ElementsAre("items", "other"));
 }
 
 TEST_P(CatalogRecoveryTest, ErasedVoterCompletesNoMajorityOnAnEmptiedStore) {
@@ -958,6 +1157,7 @@ TEST_P(CatalogRecoveryTest, ReplacedDirectoryCountsOnceItHasTheCatalog) {
   CrashAllAndRestoreStore({});
   for (const size_t index : {1, 2}) nodes_.StartNode(index);
   nodes_.RunFor(5s);
+  ASSERT_OK(GiveUpAbsentNodes(2));
   EXPECT_OK(ListNames(2));
 }
 
@@ -972,6 +1172,9 @@ TEST_P(CatalogRecoveryTest, OneNodeRestoresADropThatItsOnlyPeerMissed) {
       nodes_.StartNode(index);
       nodes_.RunFor(5s);
     }
+    EXPECT_THAT(nodes_.GetService(2).DescribeCluster().value().collections,
+                IsEmpty());
+    ASSERT_OK(GiveUpAbsentNodes(2));
     ASSERT_OK_AND_ASSIGN(const auto names, ListNames(2));
     EXPECT_THAT(names, IsEmpty());
     StartStoppedNodes();
@@ -1023,6 +1226,10 @@ TEST_P(CatalogRecoveryTest,
   for (size_t i = 0; i < 6; ++i) nodes_.CrashNode(i);
   nodes_.GetStore().RestoreImage(image);
   nodes_.RunFor(20s);
+  EXPECT_OK(nodes_.GetService(6).CheckReadiness());
+  EXPECT_THAT(nodes_.GetService(6).DescribeCluster().value().collections,
+              IsEmpty());
+  ASSERT_OK(GiveUpAbsentNodes(6));
   ASSERT_OK_AND_ASSIGN(const auto names, ListNames(6));
   EXPECT_THAT(names, IsEmpty());
 }

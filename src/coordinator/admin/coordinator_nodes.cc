@@ -126,7 +126,7 @@ Service::Result<NodeAssignments> Coordinator::SetNodeState(
     SIVF_CO_RETURN_IF_ERROR(co_await catalog.SetIntent(intent, deadline));
     co_return CountAssignments(CopyCollections(registry_), intent);
   }
-  // Removing the nodes that are gone is how an operator completes the catalog.
+  // An absent node may itself be what the confirmation waits for.
   if (member->second.is_live) {
     SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/async.h"
+#include "cluster/catalog.h"
 #include "coordinator/admin/collection_recovery.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
@@ -13,6 +14,27 @@ namespace sivf {
 namespace {
 
 constexpr Duration kDiskPollInterval = 1s;
+
+// Gives up the catalog's absent voters after `recoveries`.
+Task<absl::Status> RecoverCatalog(
+    Catalog& catalog, const std::vector<CollectionRecovery>& recoveries,
+    bool are_nodes_stopped, MonotonicTime deadline) {
+  bool has_report = false;
+  for (const CollectionRecovery& recovery : recoveries) {
+    // A former replica still serves, or may.
+    if (absl::IsFailedPrecondition(recovery.error)) co_return absl::OkStatus();
+    has_report |= !recovery.error.ok() ||
+                  recovery.last_kept_version.has_value() ||
+                  !recovery.discarded_segments.empty();
+  }
+  const absl::Status status = co_await catalog.WaitForLiveNodes(deadline);
+  if (status.ok() || are_nodes_stopped) {
+    co_return co_await catalog.ReplaceAbsentVoters(deadline);
+  }
+  // The absent majority may be serving. A refusal would hide a loss's report.
+  co_return has_report ? absl::OkStatus()
+                       : absl::InvalidArgumentError(status.message());
+}
 
 }  // namespace
 
@@ -27,6 +49,9 @@ Service::Result<std::vector<CollectionRecovery>> Coordinator::RecoverCluster(
   }
   std::vector<CollectionRecovery> recoveries =
       co_await WaitForAll(context_.loop, std::move(tasks));
+  SIVF_CO_RETURN_IF_ERROR(co_await RecoverCatalog(directory_.GetCatalog(),
+                                                  recoveries, are_nodes_stopped,
+                                                  GetRequestDeadline()));
   std::ranges::sort(recoveries, {}, &CollectionRecovery::name);
   co_return recoveries;
 }
