@@ -14,6 +14,18 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 # The rows whose expected failure is a C++ test, with its file and its name.
 CPP_TESTS = {
+    "A loss of etcd's data can hide a new collection": (
+        "src/node/catalog_recovery_test.cc",
+        "FormerMajorityDeniesNoCollectionAfterARollback",
+    ),
+    "An empty etcd can accept another cluster's collections": (
+        "src/node/catalog_recovery_test.cc",
+        "ForeignDirectoryBesideEmptyOnesAddsNoCollection",
+    ),
+    "A write in transit to etcd can recreate a dropped collection": (
+        "src/cluster/cluster_directory_test.cc",
+        "WriteInTransitDuringARollbackRecreatesNothing",
+    ),
     "A returning node can keep a dropped collection's files": (
         "src/node/catalog_recovery_test.cc",
         "ReturningNodeDeletesFilesBeyondTheRangeLimit",
