@@ -112,17 +112,23 @@ TEST(ClusterDirectoryTest, ElectsAnotherControllerAfterALeaseExpires) {
   cluster.ExpectConvergence();
 }
 
+// Starts to create "items" on node 0, and delays the store's messages at
+// `offset` by 20 s.
+void StartDelayedCreation(DirectoryCluster& cluster, Duration offset) {
+  cluster.GetStore().SetLatency({1ms, 1ms});
+  Spawn(cluster.GetContext(0).loop, cluster.StartCreate(0, "items"),
+        [](const auto& /*entry*/) {});
+  cluster.RunFor(offset);
+  cluster.GetStore().SetLatency({20s, 20s});
+  cluster.RunFor(1ms);
+  cluster.GetStore().SetLatency({1ms, 1ms});
+}
+
 TEST(ClusterDirectoryTest, DelayedCreationDoesNotRecreateADroppedCollection) {
   // Each iteration delays another message of the creation.
   for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
     DirectoryCluster cluster;
-    cluster.GetStore().SetLatency({1ms, 1ms});
-    Spawn(cluster.GetContext(0).loop, cluster.StartCreate(0, "items"),
-          [](const auto& /*entry*/) {});
-    cluster.RunFor(offset);
-    cluster.GetStore().SetLatency({20s, 20s});
-    cluster.RunFor(1ms);
-    cluster.GetStore().SetLatency({1ms, 1ms});
+    StartDelayedCreation(cluster, offset);
     cluster.RunFor(5s);
     ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
     cluster.RunFor(3min);
@@ -137,13 +143,7 @@ TEST(ClusterDirectoryTest, WriteInTransitDuringARollbackRecreatesNothing) {
   // Each iteration delays another message of the creation.
   for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
     DirectoryCluster cluster;
-    cluster.GetStore().SetLatency({1ms, 1ms});
-    Spawn(cluster.GetContext(0).loop, cluster.StartCreate(0, "items"),
-          [](const auto& /*entry*/) {});
-    cluster.RunFor(offset);
-    cluster.GetStore().SetLatency({20s, 20s});
-    cluster.RunFor(1ms);
-    cluster.GetStore().SetLatency({1ms, 1ms});
+    StartDelayedCreation(cluster, offset);
     const SimulatedStore::Image image = cluster.GetStore().GetImage();
     const MonotonicTime rollback_time = cluster.GetTime() + 19'990ms;
     cluster.RunFor(5s);
