@@ -6,6 +6,7 @@
 **Cause.** A URL is a valid relative path.
 
 **Fix.** A path whose first component ends with a colon is refused. That covers `dbfs:/x`, `host:/x`, and `s3:/x`, to which Python's `Path` shortens
-a URL. `RefuseUrlsAsPaths` adds the check to every option of type `FILE` or `DIRECTORY`; Python has `convert_path`.
+a URL. So is `user@host:x`, unless two digits follow the colon, as in `items@12:30`. `host:x` equals a local name.
+`RefuseUrlsAsPaths` adds the check to every option of type `FILE` or `DIRECTORY`; Python has `convert_path`.
 
 **Test.** `test_path_options.py`.

@@ -13,6 +13,9 @@ That exposed a second defect. An application that retries its writes during 404 
 restore refuse itself, and would now have left the collection unreadable. So a restore's collection starts with a placeholder job at index 1, above
 which every write ranks.
 
+A first version let the command send that `PATCH` after it had found other settings or an empty backup. If a second restore had begun meanwhile, its
+collection answered "no hits". The command now decides both before it creates a job, and never clears the flag.
+
 **Imports** keep answering. A restore brings back rows that readers already rely on; an import that creates its collection has no earlier contents.
 `docs/cli.md` promises that such a collection stays, empty, after a failure, and writers beside a first import read their own rows.
 

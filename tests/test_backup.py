@@ -383,6 +383,34 @@ def test_existing_target_serves_after_a_refused_or_empty_restore(
     assert target.search([1] * DIMENSION, k=1)["hits"] == []
 
 
+@pytest.mark.parametrize("is_empty", [False, True])
+def test_refused_or_empty_restore_enables_no_reads_during_another(
+    collection, target, tmp_path, is_empty
+):
+    for name, metric in (("other", "l2" if is_empty else "dot"), ("backup", "l2")):
+        collection.client.send("DELETE", collection.path)
+        collection.create(DIMENSION, metric=metric)
+        if name == "backup" or not is_empty:
+            collection.upsert([1], generate_vectors(1, DIMENSION, seed=1))
+        run_client_command("backup", collection, tmp_path / name)
+    target.create(DIMENSION)
+
+    # The other restore has seen the collection before this one began.
+    with (
+        suspend_command(target, target.path, "restore", tmp_path / "other") as other,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.enter_context(suspend_command(target, "/parts/0", "restore", tmp_path / "backup"))
+        running_restore = stack.pop_all()
+    with running_restore:
+        assert (other.returncode == 0) == is_empty
+        assert_reads_are_refused(target)
+        assert run_client_command("restore", target, tmp_path / "other", check=False).returncode
+        assert_reads_are_refused(target)
+
+    assert list(target.get_rows([1])) == [1]
+
+
 @pytest.mark.parametrize("state", ["empty", "untrained", "emptied"])
 def test_collection_without_rows_or_model_is_restored(collection, target, tmp_path, state):
     collection.create(DIMENSION, attributes=SCHEMA)

@@ -30,6 +30,7 @@ def working_directory(tmp_path, monkeypatch):
         f"backup {TARGET} dbfs:/backups",
         f"backup {TARGET} simplecache::gs://backups",
         f"backup {TARGET} user@host:/backups",
+        f"backup {TARGET} user@host:backups",
         f"backup {TARGET} --api-key-file {URL} backup",
         f"backup {TARGET} --ca-file {URL} backup",
         f"restore {TARGET} {URL}",
@@ -66,7 +67,7 @@ def test_configuration_file_with_a_url_is_refused(tmp_path):
     assert "is a URL, expected a local path" in result.stderr
 
 
-@pytest.mark.parametrize("name", ["12:30.fbin", "a/b:/c.fbin"])
+@pytest.mark.parametrize("name", ["12:30.fbin", "items@12:30.fbin", "a/b:/c.fbin"])
 def test_local_path_may_contain_a_colon(tmp_path, name):
     (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
     run_sivf("generate", "--rows", 1, name)
@@ -86,6 +87,7 @@ def test_sivf_import_refuses_a_url(collection, monkeypatch, option):
 def test_python_package_refuses_a_url():
     for call in (
         lambda: open_dataset(URL),
+        lambda: ImportOptions(state_file="user@host:state.json"),
         lambda: ImportOptions(state_file=URL),
         lambda: sivf.Client("https://127.0.0.1:1", ca_file=URL),
     ):

@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 #include <cstdio>
 #include <cstdlib>
+#include <regex>
 #include <utility>
 
 #include "absl/strings/escaping.h"
@@ -51,16 +52,15 @@ T GetValidOptionValue(absl::StatusOr<T> value) {
 }
 
 // Returns an error message if the first of several components of `path` ends
-// with a colon, as in s3://bucket, dbfs:/backups and host:/backups.
+// with a colon, as in s3://bucket, dbfs:/backups and host:/backups, or if
+// `path` starts as user@host:backups does.
 std::string CheckPathIsLocal(const std::string& path) {
-  const size_t slash = path.find('/');
-  if (slash == 0 || slash == std::string::npos || path[slash - 1] != ':') {
+  static const std::regex pattern(R"([^/]*:/|[\w.-]+@[\w.-]+:(?!\d\d\b))");
+  if (!std::regex_search(path, pattern, std::regex_constants::match_continuous))
     return "";
-  }
   return absl::StrFormat(
       "%s is a URL, expected a local path; mount or copy the storage, or give "
-      "a "
-      "local path of that name as an absolute one",
+      "a local path of that name as an absolute one",
       QuoteText(path));
 }
 

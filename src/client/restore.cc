@@ -36,26 +36,25 @@ std::string MakeRestoreToken(const OpenedBackup& backup) {
   return ComputeSha256(checksums);
 }
 
-// Returns whether the collection exists, or an error if it has rows or a model.
-// Sets `is_restoring` unless it is null.
-absl::StatusOr<bool> CheckUnused(const ClusterEndpoints& endpoints,
-                                 const std::string& collection_path,
-                                 bool* is_restoring = nullptr) {
-  const absl::StatusOr<json::value> collection =
+// Returns the collection's description, or null if it is absent.
+absl::StatusOr<json::value> FindCollection(const ClusterEndpoints& endpoints,
+                                           const std::string& collection_path) {
+  absl::StatusOr<json::value> collection =
       CallCluster(endpoints, {"GET", collection_path}, kCollectionCallTimeout);
-  if (absl::IsNotFound(collection.status())) return false;
-  SIVF_RETURN_IF_ERROR(collection.status());
-  if (is_restoring != nullptr) {
-    *is_restoring = GetBoolField(*collection, "restoring");
-  }
-  const uint64_t row_count = GetCountField(*collection, "row_count");
-  if (row_count == 0 && GetCountField(*collection, "model_list_count") == 0) {
-    return true;
+  if (absl::IsNotFound(collection.status())) return json::value();
+  return collection;
+}
+
+// Returns AlreadyExists if a result of FindCollection has rows or a model.
+absl::Status CheckUnused(const json::value& collection) {
+  const uint64_t row_count = GetCountField(collection, "row_count");
+  if (row_count == 0 && GetCountField(collection, "model_list_count") == 0) {
+    return absl::OkStatus();
   }
   return absl::AlreadyExistsError(absl::StrFormat(
       "collection %s exists with %d rows%s; delete it with `sivf collection "
       "delete`, or give another name with --collection",
-      GetStringField(*collection, "name"), row_count,
+      GetStringField(collection, "name"), row_count,
       row_count == 0 ? " and a model" : ""));
 }
 
@@ -93,9 +92,41 @@ absl::Status CheckCurrentSettings(const json::value& collection,
     if (GetField(collection, name) != value) names.emplace_back(name);
   }
   if (names.empty()) return absl::OkStatus();
+  // The server's refusal of a PUT lists the attributes last too.
+  if (std::erase(names, "attributes") > 0) names.emplace_back("attributes");
   return absl::AlreadyExistsError(absl::StrFormat(
       "collection '%s' exists with other settings: %s; GET shows their values",
       GetStringField(collection, "name"), absl::StrJoin(names, ", ")));
+}
+
+// Returns whether `backup` has neither rows nor a model, and so needs no job.
+bool IsEmpty(const OpenedBackup& backup) {
+  const auto has_rows = [](const json::value& file) {
+    return GetCountField(file, "row_count") > 0;
+  };
+  return std::ranges::none_of(GetArrayField(backup.manifest, kBackupRows.name),
+                              has_rows) &&
+         std::ranges::none_of(
+             GetArrayField(backup.manifest, kBackupCentroids.name), has_rows);
+}
+
+// Checks an existing collection before a job makes it refuse reads. This
+// command must not undo that, since another restore may have begun meanwhile.
+absl::Status CheckTarget(const json::value& collection,
+                         const OpenedBackup& backup,
+                         const RestoreSettings& settings) {
+  const absl::Status status = CheckCurrentSettings(
+      collection, GetSettings(backup, settings.replication_factor));
+  // The server accepts a used collection if its rows were written since a
+  // failed attempt of this restore.
+  if (status.ok() && !IsEmpty(backup)) return absl::OkStatus();
+  SIVF_RETURN_IF_ERROR(CheckUnused(collection));
+  SIVF_RETURN_IF_ERROR(status);
+  if (!GetBoolField(collection, "restoring")) return absl::OkStatus();
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "collection '%s' has an unpublished restore of another backup; delete it "
+      "with `sivf collection delete`, or give another name with --collection",
+      GetStringField(collection, "name")));
 }
 
 // Verifies the files, then creates the collection or checks its settings.
@@ -120,13 +151,15 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
   // Without a job, the import would replace the rows of a collection that
   // another client has created meanwhile.
   if (!has_existed) {
-    SIVF_RETURN_IF_ERROR(CheckUnused(endpoints, collection_path).status());
+    SIVF_ASSIGN_OR_RETURN(const json::value created,
+                          FindCollection(endpoints, collection_path));
+    SIVF_RETURN_IF_ERROR(CheckUnused(created));
   }
   const json::object body = GetSettings(backup, settings.replication_factor);
   json::object request = body;
   // With the token, the collection refuses reads from its creation, and all its
   // writes rank above this restore and its repetitions.
-  if (!has_existed && (centroids.GetRowCount() > 0 || rows.GetRowCount() > 0)) {
+  if (!has_existed && !IsEmpty(backup)) {
     request["restore_token"] = MakeRestoreToken(backup);
   }
   const absl::StatusOr<json::value> collection =
@@ -146,21 +179,16 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       GetStringField(backup.manifest, "collection"));
   SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
                         MakeCollectionPath(name));
-  // The server accepts a used collection only if its rows were written since a
-  // failed attempt of this restore.
-  bool was_restoring = false;
-  const absl::StatusOr<bool> lookup =
-      CheckUnused(endpoints, collection_path, &was_restoring);
-  if (!absl::IsAlreadyExists(lookup.status())) {
-    SIVF_RETURN_IF_ERROR(lookup.status());
-  }
-  const bool exists = lookup.value_or(true);
+  SIVF_ASSIGN_OR_RETURN(const json::value target,
+                        FindCollection(endpoints, collection_path));
+  const bool exists = !target.is_null();
+  if (exists) SIVF_RETURN_IF_ERROR(CheckTarget(target, backup, settings));
   const std::string restore_token = MakeRestoreToken(backup);
   // Verification may take minutes, and the writes during it rank above the job.
   // A running attempt has an earlier rank, so it is replaced only afterwards.
   std::string job_id;
   std::string replaced_job_id;
-  if (exists) {
+  if (exists && !IsEmpty(backup)) {
     const absl::StatusOr<json::value> job =
         CallCluster(endpoints,
                     {"POST", collection_path + "/imports",
@@ -169,7 +197,7 @@ absl::StatusOr<BackupSummary> RestoreCollection(
     replaced_job_id = FindRunningRestoreId(job.status());
     if (replaced_job_id.empty()) {
       if (absl::IsAlreadyExists(job.status())) {
-        SIVF_RETURN_IF_ERROR(lookup.status());
+        SIVF_RETURN_IF_ERROR(CheckUnused(target));
       }
       SIVF_RETURN_IF_ERROR(job.status());
       job_id = GetStringField(*job, "job_id");
@@ -178,7 +206,7 @@ absl::StatusOr<BackupSummary> RestoreCollection(
   const absl::StatusOr<BackupReaders> readers = PrepareImport(
       endpoints, settings, backup, collection_path, exists, job_id);
   const bool has_model = readers.ok() && readers->centroids.GetRowCount() > 0;
-  if (has_model || (readers.ok() && readers->rows.GetRowCount() > 0)) {
+  if (readers.ok() && !IsEmpty(backup)) {
     // Every search scans all rows of a collection without a model, as it does
     // with one list. A model of one row is outgrown at the size at which the
     // first training is due.
@@ -206,16 +234,6 @@ absl::StatusOr<BackupSummary> RestoreCollection(
     CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id},
                 kCollectionCallTimeout)
         .IgnoreError();
-    // A backup without rows is restored now. A collection with other settings
-    // was never this restore's target.
-    if (readers.ok() ||
-        (absl::IsAlreadyExists(readers.status()) && !was_restoring)) {
-      SIVF_RETURN_IF_ERROR(
-          CallCluster(endpoints,
-                      {"PATCH", collection_path, R"({"restoring": false})"},
-                      kCollectionCallTimeout)
-              .status());
-    }
   }
   SIVF_RETURN_IF_ERROR(readers.status());
   return BackupSummary{name,

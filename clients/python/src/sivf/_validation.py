@@ -52,7 +52,7 @@ def make_collection_path(name: str) -> str:
 def convert_path(path: str | os.PathLike[str]) -> Path:
     """Refuses a URL, also after `Path` has shortened s3://bucket to s3:/bucket."""
     text = os.fspath(path)
-    if re.match(r"[^/]*:/", text) and not os.path.splitdrive(text)[0]:
+    if re.match(r"[^/]*:/|[\w.-]+@[\w.-]+:(?!\d\d\b)", text) and not os.path.splitdrive(text)[0]:
         raise InvalidArgumentError(
             f"{text!r} is a URL, expected a local path; mount or copy the storage, or give a local"
             " path of that name as an absolute one"
