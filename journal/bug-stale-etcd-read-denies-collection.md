@@ -6,5 +6,7 @@
 Every refresh of the catalog and each lookup of an unknown name use it. The periodic read stays an ordinary one, so it adds no write to an idle etcd; if its revision falls, a transaction repeats it.
 
 **Cost.** One sync of etcd's log per such read. Requests for known collections read nothing.
+In three alternating runs against `b5c54c8`, on three nodes of a heavily loaded machine, the median 404 took 3.0, 3.7 and 2.1 ms instead of 3.2, 1.9 and 1.1.
+A creation and a drop took 100, 83 and 76 ms instead of 92, 67 and 56; that includes the other changes of this release.
 
 **Tests.** `EtcdStoreTest.TransactionalReadIsLoggedButAddsNoRevision` on etcd, and `CatalogRecoveryTest.StaleReadsOfTheStoreDenyNoCollection` on a simulated store that serves stale reads.
