@@ -33,7 +33,7 @@ that began before that index and committed after it has an earlier owner, and ma
 entries, whose files would be set aside when a merge replaces them, weeks later.
 
 So each node stores, in `histories/ID`, the log position at which it last saw a new file. `HistoryGuard` compares that with the applied history
-before any removal. This also covers a worker without a log replica, which has no other trace of its history, and it keeps the settings, which
+before any removal. This also covers a worker without a log replica, which has no other trace of its history, and it keeps the catalog entry, which
 the catalog forgets at a drop and which the replay of a log needs.
 
 Only a node with a file that the new manifest does not assign to it creates an entry. Otherwise every recovery would leave one on each of

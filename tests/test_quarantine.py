@@ -159,6 +159,30 @@ def test_export_names_the_segments_that_it_lacks(start_cluster, tmp_path):
     assert read_backup_rows(tmp_path / "complete") == expected_rows
 
 
+def test_export_keeps_the_segments_that_predate_a_higher_replication_factor(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster()
+    mirror = create_mirror(cluster)
+    mirror.collection.client.call("PATCH", mirror.collection.path, {"replication_factor": 3})
+    (history_path,) = wait_until(lambda: cluster.list_files("n0/histories/*[0-9]"), "the record")
+    earlier_history = history_path.read_bytes()
+    mirror.collection.post("compact", full=True)
+    wait_until(lambda: history_path.read_bytes() != earlier_history, "n0 records the compaction")
+    # The last write needs n0, whose log would otherwise be allowed to lag.
+    cluster.kill("n2")
+    mirror.delete([5])
+    cluster.start()
+    cluster.kill("n0")
+    cluster.get_client("n1").call("DELETE", mirror.collection.path)
+    cluster.start()
+
+    result = export_entry(cluster, ["n0"], wait_for_entry(cluster, "n0"), tmp_path / "export")
+
+    assert result.returncode == 0, result.stderr
+    assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
+
+
 @pytest.mark.parametrize("has_separate_log_disk", [False, True])
 def test_nearly_full_disk_evicts_a_missed_drop(tmp_path, has_separate_log_disk):
     cluster = Cluster(tmp_path / "cluster")

@@ -120,11 +120,11 @@ class Exporter {
     SIVF_ASSIGN_OR_RETURN(const boost::json::value description,
                           ParseResponseBody(EncodeBackup(backup)));
     boost::json::object manifest = MakeBackupManifest(
-        record_.collection_name(),
+        record_.collection().name(),
         absl::FromUnixSeconds(record_.creation_time_s()), description);
     manifest["missing"] = boost::json::value_from(missing_);
     SIVF_RETURN_IF_ERROR(writer->Complete(std::move(manifest)));
-    return ExportSummary{{record_.collection_name(),
+    return ExportSummary{{record_.collection().name(),
                           std::to_string(snapshot.index), backup.row_count},
                          missing_};
   }
@@ -168,9 +168,12 @@ class Exporter {
   }
 
   void AdoptDescription(const auto& other) {
-    if (record_.settings().dimension() != 0) return;
-    record_.set_collection_name(other.collection_name());
-    *record_.mutable_settings() = other.settings();
+    if (GetDimension() == 0) *record_.mutable_collection() = other.collection();
+  }
+
+  // Returns 0 if no directory describes the collection.
+  size_t GetDimension() const {
+    return record_.collection().initial_settings().dimension();
   }
 
   // Returns a snapshot at index 0 if the entry has no log entries.
@@ -185,8 +188,8 @@ class Exporter {
       SIVF_ASSIGN_OR_RETURN(
           state, CollectionState::RestoreCheckpoint(log.GetBase().index,
                                                     stored.checkpoint->data));
-    } else if (record_.settings().dimension() != 0) {
-      state = std::make_unique<CollectionState>(record_.settings());
+    } else if (GetDimension() != 0) {
+      state = CollectionState::CreateInitialState(record_.collection());
     } else {
       return absl::DataLossError(
           "the entry lacks the collection's settings; add the --data-dir of "
@@ -308,7 +311,7 @@ class Exporter {
       LiveSegment live{.info = &proto::SegmentInfo::default_instance()};
       SIVF_ASSIGN_OR_RETURN(
           live.segment,
-          Segment::OpenWithoutModel(*file, record_.settings().dimension(),
+          Segment::OpenWithoutModel(*file, GetDimension(),
                                     key.GetChecksumSeed()));
       return VisitLiveRows(live, {}, visit_new_row);
     };

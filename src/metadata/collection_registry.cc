@@ -244,6 +244,7 @@ void CollectionRegistry::ApplyCatalog() {
 void CollectionRegistry::OpenCollection(const proto::CatalogEntry& entry) {
   const auto collection = collections_[entry.collection_id()] =
       std::make_shared<Collection>(loop_, disk_executor_, *log_service_, entry);
+  saved_entries_[entry.collection_id()] = entry;
   if (has_applied_view_)
     creation_times_[entry.collection_id()] = loop_.GetTime();
   Spawn(loop_, ResumeDrop(collection));
@@ -273,16 +274,10 @@ Task<> CollectionRegistry::HandleDrop(CollectionId collection_id,
   // Only its own log proves to a node that the drop is not a clone's.
   if (!has_applied_drop()) {
     proto::HistoryRecord history;
-    if (collection) {
-      history.set_collection_name(collection->GetName());
-      *history.mutable_settings() =
-          collection->GetLatestSnapshot().manifest->settings();
-    } else if (const auto saved = saved_entries_.extract(collection_id)) {
-      history.set_collection_name(saved.mapped().name());
-      *history.mutable_settings() = saved.mapped().initial_settings();
-    }
+    *history.mutable_collection() = saved_entries_[collection_id];
     co_await SetMissedDropAside(collection_id, std::move(history));
   }
+  saved_entries_.erase(collection_id);
   retained_ids_.erase(collection_id);
   files_released_.NotifyAll();
   // Until the catalog file has the drop, the log is its only record here.

@@ -120,8 +120,8 @@ class CollectionRegistry {
   std::map<CollectionId, MonotonicTime> creation_times_;
   // Have files here, and are neither open nor known to be dropped.
   std::set<CollectionId> unopened_ids_;
-  // Their entries in the catalog file that this process started with, which a
-  // data directory of an older release has instead of history records.
+  // The entries of those and of the open collections. They stand in for history
+  // records, which a data directory of an older release lacks.
   std::map<CollectionId, proto::CatalogEntry> saved_entries_;
   // Are dropped, and their files are not yet released.
   std::set<CollectionId> retained_ids_;

@@ -83,6 +83,13 @@ CollectionState::CollectionState(const proto::CollectionSettings& settings,
   tail_ = CreateTail();
 }
 
+std::unique_ptr<CollectionState> CollectionState::CreateInitialState(
+    const proto::CatalogEntry& entry) {
+  return std::make_unique<CollectionState>(
+      entry.initial_settings(),
+      entry.starts_restoring() ? entry.restore_token() : "");
+}
+
 absl::Status CollectionState::ApplyCommand(LogIndex index,
                                            const proto::Command& command) {
   index_ = index;

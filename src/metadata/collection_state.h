@@ -25,6 +25,10 @@ class CollectionState {
   explicit CollectionState(const proto::CollectionSettings& settings,
                            const std::string& restore_token = "");
 
+  // Returns the state before the first entry of the collection's log.
+  static std::unique_ptr<CollectionState> CreateInitialState(
+      const proto::CatalogEntry& entry);
+
   // The inverse of CaptureCheckpoint. Returns DataLoss for malformed `bytes`.
   static absl::StatusOr<std::unique_ptr<CollectionState>> RestoreCheckpoint(
       LogIndex index, const std::string& bytes);

@@ -76,8 +76,7 @@ absl::Status Quarantine::SetAside(const SetAsideRequest& request) const {
   proto::QuarantineRecord& record = entry.record;
   record.set_cause(request.cause);
   record.set_collection_id(id);
-  record.set_collection_name(history.collection_name());
-  *record.mutable_settings() = history.settings();
+  *record.mutable_collection() = history.collection();
   record.set_creation_time_s(absl::ToUnixSeconds(absl::Now()));
   record.set_has_log(std::ranges::any_of(links, &Link::is_log));
   for (const Link& link : links) {
@@ -91,7 +90,7 @@ absl::Status Quarantine::SetAside(const SetAsideRequest& request) const {
   LogWarning(
       "collection '%s': set %d files with %d bytes aside as quarantine entry "
       "%s (%s); see `sivf quarantine`",
-      record.collection_name(), links.size(), record.byte_count(), entry.name,
+      record.collection().name(), links.size(), record.byte_count(), entry.name,
       entry.GetCauseName());
   return absl::OkStatus();
 }
@@ -164,7 +163,7 @@ absl::Status Quarantine::RemoveExpiringEntries(absl::Time now,
     if (!has_expired && !is_disk_full && !IsSpaceScarce(entry)) continue;
     SIVF_RETURN_IF_ERROR(RemoveEntry(entry.name));
     LogWarning("collection '%s': removed quarantine entry %s (%s), because %s",
-               entry.record.collection_name(), entry.name, entry.GetCauseName(),
+               entry.record.collection().name(), entry.name, entry.GetCauseName(),
                has_expired ? "it has expired" : "the disk is nearly full");
   }
   return absl::OkStatus();

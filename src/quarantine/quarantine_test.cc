@@ -142,8 +142,8 @@ struct TestDirectory {
 TEST(QuarantineTest, KeepsAllFilesAndTheDescriptionOfTheCollection) {
   TestDirectory node;
   proto::HistoryRecord history;
-  history.set_collection_name("items");
-  history.mutable_settings()->set_dimension(3);
+  history.mutable_collection()->set_name("items");
+  history.mutable_collection()->mutable_initial_settings()->set_dimension(3);
   ASSERT_OK(WriteRecordFile(
       node.disk, GetHistoryRecordPath(kDataDirectory, kCollectionId), history));
   ASSERT_OK(node.MoveFiles(node.disk, proto::QuarantineRecord::MISSED_DROP));
@@ -151,8 +151,8 @@ TEST(QuarantineTest, KeepsAllFilesAndTheDescriptionOfTheCollection) {
   EXPECT_THAT(node.ReadEntries(), ElementsAre(node.contents));
   const QuarantineEntry entry = node.quarantine.ListEntries()->front();
   EXPECT_EQ(entry.GetCauseName(), "missed_drop");
-  EXPECT_EQ(entry.record.collection_name(), "items");
-  EXPECT_EQ(entry.record.settings().dimension(), 3);
+  EXPECT_EQ(entry.record.collection().name(), "items");
+  EXPECT_EQ(entry.record.collection().initial_settings().dimension(), 3);
   EXPECT_EQ(entry.record.byte_count(), 516);
   EXPECT_TRUE(entry.record.has_log());
 }

@@ -17,7 +17,7 @@ inline std::vector<QuarantineDescription> DescribeQuarantine(
     const std::optional<absl::Time> expiry_time = entry.GetExpiryTime();
     descriptions.push_back(
         {.name = entry.name,
-         .collection_name = entry.record.collection_name(),
+         .collection_name = entry.record.collection().name(),
          .cause = entry.GetCauseName(),
          .byte_count = entry.record.byte_count(),
          .has_log = entry.record.has_log(),

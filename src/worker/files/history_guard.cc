@@ -112,8 +112,10 @@ std::optional<proto::QuarantineRecord::Cause> HistoryGuard::FindSupersession()
 // A full disk must not stop garbage collection. An outdated record only causes
 // another review.
 Task<> HistoryGuard::SaveRecord() {
-  record_->set_collection_name(context_.collection->GetName());
-  *record_->mutable_settings() = context_.GetLatestManifest()->settings();
+  const auto view = context_.directory.GetView();
+  const auto entry = view->collections.find(context_.collection->GetId());
+  if (entry == view->collections.end()) co_return;
+  *record_->mutable_collection() = entry->second;
   is_record_saved_ =
       (co_await context_.store.WriteHistoryRecord(*record_)).ok();
 }
