@@ -47,15 +47,17 @@ LogIndex GetForcedIndex(Epoch epoch, LogIndex last_index) {
 }
 
 // Returns the node with the most recent log; of equal ones, the leader, or else
-// a replica.
+// a replica, preferably the one that has begun a forced recovery.
 NodeId FindMostRecent(const StatusMap& statuses,
                       const Configuration& configuration) {
   return std::ranges::max_element(
              statuses, {},
              [&](const auto& status) {
-               return std::tuple(Position::FromProto(status.second.last()),
-                                 status.second.is_leader(),
-                                 IsMember(configuration, status.first));
+               return std::tuple(
+                   Position::FromProto(status.second.last()),
+                   status.second.is_leader(),
+                   IsMember(configuration, status.first),
+                   status.first == configuration.leader_node_id());
              })
       ->first;
 }

@@ -119,6 +119,28 @@ TEST_P(ForcedRecoveryTest, RefusesARequestThatArrivesAfterAnElection) {
   EXPECT_LT(last_index_, kForcedRecoveryIndexGap);
 }
 
+TEST_P(ForcedRecoveryTest, OverlappingRequestsRestartTheLogOnce) {
+  for (const Duration delay : {0s, 3s, 10s}) {
+    LoseQuorumWithStaleReplica();
+    ExpireLeases({leader_});
+    std::optional<absl::StatusOr<std::optional<LogIndex>>> first_result;
+    Spawn(cluster_->GetContext(3).loop,
+          cluster_->GetLog(3).ForceRecovery({"n3"}, {},
+                                            /*are_nodes_stopped=*/true,
+                                            cluster_->GetDeadline(3, 1min)),
+          [&](const auto& result) { first_result = result; });
+    cluster_->RunFor(delay);
+    ASSERT_OK_AND_ASSIGN(const auto kept_index,
+                         ForceRecovery(other_follower_, {"n3"}, {}, 1min));
+    ASSERT_TRUE(
+        cluster_->RunUntil([&] { return first_result.has_value(); }, 1min));
+    ASSERT_OK(*first_result);
+    EXPECT_EQ(**first_result, kept_index);
+    EXPECT_THAT(cluster_->GetLog(3).GetStatus().last_kept_indexes,
+                testing::ElementsAre(kept_index));
+  }
+}
+
 TEST_P(ForcedRecoveryTest, NodesAgreeWhenAReplicaReturnsDuringTheRecovery) {
   for (Duration delay = 0s; delay < 7s; delay += 97ms) {
     last_index_ = 0;

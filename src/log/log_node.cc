@@ -316,9 +316,17 @@ Result<proto::LogReplaceResponse> LogNode::Handle(
 
 Result<proto::LogForceResponse> LogNode::Handle(
     proto::LogForceRequest request) {
-  SIVF_CO_RETURN_IF_ERROR(
+  // Two recoveries would supersede each other while they wait for the leases.
+  if (std::exchange(is_forcing_leadership_, true)) {
+    co_return absl::UnavailableError(
+        absl::StrFormat("%s is still restarting log %d for an earlier request",
+                        context_.node.node_id, context_.collection_id));
+  }
+  const absl::Status status =
       co_await ForceLeadership(context_, applier_, feed_client_,
-                               get_live_node_ids_(), std::move(request)));
+                               get_live_node_ids_(), std::move(request));
+  is_forcing_leadership_ = false;
+  SIVF_CO_RETURN_IF_ERROR(status);
   candidate_.StartLeader();
   co_return proto::LogForceResponse();
 }

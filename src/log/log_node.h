@@ -115,6 +115,7 @@ class LogNode final : public ReplicatedLog,
   bool is_starting_ = true;
   bool has_been_caught_up_ = false;
   bool is_instance_stored_ = false;
+  bool is_forcing_leadership_ = false;
 };
 
 }  // namespace sivf::replication
