@@ -309,10 +309,9 @@ class Exporter {
                             file_system_.OpenFile(directory / key.GetFileName(),
                                                   FileSystem::OpenMode::kRead));
       LiveSegment live{.info = &proto::SegmentInfo::default_instance()};
-      SIVF_ASSIGN_OR_RETURN(
-          live.segment,
-          Segment::OpenWithoutModel(*file, GetDimension(),
-                                    key.GetChecksumSeed()));
+      SIVF_ASSIGN_OR_RETURN(live.segment,
+                            Segment::OpenWithoutModel(*file, GetDimension(),
+                                                      key.GetChecksumSeed()));
       return VisitLiveRows(live, {}, visit_new_row);
     };
     for (const FileKey& key : keys) {

@@ -163,7 +163,8 @@ absl::Status Quarantine::RemoveExpiringEntries(absl::Time now,
     if (!has_expired && !is_disk_full && !IsSpaceScarce(entry)) continue;
     SIVF_RETURN_IF_ERROR(RemoveEntry(entry.name));
     LogWarning("collection '%s': removed quarantine entry %s (%s), because %s",
-               entry.record.collection().name(), entry.name, entry.GetCauseName(),
+               entry.record.collection().name(), entry.name,
+               entry.GetCauseName(),
                has_expired ? "it has expired" : "the disk is nearly full");
   }
   return absl::OkStatus();
