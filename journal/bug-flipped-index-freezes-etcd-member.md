@@ -27,7 +27,7 @@ third never joined. A learner now joins if no snapshot exists, since it then rep
 | Treat the lower revision as corrupt | A flipped revision is as likely to be higher, and the healthy member would stop. |
 | `/v3/maintenance/hash` | The first version. On 3.4.23 that path is `Hash`, which ignores the revision, and `HashKV` has none. The peers' `/members/hashkv` is used. |
 
-**Remaining.** A wrong value is served for up to 5 s, or, after etcd's first snapshot, until it is overwritten if its member continued alone or no third log decides. Leases are outside the hash.
+**Remaining.** A wrong value is served for up to 5 s, or, after etcd's first snapshot, until it is overwritten if its member continued alone or [nothing decides](bug-etcd-checks-block-joins.md) between two members. Leases are outside the hash.
 Under `sivf up`, nothing checks a running member.
 
 **Cost.** A frozen member stops even if the third machine is down, and etcd then waits for that machine or for consent. Three alternating runs on three cores of a

@@ -5,6 +5,8 @@ import contextlib
 import re
 import shutil
 import signal
+import struct
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
 
@@ -14,8 +16,11 @@ from support.deployment import HOST_INDEXES, Deployment, pause_supervisor
 from support.disks import mount_tmpfs
 from support.waiting import wait_until
 from test_deployment import stopped_deployment  # noqa: F401
+from test_malformed_input import compute_crc32c
 
 VALUE = b"the original value"
+# Beyond this many entries, no member joins two voters whose stores differ.
+MAX_REPLAYED_ENTRY_COUNT = 5000
 
 
 def get_database_path(deployment: Deployment, index: int) -> Path:
@@ -106,6 +111,51 @@ def test_corrupt_member_that_continues_alone_after_a_move_is_rebuilt(members, da
     members.move_hosts(*HOST_INDEXES)
     with members.run_members(*HOST_INDEXES):
         assert_member_is_rebuilt(members, 0)
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_excluded_member_joins_two_whose_stores_differ(members, is_overwritten):
+    key, value = b"/sivf/item", b"a value with a checksum"
+    stored = value + b"\xfd\xff\xff\xff\x0f" + struct.pack("<I", compute_crc32c(key + value))
+    with members.run_members(0, 1):
+        with members.run_member(2):
+            wait_for_voters(members)
+        with ThreadPoolExecutor(8) as executor:
+            keys = [b"counter"] * MAX_REPLAYED_ENTRY_COUNT
+            list(executor.map(lambda key: members.call_etcd(0, "put", key=key), keys))
+        for index in (0, 1):
+            members.wait_for_log_line(f"etcd{index}", "records that etcd2 is excluded")
+        members.call_etcd(0, "put", key=key, value=stored)
+        if is_overwritten:
+            stored = b""
+            members.call_etcd(0, "put", key=key, value=stored)
+        for marker in (b"third-key", b"fourth-key"):
+            store_key(members, marker, (0, 1))
+    with get_database_path(members, 0).open("r+b") as file:
+        flip_bit(file, value, 0)
+
+    with members.run_members(0, 1):
+        # Without the third machine, the quorum needs the corrupt member.
+        members.wait_for_log_line("etcd0", "no third member confirms either")
+        assert members.list_abandoned_members() == []
+        with members.run_member(2):
+            for index in (2, 0, 1):
+                (entry,) = members.call_etcd(index, "range", key=key)["kvs"]
+                assert base64.b64decode(entry.get("value", "")) == stored
+    assert members.list_abandoned_members() == ([] if is_overwritten else ["etcd0"])
+
+
+def test_member_joins_while_etcd_refuses_writes_for_its_quota(members):
+    with members.run_members(0, 1):
+        with members.run_member(2):
+            wait_for_voters(members)
+            member_id = members.call_etcd(0, "range", key=b"first-key")["header"]["member_id"]
+            alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": member_id}
+            members.get_etcd_client(0).call("POST", "/v3/maintenance/alarm", alarm)
+        with members.run_member(2):
+            members.assert_key_on_all_members(b"last-key")
+    assert members.list_abandoned_members() == []
 
 
 def test_consent_applies_to_one_start(members):

@@ -1,12 +1,15 @@
 #include "launcher/etcd_integrity.h"
 
+#include <algorithm>
 #include <boost/json/parse.hpp>
 #include <cstddef>
 #include <cstdint>
 #include <thread>
 
 #include "absl/strings/escaping.h"
+#include "absl/strings/match.h"
 #include "cluster/etcd_gateway.h"
+#include "cluster/etcd_store.h"
 #include "launcher/etcd_calls.h"
 
 namespace sivf {
@@ -19,6 +22,8 @@ namespace json = boost::json;
 constexpr int kConfirmationCount = 3;
 constexpr Duration kConfirmationDelay = 100ms;
 constexpr const char* kProbeKey = "/sivf/etcd-probe";
+// etcd refuses every put with this text while its NOSPACE alarm is active.
+constexpr const char* kNoSpaceText = "database space exceeded";
 
 // Returns the revision after a linearizable read.
 absl::StatusOr<int64_t> ReadRevision(const EtcdMember& member) {
@@ -79,6 +84,8 @@ absl::StatusOr<bool> IsFrozen(const EtcdMember& member,
     SIVF_ASSIGN_OR_RETURN(const int64_t old_index, ReadAppliedIndex(member));
     const absl::Status status =
         CallEtcdMember(writer, "/v3/kv/put", put).status();
+    // The comparison of the stores still detects a member that skipped a write.
+    if (absl::StrContains(status.message(), kNoSpaceText)) return false;
     // A frozen member never responds to a write. A sole one drops no proposal.
     if (writer.name != member.name || !absl::IsDeadlineExceeded(status)) {
       SIVF_RETURN_IF_ERROR(status);
@@ -92,6 +99,18 @@ absl::StatusOr<bool> IsFrozen(const EtcdMember& member,
   }
   SIVF_ASSIGN_OR_RETURN(const int64_t last_revision, ReadRevision(member));
   return last_revision == first_revision;
+}
+
+absl::StatusOr<bool> HasChecksumMismatch(const EtcdMember& member) {
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const auto store,
+      CreateEtcdStore(loop, {{member.GetClientUrl()}, {member.client_tls}}));
+  SIVF_ASSIGN_OR_RETURN(const KeyValueStore::Range range,
+                        loop.RunTask(store->ReadPrefix(
+                            "/sivf/", loop.GetTime() + kEtcdCallTimeout)));
+  return std::ranges::count(range.entries, KeyValue::Integrity::kCorrupt,
+                            &KeyValue::integrity) > 0;
 }
 
 }  // namespace
@@ -143,6 +162,23 @@ absl::StatusOr<std::optional<std::string>> FindCorruptEtcdMember(
         left.name, right.name));
   }
   return std::nullopt;
+}
+
+absl::StatusOr<bool> IsRefutedByChecksum(const EtcdMember& member,
+                                         const EtcdMember& partner) {
+  SIVF_ASSIGN_OR_RETURN(const bool has_mismatch, HasChecksumMismatch(member));
+  if (!has_mismatch) return false;
+  SIVF_ASSIGN_OR_RETURN(const bool has_partner_mismatch,
+                        HasChecksumMismatch(partner));
+  return !has_partner_mismatch;
+}
+
+absl::Status CompactEtcdHistory(const EtcdMember& voter) {
+  SIVF_ASSIGN_OR_RETURN(const int64_t revision, ReadRevision(voter));
+  // etcd has no hash at the compacted revision itself.
+  return CallEtcdMember(voter, "/v3/kv/compaction",
+                        {{"revision", revision - 1}})
+      .status();
 }
 
 bool HasWholeEtcdLog(const EtcdMember& voter) {

@@ -25,6 +25,14 @@ absl::StatusOr<bool> HaveEqualEtcdStores(const EtcdMember& left,
 absl::StatusOr<std::optional<std::string>> FindCorruptEtcdMember(
     std::span<const EtcdMember> voters);
 
+// Returns whether a current value of `member`, and none of `partner`, fails the
+// checksum that the nodes store with it.
+absl::StatusOr<bool> IsRefutedByChecksum(const EtcdMember& member,
+                                         const EtcdMember& partner);
+
+// Discards the overwritten values, and so any difference among them.
+absl::Status CompactEtcdHistory(const EtcdMember& voter);
+
 // Returns whether `voter` is far from its first snapshot, so that a new member
 // would replay its log instead of copying its database.
 bool HasWholeEtcdLog(const EtcdMember& voter);

@@ -107,8 +107,21 @@ absl::StatusOr<bool> EtcdMembershipKeeper::IsMemberCorrupt() {
   const auto corrupt_name = FindCorruptEtcdMember(serving_voters_);
   has_passed_write_check_ |=
       corrupt_name.ok() || absl::IsDataLoss(corrupt_name.status());
+  if (absl::IsDataLoss(corrupt_name.status()) && IsExcludedMemberWaiting()) {
+    SIVF_ASSIGN_OR_RETURN(const bool is_refuted,
+                          IsRefutedByChecksum(member_, serving_voters_.back()));
+    if (is_refuted) return true;
+    SIVF_RETURN_IF_ERROR(CompactEtcdHistory(member_));
+  }
   SIVF_RETURN_IF_ERROR(corrupt_name.status());
   return *corrupt_name == member_.name;
+}
+
+bool EtcdMembershipKeeper::IsExcludedMemberWaiting() {
+  return std::ranges::any_of(members_, [this](const EtcdMember& other) {
+    return absl::c_linear_search(excluded_names_, other.name) &&
+           exchange_.RequestState(other, /*omits_position=*/true).ok();
+  });
 }
 
 absl::Status EtcdMembershipKeeper::PromoteLearner(

@@ -43,6 +43,9 @@ class EtcdMembershipKeeper {
   absl::Status ObservePeer(const ConfiguredEtcdMember& peer,
                            const proto::EtcdState& state);
   absl::Status ExcludeUnreachableMember(const EtcdConfiguration& peers);
+  // Returns whether the supervisor of an excluded member responds. Otherwise
+  // one of the two voters could not continue without the other.
+  bool IsExcludedMemberWaiting();
 
   const EtcdMembers& members_;
   const EtcdMember& member_;
