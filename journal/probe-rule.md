@@ -118,6 +118,6 @@ Two causes are likely, and neither is confirmed:
 
 - **A deleted region that is not well separated** misses 5 to 9% offline: its queries resemble ordinary ones, and neither a lower tolerance
   (8.5% instead of 8.9%) nor a sharper classifier (7.7%) helps much. The hits' distances say too little. Only the
-  [measured recall](../docs/measured-recall.md) corrects it. Workers could report the dead rows that they pass.
+  [measured recall](../docs/recall.md#audits) corrects it. Workers could report the dead rows that they pass.
 - **Unusual queries scan 1.5 to 4 times what they need,** often half of a small collection. No test has run them on hundreds of millions of rows.
 - **Near duplicates make calibration pessimistic,** probably because a held-out item still attracts its centroid. Unseen items get 0.98 to 0.99.

@@ -77,7 +77,7 @@ def assert_results_equal(response, http_result):
     assert (response.partial, response.missing_segment_ids) == (False, [])
     assert response.snapshot_version >= int(http_result["snapshot_version"])
     assert response.per_segment_routing == (http_result["routing"] == "per_segment")
-    for name in ("nprobe", "routing_count", "segment_count", "tail_row_count"):
+    for name in ("nprobe", "routing_count", "segment_count", "tail_row_count", "recall_unaudited"):
         assert getattr(response.stats, name) == http_result["stats"][name], name
     assert response.stats.worker_count > 0
     assert response.stats.scanned_row_count >= len(response.ids)

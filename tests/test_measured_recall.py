@@ -26,6 +26,8 @@ def test_recall_of_filtered_searches_is_shown_on_another_node(shared_cluster, co
 
     results = collection.search_batch(queries, k=100, filter=clause)
 
+    assert results[0]["stats"]["recall_unaudited"]
+    assert not collection.search(queries[0], nprobe=1)["stats"]["recall_unaudited"]
     wait_until(lambda: other.describe()["measured_recall"] != no_samples, "a sample arrives")
     recall = mirror.select_matches(clause).compute_recall(results, queries, 100)
     expected = {"mean_recall": pytest.approx(recall), "sample_count": 1, "miss_factor": 1}

@@ -72,8 +72,8 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
   add_activity("fold", ChangeFolder());
   add_activity("import record", SpillNextImportRecord);
   add_activity("import record repair", MoveRecordFiles);
-  add_activity("miss factor",
-               std::bind_front(&RecallCollector::UpdateMissFactor, &recall));
+  add_activity("audited levels",
+               std::bind_front(&RecallCollector::UpdateLevels, &recall));
   co_await WaitForAll(term->GetLoop(), std::move(activities));
 }
 

@@ -22,9 +22,9 @@ struct ControllerOptions {
   proto::StateLimits state_limits = GetDefaultStateLimits();
 };
 
-// Searches with stored rows as `queries`, once for each of kTrialMargins.
-using TrialFunction = std::function<Task<absl::StatusOr<RecallTrials>>(
-    std::shared_ptr<Collection> collection, RowBatch queries)>;
+// Searches for the queries of `batch` at kTrialLevels.
+using TrialFunction = std::function<Task<absl::StatusOr<CalibrationTrials>>(
+    std::shared_ptr<Collection> collection, CalibrationBatch batch)>;
 
 // While this node is the elected controller, executes each collection's jobs
 // and schedules its flushes, merges, training, calibration and repairs.

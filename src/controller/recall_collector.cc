@@ -1,10 +1,14 @@
 #include "controller/recall_collector.h"
 
+#include <array>
+#include <optional>
+#include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/logging.h"
 #include "controller/pacing.h"
+#include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
 
 namespace sivf {
@@ -12,6 +16,22 @@ namespace {
 
 constexpr Duration kRecallPollInterval = 2s;
 constexpr Duration kRecallPollTimeout = 5s;
+
+void LogLevelChanges(std::string_view collection_name,
+                     const EffortLevels& previous,
+                     const EffortLevels& current) {
+  constexpr std::array kTypeNames = {"ordinary", "unusual", "central"};
+  for (size_t index = 0; index < SearchClass::kCount; ++index) {
+    const SearchClass changed = SearchClass::FromIndex(index);
+    if (previous.GetLevel(changed) == current.GetLevel(changed)) continue;
+    LogInfo(
+        "collection %s: audits changed the effort level of %s%s searches with "
+        "k up to %d from %d to %d",
+        collection_name, kTypeNames[static_cast<size_t>(changed.type)],
+        changed.has_filter ? " filtered" : "", kBucketKs[changed.bucket],
+        previous.GetLevel(changed), current.GetLevel(changed));
+  }
+}
 
 }  // namespace
 
@@ -27,20 +47,22 @@ Task<> RecallCollector::RunPolls() {
     if (context_.IsElected() && !registry_.GetCollections().empty()) {
       co_await PollNodes();
     } else {
-      collections_.clear();
+      policies_.clear();
     }
   }
 }
 
 Task<> RecallCollector::PollNodes() {
-  std::erase_if(collections_, [&](const auto& entry) {
+  std::erase_if(policies_, [&](const auto& entry) {
     return !registry_.GetCollections().contains(entry.first);
   });
   proto::ExchangeRecallRequest request;
-  for (auto& [collection_id, recall] : collections_) {
-    if (!recall.estimate.has_value()) continue;
-    recall.estimate->set_collection_id(collection_id);
-    *request.add_estimates() = *recall.estimate;
+  request.set_budget_factor(budget_factor_);
+  for (const auto& [collection_id, policy] : policies_) {
+    std::optional<proto::RecallEstimate> estimate = policy.GetEstimate();
+    if (!estimate.has_value()) continue;
+    estimate->set_collection_id(collection_id);
+    *request.add_estimates() = *std::move(estimate);
   }
   const NodeIds node_ids = context_.nodes.GetLiveNodes();
   TaskPacer pacer(context_.loop, Pacing::kPaced, node_ids.size());
@@ -54,47 +76,42 @@ Task<> RecallCollector::PollNodes() {
   const auto responses = co_await WaitForAll(context_.loop, std::move(calls));
 
   for (const auto& [collection_id, collection] : registry_.GetCollections()) {
-    collections_[collection_id].policy.SetConditions(
-        GetRecallConditions(*collection->GetLatestSnapshot().manifest));
+    policies_[collection_id].ObserveManifest(
+        *collection->GetLatestSnapshot().manifest);
   }
+  size_t auditing_count = 0;
   for (const auto& response : responses) {
-    if (response.ok()) RecordSamples(*response);
+    auditing_count += !response.ok() || response->has_pending_audits() ? 1 : 0;
+    if (!response.ok()) continue;
+    for (const proto::RecallSample& sample : response->samples()) {
+      const auto found = policies_.find(sample.collection_id());
+      if (found != policies_.end()) found->second.RecordSample(sample);
+    }
   }
-  for (auto& [collection_id, recall] : collections_) {
-    recall.estimate = recall.policy.GetEstimate();
-    recall.next_miss_factor = recall.policy.ChooseMissFactor();
+  // Any node may be the next to receive searches.
+  budget_factor_ = auditing_count == 0
+                       ? 1
+                       : static_cast<double>(responses.size()) /
+                             static_cast<double>(auditing_count);
+  for (const auto& [collection_id, collection] : registry_.GetCollections()) {
+    policies_[collection_id].EvaluateSamples(
+        *collection->GetLatestSnapshot().manifest);
   }
 }
 
-void RecallCollector::RecordSamples(
-    const proto::ExchangeRecallResponse& response) {
-  for (const proto::RecallSample& sample : response.samples()) {
-    const auto found = collections_.find(sample.collection_id());
-    if (found != collections_.end()) found->second.policy.RecordSample(sample);
-  }
-}
-
-Task<absl::Status> RecallCollector::UpdateMissFactor(Term& term) {
-  const auto found = collections_.find(term.GetCollection()->GetId());
-  if (found == collections_.end()) co_return absl::OkStatus();
-  const std::optional<double> factor = found->second.next_miss_factor;
-  const std::optional<proto::RecallEstimate>& estimate = found->second.estimate;
-  if (!factor.has_value() || !estimate.has_value() ||
-      !AreConditionsEqual(estimate->conditions(),
-                          GetRecallConditions(*term.GetManifest()))) {
-    co_return absl::OkStatus();
-  }
-  LogInfo(
-      "collection %s: %d sampled queries have recall %.3f, target %g; changing "
-      "the miss factor from %.2f to %.2f",
-      term.GetCollection()->GetName(), estimate->sample_count(),
-      estimate->mean_recall(), estimate->conditions().target_recall(),
-      estimate->conditions().miss_factor(), *factor);
+Task<absl::Status> RecallCollector::UpdateLevels(Term& term) {
+  const auto found = policies_.find(term.GetCollection()->GetId());
+  if (found == policies_.end()) co_return absl::OkStatus();
+  const auto manifest = term.GetManifest();
+  std::optional<proto::AuditedLevels> chosen =
+      found->second.ChooseLevels(*manifest);
+  if (!chosen.has_value()) co_return absl::OkStatus();
   proto::Command command;
-  command.mutable_set_miss_factor()->set_previous_miss_factor(
-      estimate->conditions().miss_factor());
-  command.mutable_set_miss_factor()->set_miss_factor(*factor);
-  co_return (co_await term.Propose(std::move(command))).status();
+  *command.mutable_set_audited_levels() = *std::move(chosen);
+  SIVF_CO_RETURN_IF_ERROR((co_await term.Propose(std::move(command))).status());
+  LogLevelChanges(term.GetCollection()->GetName(), GetEffortLevels(*manifest),
+                  GetEffortLevels(*term.GetManifest()));
+  co_return absl::OkStatus();
 }
 
 }  // namespace sivf

@@ -6,6 +6,7 @@
 #include <set>
 #include <string>
 
+#include "base/semaphore.h"
 #include "cluster/cluster_directory.h"
 #include "controller/controller.h"
 #include "controller/node_tracker.h"
@@ -26,6 +27,8 @@ struct ControllerContext {
   NodeTracker& nodes;
   TrialFunction run_trials;
   Executor& executor;  // For planning that would stall the loop.
+  // The batches of different collections' calibrations take turns.
+  Semaphore calibration_turn{loop, 1};
 };
 
 // One controller's authority over one collection: from its ClaimCollection

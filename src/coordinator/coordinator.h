@@ -126,8 +126,8 @@ class Coordinator final : public Service {
                                      RecallRequest request) override;
 
   // Runs RunCalibrationTrials on a fresh snapshot. Requires valid queries.
-  Result<RecallTrials> MeasureCalibrationTrials(
-      std::shared_ptr<Collection> collection, RowBatch queries);
+  Result<CalibrationTrials> MeasureCalibrationTrials(
+      std::shared_ptr<Collection> collection, CalibrationBatch batch);
 
  private:
   using CollectionPointer = std::shared_ptr<Collection>;

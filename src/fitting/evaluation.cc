@@ -11,7 +11,7 @@
 namespace sivf {
 namespace {
 
-constexpr double kAllowedMissShare = 0.05;
+constexpr double kPermittedMiss = 0.05;
 constexpr double kCalibratedMissShare = 0.038;
 constexpr int kCalibrationStepCount = 3;
 
@@ -64,6 +64,7 @@ class CaseTotals {
       const ProbeDecision decision =
           DecideProbes({&ranking, 1}, {&statistics, 1}, goal, progress);
       if (decision.action == ProbeDecision::Action::kFinish) break;
+      progress.query_type = decision.query_type;
       if (decision.action == ProbeDecision::Action::kRankDeeper) {
         ranking = query.GetRanking(decision.depth);
         continue;
@@ -75,6 +76,7 @@ class CaseTotals {
       }
       progress.MarkScanned(decision.ranks);
       progress = search.ScanLists(progress.is_scanned);
+      progress.query_type = decision.query_type;
     }
     sums_.deepened_share += ranking.list_ids.size() > first_depth ? 1 : 0;
     RecordLists(search, progress.is_scanned);
@@ -158,21 +160,24 @@ Evaluation EvaluateProbeRule(const StudyCollection& collection) {
   for (const StudyQuery& query : collection.queries)
     queries.emplace_back(collection, query);
   const std::vector<EvaluationCase> cases = ListCases();
-  ProbeGoal goal{.allowed_miss_share = kAllowedMissShare,
-                 .calibrated_margin = 0};
+  EffortLevel level = kNeutralLevel;
   size_t typical_probe_count = 1;
+  const auto evaluate = [&](std::span<const EvaluationCase> evaluated) {
+    return EvaluateCases(
+        collection, queries, evaluated,
+        {.permitted_miss = kPermittedMiss, .levels = {.trial_level = level}},
+        typical_probe_count);
+  };
   for (int i = 0; i < kCalibrationStepCount; ++i) {
-    const CaseResult result =
-        EvaluateCases(collection, queries, std::span(cases).first(1), goal,
-                      typical_probe_count)[0];
+    const CaseResult result = evaluate(std::span(cases).first(1))[0];
     typical_probe_count = std::lround(result.probe_count);
-    goal.calibrated_margin = std::clamp<float>(
-        goal.calibrated_margin + std::log2(std::max(result.miss_share, 0.005) /
-                                           kCalibratedMissShare),
-        kMinCalibratedMargin, kMaxCalibratedMargin);
+    const double halving_count =
+        std::log2(std::max(result.miss_share, 0.005) / kCalibratedMissShare);
+    level = static_cast<EffortLevel>(std::clamp<double>(
+        std::round(level + (kLevelsPerHalving * halving_count)), 0,
+        kAllListsLevel));
   }
-  return {goal.calibrated_margin,
-          EvaluateCases(collection, queries, cases, goal, typical_probe_count)};
+  return {level, evaluate(cases)};
 }
 
 }  // namespace sivf

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "fitting/study_collection.h"
+#include "probing/effort.h"
 
 namespace sivf {
 
@@ -19,7 +20,7 @@ struct CaseResult {
 };
 
 struct Evaluation {
-  float calibrated_margin = 0;
+  EffortLevel calibrated_level = 0;
   std::vector<CaseResult> cases;
 };
 

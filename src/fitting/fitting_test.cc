@@ -66,7 +66,7 @@ TEST(FittingTest, FittedNetworkFindsTheHitsAtTheCostOfAConstantProbeCount) {
   ThreadPool executor("fitting", 1);
   const Evaluation evaluation =
       EvaluateProbeRule(CreateGaussianCollection(sampler, executor));
-  EXPECT_LT(std::abs(evaluation.calibrated_margin), 1.5);
+  EXPECT_NEAR(evaluation.calibrated_level, 8, 5);
   EXPECT_LT(evaluation.cases[0].cost_ratio, 1.1);
   for (const CaseResult& result : evaluation.cases) {
     EXPECT_LT(result.miss_share, 0.1) << result.name;

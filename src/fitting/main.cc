@@ -68,11 +68,11 @@ void PrintEvaluation(const std::string& name,
   const Evaluation evaluation = EvaluateProbeRule(collection);
   for (const CaseResult& result : evaluation.cases) {
     absl::StrAppendFormat(
-        &lines, "%s\t%s\t%d\t%s\t%.4f\t%.1f\t%.2f\t%.2f\t%.2f\t%.2f\n", name,
+        &lines, "%s\t%s\t%d\t%s\t%.4f\t%.1f\t%.2f\t%.2f\t%.2f\t%d\n", name,
         GetMetricName(collection.model->GetMetric()),
         collection.model->GetListCount(), result.name, 1 - result.miss_share,
         result.probe_count, result.round_count, result.deepened_share,
-        result.cost_ratio, evaluation.calibrated_margin);
+        result.cost_ratio, evaluation.calibrated_level);
   }
   absl::PrintF("%s", lines);
 }
@@ -116,8 +116,8 @@ void EvaluateFile(const std::string& path, Metric metric,
 void EvaluateNetwork(const Options& options, Executor& executor) {
   constexpr std::array kMetrics = {Metric::kL2, Metric::kCosine, Metric::kDot};
   absl::PrintF(
-      "rows\tmetric\tlists\tcase\trecall\tnprobe\trounds\tdeepened\tcost\tmargi"
-      "n\n");
+      "rows\tmetric\tlists\tcase\trecall\tnprobe\trounds\tdeepened\tcost\t"
+      "level\n");
   ParallelFor(executor, options.vector_paths.size() * kMetrics.size(),
               [&](size_t i) {
                 EvaluateFile(options.vector_paths[i / kMetrics.size()],

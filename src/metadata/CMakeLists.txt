@@ -1,1 +1,1 @@
-sivf_add_module(metadata DEPENDS sivf_log sivf_routing sivf_tail TEST_DEPENDS sivf_simulation)
+sivf_add_module(metadata DEPENDS sivf_log sivf_probing sivf_routing sivf_tail TEST_DEPENDS sivf_simulation)

@@ -56,22 +56,6 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
   return absl::OkStatus();
 }
 
-absl::Status SetMissFactor(const proto::SetMissFactor& command,
-                           proto::Manifest& manifest) {
-  if (!std::isfinite(command.miss_factor()) || command.miss_factor() < 1) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("miss_factor is %g, expected a finite value from 1",
-                        command.miss_factor()));
-  }
-  if (command.previous_miss_factor() != GetMissFactor(manifest)) {
-    return absl::AbortedError(absl::StrFormat(
-        "previous_miss_factor is %g, expected %g",
-        command.previous_miss_factor(), GetMissFactor(manifest)));
-  }
-  manifest.set_miss_factor(command.miss_factor());
-  return absl::OkStatus();
-}
-
 }  // namespace
 
 CollectionState::CollectionState(const proto::CollectionSettings& settings,
@@ -258,7 +242,10 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());
     case proto::Command::kSetMissFactor:
-      return SetMissFactor(command.set_miss_factor(), manifest);
+      break;
+    case proto::Command::kSetAuditedLevels:
+      *manifest.mutable_audited_levels() = command.set_audited_levels();
+      break;
     case proto::Command::kDropCollection:
       manifest.set_is_dropped(true);
       break;

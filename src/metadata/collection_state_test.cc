@@ -11,6 +11,7 @@
 #include "base/test_support.h"
 #include "metadata/import_edits.h"
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 #include "rpc/serialization.h"
 
 namespace sivf {
@@ -123,31 +124,37 @@ TEST_F(CollectionStateTest, CountsNewRowsThatReplaceRemovedSegmentsAsAdded) {
   EXPECT_EQ(replace_segments(110, "new_row_count: 30"), 130);
 }
 
-TEST_F(CollectionStateTest, ChangesRecallParametersOnlyToValidValues) {
+TEST_F(CollectionStateTest, ChangesTargetRecallOnlyToValidValues) {
   struct Case {
     std::string command;
     StatusCode code;
     double target_recall;
-    double miss_factor;
   };
   const std::vector<Case> cases = {
-      {"update_settings {}", StatusCode::kOk, 0.95, 1},
-      {"update_settings { target_recall: 0.9 }", StatusCode::kOk, 0.9, 1},
+      {"update_settings {}", StatusCode::kOk, 0.95},
+      {"update_settings { target_recall: 0.9 }", StatusCode::kOk, 0.9},
       {"update_settings { target_recall: nan }", StatusCode::kInvalidArgument,
-       0.9, 1},
-      {"set_miss_factor { previous_miss_factor: 1 miss_factor: 3 }",
-       StatusCode::kOk, 0.9, 3},
-      {"set_miss_factor { previous_miss_factor: 1 miss_factor: 2 }",
-       StatusCode::kAborted, 0.9, 3},
-      {"set_miss_factor { previous_miss_factor: 3 miss_factor: 0.5 }",
-       StatusCode::kInvalidArgument, 0.9, 3}};
+       0.9},
+      {"set_miss_factor {}", StatusCode::kOk, 0.9}};
   for (const Case& expected : cases) {
     SCOPED_TRACE(expected.command);
     EXPECT_EQ(Apply(expected.command).code(), expected.code);
-    const auto manifest = state_->GetSnapshot().manifest;
-    EXPECT_EQ(GetTargetRecall(manifest->settings()), expected.target_recall);
-    EXPECT_EQ(GetMissFactor(*manifest), expected.miss_factor);
+    EXPECT_EQ(GetTargetRecall(GetManifest().settings()),
+              expected.target_recall);
   }
+}
+
+TEST_F(CollectionStateTest, AuditedLevelsOutlastTheirTargetAsLowerLimits) {
+  ASSERT_OK(
+      Apply("set_audited_levels { target_recall: 0.95 levels: 65 is_audited: "
+            "true }"));
+  const auto audited = state_->GetSnapshot().manifest;
+  ASSERT_OK(Apply("update_settings { target_recall: 0.9 }"));
+  const auto changed = state_->GetSnapshot().manifest;
+
+  EXPECT_TRUE(GetEffortLevels(*audited).IsAudited({}));
+  EXPECT_FALSE(GetEffortLevels(*changed).IsAudited({}));
+  EXPECT_EQ(GetEffortLevels(*changed).GetLevel({}), kExactLevel);
 }
 
 TEST_F(CollectionStateTest, RetriedWriteDoesNotUndoLaterDelete) {

@@ -44,11 +44,6 @@ inline absl::Status CheckTargetRecall(double target_recall) {
                       kMinTargetRecall, kMaxTargetRecall));
 }
 
-// Returns Manifest.miss_factor, which is at least 1.
-inline double GetMissFactor(const proto::Manifest& manifest) {
-  return manifest.miss_factor() == 0 ? 1 : manifest.miss_factor();
-}
-
 const proto::SegmentInfo* FindSegment(const proto::Manifest& manifest,
                                       SegmentId segment_id);
 

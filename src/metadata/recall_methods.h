@@ -1,4 +1,4 @@
-// The RPC by which the controller collects the coordinators' recall samples.
+// The RPC by which the controller collects the audits of the coordinators.
 
 #pragma once
 
@@ -17,15 +17,13 @@ inline proto::RecallConditions GetRecallConditions(
   proto::RecallConditions conditions;
   conditions.set_fingerprint(manifest.current_fingerprint());
   conditions.set_target_recall(GetTargetRecall(manifest.settings()));
-  conditions.set_miss_factor(GetMissFactor(manifest));
   return conditions;
 }
 
 inline bool AreConditionsEqual(const proto::RecallConditions& left,
                                const proto::RecallConditions& right) {
   return left.fingerprint() == right.fingerprint() &&
-         left.target_recall() == right.target_recall() &&
-         left.miss_factor() == right.miss_factor();
+         left.target_recall() == right.target_recall();
 }
 
 }  // namespace sivf

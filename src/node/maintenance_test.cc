@@ -8,6 +8,7 @@
 
 #include "controller/policy/compaction_policy.h"
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 #include "node/maintained_collection.h"
 #include "probing/probe_rule.h"
 
@@ -329,7 +330,7 @@ TEST(CalibrationTest, JobDoesNotWaitForABackgroundCalibration) {
   EXPECT_EQ(collection.GetManifest().calibration().row_count(), 6000);
 }
 
-TEST(CalibrationTest, NewModelHasRaisedMarginsUntilItIsCalibrated) {
+TEST(CalibrationTest, NewModelHasRaisedLevelsUntilItIsCalibrated) {
   MaintainedCollection collection({.segment_rows = 8000});
   collection.UpsertRows(0, 8000);
   for (const uint32_t list_count : {8, 128}) {
@@ -341,16 +342,15 @@ TEST(CalibrationTest, NewModelHasRaisedMarginsUntilItIsCalibrated) {
                  manifest.models(0).list_count() == list_count;
         },
         1min));
-    const proto::Calibration provisional =
-        collection.GetManifest().calibration();
-    EXPECT_FALSE(provisional.has_margin());
-    EXPECT_THAT(provisional.replayed_margins(),
-                testing::AllOf(SizeIs(kReplayedKs.size()),
-                               testing::Each(testing::Ge(6))))
-        << "list_count=" << list_count;
+    const proto::Manifest provisional = collection.GetManifest();
     ASSERT_OK(collection.WaitForJob(job_id));
-    EXPECT_THAT(collection.GetManifest().calibration().replayed_margins(),
-                testing::Each(testing::Lt(kMaxReliableMargin)))
+    for (size_t bucket = 0; bucket < kBucketKs.size(); ++bucket) {
+      EXPECT_GE(GetEffortLevels(provisional).GetLevel({bucket}), 24)
+          << "list_count=" << list_count;
+    }
+    EXPECT_THAT(collection.GetManifest().calibration().stored_row_levels(),
+                testing::AllOf(SizeIs(kBucketKs.size()),
+                               testing::Each(testing::Le(kMaxEstimatedLevel))))
         << "list_count=" << list_count;
   }
 }

@@ -1,11 +1,14 @@
 // The recall that a simulated cluster measures of its own searches.
 
 #include <algorithm>
+#include <map>
 #include <vector>
 
-#include "coordinator/recall/recall_check.h"
+#include "coordinator/recall/reference_search.h"
+#include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
 #include "node/maintained_collection.h"
+#include "probing/level_trials.h"
 
 namespace sivf {
 namespace {
@@ -36,16 +39,25 @@ class MeasuredRecallTest : public testing::Test {
         .recall;
   }
 
-  // Makes the client's node report 100 samples of `recall` at each poll.
-  void ReportSamples(double recall) {
+  // Makes the client's node report 100 samples of each class with k = 50 at
+  // each poll. They have a recall of 0.8 below `needed_level`, and 1 from
+  // there.
+  void ReportSamples(EffortLevel needed_level) {
     proto::RecallSample sample;
     sample.set_collection_id(collection_.GetCollection().GetId());
     *sample.mutable_conditions() =
         GetRecallConditions(collection_.GetManifest());
-    sample.set_recall(recall);
     sample.set_query_count(1);
+    for (const EffortLevel level : kTrialLevels) {
+      sample.add_misses(level < needed_level ? 0.2F : 0);
+    }
     proto::ExchangeRecallResponse response;
-    while (response.samples_size() < 100) *response.add_samples() = sample;
+    for (const QueryType type :
+         {QueryType::kOrdinary, QueryType::kUnusual, QueryType::kCentral}) {
+      sample.set_class_index(
+          SearchClass{.bucket = FindBucket(50), .type = type}.GetIndex());
+      for (int i = 0; i < 100; ++i) *response.add_samples() = sample;
+    }
     nodes_.GetContext(collection_.GetClientIndex())
         .transport.RegisterHandler(kExchangeRecall,
                                    [response](Transport::IncomingCall call) {
@@ -82,7 +94,7 @@ TEST_F(MeasuredRecallTest, EveryNodeShowsTheTrueRecallOfAllNodesQueries) {
   EXPECT_EQ(collection_.GetCollection().GetLatestSnapshot().index, index);
 }
 
-TEST_F(MeasuredRecallTest, ChecksOnTheQuerysSnapshotWithoutCountingTheCheck) {
+TEST_F(MeasuredRecallTest, AuditsCountInNoMetricOfTheUsersSearches) {
   const size_t client = collection_.GetClientIndex();
   const RowBatch query = collection_.GenerateRows(10'000, 1);
   ASSERT_OK_AND_ASSIGN(const auto results,
@@ -90,7 +102,6 @@ TEST_F(MeasuredRecallTest, ChecksOnTheQuerysSnapshotWithoutCountingTheCheck) {
                                      query.GetVectors(), {.k = 1}));
   ASSERT_EQ(results[0].hits, collection_.FindNearestRows(query.values, 1));
   const CoordinatorMetrics before = nodes_.GetService(client).GetMetrics();
-  collection_.UpsertRows(query);
   nodes_.RunFor(10s);
 
   const CoordinatorMetrics after = nodes_.GetService(client).GetMetrics();
@@ -101,42 +112,51 @@ TEST_F(MeasuredRecallTest, ChecksOnTheQuerysSnapshotWithoutCountingTheCheck) {
   EXPECT_EQ(GetMeasuredRecall(client).mean_recall, 1);
 }
 
-TEST_F(MeasuredRecallTest, ControllerChangesTheFactorOncePerMeasurement) {
-  const auto get_factor_after_samples = [&](double recall) {
-    ReportSamples(recall);
-    nodes_.RunFor(30s);
-    return GetMeasuredRecall(0).miss_factor;
-  };
+TEST_F(MeasuredRecallTest, LevelsRiseAndFallThroughTheLog) {
   const LogIndex index = collection_.GetCollection().GetLatestSnapshot().index;
-  EXPECT_NEAR(get_factor_after_samples(0.84), 4, 1e-9);
-  EXPECT_EQ(GetMeasuredRecall(0).sample_count, 0);
-  EXPECT_NEAR(get_factor_after_samples(0.96), 4, 1e-9);
-  EXPECT_EQ(collection_.GetCollection().GetLatestSnapshot().index, index + 1);
+  ReportSamples(kAllListsLevel);
+  nodes_.RunFor(60s);
+  EXPECT_GT(GetMeasuredRecall(0).miss_factor, 100);
+  EXPECT_LE(collection_.GetCollection().GetLatestSnapshot().index, index + 4);
 
   nodes_.RestartNode(collection_.FindController().value());
   ASSERT_TRUE(nodes_.WaitUntilReady());
-  EXPECT_NEAR(get_factor_after_samples(1), 2, 1e-9);
+  EXPECT_GT(GetMeasuredRecall(0).miss_factor, 100);
+  ReportSamples(0);
+  nodes_.RunFor(60s);
+  EXPECT_EQ(GetMeasuredRecall(0).miss_factor, 1);
 }
 
-TEST_F(MeasuredRecallTest, SamplesMoreOftenWhileTheEstimateIsBelowTheTarget) {
-  const size_t node_index =
-      (collection_.GetClientIndex() + 1) % nodes_.GetNodeCount();
-  // The deficit is not significant, so the factor and the samples remain.
-  ReportSamples(0.946);
-  nodes_.RunFor(5s);
-  for (int i = 0; i < 20; ++i) {
+TEST_F(MeasuredRecallTest, AuditsAClassWithinAMinuteAtTenQueriesPerSecond) {
+  const auto search = [&](const SearchOptions& options) {
     const RowBatch query = collection_.GenerateRows(0, 1);
-    ASSERT_OK(nodes_.Search(node_index, MaintainedCollection::kName,
-                            query.GetVectors(), {.k = 1}));
-    nodes_.RunFor(200ms);
+    return nodes_
+        .Search(0, MaintainedCollection::kName, query.GetVectors(), options)
+        .value()
+        .at(0);
+  };
+  std::map<uint32_t, size_t> query_counts;  // By class.
+  const MonotonicTime end_time = nodes_.GetContext(0).loop.GetTime() + 60s;
+  while (nodes_.GetContext(0).loop.GetTime() < end_time) {
+    const SearchResult result = search({.k = kHitCount});
+    const uint32_t class_index = result.class_index.value();
+    if (++query_counts[class_index] < 256) {
+      EXPECT_TRUE(result.stats.is_recall_unaudited);
+    }
+    nodes_.RunFor(100ms);
   }
-  nodes_.RunFor(5s);
 
-  // ReportSamples contributes multiples of 100.
-  EXPECT_GT(GetMeasuredRecall(node_index).sample_count % 100, 10);
+  const auto frequent = std::ranges::max_element(
+      query_counts, {}, [](const auto& entry) { return entry.second; });
+  SearchResult result;
+  while (result.class_index != frequent->first)
+    result = search({.k = kHitCount});
+  EXPECT_FALSE(result.stats.is_recall_unaudited);
+  EXPECT_TRUE(search({.k = 1}).stats.is_recall_unaudited);
+  EXPECT_FALSE(search({.k = 1, .probe_count = 1}).stats.is_recall_unaudited);
 }
 
-TEST_F(MeasuredRecallTest, RaisedFactorMakesSearchesMissFewerNeighbors) {
+TEST_F(MeasuredRecallTest, RaisedLevelsMakeSearchesMissFewerNeighbors) {
   constexpr uint32_t kK = 50;
   const RowBatch queries = collection_.GenerateRows(0, 300);
   // ReportSamples replaces the real samples of the client's node.
@@ -158,11 +178,16 @@ TEST_F(MeasuredRecallTest, RaisedFactorMakesSearchesMissFewerNeighbors) {
     return miss_sum;
   };
   const double first_miss = measure_miss();
-  ReportSamples(0.84);
+  ReportSamples(34);
   nodes_.RunFor(30s);
-  ASSERT_GT(GetMeasuredRecall(0).miss_factor, 3);
-
   EXPECT_LT(measure_miss(), first_miss / 2);
+
+  ReportSamples(kExactLevel);
+  nodes_.RunFor(30s);
+  ASSERT_EQ(
+      GetEffortLevels(collection_.GetManifest()).GetLevel({FindBucket(kK)}),
+      kExactLevel);
+  EXPECT_EQ(measure_miss(), 0);
 }
 
 }  // namespace

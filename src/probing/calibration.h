@@ -1,4 +1,5 @@
-// Measures the probe rule with stored rows as queries. See docs/recall.md.
+// Sets the first effort levels from searches for stored rows. See
+// docs/recall.md.
 
 #pragma once
 
@@ -9,26 +10,10 @@
 #include <vector>
 
 #include "base/types.h"
-#include "probing/probe_rule.h"
+#include "kernels/matrix.h"
+#include "probing/level_trials.h"
 
 namespace sivf {
-
-// Calibration searches once with each of these margins.
-inline constexpr std::array<float, 5> kTrialMargins = {
-    kMinCalibratedMargin, -0.75, kMinDotMargin, 2, 3.5};
-
-// Calibration replays the searches of each of kReplayedKs with these margins.
-inline constexpr std::array<float, 11> kReplayedMargins = {kMinCalibratedMargin,
-                                                           -0.75,
-                                                           kMinDotMargin,
-                                                           2,
-                                                           kMaxReliableMargin,
-                                                           5,
-                                                           6.5,
-                                                           8,
-                                                           10,
-                                                           12,
-                                                           kExhaustiveMargin};
 
 // A stored row is compared with this many nearest rows, to find its near
 // duplicates.
@@ -45,27 +30,32 @@ struct RowExcess {
 // ascend. An unseen query would have no such near duplicates.
 std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows);
 
-// What one search found.
-struct RecallTrial {
-  double recall = 0;
-  uint32_t probe_count = 0;
-  bool is_skipped = false;  // Then the fit ignores it.
+// Queries that are measured together.
+struct CalibrationBatch {
+  RowBatch queries;    // Has IDs only if they are stored rows.
+  uint32_t max_k = 0;  // Replaces the first of kBucketKs that exceeds it.
+  uint32_t typical_probe_count = 0;  // 0 if no batch has measured it yet.
 };
 
-// Per query, its searches with the different options.
-using RecallTrials = std::vector<std::vector<RecallTrial>>;
+// By bucket, the trials of its greatest k.
+struct CalibrationTrials {
+  void Append(const CalibrationTrials& other);
 
-struct FittedMargin {
-  float margin = kUncalibratedMargin;
-  uint32_t mean_probe_count = 0;
-  std::vector<float> replayed_margins;  // See ProbeGoal.
+  const std::vector<LevelTrial>& GetTypicalTrials() const {
+    return unseen_items[FindBucket(kTypicalK)];
+  }
+
+  // A stored row stands for an unseen item if its near duplicates are held out,
+  // and otherwise for a further view of a stored item.
+  std::array<std::vector<LevelTrial>, kBucketKs.size()> unseen_items;
+  std::array<std::vector<LevelTrial>, kBucketKs.size()> further_views;
 };
 
-// Returns the least margin at which unseen queries reach `target_recall` with
-// high confidence. Requires at least two queries, each with a trial for each of
-// kTrialMargins. If equally many results of TrialReplay::ReplayTrials follow
-// these in all queries, `replayed_margins` suffice for each of them.
-FittedMargin FitMargin(const RecallTrials& trials, double target_recall,
-                       uint64_t row_count);
+// Returns for each bucket the least level at which unseen queries like those of
+// `trials` reach `target_recall` with high confidence, in a collection of
+// `row_count` rows. Without trials, that is kAllListsLevel.
+std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
+                                         double target_recall,
+                                         uint64_t row_count);
 
 }  // namespace sivf

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace sivf {
 namespace {
@@ -44,63 +46,75 @@ TEST(SelectNearDuplicatesTest, IgnoresAJumpAmongRowsThatBeatTheOwnRow) {
   EXPECT_THAT(SelectNearDuplicates(rows), testing::IsEmpty());
 }
 
-// Each unit of the margin halves `miss_at_zero`. One query in `miss_period` has
-// all misses.
-RecallTrials MakeTrials(double miss_at_zero, size_t miss_period = 1) {
-  RecallTrials trials(500);
+// Four levels halve `miss_at_zero`. One query in `miss_period` has all misses.
+std::vector<LevelTrial> MakeSeries(double miss_at_zero,
+                                   size_t miss_period = 1) {
+  std::vector<LevelTrial> trials(500);
+  for (size_t query = 0; query < trials.size(); query += miss_period) {
+    for (size_t i = 0; i < kTrialLevels.size(); ++i) {
+      trials[query].misses[i] =
+          static_cast<float>(static_cast<double>(miss_period) * miss_at_zero *
+                             std::exp2(kTrialLevels[i] / -4.0));
+    }
+  }
   for (size_t query = 0; query < trials.size(); ++query) {
-    for (const float margin : kTrialMargins) {
-      const double weight =
-          query % miss_period == 0 ? static_cast<double>(miss_period) : 0;
-      trials[query].push_back({1 - (weight * miss_at_zero * std::exp2(-margin)),
-                               static_cast<uint32_t>(100 + (40 * margin))});
+    for (size_t i = 0; i < kTrialLevels.size(); ++i) {
+      trials[query].probe_counts[i] = 100 + (10 * kTrialLevels[i]);
     }
   }
   return trials;
 }
 
-TEST(FitMarginTest, InterpolatesTheMarginAndTheProbeCount) {
-  const FittedMargin fitted = FitMargin(MakeTrials(0.09), 0.95, kRowCount);
-  EXPECT_NEAR(fitted.margin, 1, 0.001);
-  EXPECT_EQ(fitted.mean_probe_count, 140);
-  EXPECT_NEAR(FitMargin(MakeTrials(0.09), 0.9, kRowCount).margin, 0, 0.001);
+EffortLevel FitFirstBucket(std::vector<LevelTrial> series,
+                           double target_recall = 0.95,
+                           uint64_t row_count = kRowCount) {
+  return FitBucketLevels({.unseen_items = {std::move(series)}}, target_recall,
+                         row_count)[0];
 }
 
-TEST(FitMarginTest, RequiresALargerMarginForNoisierRecalls) {
-  EXPECT_GT(FitMargin(MakeTrials(0.044, 10), 0.95, kRowCount).margin,
-            FitMargin(MakeTrials(0.044), 0.95, kRowCount).margin + 0.4);
+TEST(FitBucketLevelsTest, InterpolatesTheLevelAndTheProbeCount) {
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.175)), 8);
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.175), 0.9), 4);
+  EXPECT_EQ(InterpolateProbeCount(MakeSeries(0.175), 8), 180);
 }
 
-TEST(FitMarginTest, RequiresALargerMarginForSmallCollections) {
-  EXPECT_NEAR(FitMargin(MakeTrials(0.075), 0.95, kRowCount - 1).margin, 1,
-              0.001);
+TEST(FitBucketLevelsTest, RequiresMoreForNoisyRecallsAndSmallCollections) {
+  EXPECT_GT(FitFirstBucket(MakeSeries(0.088, 10)),
+            FitFirstBucket(MakeSeries(0.088)));
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.175), 0.95, kRowCount - 1), 9);
 }
 
-TEST(FitMarginTest, ReservesNoMissOfTinyCollectionsAtHighTargetsAndLowMargins) {
-  EXPECT_NEAR(FitMargin(MakeTrials(0.01), 0.99, 249'999).margin, 0, 0.001);
-  EXPECT_NEAR(FitMargin(MakeTrials(0.0075), 0.99, 250'000).margin, 0, 0.001);
-  EXPECT_NEAR(FitMargin(MakeTrials(0.015), 0.99, 249'999).margin, 1, 0.001);
+TEST(FitBucketLevelsTest, ReservesLevelZeroForTrialsWithoutALowerLimit) {
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.01)), 0);
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.04)), 1);
 }
 
-TEST(FitMarginTest, StaysWithinItsLimits) {
-  EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, kRowCount).margin, -0.75);
-  EXPECT_NEAR(FitMargin(MakeTrials(0.045 / 3), 0.95, kRowCount).margin,
-              -std::log2(3), 0.001);
-  EXPECT_EQ(FitMargin(MakeTrials(0), 0.95, 249'999).margin, 0.5);
-  EXPECT_EQ(FitMargin(MakeTrials(0), 0.99, 249'999).margin, -0.75);
-  EXPECT_EQ(FitMargin(MakeTrials(0.25), 0.999, kRowCount).margin,
-            kMaxCalibratedMargin);
+TEST(FitBucketLevelsTest, HoldsTheQueriesWithTheMostListsToTheTarget) {
+  std::vector<LevelTrial> series = MakeSeries(0.19);
+  std::fill(series.begin() + 100, series.end(), LevelTrial{});
+  EXPECT_EQ(FitFirstBucket(series), 8);
 }
 
-TEST(FitMarginTest, HoldsTheQueriesWithTheMostListsToTheTarget) {
-  RecallTrials trials = MakeTrials(0.1);
-  for (size_t query = 0; query < trials.size(); ++query) {
-    if (query % 5 == 0) continue;
-    for (RecallTrial& trial : trials[query]) trial = {1, 5};
-  }
-  EXPECT_NEAR(FitMargin(trials, 0.95, kRowCount).margin, 1, 0.001);
-  EXPECT_EQ(FitMargin(trials, 0.95, 249'999).margin, 0.5);
-  EXPECT_EQ(FitMargin(MakeTrials(0.01), 0.95, 249'999).margin, 0);
+TEST(FitBucketLevelsTest, IsExactOnlyIfTheCodesLoseMoreThanThePermittedMiss) {
+  const auto fit_with_loss = [](float loss) {
+    std::vector<LevelTrial> series = MakeSeries(0.175);
+    for (LevelTrial& trial : series) {
+      for (float& miss : trial.misses) miss += loss;
+    }
+    return FitFirstBucket(series);
+  };
+  EXPECT_LT(fit_with_loss(0.048F), kAllListsLevel);
+  EXPECT_EQ(fit_with_loss(0.052F), kExactLevel);
+}
+
+TEST(FitBucketLevelsTest, CoversBothEndsOfABucketAndBothKindsOfQuery) {
+  const std::vector<LevelTrial> easy = MakeSeries(0.0875);
+  const CalibrationTrials trials{.unseen_items = {easy, easy, easy},
+                                 .further_views = {MakeSeries(0.7)}};
+  EXPECT_THAT(FitBucketLevels(trials, 0.95, kRowCount),
+              testing::ElementsAre(16, 16, 4, 8, 8, 8, 8, 8, 8, 8));
+  EXPECT_THAT(FitBucketLevels({}, 0.95, kRowCount),
+              testing::Each(kAllListsLevel));
 }
 
 }  // namespace

@@ -72,8 +72,7 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
   const auto hit_count = static_cast<double>(context.hit_count);
   // Each doubling of the rows yields fewer hits than the one before.
   const HitCounts half = CountLateHits(lists, 0.5);
-  if (half.observed <= context.allowed_miss_share * hit_count) return false;
-  if (context.has_emptied_list || context.is_short_query) return true;
+  if (half.observed <= context.permitted_miss * hit_count) return false;
   if (!context.may_lack_rows &&
       half.observed <= kMaxCalibratedHitShare * hit_count) {
     return false;
@@ -87,7 +86,7 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
          late.row_count >= kMinRowsPerHit * late.observed &&
          late.observed > late.expected &&
          late.observed > kMaxLateHitShare * hit_count *
-                             std::sqrt(std::sqrt(context.allowed_miss_share /
+                             std::sqrt(std::sqrt(context.permitted_miss /
                                                  kReferenceMissShare));
 }
 
@@ -98,7 +97,7 @@ bool NeedsMoreLists(std::span<const ScannedList> lists,
   // One large list without matches can be the whole last half of the rows, so
   // these checks also divide the lists by their number.
   return HasTooManyLateHits(lists, context) ||
-         ((context.has_unreliable_row_counts || context.is_short_query) &&
+         (context.may_lack_rows &&
           HasTooManyLateHits(EqualizeRowCounts(lists), context));
 }
 

@@ -19,8 +19,7 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
     std::array<size_t, 4> hit_counts;
     bool expected;
     bool may_lack_rows = true;
-    bool has_emptied_list = false;
-    double allowed_miss_share = 0.05;
+    double permitted_miss = 0.05;
   };
   const std::vector<Case> cases = {
       {"as estimated", kSteep, {75, 17, 5, 3}, false},
@@ -30,23 +29,15 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
       {"even so, too many", kSteep, {30, 20, 25, 25}, true, false},
       {"the first list is empty", kSteep, {0, 90, 5, 5}, true},
       {"a flat estimate is exceeded", kFlat, {50, 22, 16, 12}, true},
-      {"a lower target allows that",
-       kFlat,
-       {50, 22, 16, 12},
-       false,
-       true,
-       false,
-       0.2},
-      {"beside an emptied list", kSteep, {75, 17, 5, 3}, true, false, true},
-      {"the last lists add little", kSteep, {0, 96, 3, 1}, false, true, true}};
+      {"a lower target allows that", kFlat, {50, 22, 16, 12}, false, true, 0.2},
+      {"the last lists add little", kSteep, {0, 96, 3, 1}, false}};
   for (const Case& test_case : cases) {
     std::vector<ScannedList> lists(test_case.shares.size());
     for (size_t i = 0; i < lists.size(); ++i) {
       lists[i] = {1000, test_case.shares[i], test_case.hit_counts[i]};
     }
-    EXPECT_EQ(NeedsMoreLists(
-                  lists, {100, test_case.allowed_miss_share,
-                          test_case.may_lack_rows, test_case.has_emptied_list}),
+    EXPECT_EQ(NeedsMoreLists(lists, {100, test_case.permitted_miss,
+                                     test_case.may_lack_rows}),
               test_case.expected)
         << test_case.name;
   }
@@ -55,10 +46,8 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
 TEST(EstimateCheckTest, LargeListWithoutMatchesDoesNotHideLateHits) {
   std::vector<ScannedList> lists = {
       {100, 0.75, 40}, {100, 0.17, 20}, {100, 0.05, 40}, {10'000, 0.03, 0}};
-  const CheckContext context{.hit_count = 100,
-                             .allowed_miss_share = 0.05,
-                             .may_lack_rows = true,
-                             .has_unreliable_row_counts = true};
+  const CheckContext context{
+      .hit_count = 100, .permitted_miss = 0.05, .may_lack_rows = true};
   EXPECT_TRUE(NeedsMoreLists(lists, context));
   lists[0].hit_count = 74;
   lists[2].hit_count = 6;

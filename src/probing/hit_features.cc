@@ -10,6 +10,9 @@
 namespace sivf {
 namespace {
 
+// The nearest lists, whose rows describe the query's surroundings.
+constexpr size_t kLocalListCount = 8;
+
 // Below the norm of any nonzero float32 vector.
 constexpr double kMinNorm = 0x1p-160;
 

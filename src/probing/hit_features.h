@@ -14,9 +14,6 @@
 
 namespace sivf {
 
-// The nearest lists, whose rows describe the query's surroundings.
-inline constexpr size_t kLocalListCount = 8;
-
 // What completed rounds have found, once they have yielded k rows.
 struct ScanEvidence {
   friend bool operator==(const ScanEvidence&, const ScanEvidence&) = default;

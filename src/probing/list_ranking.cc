@@ -72,11 +72,7 @@ ListRanking CreateListRanking(const RoutingModel& model,
   }
   ranking.centroid_spacing = MeasureCentroidSpacing(model, ranking.list_ids);
   MeasureSampleDistances(model, query, ranking);
-  if (metric != Metric::kCosine) ranking.query_norm = ComputeNorm(query);
-  if (metric == Metric::kL2) {
-    ranking.first_centroid_norm =
-        ComputeNorm(centroids.GetRow(ranking.list_ids[0]));
-  }
+  if (metric == Metric::kDot) ranking.query_norm = ComputeNorm(query);
   return ranking;
 }
 

@@ -21,8 +21,7 @@ struct ListRanking {
   // Of the distances to a fixed sample of all centroids.
   double mean_distance = 0;
   double distance_deviation = 0;
-  double query_norm = 0;           // Only under kDot and kL2.
-  double first_centroid_norm = 0;  // Only under kL2.
+  double query_norm = 0;  // Only under kDot.
 };
 
 // Ranks `list_ids`, which must be a result of model.SelectLists for `query`.

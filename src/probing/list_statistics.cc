@@ -52,8 +52,4 @@ double ListStatistics::EstimateRowCount(ListId list_id) const {
                           GetSummary(list_id).row_count);
 }
 
-bool ListStatistics::IsNearlyEmpty(ListId list_id) const {
-  return EstimateRowCount(list_id) <= kMinRowCountShare * GetMeanRowCount();
-}
-
 }  // namespace sivf

@@ -11,6 +11,8 @@
 
 namespace sivf {
 
+struct LongRowSummary;
+
 // The rows that the segments store in one list.
 struct ListSummary {
   float row_count = 0;
@@ -37,15 +39,13 @@ struct ListStatistics {
   // may have been added since, so no list counts as empty.
   double EstimateRowCount(ListId list_id) const;
 
-  // Returns whether a list's summary has far fewer rows than the mean.
-  bool IsNearlyEmpty(ListId list_id) const;
-
   Metric metric = Metric::kL2;
   size_t list_count = 1;
   uint64_t row_count = 0;
   // From EncodeListSummaries, or empty until the lists have been measured.
   std::string_view encoded_summaries;
   uint32_t first_list_index = 0;  // The Candidate::list_index of list 0.
+  const LongRowSummary* long_rows = nullptr;  // Only under kDot.
 };
 
 }  // namespace sivf

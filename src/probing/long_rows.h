@@ -1,44 +1,51 @@
-// Under kDot, even a few long rows are the first hits of many queries, so new
-// ones invalidate a calibration. These summaries of the norms detect them.
+// Under kDot, a long row is a hit of queries that are far from its list. So
+// each segment records the longest rows of its lists, and the probe rule
+// estimates whether they are among a query's hits.
 
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
-#include <map>
 #include <span>
-#include <utility>
 #include <vector>
 
 #include "base/types.h"
+#include "probing/list_ranking.h"
+#include "routing/routing_model.h"
 
 namespace sivf {
 
-// Returns slightly more than the greatest of `norms`, and the more, the more of
-// them are near it. Results for disjoint sets combine like single norms.
-double ComputeSoftMaxNorm(std::span<const double> norms);
+// The longest row of a list, relative to the list's centroid.
+struct LongRow {
+  ListId list_id = 0;
+  float centroid_norm = 0;
+  float excess_norm = 0;      // Over `centroid_norm`.
+  float parallel_excess = 0;  // That of its component along the centroid.
+  // Of the product of its other components with a typical unit vector.
+  float deviation = 0;
+  // The rows that it stands for. Shorter ones count in part.
+  float row_count = 0;
+};
 
-// Compares results of ComputeSoftMaxNorm.
-bool HasGainedLongRows(double calibrated_norm, double current_norm);
+struct LongRowSummary {
+  // Those with the greatest excess, by ascending list ID.
+  std::vector<LongRow> rows;
+  LongRow others;  // Stands for the rows of all other lists.
+};
 
-// Row counts by a bin index that grows with the logarithm of the norm.
-using NormHistogram = std::map<int32_t, uint64_t>;
+// Returns the summary of `rows`, which `model` has assigned to `list_ids`.
+LongRowSummary MeasureLongRows(const RoutingModel& model, MatrixView rows,
+                               std::span<const ListId> list_ids);
 
-// Returns a bounded number of bins, of which the lowest also counts all shorter
-// rows. Omits norms that are 0 or not finite.
-NormHistogram ComputeNormHistogram(std::span<const double> norms);
+// Returns the summary of all segments of one model.
+LongRowSummary MergeLongRows(std::span<const LongRowSummary> segments);
 
-// Returns whether the count above any norm has grown notably, or far more than
-// the growth of the total explains. It is coarser than the soft maximum, but
-// longer rows cannot mask the growth.
-bool HasGainedLongRows(const NormHistogram& calibrated,
-                       const NormHistogram& current);
-
-// The greatest norm among the rows of each list.
-using ListNorms = std::map<ListId, double>;
-
-// Returns a bounded number of entries of `list_norms`, by descending norm.
-// Similar long rows share a list, so these count their directions.
-std::vector<std::pair<ListId, double>> SelectLongestLists(
-    const ListNorms& list_norms);
+// Returns the share of a top `k` that the long rows of each ranked list are
+// expected to take from hits up to `last_key`, and then that of all unranked
+// lists. A pure function, with equal results on every instruction set.
+std::vector<float> EstimateLongRowShares(const LongRowSummary& summary,
+                                         const ListRanking& ranking,
+                                         size_t list_count, uint32_t k,
+                                         double last_key);
 
 }  // namespace sivf

@@ -2,44 +2,31 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
-#include <iterator>
 #include <limits>
 #include <numeric>
 #include <utility>
 
 #include "probing/estimate_check.h"
+#include "probing/long_rows.h"
+#include "probing/portable_math.h"
 
 namespace sivf {
 namespace {
 
-// journal/probe-rule.md has the measurements behind these constants.
+// journal/probe-rule.md and journal/effort-levels.md have the measurements
+// behind these constants.
 
-// A further round costs messages and latency, so it starts only if the
-// estimate exceeds the allowed share by a factor. That is greater for an
-// ordinary search without a filter, whose first round was calibrated, except
-// under kDot.
-constexpr double kMissTolerance = 1.6;
-constexpr double kOrdinaryMissTolerance = 4.5;
+// A query is unusual below these base-2 log odds of the network's classifier,
+// or if its first round needs this multiple of the typical lists plus this
+// count, as in a small dense region.
+constexpr float kMinOrdinaryLogOdds = 0;
+constexpr double kUnusualProbeFactor = 2;
+constexpr double kUnusualExtraListCount = 3;
 
-// Calibration says little about a search that is not ordinary, so its margin
-// is at least the first constant, and the second above the calibrated one.
-constexpr float kUnusualMargin = 2.25;
-constexpr float kUnusualExtraMargin = 2;
-
-// Calibration measures one k without a filter, so other searches get further
-// margins.
-constexpr float kFilterMargin = 1.25;
-constexpr float kMarginPerDoublingOfK = 0.22;
-constexpr float kMaxMarginOfK = 1;
-
-// Calibration sees few queries that need several times the mean lists, such as
-// those of a small dense region. Between these multiples of the mean, the
-// calibrated margin rises to at least kRareMargin.
-constexpr double kMaxCommonProbeFactor = 2;
-constexpr double kMinRareProbeFactor = 3;
-constexpr float kRareMargin = 1;
+// Long rows in skipped lists may take this part of the permitted miss. A round
+// for them leaves half of that.
+constexpr double kLongRowMissShare = 0.5;
 
 // The ranking is deepened while the lists that it omits take more than this
 // part of the allowed share, since worse lists would have to make up for them.
@@ -67,77 +54,11 @@ constexpr size_t kMaxGrowthFactor = 16;
 
 constexpr uint32_t kMinSampleSize = 32;
 
-// A query is short below this multiple of the row norm of its nearest list.
-// journal/bug-short-queries-miss-recall.md has the measurements.
-constexpr double kShortQueryNormRatio = 0.5;
-
-// Returns about 2^`exponent`, with equal bits on every machine. The exponent
-// is clamped to [-100, 100].
-float ComputePowerOfTwo(float exponent) {
-  const float biased = std::clamp(exponent, -100.0F, 100.0F) + 127;
-  const auto whole = static_cast<int32_t>(biased);
-  const float fraction = biased - static_cast<float>(whole);
-  return std::bit_cast<float>(whole << 23) *
-         (1 + (fraction * (0.6565F + (0.3435F * fraction))));
-}
-
-// Returns about log2(`value` / `base`), with equal bits on every machine: the
-// bits of a float are nearly linear in its logarithm.
-float CountDoublings(double base, double value) {
-  return static_cast<float>(std::bit_cast<int32_t>(static_cast<float>(value)) -
-                            std::bit_cast<int32_t>(static_cast<float>(base))) *
-         0x1p-23F;
-}
-
-// Returns the calibrated margin for hits among the nearest `row_count` rows.
-float InterpolateCalibratedMargin(const ProbeGoal& goal, double row_count) {
-  const std::span<const float> margins = goal.replayed_margins;
-  if (margins.size() != kReplayedKs.size()) return goal.calibrated_margin;
-  size_t upper = 1;
-  while (upper + 1 < margins.size() && kReplayedKs[upper] < row_count) ++upper;
-  const float weight = std::min(
-      1.0F, CountDoublings(kReplayedKs[upper - 1], row_count) /
-                CountDoublings(kReplayedKs[upper - 1], kReplayedKs[upper]));
-  const float first = std::max(goal.calibrated_margin, margins[upper - 1]);
-  const float second = std::max(goal.calibrated_margin, margins[upper]);
-  // The required margin can change abruptly, so the greater one prevails.
-  const float distance = first > second ? weight : 1 - weight;
-  // It peaks where k exceeds a cluster's rows, which may be between the two.
-  const bool may_peak =
-      row_count > kCalibrationK && std::max(first, second) > kMaxReliableMargin;
-  return std::max(first, second) + (may_peak ? 4 * weight * (1 - weight) : 0) -
-         (distance * distance * distance * std::abs(first - second));
-}
-
-// Returns the greatest calibrated margin from k to `spanned_row_count` rows. If
-// a filter correlates with the query, the hits lie among fewer rows than its
-// selectivity implies.
-float GetMaxCalibratedMargin(const ProbeGoal& goal, double spanned_row_count) {
-  float margin = std::max(InterpolateCalibratedMargin(goal, goal.k),
-                          InterpolateCalibratedMargin(goal, spanned_row_count));
-  for (const uint32_t k : kReplayedKs) {
-    if (k > goal.k && k < spanned_row_count) {
-      margin = std::max(margin, InterpolateCalibratedMargin(goal, k));
-    }
-  }
-  return margin;
-}
-
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
 double GetProbeFactor(const ProbeGoal& goal) {
   return std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
-                             double{kCalibrationK}));
-}
-
-float GetRequestMargin(const ProbeGoal& goal, Metric metric) {
-  const float difference = CountDoublings(kCalibrationK, goal.k);
-  const float doubling_count = std::abs(difference);
-  // Under kDot, the first hits are long rows, which can be in any list.
-  const float k_factor = metric == Metric::kDot && difference < 0 ? 2 : 1;
-  return std::max(goal.has_filter ? kFilterMargin : 0,
-                  k_factor * std::min(kMarginPerDoublingOfK * doubling_count,
-                                      kMaxMarginOfK));
+                             double{kTypicalK}));
 }
 
 // Returns the part of the allowed share that an estimate for `list_count` lists
@@ -159,25 +80,11 @@ std::optional<ScanEvidence> SummarizeCandidates(
                       .last_key = candidates[k - 1].key};
 }
 
-// Under kL2, the hits of a short query can be the shortest rows of many lists.
-// A list's summary does not show them, and calibration sees few such queries.
-bool IsShortQuery(const ListRanking& ranking,
-                  const ListStatistics& statistics) {
-  if (statistics.metric != Metric::kL2) return false;
-  const double radius = statistics.HasSummaries()
-                            ? statistics.GetSummary(ranking.list_ids[0]).radius
-                            : 0;
-  const double centroid_norm = ranking.first_centroid_norm;
-  const double row_norm =
-      std::sqrt((centroid_norm * centroid_norm) + (radius * radius));
-  return ranking.query_norm < kShortQueryNormRatio * row_norm;
-}
-
 // Per entry of HitFeatures.
 struct HitEstimate {
   std::vector<float> scores;
   std::vector<float> shares;  // Their sum is 1.
-  float ordinary_probability = 0;
+  float ordinary_log_odds = 0;
   size_t home_rank = 0;
 };
 
@@ -186,9 +93,8 @@ HitEstimate EstimateHits(HitFeatures features) {
       .scores = std::vector<float>(features.blocks.size() * kFloatLaneCount),
       .shares = std::move(features.row_counts),
       .home_rank = features.home_rank};
-  const float log_odds = GetFittedHitNetwork().ScoreLists(
+  estimate.ordinary_log_odds = GetFittedHitNetwork().ScoreLists(
       features.query, features.blocks, estimate.scores);
-  estimate.ordinary_probability = 1 / (1 + ComputePowerOfTwo(-log_odds));
   estimate.scores.resize(estimate.shares.size());
   const float max_score = std::ranges::max(estimate.scores);
   double sum = 0;
@@ -230,33 +136,80 @@ class ProbeRule {
       list_count_ = std::max(list_count_, models[model].list_count);
       row_count_ += models[model].row_count;
     }
-    calibrated_margin_ = GetMaxCalibratedMargin(goal, CountSpannedRows());
   }
 
-  ProbeDecision Decide() const {
-    if (scanned_list_count_ == list_count_) return {};
-    if (!IsFirstRound() && !progress_.evidence.has_value()) return Widen();
+  ProbeDecision Decide() {
+    QueryType type = progress_.query_type;
+    if (scanned_list_count_ == list_count_) return {.query_type = type};
+    if (IsFirstRound() || progress_.evidence.has_value()) {
+      for (size_t model = 0; model < models_.size(); ++model) {
+        estimates_.push_back(
+            EstimateModelHits(model, GetModelK(model), progress_.evidence));
+      }
+    }
+    if (type == QueryType::kOrdinary && IsClassifiedAsUnusual()) {
+      type = QueryType::kUnusual;
+    }
+    ProbeDecision decision = DecideForType(type);
+    if (type == QueryType::kOrdinary && NeedsUnusuallyManyLists(decision)) {
+      decision = DecideForType(QueryType::kUnusual);
+    }
+    return decision;
+  }
+
+ private:
+  bool IsClassifiedAsUnusual() const {
+    return std::ranges::any_of(estimates_, [](const HitEstimate& estimate) {
+      return estimate.ordinary_log_odds < kMinOrdinaryLogOdds;
+    });
+  }
+
+  bool NeedsUnusuallyManyLists(const ProbeDecision& decision) const {
+    return IsFirstRound() && goal_.typical_probe_count > 0 &&
+           static_cast<double>(decision.ranks.size()) >=
+               kUnusualExtraListCount +
+                   (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
+                    static_cast<double>(goal_.typical_probe_count));
+  }
+
+  ProbeDecision DecideForType(QueryType type) {
+    effort_ = GetEffort(goal_.levels.GetLevel(goal_.GetClass(type),
+                                              FindBucket(CountSpannedRows()),
+                                              goal_.may_lack_rows));
+    ProbeDecision decision = SelectLists();
+    decision.query_type = type;
+    return decision;
+  }
+
+  ProbeDecision SelectLists() const {
+    using enum ProbeDecision::Action;
+    if (effort_.is_exact) return {.action = kScanAllExactly};
+    if (effort_.min_list_exponent == 1) return {.action = kScanAll};
+    if (estimates_.empty()) return Widen();
     if (depth_ < GetMinListCount()) return RankDeeper();
+    if (IsCentral() && scanned_list_count_ < GetMinListCount()) {
+      return ScanLists(std::vector(GetMinListCount(), true));
+    }
     std::vector<bool> is_selected(depth_);
     for (size_t model = 0; model < models_.size(); ++model) {
-      const HitEstimate estimate =
-          EstimateModelHits(model, GetModelK(model), progress_.evidence);
-      const double miss_share = SumUnscannedShares(estimate);
-      const double allowed_share =
-          GetAllowedEstimate(estimate, scanned_list_count_);
+      if (!SelectListsOfLongRows(model, is_selected)) return RankDeeper();
+      const HitEstimate& estimate = estimates_[model];
+      const double miss_share = SumUnscannedShares(estimate.shares);
       const bool is_estimate_allowed =
-          scanned_list_count_ >= GetMinListCount() &&
-          miss_share <= GetTolerance(estimate) *
-                            GetConfidence(scanned_list_count_) * allowed_share;
+          IsCentral() ||
+          (scanned_list_count_ >= GetMinListCount() &&
+           miss_share <= effort_.miss_tolerance * GetAllowedEstimate() *
+                             GetConfidence(scanned_list_count_));
       if (is_estimate_allowed && !DoHitsNeedMoreLists(model, estimate))
         continue;
-      if (HasFewMatches()) return {.action = ProbeDecision::Action::kScanAll};
+      if (HasFewMatches()) return {.action = kScanAll};
       if (is_estimate_allowed) {
         if (depth_ < std::min(2 * scanned_list_count_, list_count_)) {
           return RankDeeper();
         }
         DoubleLists(estimate, is_selected);
-      } else if (estimate.shares.back() > kMaxRemainderShare * allowed_share) {
+      } else if (estimate.shares.back() >
+                 kMaxRemainderShare * GetAllowedEstimate()) {
         return RankDeeper();
       } else {
         SelectDensestLists(estimate, miss_share, is_selected);
@@ -265,7 +218,8 @@ class ProbeRule {
     return ScanLists(is_selected);
   }
 
- private:
+  bool IsCentral() const { return progress_.query_type == QueryType::kCentral; }
+
   bool IsFirstRound() const { return scanned_list_count_ == 0; }
 
   bool IsScanned(size_t rank) const {
@@ -282,16 +236,13 @@ class ProbeRule {
 
   // Returns at least 1.
   size_t GetMinListCount() const {
-    if (calibrated_margin_ <= kMaxReliableMargin) return 1;
-    if (calibrated_margin_ >= kExhaustiveMargin) return list_count_;
-    const float exponent = CountDoublings(1, static_cast<double>(list_count_)) *
-                           (calibrated_margin_ - kMaxReliableMargin) /
-                           (kExhaustiveMargin - kMaxReliableMargin);
+    const float list_exponent =
+        IsCentral() ? effort_.central_list_exponent : effort_.min_list_exponent;
+    const float exponent =
+        list_exponent * ComputeBinaryLogarithm(static_cast<float>(list_count_));
     return std::min(static_cast<size_t>(ComputePowerOfTwo(exponent)),
                     list_count_);
   }
-
-  bool MayLackRows() const { return goal_.has_filter || goal_.may_lack_rows; }
 
   HitEstimate EstimateModelHits(size_t model, uint32_t k,
                                 std::optional<ScanEvidence> evidence) const {
@@ -303,6 +254,16 @@ class ProbeRule {
         ComputeHitFeatures(rankings_[model], models_[model], k, evidence));
   }
 
+  // Returns no share without long rows or `evidence`.
+  std::vector<float> EstimateModelLongRows(
+      size_t model, uint32_t k,
+      const std::optional<ScanEvidence>& evidence) const {
+    const ListStatistics& statistics = models_[model];
+    if (statistics.long_rows == nullptr || !evidence.has_value()) return {};
+    return EstimateLongRowShares(*statistics.long_rows, rankings_[model],
+                                 statistics.list_count, k, evidence->last_key);
+  }
+
   // Returns the sampled hits in `list_count` lists from `first_list_id` on.
   uint32_t CountHits(size_t model, ListId first_list_id,
                      size_t list_count) const {
@@ -312,27 +273,8 @@ class ProbeRule {
            std::ranges::lower_bound(indexes, first);
   }
 
-  // Returns whether the latest round has at least doubled the lists, and has
-  // changed little of the sample.
-  bool HasSampleConverged() const {
-    std::vector<double> new_keys;
-    std::ranges::set_difference(progress_.sample_keys,
-                                progress_.previous_sample_keys,
-                                std::back_inserter(new_keys));
-    return scanned_list_count_ >= 2 * progress_.previous_list_count &&
-           static_cast<double>(new_keys.size()) <=
-               goal_.allowed_miss_share *
-                   static_cast<double>(progress_.sample_keys.size());
-  }
-
   // `estimate` is the model's for its part of k.
   bool DoHitsNeedMoreLists(size_t model, const HitEstimate& estimate) const {
-    // Workers of older releases do not report the lists of their rows.
-    if (MayLackRows() &&
-        std::ranges::binary_search(progress_.sample_list_indexes,
-                                   Candidate::kUnknownList)) {
-      return !HasSampleConverged();
-    }
     const ListStatistics& statistics = models_[model];
     const uint32_t hit_count = CountHits(model, 0, statistics.list_count);
     if (hit_count == 0) return false;
@@ -343,17 +285,19 @@ class ProbeRule {
     const std::span list_ids(rankings_[model].list_ids);
     const CheckContext context{
         .hit_count = progress_.sample_list_indexes.size(),
-        .allowed_miss_share = goal_.allowed_miss_share,
-        .may_lack_rows = MayLackRows() || goal_.has_incomplete_row_history,
-        .has_emptied_list = std::ranges::any_of(
-            list_ids.first(std::min(list_ids.size(), kLocalListCount)),
-            [&](ListId list_id) { return statistics.IsNearlyEmpty(list_id); }),
-        .has_unreliable_row_counts = MayLackRows(),
-        .is_short_query = IsShortQuery(rankings_[model], statistics)};
+        .permitted_miss = goal_.permitted_miss,
+        .may_lack_rows = goal_.has_filter || goal_.may_lack_rows};
+    // A list that is scanned for its long rows says nothing about the others.
+    const std::vector<float> long_row_shares =
+        EstimateModelLongRows(model, hit_count, progress_.sample_evidence);
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
       std::vector<ScannedList> lists;
       for (const uint32_t rank : ranks) {
-        if (!IsScanned(rank)) continue;
+        if (!IsScanned(rank) ||
+            (!long_row_shares.empty() &&
+             long_row_shares[rank] > sample_estimate.shares[rank])) {
+          continue;
+        }
         lists.push_back({statistics.EstimateRowCount(list_ids[rank]),
                          sample_estimate.shares[rank],
                          CountHits(model, list_ids[rank], 1)});
@@ -385,51 +329,42 @@ class ProbeRule {
              std::max<size_t>(progress_.sample_list_indexes.size(), 1)});
   }
 
-  double SumUnscannedShares(const HitEstimate& estimate) const {
-    double sum = estimate.shares.back();
-    for (size_t rank = 0; rank + 1 < estimate.shares.size(); ++rank) {
-      if (!IsScanned(rank)) sum += estimate.shares[rank];
+  // `shares` has an element per ranked list, and then one for all others.
+  double SumUnscannedShares(std::span<const float> shares) const {
+    double sum = shares.back();
+    for (size_t rank = 0; rank + 1 < shares.size(); ++rank) {
+      if (!IsScanned(rank)) sum += shares[rank];
     }
     return sum;
   }
 
-  // Returns from 0 to 1 how rarely calibration has seen a search of
-  // `list_count` lists.
-  float GetRarity(size_t list_count) const {
-    if (goal_.calibrated_probe_count == 0) return 0;
-    const double factor = static_cast<double>(list_count) /
-                          static_cast<double>(goal_.calibrated_probe_count) /
-                          std::max(1.0, GetProbeFactor(goal_));
-    return static_cast<float>(
-        std::clamp((factor - kMaxCommonProbeFactor) /
-                       (kMinRareProbeFactor - kMaxCommonProbeFactor),
-                   0.0, 1.0));
+  // Returns the estimated share of the hits that the search may skip.
+  double GetAllowedEstimate() const {
+    return goal_.permitted_miss * effort_.miss_scale;
   }
 
-  // Returns the estimated share that a search of `list_count` lists may skip.
-  double GetAllowedEstimate(const HitEstimate& estimate,
-                            size_t list_count) const {
-    const float calibrated = models_[0].metric == Metric::kDot
-                                 ? std::max(calibrated_margin_, kMinDotMargin)
-                                 : calibrated_margin_;
-    const float ordinary =
-        calibrated + GetRequestMargin(goal_, models_[0].metric) +
-        (GetRarity(list_count) * std::max(0.0F, kRareMargin - calibrated));
-    const float unusual =
-        std::max(kUnusualMargin, calibrated + kUnusualExtraMargin);
-    const float margin =
-        unusual + (estimate.ordinary_probability * (ordinary - unusual));
-    return goal_.allowed_miss_share * ComputePowerOfTwo(-margin);
-  }
-
-  double GetTolerance(const HitEstimate& estimate) const {
-    if (goal_.has_filter || models_[0].metric == Metric::kDot) {
-      return kMissTolerance;
+  // Selects the lists whose long rows are most probably hits. Returns false if
+  // the ranking omits some of those.
+  bool SelectListsOfLongRows(size_t model,
+                             std::vector<bool>& is_selected) const {
+    const std::vector<float> shares =
+        EstimateModelLongRows(model, goal_.k, progress_.evidence);
+    if (shares.empty()) return true;
+    const double allowed_share = kLongRowMissShare * goal_.permitted_miss;
+    double miss_share = SumUnscannedShares(shares);
+    if (miss_share <= allowed_share) return true;
+    if (shares.back() > kMaxRemainderShare * allowed_share / 2) return false;
+    std::vector<Candidate> lists;  // Each ID is a rank.
+    for (uint32_t rank = 0; rank + 1 < shares.size(); ++rank) {
+      if (!IsScanned(rank)) lists.push_back({.key = -shares[rank], .id = rank});
     }
-    const double weight =
-        estimate.ordinary_probability * estimate.ordinary_probability;
-    return kMissTolerance +
-           (weight * (kOrdinaryMissTolerance - kMissTolerance));
+    SortByKey(lists);
+    for (const Candidate& list : lists) {
+      if (miss_share <= allowed_share / 2) break;
+      is_selected[list.id] = true;
+      miss_share -= shares[list.id];
+    }
+    return true;
   }
 
   // Returns whether all matches of the filter cost less than ranking further.
@@ -483,8 +418,7 @@ class ProbeRule {
     for (; count < lists.size(); ++count) {
       const size_t total_count = scanned_list_count_ + count;
       if (total_count >= min_list_count &&
-          miss_share <= GetAllowedEstimate(estimate, total_count) *
-                            GetConfidence(total_count)) {
+          miss_share <= GetAllowedEstimate() * GetConfidence(total_count)) {
         break;
       }
       if (miss_share > 1 - kCoreShare) ++core_count;
@@ -509,15 +443,15 @@ class ProbeRule {
   // The greatest among the models.
   size_t depth_ = 0;
   size_t list_count_ = 0;
-  uint64_t row_count_ = 0;       // Of all models.
-  float calibrated_margin_ = 0;  // For this k and selectivity.
+  uint64_t row_count_ = 0;  // Of all models.
+  // Per model. Empty if a round has yielded fewer than k rows.
+  std::vector<HitEstimate> estimates_;
+  Effort effort_;
 };
 
 }  // namespace
 
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
-  previous_sample_keys = sample_keys;
-  previous_list_count = std::ranges::count(is_scanned, true);
   is_scanned.resize(std::max<size_t>(is_scanned.size(), ranks.back() + 1));
   for (const uint32_t rank : ranks) is_scanned[rank] = true;
 }
@@ -527,15 +461,12 @@ void ProbeProgress::RecordCandidates(std::span<const Candidate> candidates,
   evidence = SummarizeCandidates(candidates, k);
   sample_evidence.reset();
   sample_list_indexes.clear();
-  sample_keys.clear();
   if (!evidence.has_value()) return;
   const std::span sample =
       candidates.first(std::min<size_t>(candidates.size(), GetSampleSize(k)));
   sample_evidence = SummarizeCandidates(sample, sample.size());
   sample_list_indexes.reserve(sample.size());
-  sample_keys.reserve(sample.size());
   for (const Candidate& row : sample) {
-    sample_keys.push_back(row.key);
     sample_list_indexes.push_back(row.list_index);
   }
   std::ranges::sort(sample_list_indexes);

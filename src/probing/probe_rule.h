@@ -4,7 +4,6 @@
 
 #pragma once
 
-#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -12,6 +11,7 @@
 #include <vector>
 
 #include "kernels/top_k.h"
+#include "probing/effort.h"
 #include "probing/hit_features.h"
 #include "probing/list_ranking.h"
 #include "probing/list_statistics.h"
@@ -27,41 +27,18 @@ inline constexpr uint64_t kMaxExhaustiveRowCount = 2000;
 // The features read up to this many lists.
 inline constexpr size_t kMinRankingDepth = 32;
 
-inline constexpr uint32_t kCalibrationK = 50;
-
-// Calibration also fits a margin for each of these values of k.
-inline constexpr std::array<uint32_t, 12> kReplayedKs = {
-    1, 3, 10, 22, kCalibrationK, 100, 200, 450, 1000, 2200, 4700, 10000};
-
-// Values of ProbeGoal::calibrated_margin.
-inline constexpr float kMinCalibratedMargin = -2;
-// Under kDot, unusual queries are harder to tell from ordinary ones.
-inline constexpr float kMinDotMargin = 0.5;
-inline constexpr float kUncalibratedMargin = 1.5;
-inline constexpr float kMaxCalibratedMargin = 6;
-// A margin above the first shows that the estimate is unreliable. So it also
-// sets a least number of lists, which is all of them at the second.
-inline constexpr float kMaxReliableMargin = 3.5;
-inline constexpr float kExhaustiveMargin = 14;
-
 struct ProbeGoal {
+  SearchClass GetClass(QueryType type) const {
+    return {FindBucket(k), has_filter, type};
+  }
+
   uint32_t k = 1;
   bool has_filter = false;
-  // The share of the top k that may lie in lists that are skipped.
-  double allowed_miss_share = 0;
-  // For an ordinary search, the true share is 2 to this power times the
-  // estimate.
-  float calibrated_margin = kUncalibratedMargin;
   // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
-  // Whether `may_lack_rows` may be wrongly false. The hits are then checked as
-  // if it were true, but hits without a list do not double the lists: that
-  // would double the load of every collection during a rolling upgrade.
-  bool has_incomplete_row_history = false;
-  // Empty, or for each of kReplayedKs a lower limit of `calibrated_margin`.
-  std::span<const float> replayed_margins;
-  // The mean lists of calibration's top-50 searches, or 0 if it is unknown.
-  size_t calibrated_probe_count = 0;
+  double permitted_miss = 0;  // 1 - target recall.
+  EffortLevels levels;
+  size_t typical_probe_count = 0;  // 0 if it is unknown.
 };
 
 // Returns how many of the lowest candidates the rule reads. With fewer, the
@@ -86,18 +63,16 @@ struct ProbeProgress {
   // the Candidate::list_index of each, ascending.
   std::optional<ScanEvidence> sample_evidence;
   std::vector<uint32_t> sample_list_indexes;
-  std::vector<double> sample_keys;  // Ascending.
-  // The sample and the number of scanned lists before the latest round.
-  std::vector<double> previous_sample_keys;
-  size_t previous_list_count = 0;
+  QueryType query_type = QueryType::kOrdinary;  // That of the last decision.
 };
 
 struct ProbeDecision {
   enum class Action : uint8_t {
     kFinish,
-    kScan,        // Scan `ranks`, then decide again.
-    kScanAll,     // Scan all other lists, in any order, and finish.
-    kRankDeeper,  // Rank `depth` lists, then decide again.
+    kScan,            // Scan `ranks`, then decide again.
+    kScanAll,         // Scan all other lists, in any order, and finish.
+    kScanAllExactly,  // Likewise for all lists, without the codes.
+    kRankDeeper,      // Rank `depth` lists, then decide again.
   };
 
   friend bool operator==(const ProbeDecision&, const ProbeDecision&) = default;
@@ -105,6 +80,7 @@ struct ProbeDecision {
   Action action = Action::kFinish;
   std::vector<uint32_t> ranks;  // Ascending, not empty and not yet scanned.
   size_t depth = 0;
+  QueryType query_type = QueryType::kOrdinary;
 };
 
 // Returns the share of the scanned lists' rows that match the filter. Requires

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 #include <random>
 
 #include "kernels/instruction_set.h"
+#include "probing/long_rows.h"
 
 namespace sivf {
 namespace {
@@ -14,7 +16,15 @@ namespace {
 using Action = ProbeDecision::Action;
 constexpr size_t kDimension = 12;
 constexpr size_t kListCount = 512;
-constexpr ProbeGoal kGoal{.k = 50, .allowed_miss_share = 0.05};
+
+constexpr ProbeGoal MakeGoal(uint32_t k, EffortLevel level = 14,
+                             double permitted_miss = 0.05) {
+  return {.k = k,
+          .permitted_miss = permitted_miss,
+          .levels = {.trial_level = level, .assumes_audits = true}};
+}
+
+constexpr ProbeGoal kGoal = MakeGoal(50);
 
 std::vector<float> GenerateVectors(size_t count, uint64_t seed, float scale) {
   std::mt19937_64 random(seed);
@@ -45,7 +55,10 @@ struct TestLists {
                        const ProbeProgress& progress = {},
                        size_t depth = kListCount) const {
     const ListRanking ranking = Rank(depth);
-    return DecideProbes({&ranking, 1}, {&statistics, 1}, goal, progress);
+    ProbeDecision decision =
+        DecideProbes({&ranking, 1}, {&statistics, 1}, goal, progress);
+    decision.query_type = QueryType::kOrdinary;  // For comparisons.
+    return decision;
   }
 
   std::shared_ptr<const RoutingModel> model;
@@ -62,16 +75,15 @@ ProbeProgress MakeProgress(size_t list_count, std::optional<double> last_key,
   return progress;
 }
 
-TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrMargin) {
+TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrLevel) {
   const TestLists lists;
   const size_t count = lists.Decide(kGoal).ranks.size();
   EXPECT_THAT(count,
               testing::AllOf(testing::Gt(4), testing::Lt(kListCount / 4)));
+  ProbeGoal filtered = kGoal;
+  filtered.has_filter = true;
   for (const ProbeGoal& goal :
-       {ProbeGoal{.k = 5000, .allowed_miss_share = 0.05},
-        {.k = 50, .has_filter = true, .allowed_miss_share = 0.05},
-        {.k = 50, .allowed_miss_share = 0.01},
-        {.k = 50, .allowed_miss_share = 0.05, .calibrated_margin = 4}}) {
+       {MakeGoal(5000), filtered, MakeGoal(50, 14, 0.01), MakeGoal(50, 24)}) {
     EXPECT_GT(lists.Decide(goal).ranks.size(), count);
   }
 }
@@ -108,9 +120,8 @@ TEST(ProbeRuleTest, WidensUntilKRowsAreFound) {
 }
 
 TEST(ProbeRuleTest, RanksDeeperIfTheOmittedListsMatter) {
-  EXPECT_EQ(
-      TestLists().Decide({.k = 10'000, .allowed_miss_share = 0.01}, {}, 32),
-      (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
+  EXPECT_EQ(TestLists().Decide(MakeGoal(10'000, 14, 0.01), {}, 32),
+            (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
 }
 
 TEST(ProbeRuleTest, IgnoresTheNormOfADotQuery) {
@@ -129,16 +140,14 @@ TEST(ProbeRuleTest, ScansTheRanksThatAnyModelNeeds) {
   const std::vector<ListStatistics> models = {first.statistics,
                                               second.statistics};
   // Each model gets half of this k.
-  const auto ranks =
-      DecideProbes(rankings, models, {.k = 100, .allowed_miss_share = 0.05}, {})
-          .ranks;
+  const auto ranks = DecideProbes(rankings, models, MakeGoal(100), {}).ranks;
   EXPECT_THAT(ranks, testing::IsSupersetOf(first.Decide(kGoal).ranks));
   EXPECT_THAT(ranks, testing::IsSupersetOf(second.Decide(kGoal).ranks));
 }
 
 TEST(ProbeRuleTest, GivesAllOfKToASmallModelThatHoldsAllHits) {
   const TestLists lists;
-  constexpr ProbeGoal kLargeGoal{.k = 500, .allowed_miss_share = 0.05};
+  constexpr ProbeGoal kLargeGoal = MakeGoal(500);
   const ListRanking ranking = lists.Rank(kListCount);
   std::vector<Candidate> hits(
       kLargeGoal.k,
@@ -156,65 +165,85 @@ TEST(ProbeRuleTest, GivesAllOfKToASmallModelThatHoldsAllHits) {
       lists.statistics,
       {.row_count = 1'000'000'000, .first_list_index = kListCount}};
 
-  EXPECT_EQ(DecideProbes(rankings, models, kLargeGoal, progress),
-            lists.Decide(kLargeGoal, progress));
+  EXPECT_EQ(DecideProbes(rankings, models, kLargeGoal, progress).ranks,
+            lists.Decide(kLargeGoal, progress).ranks);
 }
 
-TEST(ProbeRuleTest, AppliesAReplayedMarginOnlyNearItsK) {
+TEST(ProbeRuleTest, HighestLevelsScanAllListsAndThenExactly) {
   const TestLists lists;
-  std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
-  std::fill(margins.end() - 2, margins.end(), kExhaustiveMargin);
-  ProbeGoal goal = kGoal;
-  goal.replayed_margins = margins;
-  EXPECT_EQ(lists.Decide(goal), lists.Decide(kGoal));
-
-  // The hits of this filter lie among the nearest 5,000 rows.
-  const ProbeProgress progress = MakeProgress(
-      16, 0.5 * lists.Rank(kListCount).distances[0], /*match_count=*/160);
-  goal.has_filter = true;
-  EXPECT_THAT(lists.Decide(goal, progress).ranks, testing::SizeIs(240));
+  EXPECT_EQ(lists.Decide(MakeGoal(50, kAllListsLevel)).action,
+            Action::kScanAll);
+  EXPECT_EQ(lists.Decide(MakeGoal(50, kExactLevel)).action,
+            Action::kScanAllExactly);
 }
 
-TEST(ProbeRuleTest, FilterKeepsTheMarginsBetweenKAndTheSpannedRows) {
+TEST(ProbeRuleTest, FilterTakesTheLevelsFromKToTheSpannedRows) {
   const TestLists lists;
+  // The hits of this filter lie among the nearest 100 rows.
   const ProbeProgress progress = MakeProgress(
       16, 0.5 * lists.Rank(kListCount).distances[0], /*match_count=*/160);
-  for (const size_t k_index : {0, 2}) {
-    std::vector<float> margins(kReplayedKs.size(), kMinCalibratedMargin);
-    margins[k_index] = kExhaustiveMargin;
+  for (size_t bucket = 0; bucket < kBucketKs.size(); ++bucket) {
+    std::vector<EffortLevel> levels(kBucketKs.size(), 1);
+    levels[bucket] = kAllListsLevel;
     const ProbeGoal goal{.k = 1,
                          .has_filter = true,
-                         .allowed_miss_share = 0.05,
-                         .replayed_margins = margins};
-    EXPECT_THAT(lists.Decide(goal, progress).ranks, testing::SizeIs(240));
+                         .permitted_miss = 0.05,
+                         .levels = {.stored_row_levels = levels}};
+    EXPECT_EQ(lists.Decide(goal, progress).action == Action::kScanAll,
+              kBucketKs[bucket] <= 100)
+        << "bucket=" << bucket;
   }
 }
 
-TEST(ProbeRuleTest, DistrustsALowMarginIfAQueryNeedsFarMoreListsThanTheMean) {
+TEST(ProbeRuleTest, QueryThatNeedsFarMoreListsThanTheMeanIsUnusual) {
   const TestLists lists;
-  ProbeGoal goal = kGoal;
-  goal.calibrated_margin = -1;
-  const size_t count = lists.Decide(goal).ranks.size();
-  goal.calibrated_probe_count = count;
-  EXPECT_EQ(lists.Decide(goal).ranks.size(), count);
-  goal.calibrated_probe_count = count / 3;
-  EXPECT_GT(lists.Decide(goal).ranks.size(), count);
+  const ListRanking ranking = lists.Rank(kListCount);
+  const auto decide = [&](size_t typical_probe_count) {
+    return DecideProbes({&ranking, 1}, {&lists.statistics, 1},
+                        {.k = 50,
+                         .permitted_miss = 0.05,
+                         .levels = {.trial_level = 4},
+                         .typical_probe_count = typical_probe_count},
+                        {});
+  };
+  const size_t count = decide(0).ranks.size();
+  EXPECT_EQ(decide(count).query_type, QueryType::kOrdinary);
+  EXPECT_EQ(decide(count / 4).query_type, QueryType::kUnusual);
+  EXPECT_GT(decide(count / 4).ranks.size(), count);
 }
 
-TEST(ProbeRuleTest, DoublesUntilTheSampleConvergesIfItsListsAreUnknown) {
-  const TestLists lists;
-  ProbeGoal goal = kGoal;
-  goal.may_lack_rows = true;
-  const std::vector<Candidate> hits(
-      goal.k, {.key = 0.5 * lists.Rank(kListCount).distances[0]});
-  ProbeProgress progress;
-  for (const Action expected :
-       {Action::kScan, Action::kScan, Action::kFinish}) {
-    const ProbeDecision decision = lists.Decide(goal, progress);
-    ASSERT_EQ(decision.action, expected);
-    if (!decision.ranks.empty()) progress.MarkScanned(decision.ranks);
-    progress.RecordCandidates(hits, goal.k);
-  }
+TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
+  const std::vector<uint32_t> ranks =
+      TestLists()
+          .Decide(MakeGoal(50, kAllListsLevel / 2),
+                  {.query_type = QueryType::kCentral})
+          .ranks;
+  std::vector<uint32_t> expected(22);  // The square root of kListCount.
+  std::iota(expected.begin(), expected.end(), 0);
+  EXPECT_EQ(ranks, expected);
+}
+
+TEST(ProbeRuleTest, ScansAFarListIfItsLongestRowMayBeAHit) {
+  constexpr uint32_t kFarRank = 150;
+  TestLists lists(Metric::kDot);
+  const ListRanking ranking = lists.Rank(kListCount);
+  const ProbeProgress progress = MakeProgress(64, 1.5 * ranking.distances[0]);
+  const auto decide = [&](float norm_factor, size_t depth) {
+    const ListId list_id = ranking.list_ids[kFarRank];
+    const std::span centroid = lists.model->GetCentroids().GetRow(list_id);
+    std::vector<float> row(centroid.begin(), centroid.end());
+    for (float& value : row) value *= norm_factor;
+    const LongRowSummary summary = MergeLongRows(std::vector{
+        MeasureLongRows(*lists.model, {row, kDimension}, {&list_id, 1})});
+    lists.statistics.long_rows = &summary;
+    const ProbeDecision decision = lists.Decide(MakeGoal(10), progress, depth);
+    lists.statistics.long_rows = nullptr;
+    return decision;
+  };
+  EXPECT_EQ(decide(1.1F, kListCount).action, Action::kFinish);
+  EXPECT_EQ(decide(100, kListCount),
+            (ProbeDecision{Action::kScan, {kFarRank}}));
+  EXPECT_EQ(decide(100, 100).action, Action::kRankDeeper);
 }
 
 TEST(ProbeRuleTest, LargeListOfDeletedRowsHidesNoLateHits) {
@@ -237,30 +266,6 @@ TEST(ProbeRuleTest, LargeListOfDeletedRowsHidesNoLateHits) {
   EXPECT_EQ(lists.Decide(goal, progress).action, Action::kFinish);
   goal.may_lack_rows = true;
   EXPECT_EQ(lists.Decide(goal, progress).action, Action::kScan);
-}
-
-TEST(ProbeRuleTest, ScansMoreListsIfAShortQueryHasHitsInTheLastList) {
-  constexpr size_t kScannedListCount = 64;
-  TestLists lists;
-  for (float& value : lists.query) value *= 0.25F;
-  ListRanking ranking = lists.Rank(kListCount);
-  const auto decide_action = [&](size_t late_hit_count) {
-    std::vector<Candidate> hits(kGoal.k, {.key = 0.1 * ranking.distances[0],
-                                          .list_index = ranking.list_ids[0]});
-    for (Candidate& hit : std::span(hits).last(late_hit_count)) {
-      hit.list_index = ranking.list_ids[kScannedListCount - 1];
-    }
-    ProbeProgress progress{std::vector(kScannedListCount, true)};
-    progress.RecordCandidates(hits, kGoal.k);
-    return DecideProbes({&ranking, 1}, {&lists.statistics, 1}, kGoal, progress)
-        .action;
-  };
-  EXPECT_EQ(decide_action(/*late_hit_count=*/15), Action::kScan);
-  EXPECT_EQ(decide_action(/*late_hit_count=*/0), Action::kFinish);
-
-  // Calibration allows for the same hits if the query has the rows' norm.
-  ranking.query_norm *= 4;
-  EXPECT_EQ(decide_action(/*late_hit_count=*/15), Action::kFinish);
 }
 
 class ProbeRuleMetricTest : public testing::TestWithParam<Metric> {};

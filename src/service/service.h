@@ -62,9 +62,10 @@ struct SearchOptions {
   // Runs on the low-priority threads of all nodes, and is no lasting load.
   bool is_background = false;
   // For measurements of recall: the most rows that any query holds out, and a
-  // replacement for the calibrated margin and the miss factor.
+  // replacement for the snapshot's effort levels.
   uint32_t max_held_out_count = 0;
-  std::optional<float> trial_margin;
+  std::optional<uint32_t> trial_level;
+  uint32_t typical_probe_count = 0;  // Unless 0, replaces the calibrated one.
   // A serialized proto::Filter, or empty. The service sets it from the
   // request's `filter`.
   std::string compiled_filter;
@@ -98,6 +99,7 @@ struct SearchStats {
   uint32_t worker_count = 0;
   uint64_t scanned_row_count = 0;
   uint64_t tail_row_count = 0;
+  bool is_recall_unaudited = false;
 };
 
 struct SearchResult {
@@ -107,8 +109,8 @@ struct SearchResult {
   bool is_routing_shared = true;
   SearchStats stats;
   std::vector<std::string> attribute_records;  // Per hit, if requested.
-  // Per hit, its Candidate::list_index. Only if `is_calibration`.
-  std::vector<uint32_t> list_indexes;
+  // SearchClass::GetIndex, for a search of segments without a probe count.
+  std::optional<uint32_t> class_index;
 };
 
 // Returns the segments named by the status of a refused read, if any.
@@ -140,7 +142,7 @@ struct SegmentDescription {
 struct MeasuredRecall {
   double mean_recall = 0;  // Meaningful only with samples.
   uint64_t sample_count = 0;
-  double miss_factor = 1;  // That of the manifest.
+  double miss_factor = 1;  // EffortLevels::ComputeMissFactor.
 };
 
 // What a collection's log alone confirms, without any segment.

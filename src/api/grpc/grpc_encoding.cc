@@ -82,6 +82,7 @@ void EncodeResult(const SearchResult& result, Duration server_time,
   stats.set_worker_count(result.stats.worker_count);
   stats.set_scanned_row_count(result.stats.scanned_row_count);
   stats.set_tail_row_count(result.stats.tail_row_count);
+  stats.set_recall_unaudited(result.stats.is_recall_unaudited);
   stats.set_server_time_ms(
       std::chrono::duration<float, std::milli>(server_time).count());
 }

@@ -121,6 +121,8 @@ void AppendSearchResult(std::string& body, const SearchResult& result,
   Append(body, R"(,"worker_count":)", stats.worker_count);
   Append(body, R"(,"scanned_row_count":)", stats.scanned_row_count);
   Append(body, R"(,"tail_row_count":)", stats.tail_row_count);
+  Append(body, R"(,"recall_unaudited":)",
+         stats.is_recall_unaudited ? "true" : "false");
   Append(body, R"(,"server_time_ms":)");
   AppendFloat(body,
               std::chrono::duration<double, std::milli>(server_time).count());

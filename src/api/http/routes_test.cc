@@ -37,13 +37,14 @@ TEST_F(RoutesTest, EncodesSearchResults) {
   const SearchResult result{.hits = {{~RowId{0}, 0.1 + 0.2}, {7, 4}},
                             .missing_segment_ids = {3, 4},
                             .snapshot_version = 812,
-                            .stats = {1, 2, 3, 4, 5, 6}};
+                            .stats = {1, 2, 3, 4, 5, 6, true}};
   const std::string expected =
       R"({"hits":[{"id":"18446744073709551615","distance":0.30000000000000004},)"
       R"({"id":"7","distance":4.0}],"partial":true,"missing_segment_ids":["3","4"],)"
       R"("snapshot_version":"812","routing":"shared","stats":{"nprobe":1,)"
       R"("routing_count":2,"segment_count":3,"worker_count":4,)"
-      R"("scanned_row_count":5,"tail_row_count":6,"server_time_ms":1.5}})";
+      R"("scanned_row_count":5,"tail_row_count":6,)"
+      R"("recall_unaudited":true,"server_time_ms":1.5}})";
   EXPECT_CALL(service_,
               Search("c", Field(&SearchRequest::arrival_time, kArrivalTime)))
       .WillOnce(Yield(std::vector{result}))

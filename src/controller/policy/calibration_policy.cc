@@ -5,13 +5,10 @@
 #include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
-#include "metadata/norm_bins.h"
-#include "probing/long_rows.h"
 
 namespace sivf {
 namespace {
@@ -19,7 +16,7 @@ namespace {
 // journal/calibration.md has the measurements behind these constants.
 
 // The standard error of the mean recall is then between 0.003 and 0.001. A
-// large collection saves more by a smaller margin than the additional queries
+// large collection saves more by a lower level than the additional queries
 // cost.
 constexpr uint64_t kMaxQueryCount = 4096;
 constexpr uint64_t kRowsPerQuery = 2500;
@@ -34,15 +31,10 @@ constexpr double kShrinkFactor = 0.75;
 // Times the square root of the list count.
 constexpr double kProvisionalProbeFactor = 3;
 
-// Hits in arbitrary lists need a margin that grows with the list count. See
+// Hits in arbitrary lists need a level that grows with the list count. See
 // journal/bug-recall-falls-after-training-commit.md.
-constexpr float kMarginPerDoublingOfLists = 1.5;
-// For a model without a measured predecessor, and the limit of an increase.
-constexpr float kUnmeasuredMargin = 8;
-// Under kDot, that suffices up to this list count. The greater margin of a
-// model with more lists stays below kExhaustiveMargin.
-constexpr float kUnmeasuredDotListCount = 256;
-constexpr float kMaxUnmeasuredDotMargin = 12;
+constexpr double kLevelsPerDoublingOfLists = 6;
+constexpr double kMaxLevelIncrease = 32;
 
 std::set<std::string> GetSegmentFingerprints(const proto::Manifest& manifest) {
   std::set<std::string> fingerprints;
@@ -52,10 +44,10 @@ std::set<std::string> GetSegmentFingerprints(const proto::Manifest& manifest) {
   return fingerprints;
 }
 
-// Returns whether the margin was fitted for the present models and target.
-bool HasCurrentMargin(const proto::Manifest& manifest) {
+// Returns whether the levels were fitted for the present models and target.
+bool HasCurrentLevels(const proto::Manifest& manifest) {
   const proto::Calibration& calibration = manifest.calibration();
-  return calibration.has_margin() &&
+  return !calibration.stored_row_levels().empty() &&
          calibration.target_recall() == GetTargetRecall(manifest.settings()) &&
          std::ranges::equal(GetSegmentFingerprints(manifest),
                             calibration.fingerprints());
@@ -80,112 +72,19 @@ uint64_t CountAddedRows(const proto::Manifest& manifest) {
   return manifest.added_row_count() - manifest.calibration().added_row_count();
 }
 
-double CombineSoftMaxNorms(const proto::Manifest& manifest) {
-  std::vector<double> norms;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    norms.push_back(segment.soft_max_norm());
-  }
-  return ComputeSoftMaxNorm(norms);
-}
+using Levels = google::protobuf::RepeatedField<EffortLevel>;
 
-NormHistogram CombineNormHistograms(const proto::Manifest& manifest) {
-  NormHistogram histogram;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    AddNormBins(segment.norm_bins(), histogram);
+// Returns the levels of a new model of `list_count` lists.
+Levels EstimateLevels(const proto::Manifest& manifest, Levels levels,
+                      uint32_t list_count) {
+  const double doubling_count = std::log2(
+      static_cast<double>(list_count) / GetLargestModel(manifest).list_count());
+  const auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
+      kLevelsPerDoublingOfLists * doubling_count, 0.0, kMaxLevelIncrease)));
+  for (EffortLevel& level : levels) {
+    level = std::max(level, std::min(level + increase, kAllListsLevel));
   }
-  return histogram;
-}
-
-enum class NormUnit : uint8_t {
-  kAbsolute,
-  kRelativeToCentroid,
-  kExcessOverCentroid
-};
-
-const google::protobuf::RepeatedPtrField<proto::ListNorm>& GetListNorms(
-    const proto::SegmentInfo& segment, NormUnit unit) {
-  if (unit == NormUnit::kAbsolute) return segment.list_norms();
-  return unit == NormUnit::kRelativeToCentroid ? segment.relative_list_norms()
-                                               : segment.excess_list_norms();
-}
-
-NormHistogram CombineListNorms(const proto::Manifest& manifest, NormUnit unit) {
-  std::map<std::string, ListNorms> model_list_norms;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    ListNorms& list_norms = model_list_norms[segment.fingerprint()];
-    for (const proto::ListNorm& entry : GetListNorms(segment, unit)) {
-      double& max_norm = list_norms[entry.list_id()];
-      max_norm = std::max(max_norm, entry.max_norm());
-    }
-  }
-  std::vector<double> norms;
-  for (const auto& [fingerprint, list_norms] : model_list_norms) {
-    for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
-      norms.push_back(max_norm);
-    }
-  }
-  return ComputeNormHistogram(norms);
-}
-
-bool HasUncalibratedLongRows(const proto::Manifest& manifest) {
-  const proto::Calibration& calibration = manifest.calibration();
-  NormHistogram row_histogram;
-  AddNormBins(calibration.norm_bins(), row_histogram);
-  NormHistogram list_histogram;
-  AddNormBins(calibration.list_norm_bins(), list_histogram);
-  NormHistogram relative_histogram;
-  AddNormBins(calibration.relative_list_norm_bins(), relative_histogram);
-  NormHistogram excess_histogram;
-  AddNormBins(calibration.excess_list_norm_bins(), excess_histogram);
-  return HasGainedLongRows(calibration.soft_max_norm(),
-                           CombineSoftMaxNorms(manifest)) ||
-         HasGainedLongRows(row_histogram, CombineNormHistograms(manifest)) ||
-         HasGainedLongRows(list_histogram,
-                           CombineListNorms(manifest, NormUnit::kAbsolute)) ||
-         HasGainedLongRows(
-             relative_histogram,
-             CombineListNorms(manifest, NormUnit::kRelativeToCentroid)) ||
-         HasGainedLongRows(
-             excess_histogram,
-             CombineListNorms(manifest, NormUnit::kExcessOverCentroid));
-}
-
-// Returns the margin of a model without a measured predecessor.
-float GetUnmeasuredMargin(const proto::Manifest& manifest,
-                          uint32_t list_count) {
-  if (manifest.settings().metric() != proto::METRIC_DOT) {
-    return kUnmeasuredMargin;
-  }
-  const float doubling_count =
-      std::log2(static_cast<float>(list_count) / kUnmeasuredDotListCount);
-  return std::clamp(
-      kUnmeasuredMargin + (kMarginPerDoublingOfLists * doubling_count),
-      kUnmeasuredMargin, kMaxUnmeasuredDotMargin);
-}
-
-// Returns the replayed margins of a new model of `list_count` lists.
-std::vector<float> EstimateReplayedMargins(const proto::Manifest& manifest,
-                                           uint32_t list_count) {
-  const proto::Calibration& previous = manifest.calibration();
-  const bool was_exhaustive =
-      previous.has_margin() && previous.row_count() <= kMaxExhaustiveRowCount;
-  std::vector<float> margins;
-  if (manifest.segments().empty() || previous.replayed_margins().empty() ||
-      was_exhaustive) {
-    margins.resize(kReplayedKs.size(),
-                   GetUnmeasuredMargin(manifest, list_count));
-    return margins;
-  }
-  const float doubling_count =
-      std::log2(static_cast<float>(list_count) /
-                static_cast<float>(GetLargestModel(manifest).list_count()));
-  const float increase = std::clamp(kMarginPerDoublingOfLists * doubling_count,
-                                    0.0F, kUnmeasuredMargin);
-  for (const float margin : previous.replayed_margins()) {
-    margins.push_back(std::min(std::max(margin, previous.margin()) + increase,
-                               kExhaustiveMargin));
-  }
-  return margins;
+  return levels;
 }
 
 }  // namespace
@@ -202,33 +101,27 @@ const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest) {
 }
 
 proto::Calibration MakeCalibration(const proto::Manifest& manifest,
-                                   const FittedMargin& fitted) {
+                                   const FittedLevels& fitted) {
   const std::set<std::string> fingerprints = GetSegmentFingerprints(manifest);
   proto::Calibration calibration = manifest.calibration();
-  // The probe counts of different releases are not comparable.
-  if (!HasCurrentMargin(manifest) || calibration.replayed_margins().empty() !=
-                                         fitted.replayed_margins.empty()) {
-    calibration.set_first_probe_count(fitted.mean_probe_count);
+  // Earlier releases wrote these.
+  calibration.DiscardUnknownFields();
+  calibration.clear_margin();
+  calibration.clear_replayed_margins();
+  if (!HasCurrentLevels(manifest)) {
+    calibration.set_first_probe_count(fitted.typical_probe_count);
   }
-  calibration.set_probe_count(fitted.mean_probe_count);
-  calibration.set_margin(fitted.margin);
-  calibration.mutable_replayed_margins()->Assign(
-      fitted.replayed_margins.begin(), fitted.replayed_margins.end());
+  calibration.set_probe_count(fitted.typical_probe_count);
+  calibration.mutable_stored_row_levels()->Assign(
+      fitted.stored_row_levels.begin(), fitted.stored_row_levels.end());
+  calibration.mutable_central_levels()->Assign(fitted.central_levels.begin(),
+                                               fitted.central_levels.end());
   calibration.set_target_recall(GetTargetRecall(manifest.settings()));
   calibration.set_row_count(CountUnmarkedRows(manifest));
   calibration.mutable_fingerprints()->Assign(fingerprints.begin(),
                                              fingerprints.end());
   calibration.set_added_row_count(manifest.added_row_count());
   calibration.set_last_segment_id(manifest.last_segment_id());
-  calibration.set_soft_max_norm(CombineSoftMaxNorms(manifest));
-  *calibration.mutable_norm_bins() =
-      EncodeNormBins(CombineNormHistograms(manifest));
-  *calibration.mutable_list_norm_bins() =
-      EncodeNormBins(CombineListNorms(manifest, NormUnit::kAbsolute));
-  *calibration.mutable_relative_list_norm_bins() =
-      EncodeNormBins(CombineListNorms(manifest, NormUnit::kRelativeToCentroid));
-  *calibration.mutable_excess_list_norm_bins() =
-      EncodeNormBins(CombineListNorms(manifest, NormUnit::kExcessOverCentroid));
   return calibration;
 }
 
@@ -236,11 +129,10 @@ bool NeedsCalibration(const proto::Manifest& manifest, double added_share) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
   const uint64_t measured_count = manifest.calibration().row_count();
   return row_count > 0 &&
-         (!HasCurrentMargin(manifest) ||
+         (!HasCurrentLevels(manifest) ||
           CountAddedRows(manifest) >= added_share * measured_count ||
           row_count <= kShrinkFactor * measured_count ||
-          CountUncalibratedRows(manifest) >= kRewrittenShare * row_count ||
-          HasUncalibratedLongRows(manifest));
+          CountUncalibratedRows(manifest) >= kRewrittenShare * row_count);
 }
 
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
@@ -262,10 +154,14 @@ proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
   proto::Calibration calibration;
   calibration.set_probe_count(
       std::max(estimate, manifest.calibration().probe_count()));
-  const std::vector<float> margins =
-      EstimateReplayedMargins(manifest, list_count);
-  calibration.mutable_replayed_margins()->Assign(margins.begin(),
-                                                 margins.end());
+  if (manifest.segments().empty()) return calibration;
+  const proto::Calibration& previous = manifest.calibration();
+  *calibration.mutable_stored_row_levels() =
+      EstimateLevels(manifest, previous.stored_row_levels(), list_count);
+  *calibration.mutable_central_levels() =
+      EstimateLevels(manifest, previous.central_levels(), list_count);
+  *calibration.mutable_center() = previous.center();
+  calibration.set_central_distance(previous.central_distance());
   return calibration;
 }
 

@@ -4,8 +4,9 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
-#include "probing/calibration.h"
+#include "probing/effort.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {
@@ -15,14 +16,21 @@ inline constexpr uint64_t kMinCalibrationQueryCount = 512;
 // Returns the model whose segments have the most rows. Requires a segment.
 const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest);
 
+struct FittedLevels {
+  // By bucket.
+  std::vector<EffortLevel> stored_row_levels;
+  std::vector<EffortLevel> central_levels;
+  uint32_t typical_probe_count = 0;
+};
+
 // Returns the manifest's calibration with `fitted`, for its present rows,
 // models and target recall.
 proto::Calibration MakeCalibration(const proto::Manifest& manifest,
-                                   const FittedMargin& fitted);
+                                   const FittedLevels& fitted);
 
 // Returns whether, since the calibration, the target recall has changed, or the
 // segments have changed their models, lost or rewritten notably many rows, or
-// received long rows or `added_share` times the rows they had.
+// received `added_share` times the rows they had.
 bool NeedsCalibration(const proto::Manifest& manifest, double added_share);
 
 // Returns how many stored rows a calibration uses as queries.
@@ -30,8 +38,8 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
                                      size_t worker_count);
 
 // Returns the calibration of a commit that starts to use a model of
-// `list_count` lists. It has no `margin`, and upper estimates of the probe
-// count and the replayed margins.
+// `list_count` lists. It has upper estimates of the probe count and the levels,
+// and still needs a measurement.
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
                                               uint32_t list_count);
 

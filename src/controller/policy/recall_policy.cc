@@ -2,114 +2,170 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
+#include <utility>
 
+#include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
 
 namespace sivf {
 namespace {
 
-// The test is repeated after every sample, so it must be strict.
-constexpr double kStandardErrorCount = 3;
+// journal/effort-levels.md has the measurements behind these constants.
 
-// These are shares of the allowed miss. The factor stays while the miss is
-// between the first and 1, and a change aims at the middle.
-constexpr double kMinMissShare = 0.6;
-constexpr double kIntendedMissShare = 0.8;
+// A level stays while this bound of its miss is permitted.
+constexpr double kKeptErrorCount = 2;
+// A new level has a stricter bound, so that it lasts.
+constexpr double kNewErrorCount = 3;
+constexpr double kNewMissShare = 0.9;
 
-constexpr double kMinDecreaseRatio = 0.5;
+// The tests of the latest audits are repeated often, so a proof must be strict.
+constexpr size_t kMinViolationCount = 8;
+constexpr double kProofErrorCount = 3;
+constexpr double kSuspicionErrorCount = 1;
 
-// Low recall is a wrong result and high recall only a cost, so a decrease of
-// the factor needs more samples, and far more after one had to be reversed.
-constexpr uint64_t kDecreaseSampleCount = 500;
-constexpr uint64_t kReversedDecreaseSampleCount = 50'000;
+// High recall is only a cost, so a decrease waits for more audits.
+constexpr size_t kMinDecreaseCount = 2 * ClassAudits::kMinAuditCount;
+
+bool IsShare(double value) { return value >= 0 && value <= 1; }
 
 }  // namespace
 
-void RecallPolicy::SetConditions(const proto::RecallConditions& conditions) {
-  if (AreConditionsEqual(conditions, conditions_)) return;
-  if (conditions.fingerprint() != conditions_.fingerprint() ||
-      conditions.target_recall() != conditions_.target_recall()) {
-    *this = {};
+void ClassAudits::RecordTrial(const LevelTrial& trial) {
+  if (trials_.size() == kMaxAuditCount) trials_.erase(trials_.begin());
+  trials_.push_back(trial);
+}
+
+std::optional<size_t> ClassAudits::FindViolation(EffortLevel level,
+                                                 double error_count,
+                                                 size_t certain_count) const {
+  for (size_t count = kMinViolationCount; count <= trials_.size(); count *= 2) {
+    const MissBound bound(std::span(trials_).last(count),
+                          count < certain_count ? -error_count : 0);
+    if (bound.GetMiss(level) > permitted_miss_) return count;
   }
-  if (conditions.miss_factor() < conditions_.miss_factor()) {
-    last_change_ = Change::kDecrease;
-  } else if (last_change_ == Change::kDecrease) {
-    last_change_ = Change::kReversal;
+  return std::nullopt;
+}
+
+std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
+  const std::optional<size_t> violation_count =
+      FindViolation(level, kProofErrorCount, kMinAuditCount);
+  if (violation_count.has_value()) {
+    trials_.erase(trials_.begin(), trials_.end() - *violation_count);
   }
+  const bool is_audited = trials_.size() >= kMinAuditCount;
+  if (!violation_count.has_value() && !is_audited) return std::nullopt;
+  const EffortLevel fitted =
+      FitLevel(trials_, kNewErrorCount, kNewMissShare * permitted_miss_,
+               permitted_miss_);
+  if (violation_count.has_value() ||
+      MissBound(trials_, kKeptErrorCount).GetMiss(level) > permitted_miss_) {
+    return Verdict{std::max(level, fitted), is_audited};
+  }
+  return Verdict{fitted < level && IsStable(fitted) ? fitted : level, true};
+}
+
+bool ClassAudits::IsStable(EffortLevel level) const {
+  return trials_.size() >= kMinDecreaseCount &&
+         !FindViolation(level, kSuspicionErrorCount, kMinAuditCount / 2)
+              .has_value();
+}
+
+void RecallPolicy::ObserveManifest(const proto::Manifest& manifest) {
+  const proto::RecallConditions conditions = GetRecallConditions(manifest);
+  if (!AreConditionsEqual(conditions, conditions_)) *this = {};
   conditions_ = conditions;
-  samples_.clear();
-  recorded_count_ = 0;
+  const double miss_factor = GetEffortLevels(manifest).ComputeMissFactor();
+  if (miss_factor != miss_factor_) served_recalls_.clear();
+  miss_factor_ = miss_factor;
 }
 
 void RecallPolicy::RecordSample(const proto::RecallSample& sample) {
-  const bool is_valid =
-      sample.recall() >= 0 && sample.recall() <= 1 && sample.query_count() > 0;
-  if (!is_valid || !AreConditionsEqual(sample.conditions(), conditions_))
+  LevelTrial trial{.weight = sample.query_count()};
+  const bool is_valid = IsShare(sample.recall()) &&
+                        std::isnormal(trial.weight) && trial.weight > 0 &&
+                        sample.class_index() < SearchClass::kCount &&
+                        sample.misses_size() == std::ssize(trial.misses) &&
+                        std::ranges::all_of(sample.misses(), IsShare);
+  if (!is_valid || !AreConditionsEqual(sample.conditions(), conditions_)) {
     return;
-  if (samples_.size() == kMaxSampleCount) samples_.pop_front();
-  samples_.push_back(
-      {1 - sample.recall(), static_cast<double>(sample.query_count())});
-  ++recorded_count_;
+  }
+  std::ranges::copy(sample.misses(), trial.misses.begin());
+  ClassState& state =
+      classes_
+          .try_emplace(sample.class_index(),
+                       ClassState{ClassAudits(1 - conditions_.target_recall())})
+          .first->second;
+  state.audits.RecordTrial(trial);
+  state.has_new_samples = true;
+  if (sample.miss_factor() != miss_factor_) return;
+  if (served_recalls_.size() == kMaxSampleCount) served_recalls_.pop_front();
+  served_recalls_.push_back({sample.recall(), trial.weight});
 }
 
-RecallPolicy::MissStatistics RecallPolicy::ComputeStatistics() const {
-  double weight_sum = 0;
-  double squared_weight_sum = 0;
-  double miss_sum = 0;
-  double squared_miss_sum = 0;
-  for (const auto& [miss, weight] : samples_) {
-    weight_sum += weight;
-    squared_weight_sum += weight * weight;
-    miss_sum += weight * miss;
-    squared_miss_sum += weight * miss * miss;
+void RecallPolicy::EvaluateSamples(const proto::Manifest& manifest) {
+  const EffortLevels levels = GetEffortLevels(manifest);
+  for (auto& [index, state] : classes_) {
+    if (!std::exchange(state.has_new_samples, false)) continue;
+    const EffortLevel level = levels.GetLevel(SearchClass::FromIndex(index));
+    if (const auto verdict = state.audits.JudgeLevel(level)) {
+      state.verdict = verdict;
+    }
+    state.is_stable = state.audits.IsStable(level);
   }
-  const double mean = miss_sum / weight_sum;
-  // Kish's effective sample size.
-  const double count = weight_sum * weight_sum / squared_weight_sum;
-  // The last term stands for one unseen sample of the greatest deviation, since
-  // a few equal samples do not prove a low variance.
-  const double variance =
-      (squared_miss_sum / weight_sum) - (mean * mean) + (1 / count);
-  return {mean, std::sqrt(variance / count)};
 }
 
 std::optional<proto::RecallEstimate> RecallPolicy::GetEstimate() const {
-  if (samples_.empty()) return std::nullopt;
+  if (classes_.empty()) return std::nullopt;
   proto::RecallEstimate estimate;
   *estimate.mutable_conditions() = conditions_;
-  estimate.set_mean_recall(1 - ComputeStatistics().mean);
-  estimate.set_sample_count(samples_.size());
+  estimate.set_miss_factor(miss_factor_);
+  estimate.set_sample_count(served_recalls_.size());
+  double recall_sum = 0;
+  double weight_sum = 0;
+  for (const auto& [recall, weight] : served_recalls_) {
+    recall_sum += weight * recall;
+    weight_sum += weight;
+  }
+  if (weight_sum > 0) estimate.set_mean_recall(recall_sum / weight_sum);
+  for (const auto& [index, state] : classes_) {
+    if (state.is_stable) estimate.add_stable_class_indexes(index);
+  }
   return estimate;
 }
 
-std::optional<double> RecallPolicy::ChooseMissFactor() const {
-  if (samples_.empty()) return std::nullopt;
-  const auto [mean, standard_error] = ComputeStatistics();
-  const double margin = kStandardErrorCount * standard_error;
-  const double allowed_miss = 1 - conditions_.target_recall();
-  const double intended_miss = kIntendedMissShare * allowed_miss;
-  const bool may_decrease =
-      recorded_count_ >= (last_change_ == Change::kReversal
-                              ? kReversedDecreaseSampleCount
-                              : kDecreaseSampleCount);
-  double ratio = 1;
-  if (mean - margin > allowed_miss) {
-    ratio = mean / intended_miss;
-  } else if (may_decrease && mean + margin < kMinMissShare * allowed_miss) {
-    // The root keeps the target even if the miss grows with the square.
-    ratio =
-        std::max(kMinDecreaseRatio, std::sqrt((mean + margin) / intended_miss));
+std::optional<proto::AuditedLevels> RecallPolicy::ChooseLevels(
+    const proto::Manifest& manifest) const {
+  if (!AreConditionsEqual(GetRecallConditions(manifest), conditions_)) {
+    return std::nullopt;
   }
-  // Otherwise a factor near 1 would outlast its cause: it lowers the miss too
-  // little for the preceding test.
-  if (may_decrease && kMinDecreaseRatio * conditions_.miss_factor() <= 1 &&
-      (mean + margin) * conditions_.miss_factor() <= allowed_miss) {
-    ratio = kMinDecreaseRatio;
+  const EffortLevels current = GetEffortLevels(manifest);
+  proto::AuditedLevels chosen;
+  chosen.set_fingerprint(conditions_.fingerprint());
+  chosen.set_target_recall(conditions_.target_recall());
+  bool has_changed = false;
+  for (uint32_t index = 0; index < SearchClass::kCount; ++index) {
+    const SearchClass search_class = SearchClass::FromIndex(index);
+    const ClassAudits::Verdict stored{index < current.audited_levels.size()
+                                          ? current.audited_levels[index]
+                                          : 0,
+                                      current.IsAudited(search_class)};
+    const auto found = classes_.find(index);
+    ClassAudits::Verdict verdict = found == classes_.end()
+                                       ? stored
+                                       : found->second.verdict.value_or(stored);
+    // Only a level above the calibrated one has an effect, and a later
+    // calibration may be lower.
+    if (found != classes_.end() && found->second.verdict.has_value() &&
+        verdict.level <= current.GetCalibratedLevel(search_class)) {
+      verdict.level = 0;
+    }
+    has_changed |= verdict != stored;
+    chosen.add_levels(verdict.level);
+    chosen.add_is_audited(verdict.is_audited);
   }
-  const double factor =
-      std::clamp(conditions_.miss_factor() * ratio, 1.0, kMaxMissFactor);
-  if (factor == conditions_.miss_factor()) return std::nullopt;
-  return factor;
+  if (!has_changed) return std::nullopt;
+  return chosen;
 }
 
 }  // namespace sivf

@@ -1,61 +1,100 @@
+// Derives the audited effort levels from the outcomes of audits. Performs no
+// I/O and reads no clock. See docs/recall.md.
+
 #pragma once
 
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
+#include <vector>
 
+#include "probing/level_trials.h"
+#include "sivf/manifest.pb.h"
 #include "sivf/recall.pb.h"
 
 namespace sivf {
 
-// Derives one collection's miss factor from its recall samples. The share of
-// neighbors that searches miss is roughly inversely proportional to the factor.
-// See journal/measured-recall.md. Performs no I/O and reads no clock. Not
-// thread-safe.
+// The latest audits of one class of search. Each has tried all levels, so it
+// stays valid when the level changes. Not thread-safe.
+class ClassAudits {
+ public:
+  // This many audits confirm a level.
+  static constexpr size_t kMinAuditCount = 256;
+  static constexpr size_t kMaxAuditCount = 2048;
+
+  struct Verdict {
+    friend bool operator==(const Verdict&, const Verdict&) = default;
+
+    EffortLevel level = 0;
+    bool is_audited = false;
+  };
+
+  explicit ClassAudits(double permitted_miss)
+      : permitted_miss_(permitted_miss) {}
+
+  void RecordTrial(const LevelTrial& trial);
+
+  // Returns nullopt if the audits say too little about a class that is searched
+  // at `level`. If the latest ones prove a low recall, the queries have
+  // changed, so it discards the earlier ones.
+  std::optional<Verdict> JudgeLevel(EffortLevel level);
+
+  // Returns whether further audits are unlikely to raise `level`.
+  bool IsStable(EffortLevel level) const;
+
+ private:
+  // Returns the fewest latest audits whose miss at `level` exceeds the
+  // permitted one by `error_count` standard errors or, from `certain_count`
+  // audits on, at all.
+  std::optional<size_t> FindViolation(EffortLevel level, double error_count,
+                                      size_t certain_count) const;
+
+  double permitted_miss_;
+  std::vector<LevelTrial> trials_;  // Oldest first.
+};
+
+// The audits of one collection. Not thread-safe.
 class RecallPolicy {
  public:
-  static constexpr double kMaxMissFactor = 64;
   static constexpr size_t kMaxSampleCount = 2000;
 
-  // Discards the samples if the conditions have changed.
-  void SetConditions(const proto::RecallConditions& conditions);
+  // Takes the latest manifest, and discards the samples that do not apply to
+  // it.
+  void ObserveManifest(const proto::Manifest& manifest);
 
   // Ignores a sample that has other conditions, or invalid values.
   void RecordSample(const proto::RecallSample& sample);
 
-  // Returns the estimate from the latest samples, without `collection_id`, or
-  // nullopt if there is none.
+  // Evaluates the classes that have new samples. `manifest` is the observed
+  // one.
+  void EvaluateSamples(const proto::Manifest& manifest);
+
+  // Returns the estimate without `collection_id`, or nullopt if it is empty.
   std::optional<proto::RecallEstimate> GetEstimate() const;
 
-  // Returns nullopt unless the recall differs significantly from the target and
-  // the factor can change accordingly.
-  std::optional<double> ChooseMissFactor() const;
+  // Returns the audited levels that `manifest` should have, if they differ.
+  std::optional<proto::AuditedLevels> ChooseLevels(
+      const proto::Manifest& manifest) const;
 
  private:
-  enum class Change : uint8_t {
-    kNoDecrease,
-    kDecrease,
-    kReversal,  // One or more increases after a decrease.
+  struct ClassState {
+    ClassAudits audits;
+    bool has_new_samples = false;
+    bool is_stable = false;
+    std::optional<ClassAudits::Verdict> verdict;
   };
 
-  struct Sample {
-    double miss = 0;  // 1 - recall.
+  struct ServedRecall {
+    double recall = 0;
     double weight = 0;
   };
 
-  struct MissStatistics {
-    double mean = 0;
-    double standard_error = 0;
-  };
-
-  // Requires a sample.
-  MissStatistics ComputeStatistics() const;
-
   proto::RecallConditions conditions_;
-  std::deque<Sample> samples_;
-  uint64_t recorded_count_ = 0;               // Under `conditions_`.
-  Change last_change_ = Change::kNoDecrease;  // Of the factor.
+  double miss_factor_ = 1;
+  std::map<uint32_t, ClassState> classes_;   // By SearchClass::GetIndex.
+  std::deque<ServedRecall> served_recalls_;  // With `miss_factor_`.
 };
 
 }  // namespace sivf

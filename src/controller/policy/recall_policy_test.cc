@@ -1,143 +1,164 @@
 #include "controller/policy/recall_policy.h"
 
-#include <gtest/gtest.h>
-
 #include <algorithm>
 #include <cmath>
-#include <functional>
 #include <random>
-#include <string>
 #include <vector>
+
+#include "base/test_support.h"
+#include "controller/policy/test_manifest.h"
+#include "metadata/probe_inputs.h"
+#include "metadata/recall_methods.h"
 
 namespace sivf {
 namespace {
 
-proto::RecallConditions MakeConditions(double miss_factor,
-                                       double target_recall = 0.95,
-                                       const std::string& fingerprint = "a") {
-  proto::RecallConditions conditions;
-  conditions.set_fingerprint(fingerprint);
-  conditions.set_target_recall(target_recall);
-  conditions.set_miss_factor(miss_factor);
-  return conditions;
-}
+constexpr EffortLevel kCalibratedLevel = 8;
+constexpr double kPermittedMiss = 0.05;
 
-proto::RecallSample MakeSample(const proto::RecallConditions& conditions,
-                               double recall, uint64_t query_count = 1) {
-  proto::RecallSample sample;
-  *sample.mutable_conditions() = conditions;
-  sample.set_recall(recall);
-  sample.set_query_count(query_count);
-  return sample;
-}
+// The mean miss of searches with k = 1.
+struct Traffic {
+  double GetMiss(EffortLevel level) const {
+    if (level == kExactLevel) return 0;
+    const double halving_count =
+        (static_cast<double>(level) - kCalibratedLevel) / 6;
+    return std::min(1.0, code_loss + (list_miss * std::exp2(-halving_count)));
+  }
 
-TEST(RecallPolicyTest, ChangesTheFactorOnlyForASignificantDifference) {
-  struct Case {
-    std::string name;
-    double miss_factor;
-    double target_recall;
-    double recall;
-    size_t sample_count;
-    std::optional<double> expected;
-  };
-  const std::vector<Case> cases = {
-      {"no sample", 1, 0.95, 0, 0, std::nullopt},
-      {"few bad samples", 1, 0.95, 0, 3, std::nullopt},
-      {"far too low", 1, 0.95, 0.6, 20, 10},
-      {"slightly low, few samples", 1, 0.95, 0.94, 200, std::nullopt},
-      {"slightly low", 2, 0.95, 0.94, 400, 3},
-      {"reaches the bound", 10, 0.95, 0.6, 20, 64},
-      {"at the bound", 64, 0.95, 0.6, 2000, std::nullopt},
-      {"as intended", 4, 0.95, 0.96, 2000, std::nullopt},
-      {"high, few samples", 4, 0.95, 1, 499, std::nullopt},
-      {"high", 4, 0.95, 1, 500, 2},
-      {"reaches 1", 1.5, 0.95, 1, 500, 1},
-      {"cause has gone", 1.44, 0.95, 0.97, 2000, 1},
-      {"still needed", 1.44, 0.95, 0.96, 2000, std::nullopt},
-      {"high at 1", 1, 0.95, 1, 2000, std::nullopt},
-      {"low for its target", 1, 0.99, 0.96, 200, 5},
-      {"enough for its target", 1, 0.8, 0.85, 2000, std::nullopt}};
-  for (const Case& test_case : cases) {
-    SCOPED_TRACE(test_case.name);
-    const auto conditions =
-        MakeConditions(test_case.miss_factor, test_case.target_recall);
-    RecallPolicy policy;
-    policy.SetConditions(conditions);
-    for (size_t i = 0; i < test_case.sample_count; ++i) {
-      policy.RecordSample(MakeSample(conditions, test_case.recall));
+  double list_miss = 0;  // At kCalibratedLevel.
+  double code_loss = 0;
+};
+
+// A policy whose choices are applied to its manifest at once.
+class AuditedCollection {
+ public:
+  explicit AuditedCollection(uint64_t seed = 1) : random_(seed) {
+    manifest.mutable_calibration()->mutable_stored_row_levels()->Resize(
+        kBucketKs.size(), kCalibratedLevel);
+    policy.ObserveManifest(manifest);
+  }
+
+  proto::RecallSample DrawSample(Traffic traffic, SearchClass search_class) {
+    const double draw = std::uniform_real_distribution<>()(random_);
+    proto::RecallSample sample;
+    *sample.mutable_conditions() = GetRecallConditions(manifest);
+    sample.set_class_index(search_class.GetIndex());
+    sample.set_query_count(1);
+    for (const EffortLevel level : kTrialLevels) {
+      sample.add_misses(draw < traffic.GetMiss(level) ? 1 : 0);
     }
-    EXPECT_NEAR(policy.ChooseMissFactor().value_or(0),
-                test_case.expected.value_or(0), 1e-9);
+    sample.set_recall(draw < traffic.GetMiss(GetLevel(search_class)) ? 0 : 1);
+    sample.set_miss_factor(GetEffortLevels(manifest).ComputeMissFactor());
+    return sample;
   }
-}
 
-TEST(RecallPolicyTest, UsesOnlySamplesOfTheCurrentConditions) {
-  for (const auto& other : {MakeConditions(2), MakeConditions(1, 0.9),
-                            MakeConditions(1, 0.95, "b")}) {
-    RecallPolicy policy;
-    policy.SetConditions(other);
-    policy.RecordSample(MakeSample(other, 0));
-    const auto current = MakeConditions(1);
-    policy.SetConditions(current);
-    policy.RecordSample(MakeSample(other, 0));
-    policy.RecordSample(MakeSample(current, NAN));
-    EXPECT_FALSE(policy.GetEstimate().has_value());
-    policy.RecordSample(MakeSample(current, 1, /*query_count=*/3));
-    policy.SetConditions(current);
-    policy.RecordSample(MakeSample(current, 0));
-    const auto estimate =
-        policy.GetEstimate().value_or(proto::RecallEstimate());
-    EXPECT_EQ(estimate.mean_recall(), 0.75);
-    EXPECT_EQ(estimate.sample_count(), 2);
-  }
-}
-
-// The policy controls searches whose mean miss is a function of the factor.
-TEST(RecallPolicyTest, SettlesAtTheTargetWithFewChanges) {
-  constexpr int kSampleCount = 100'000;
-  constexpr int kSamplesPerPoll = 20;
-  struct Case {
-    std::string name;
-    double first_factor;
-    std::function<double(double)> get_miss;
-    int max_change_count;
-  };
-  const std::vector<Case> cases = {
-      {"as expected", 1, [](double) { return 0.045; }, 0},
-      {"inverse", 1, [](double factor) { return 0.7 / factor; }, 3},
-      {"root", 1, [](double factor) { return 0.2 / std::sqrt(factor); }, 6},
-      {"square", 1, [](double factor) { return 0.2 / factor / factor; }, 6},
-      {"recovered", 64, [](double factor) { return 0.02 / factor; }, 10},
-      {"step", 1, [](double factor) { return factor < 2 ? 0.1 : 0.01; }, 10}};
-  for (const Case& test_case : cases) {
-    for (const int k : {1, 50}) {
-      SCOPED_TRACE(test_case.name + ", k=" + std::to_string(k));
-      std::mt19937 random(1);
-      RecallPolicy policy;
-      double factor = test_case.first_factor;
-      int change_count = 0;
-      double miss_sum = 0;
-      for (int i = 0; i < kSampleCount; i += kSamplesPerPoll) {
-        const auto conditions = MakeConditions(factor);
-        policy.SetConditions(conditions);
-        const double miss = test_case.get_miss(factor);
-        miss_sum += miss * kSamplesPerPoll;
-        std::binomial_distribution found_count(k, 1 - miss);
-        for (int j = 0; j < kSamplesPerPoll; ++j) {
-          policy.RecordSample(MakeSample(
-              conditions, static_cast<double>(found_count(random)) / k));
-        }
-        const std::optional<double> next_factor = policy.ChooseMissFactor();
-        change_count += next_factor.has_value() ? 1 : 0;
-        factor = next_factor.value_or(factor);
+  // Evaluates after every 20 audits, as at ten queries per second.
+  void RunAudits(size_t count, Traffic traffic, SearchClass search_class = {}) {
+    for (size_t i = 1; i <= count; ++i) {
+      policy.RecordSample(DrawSample(traffic, search_class));
+      if (i % 20 != 0) continue;
+      policy.EvaluateSamples(manifest);
+      if (const auto levels = policy.ChooseLevels(manifest)) {
+        *manifest.mutable_audited_levels() = *levels;
+        ++change_count;
       }
-      EXPECT_LE(change_count, test_case.max_change_count);
-      EXPECT_LE(miss_sum / kSampleCount, 0.05);
-      // A smaller factor would not do, unless it is already 1.
-      EXPECT_TRUE(factor == 1 || test_case.get_miss(factor / 3) > 0.05)
-          << factor;
+      policy.ObserveManifest(manifest);
     }
   }
+
+  EffortLevel GetLevel(SearchClass search_class = {}) const {
+    return GetEffortLevels(manifest).GetLevel(search_class);
+  }
+
+  bool IsAudited() const { return GetEffortLevels(manifest).IsAudited({}); }
+
+  proto::Manifest manifest = MakeTestManifest();
+  RecallPolicy policy;
+  size_t change_count = 0;
+
+ private:
+  std::mt19937_64 random_;
+};
+
+TEST(RecallPolicyTest, ConfirmsASufficientLevelWithOneChange) {
+  AuditedCollection collection;
+  collection.RunAudits(240, {0.01});
+  EXPECT_FALSE(collection.IsAudited());
+  collection.RunAudits(5000, {0.01});
+  EXPECT_TRUE(collection.IsAudited());
+  EXPECT_EQ(collection.GetLevel(), kCalibratedLevel);
+  EXPECT_EQ(collection.change_count, 1);
+}
+
+TEST(RecallPolicyTest, RestoresTheRecallWithinAMinuteOfAuditsAfterAnyHistory) {
+  std::vector<double> misses;
+  for (const double list_miss : {0.1, 0.25, 0.6}) {
+    for (const size_t earlier_count : {0, 3000}) {
+      for (uint64_t seed = 0; seed < 20; ++seed) {
+        AuditedCollection collection(seed);
+        collection.RunAudits(earlier_count, {0.01});
+        collection.RunAudits(500, {list_miss});
+        misses.push_back(Traffic{list_miss}.GetMiss(collection.GetLevel()));
+      }
+    }
+  }
+  // A bound at two standard errors is wrong in one of 44 cases, and then
+  // slightly.
+  EXPECT_LE(std::ranges::count_if(
+                misses, [](double miss) { return miss > kPermittedMiss; }),
+            misses.size() / 44);
+  EXPECT_LT(std::ranges::max(misses), 1.2 * kPermittedMiss);
+}
+
+TEST(RecallPolicyTest, LowersTheLevelWhenItsCauseEndsButNotBelowCalibration) {
+  AuditedCollection collection;
+  collection.RunAudits(3000, {0.4});
+  EXPECT_GT(Traffic{0.4}.GetMiss(collection.GetLevel()), kPermittedMiss / 3);
+  collection.RunAudits(3000, {0});
+  EXPECT_EQ(collection.GetLevel(), kCalibratedLevel);
+}
+
+TEST(RecallPolicyTest, ChoosesExactSearchOnlyWhileTheCodesLoseTooMuch) {
+  AuditedCollection collection;
+  collection.RunAudits(3000, {.code_loss = 0.2});
+  EXPECT_EQ(collection.GetLevel(), kExactLevel);
+  collection.RunAudits(3000, {.code_loss = 0.005});
+  EXPECT_EQ(collection.GetLevel(), kCalibratedLevel);
+}
+
+TEST(RecallPolicyTest, RareClassIsRaisedAloneBesideAFrequentOne) {
+  constexpr SearchClass kRare{.bucket = 2, .has_filter = true};
+  AuditedCollection collection;
+  collection.RunAudits(2000, {0});
+  collection.RunAudits(60, {0.8}, kRare);
+  EXPECT_GT(collection.GetLevel(kRare), 20);
+  EXPECT_EQ(collection.GetLevel(), kCalibratedLevel);
+  EXPECT_THAT(collection.policy.GetEstimate().value().stable_class_indexes(),
+              testing::ElementsAre(0));
+}
+
+TEST(RecallPolicyTest, IgnoresInvalidSamplesAndThoseOfOtherConditions) {
+  AuditedCollection collection;
+  std::vector samples(5, collection.DrawSample({}, {}));
+  samples[0].set_recall(NAN);
+  samples[1].set_query_count(0);
+  samples[2].set_class_index(SearchClass::kCount);
+  samples[3].add_misses(0);
+  samples[4].mutable_conditions()->set_target_recall(0.9);
+  for (const proto::RecallSample& sample : samples) {
+    collection.policy.RecordSample(sample);
+  }
+  EXPECT_EQ(collection.policy.GetEstimate(), std::nullopt);
+}
+
+TEST(RecallPolicyTest, WeighsEachSampleByItsQueries) {
+  AuditedCollection collection;
+  proto::RecallSample sample = collection.DrawSample({}, {});
+  collection.policy.RecordSample(sample);
+  sample.set_recall(0);
+  sample.set_query_count(3);
+  collection.policy.RecordSample(sample);
+  EXPECT_EQ(collection.policy.GetEstimate().value().mean_recall(), 0.25);
 }
 
 }  // namespace

@@ -1,10 +1,12 @@
 #include "controller/procedures/calibrate.h"
 
-#include <string>
+#include <algorithm>
+#include <functional>
 #include <utility>
 #include <vector>
 
 #include "absl/strings/str_join.h"
+#include "base/async.h"
 #include "base/logging.h"
 #include "controller/policy/calibration_policy.h"
 #include "controller/procedures/calibration_trials.h"
@@ -12,7 +14,9 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "probing/central_region.h"
 #include "probing/list_statistics.h"
+#include "probing/probe_rule.h"
 
 namespace sivf {
 namespace {
@@ -29,8 +33,23 @@ Task<absl::StatusOr<ListMeasurements>> MeasureModelLists(
   co_return co_await MeasureLists(scope, segments, model);
 }
 
-CalibrationResult SummarizeLists(const Scope& scope,
-                                 const proto::Manifest& manifest) {
+// Updates the lists' summaries and the central region, and draws the queries of
+// MeasureLevels.
+CalibrationResult SummarizeRows(const Scope& scope,
+                                const proto::Manifest& manifest, RowBatch& rows,
+                                std::vector<RowBatch>& means) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      rows,
+      co_await SampleStoredRows(
+          scope, ChooseCalibrationQueryCount(
+                     manifest, scope.term.GetNodes().CountExpectedWorkers())));
+  const Metric metric = GetMetric(manifest.settings());
+  CentralRegion region;
+  co_await RunOn(scope.term.GetLoop(), scope.term.GetContext().executor, [&] {
+    region = CentralRegion::Measure(metric, rows.GetVectors());
+    means = region.GenerateQueries(metric, rows.GetVectors());
+    rows = region.SelectOuterRows(metric, rows);
+  });
   const proto::ModelInfo& model = GetLargestModel(manifest);
   SIVF_CO_ASSIGN_OR_RETURN(const ListMeasurements lists,
                            co_await RetryStep(scope, [&] {
@@ -44,61 +63,56 @@ CalibrationResult SummarizeLists(const Scope& scope,
   proto::Calibration calibration = manifest.calibration();
   calibration.set_summary_fingerprint(model.fingerprint());
   calibration.set_list_summaries(EncodeListSummaries(summaries));
+  calibration.mutable_center()->Assign(region.center.begin(),
+                                       region.center.end());
+  calibration.set_central_distance(region.max_distance);
   co_return calibration;
 }
 
-// Returns whether a release before 0.3.0 stored the calibration.
-bool LacksReplayedMargins(const proto::Manifest& manifest) {
-  return manifest.calibration().replayed_margins().empty() &&
-         CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount;
-}
-
-CalibrationResult MeasureMargin(const Scope& scope,
-                                const proto::Manifest& manifest) {
-  FittedMargin fitted{.mean_probe_count =
-                          GetLargestModel(manifest).list_count()};
-  if (CountUnmarkedRows(manifest) > kMaxExhaustiveRowCount) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        const RecallTrials trials,
-        co_await SampleRecallTrials(
-            scope,
-            ChooseCalibrationQueryCount(
-                manifest, scope.term.GetNodes().CountExpectedWorkers())));
-    if (trials.size() >= kMinCalibrationQueryCount / 2) {
-      fitted = FitMargin(trials, GetTargetRecall(manifest.settings()),
-                         CountUnmarkedRows(manifest));
-    }
+// `means` are groups of queries in the central region.
+CalibrationResult MeasureLevels(const Scope& scope,
+                                const proto::Manifest& manifest,
+                                const RowBatch& rows,
+                                const std::vector<RowBatch>& means) {
+  const uint64_t row_count = CountUnmarkedRows(manifest);
+  const double target_recall = GetTargetRecall(manifest.settings());
+  SIVF_CO_ASSIGN_OR_RETURN(CalibrationTrials trials,
+                           co_await RunTrials(scope, rows));
+  const std::vector<LevelTrial>& typical_trials = trials.GetTypicalTrials();
+  if (typical_trials.size() < kMinCalibrationQueryCount / 2) trials = {};
+  FittedLevels fitted{
+      .stored_row_levels = FitBucketLevels(trials, target_recall, row_count),
+      .central_levels =
+          std::vector(kBucketKs.size(), means.empty() ? kAllListsLevel : 0),
+      .typical_probe_count = GetLargestModel(manifest).list_count()};
+  for (const RowBatch& group : means) {
+    SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
+                             co_await RunTrials(scope, group));
+    std::ranges::transform(
+        FitBucketLevels(central_trials, target_recall, row_count),
+        fitted.central_levels, fitted.central_levels.begin(), std::ranges::max);
   }
-  fitted.replayed_margins.resize(kReplayedKs.size(), fitted.margin);
+  if (!typical_trials.empty()) {
+    fitted.typical_probe_count = InterpolateProbeCount(
+        typical_trials, fitted.stored_row_levels[FindBucket(kTypicalK)]);
+  }
   LogInfo(
-      "collection %s: calibrated the margin %.2f and a mean nprobe of %d on %d "
-      "rows, and the margins [%s] for k = [%s]",
-      scope.term.GetCollection()->GetName(), fitted.margin,
-      fitted.mean_probe_count, CountUnmarkedRows(manifest),
-      absl::StrJoin(fitted.replayed_margins, ", ",
-                    [](std::string* text, float margin) {
-                      absl::StrAppendFormat(text, "%.2f", margin);
-                    }),
-      absl::StrJoin(kReplayedKs, ", "));
+      "collection %s: calibrated a mean nprobe of %d on %d rows, and the "
+      "effort "
+      "levels [%s] for k up to [%s], or [%s] for central queries",
+      scope.term.GetCollection()->GetName(), fitted.typical_probe_count,
+      row_count, absl::StrJoin(fitted.stored_row_levels, ", "),
+      absl::StrJoin(kBucketKs, ", "),
+      absl::StrJoin(fitted.central_levels, ", "));
   co_return MakeCalibration(manifest, fitted);
-}
-
-// Updates only the probe counts, so the margin still needs its calibration.
-CalibrationResult MeasureProbeCount(const Scope& scope,
-                                    const proto::Manifest& manifest) {
-  SIVF_CO_ASSIGN_OR_RETURN(const proto::Calibration measured,
-                           co_await MeasureMargin(scope, manifest));
-  proto::Calibration calibration = manifest.calibration();
-  calibration.set_probe_count(measured.probe_count());
-  calibration.set_first_probe_count(measured.first_probe_count());
-  co_return calibration;
 }
 
 // The transaction locks nothing. A job aborts it before changing the models, so
 // a delayed commit cannot overwrite the job's provisional calibration.
 Task<absl::Status> CommitCalibration(
     Scope scope,
-    CalibrationResult (*measure)(const Scope&, const proto::Manifest&)) {
+    std::function<CalibrationResult(const Scope&, const proto::Manifest&)>
+        measure) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(scope.term, {}));
   scope.owner_id = transaction->GetId();
@@ -114,27 +128,21 @@ Task<absl::Status> CommitCalibration(
 
 Task<absl::Status> UpdateCalibration(const Scope& scope, double added_share) {
   const auto manifest = scope.term.GetManifest();
-  if (!NeedsCalibration(*manifest, added_share) &&
-      !LacksReplayedMargins(*manifest)) {
-    co_return absl::OkStatus();
-  }
+  if (!NeedsCalibration(*manifest, added_share)) co_return absl::OkStatus();
   scope.ReportProgress("calibrating nprobe");
-  // The trials are ordinary searches, so they need the summaries in their
-  // snapshot.
+  RowBatch rows{manifest->settings().dimension()};
+  std::vector<RowBatch> means;
   if (CountUnmarkedRows(*manifest) > kMaxExhaustiveRowCount) {
-    SIVF_CO_RETURN_IF_ERROR(co_await CommitCalibration(scope, SummarizeLists));
-    // The probe count sets the ranking depth of the trials. With that of a
-    // lower target, they miss more hits than later searches do. Under kDot,
-    // unseen queries need the resulting greater margin.
-    if (GetMetric(manifest->settings()) != Metric::kDot &&
-        manifest->calibration().has_margin() &&
-        manifest->calibration().target_recall() <
-            GetTargetRecall(manifest->settings())) {
-      SIVF_CO_RETURN_IF_ERROR(
-          co_await CommitCalibration(scope, MeasureProbeCount));
-    }
+    // The trials are ordinary searches, so they need these in their snapshot.
+    SIVF_CO_RETURN_IF_ERROR(co_await CommitCalibration(
+        scope, [&](const Scope& step, const proto::Manifest& latest) {
+          return SummarizeRows(step, latest, rows, means);
+        }));
   }
-  co_return co_await CommitCalibration(scope, MeasureMargin);
+  co_return co_await CommitCalibration(
+      scope, [&](const Scope& step, const proto::Manifest& latest) {
+        return MeasureLevels(step, latest, rows, means);
+      });
 }
 
 }  // namespace sivf

@@ -1,7 +1,8 @@
 #include "controller/procedures/calibration_trials.h"
 
 #include <algorithm>
-#include <iterator>
+#include <array>
+#include <span>
 #include <string_view>
 #include <tuple>
 #include <utility>
@@ -23,15 +24,28 @@ constexpr size_t kWorkersPerConcurrentBatch = 4;
 // node awaits would grow with the square of the worker count.
 constexpr size_t kMaxConcurrentBatchCount = 16;
 
-// A batch on so few rows mostly waits for round trips, and all batches together
-// cost a fraction of a second. See journal/job-stalls.md.
+// A batch on so few rows mostly waits for round trips. See
+// journal/job-stalls.md.
 constexpr uint64_t kMaxSmallRowCount = 50'000;
-constexpr size_t kSmallConcurrentBatchCount = 8;
+constexpr size_t kSmallConcurrentBatchCount = 2;
 
 // The searches have the priority of users' searches, so a background
-// measurement pauses after each batch for this multiple of its duration.
+// measurement pauses after each turn for this multiple of its duration.
 constexpr int kPauseFactor = 4;
 constexpr Duration kMaxPauseDuration = 500ms;  // A job waits for it.
+
+// The recall of a greater k varies less between queries, and its searches are
+// costly. So only one batch in `period` measures up to that k.
+struct BatchDepth {
+  size_t period = 1;
+  uint32_t max_k = 0;
+};
+constexpr std::array<BatchDepth, 4> kBatchDepths = {
+    {{16, kBucketKs.back()}, {8, 1000}, {2, 100}, {1, kTypicalK}}};
+constexpr uint64_t kMinRowsPerHit = 8;
+
+// About the part of the permitted miss that a fitted level takes.
+constexpr double kTypicalMissShare = 0.7;
 
 bool HasFewRows(const Term& term) {
   return CountUnmarkedRows(*term.GetManifest()) <= kMaxSmallRowCount;
@@ -42,6 +56,19 @@ size_t ChooseBatchConcurrency(const Term& term) {
       term.GetNodes().GetLiveWorkers().size() / kWorkersPerConcurrentBatch,
       HasFewRows(term) ? kSmallConcurrentBatchCount : 1,
       kMaxConcurrentBatchCount);
+}
+
+uint32_t ChooseMaxK(const proto::Manifest& manifest, size_t batch_index) {
+  const BatchDepth& depth =
+      *std::ranges::find_if(kBatchDepths, [&](const BatchDepth& candidate) {
+        return batch_index % candidate.period == 0;
+      });
+  // In few dimensions, the distance to a centroid predicts that to its rows, so
+  // the estimate does not fail at a greater k.
+  const uint64_t dimension = manifest.settings().dimension();
+  const uint64_t max_useful_k = std::min(
+      dimension * dimension, CountUnmarkedRows(manifest) / kMinRowsPerHit);
+  return std::clamp<uint64_t>(max_useful_k, kTypicalK, depth.max_k);
 }
 
 // Yields about `row_count` live rows of `segments`, in random order. Each
@@ -86,53 +113,92 @@ Task<absl::StatusOr<RowBatch>> SampleSegmentRows(const Scope& scope,
   co_return sample;
 }
 
-// Fails at once if a segment has no live holder: the search would wait for
-// its timeout, and jobs wait for the calibration.
-Task<absl::StatusOr<RecallTrials>> TryBatch(Term& term, const RowBatch& batch) {
-  SIVF_CO_RETURN_IF_ERROR(
-      AssignToHolders(term, GetSegments(*term.GetManifest())).status());
-  co_return co_await term.GetContext().run_trials(term.GetCollection(), batch);
+CalibrationBatch MakeBatch(const proto::Manifest& manifest,
+                           const RowBatch& queries, size_t batch_index,
+                           uint32_t typical_probe_count) {
+  const MatrixView vectors = queries.GetVectors();
+  const size_t begin = batch_index * kQueryBatchSize;
+  const size_t count = std::min(kQueryBatchSize, vectors.GetRowCount() - begin);
+  const std::span values = vectors.GetRows(begin, count).values;
+  CalibrationBatch batch{
+      {queries.dimension, {}, {values.begin(), values.end()}},
+      ChooseMaxK(manifest, batch_index),
+      typical_probe_count};
+  if (!queries.ids.empty()) {
+    const std::span ids = std::span(queries.ids).subspan(begin, count);
+    batch.queries.ids.assign(ids.begin(), ids.end());
+  }
+  return batch;
 }
 
-// Appends the trials of the batch of `queries` that starts at `begin`.
-Task<absl::Status> RunBatch(const Scope& scope, const RowBatch& queries,
-                            size_t begin, RecallTrials& trials) {
-  RowBatch batch{queries.dimension};
-  for (size_t i = begin;
-       i < std::min(begin + kQueryBatchSize, queries.ids.size()); ++i) {
-    batch.AppendRow(queries.ids[i], queries.GetVectors().GetRow(i));
+// Runs `batch_count` batches from `first_index` at once, while no other
+// calibration of this controller runs any.
+Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
+    const Scope& scope, const RowBatch& queries, size_t first_index,
+    size_t batch_count, uint32_t typical_probe_count) {
+  Term& term = scope.term;
+  EventLoop& loop = term.GetLoop();
+  const Semaphore::Permit turn =
+      co_await term.GetContext().calibration_turn.Acquire();
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  // Without a live holder, the search would wait for its timeout, and jobs wait
+  // for the calibration.
+  SIVF_CO_RETURN_IF_ERROR(
+      AssignToHolders(term, GetSegments(*term.GetManifest())).status());
+  std::vector<Task<absl::StatusOr<CalibrationTrials>>> tasks;
+  for (size_t i = first_index; i < first_index + batch_count; ++i) {
+    tasks.push_back(term.GetContext().run_trials(
+        term.GetCollection(),
+        MakeBatch(*term.GetManifest(), queries, i, typical_probe_count)));
   }
-  EventLoop& loop = scope.term.GetLoop();
   const MonotonicTime start_time = loop.GetTime();
-  SIVF_CO_ASSIGN_OR_RETURN(
-      RecallTrials batch_trials,
-      co_await RetryStep(scope, [&] { return TryBatch(scope.term, batch); }));
-  std::ranges::move(batch_trials, std::back_inserter(trials));
-  if (scope.yields_to_jobs && !HasFewRows(scope.term)) {
+  auto results = co_await CollectResults(loop, std::move(tasks));
+  if (scope.yields_to_jobs && results.ok() && !HasFewRows(term)) {
     co_await SleepFor(loop,
                       std::min(kMaxPauseDuration,
                                kPauseFactor * (loop.GetTime() - start_time)));
   }
-  co_return absl::OkStatus();
+  co_return results;
 }
 
 }  // namespace
 
-Task<absl::StatusOr<RecallTrials>> SampleRecallTrials(const Scope& scope,
-                                                      uint64_t query_count) {
-  Term& term = scope.term;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const RowBatch queries, co_await RetryStep(scope, [&] {
-        return SampleSegmentRows(scope, GetSegments(*term.GetManifest()),
-                                 query_count);
-      }));
-  RecallTrials trials;
-  SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
-      term.GetLoop(),
-      (queries.ids.size() + kQueryBatchSize - 1) / kQueryBatchSize,
-      ChooseBatchConcurrency(term), [&](size_t index) {
-        return RunBatch(scope, queries, index * kQueryBatchSize, trials);
-      }));
+Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
+                                                uint64_t row_count) {
+  co_return co_await RetryStep(scope, [&] {
+    return SampleSegmentRows(scope, GetSegments(*scope.term.GetManifest()),
+                             row_count);
+  });
+}
+
+Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
+                                                  const RowBatch& queries) {
+  const size_t batch_count =
+      (queries.GetVectors().GetRowCount() + kQueryBatchSize - 1) /
+      kQueryBatchSize;
+  const size_t concurrency = ChooseBatchConcurrency(scope.term);
+  const double permitted_miss =
+      1 - GetTargetRecall(scope.term.GetManifest()->settings());
+  CalibrationTrials trials;
+  // It sets the depth of the rankings, which affects the recall. So the trials
+  // use the count that later searches will have, as far as it is known.
+  uint32_t typical_probe_count = 0;
+  for (size_t first = 0; first < batch_count; first += concurrency) {
+    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<CalibrationTrials> batches,
+                             co_await RetryStep(scope, [&] {
+                               return RunTurn(
+                                   scope, queries, first,
+                                   std::min(concurrency, batch_count - first),
+                                   typical_probe_count);
+                             }));
+    for (const CalibrationTrials& batch : batches) trials.Append(batch);
+    const std::vector<LevelTrial>& typical = trials.GetTypicalTrials();
+    if (!queries.ids.empty() && !typical.empty()) {
+      typical_probe_count = InterpolateProbeCount(
+          typical,
+          MissBound(typical, 0).FindLevel(kTypicalMissShare * permitted_miss));
+    }
+  }
   co_return trials;
 }
 

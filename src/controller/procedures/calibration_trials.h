@@ -7,9 +7,12 @@
 
 namespace sivf {
 
-// Runs the trials of about `query_count` rows that it samples from the
-// segments.
-Task<absl::StatusOr<RecallTrials>> SampleRecallTrials(const Scope& scope,
-                                                      uint64_t query_count);
+// Yields about `row_count` live rows of the segments, in random order.
+Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
+                                                uint64_t row_count);
+
+// Runs the trials of `queries`, which have IDs only if they are stored rows.
+Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
+                                                  const RowBatch& queries);
 
 }  // namespace sivf

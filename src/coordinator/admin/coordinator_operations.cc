@@ -8,6 +8,7 @@
 #include "coordinator/admin/collection_recovery.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/fresh_read.h"
+#include "coordinator/recall/level_searches.h"
 #include "coordinator/recall/recall_measurement.h"
 
 namespace sivf {
@@ -78,12 +79,12 @@ Service::Result<RecallResult> Coordinator::MeasureRecall(
   co_return result;
 }
 
-Service::Result<RecallTrials> Coordinator::MeasureCalibrationTrials(
-    std::shared_ptr<Collection> collection, RowBatch queries) {
+Service::Result<CalibrationTrials> Coordinator::MeasureCalibrationTrials(
+    std::shared_ptr<Collection> collection, CalibrationBatch batch) {
   co_return co_await ReadFreshSnapshot(
       fanout_, *collection, context_.loop.GetTime() + kMaxSearchTimeout,
       [&](const ReadScope& scope) {
-        return RunCalibrationTrials(search_context_, scope, queries);
+        return RunCalibrationTrials(search_context_, scope, batch);
       },
       ReadKind::kMetadata);
 }

@@ -52,8 +52,7 @@ ReadTargets SelectTargets(const ScanRound& round,
                           std::span<QueryPlan* const> plans) {
   const SegmentLayout& layout = round.setup.layout;
   const Picoseconds row_time = EstimateRowScanTime(
-      round.setup.options.is_exact,
-      round.scope.snapshot.manifest->settings().dimension());
+      round.is_exact, round.scope.snapshot.manifest->settings().dimension());
   const std::vector<double> row_counts = EstimateGroupRowCounts(round, plans);
   ReadTargets targets;
   for (size_t i = 0; i < row_counts.size(); ++i) {
@@ -226,7 +225,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
                                proto::ScanQueries& scan) {
   const SearchOptions& options = round_.setup.options;
   scan.set_k(round_.setup.GetCandidateCount());
-  scan.set_is_exact(options.is_exact);
+  scan.set_is_exact(round_.is_exact);
   scan.set_disable_memoization(options.force_per_segment_routing);
   if (has_lists_) scan.set_fingerprint(round_.setup.model->GetFingerprint());
   scan.set_includes_attributes(options.includes_attributes);

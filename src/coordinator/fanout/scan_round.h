@@ -27,6 +27,7 @@ struct ScanRound {
   QueryPlans& plans;
   const ExcludedGroups& excluded;
   SearchStep step;
+  bool is_exact = false;  // QueryPlan::IsExact of all its plans.
   MonotonicTime deadline;
   // See FanoutDriver::StragglerHandler.
   double straggler_delay_factor = 0;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 
 namespace sivf {
 namespace {
@@ -36,6 +37,24 @@ SegmentLayout::SegmentLayout(std::shared_ptr<const proto::Manifest> manifest)
   GroupSegments();
   if (HasOneFingerprint()) IndexIntervals();
   CreateGroupParts();
+  SummarizeLongRows();
+}
+
+const LongRowSummary* SegmentLayout::FindLongRows(
+    const std::string& fingerprint) const {
+  const auto found = long_rows_.find(fingerprint);
+  return found == long_rows_.end() ? nullptr : &found->second;
+}
+
+void SegmentLayout::SummarizeLongRows() {
+  std::map<std::string, std::vector<LongRowSummary>> summaries;
+  for (const proto::SegmentInfo& segment : manifest_->segments()) {
+    if (segment.long_rows().empty()) continue;
+    summaries[segment.fingerprint()].push_back(DecodeLongRows(segment));
+  }
+  for (const auto& [fingerprint, segments] : summaries) {
+    long_rows_[fingerprint] = MergeLongRows(segments);
+  }
 }
 
 void SegmentLayout::GroupSegments() {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "probing/long_rows.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {
@@ -55,6 +56,8 @@ class SegmentLayout {
   const std::map<std::string, uint64_t>& GetModelRowCounts() const {
     return model_row_counts_;
   }
+  // Returns null if no segment with `fingerprint` has long rows.
+  const LongRowSummary* FindLongRows(const std::string& fingerprint) const;
   size_t GetWorkerCount() const { return worker_count_; }
 
   // The following are meaningful only if HasOneFingerprint.
@@ -76,6 +79,7 @@ class SegmentLayout {
   void GroupSegments();
   void IndexIntervals();
   void CreateGroupParts();
+  void SummarizeLongRows();
 
   const std::shared_ptr<const proto::Manifest> manifest_;
   std::vector<SegmentGroup> groups_;
@@ -83,6 +87,7 @@ class SegmentLayout {
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
   std::map<std::string, uint64_t> model_row_counts_;
+  std::map<std::string, LongRowSummary> long_rows_;  // By fingerprint.
   size_t worker_count_ = 0;
   // By list ID, up to and including the list count.
   std::vector<uint32_t> list_intervals_;

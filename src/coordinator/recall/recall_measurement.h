@@ -2,7 +2,6 @@
 
 #include "cluster/cluster_directory.h"
 #include "coordinator/search/search_context.h"
-#include "probing/calibration.h"
 #include "service/service.h"
 
 namespace sivf {
@@ -14,11 +13,5 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
     const NodeContext& node, const ClusterView& view,
     const SearchContext& context, const ReadScope& scope,
     const RecallRequest& request);
-
-// Searches the segments with each stored row of `queries` and each of
-// kTrialMargins, and appends the replayed trials that FitMargin takes. Omits
-// the queries that have no neighbor.
-Task<absl::StatusOr<RecallTrials>> RunCalibrationTrials(
-    const SearchContext& context, ReadScope scope, const RowBatch& queries);
 
 }  // namespace sivf

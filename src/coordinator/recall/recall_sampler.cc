@@ -2,35 +2,36 @@
 
 #include <algorithm>
 #include <chrono>
-#include <iterator>
 #include <utility>
 
 #include "base/async.h"
-#include "coordinator/recall/recall_check.h"
-#include "coordinator/search/search_executor.h"
+#include "coordinator/recall/reference_search.h"
+#include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
 
 namespace sivf {
 namespace {
 
-// Long enough to include the slow queries of a burst, and short enough that the
-// workers still retain the snapshot of the first.
-constexpr Duration kWindowDuration = 1s;
+// The reservoirs of a collection are emptied at most this often.
+constexpr Duration kTurnInterval = 1s;
 
-// The background threads may be busy, but a check retains its snapshot.
-constexpr Duration kCheckTimeout = 30s;
+// The background threads may be busy, but an audit retains its snapshot.
+constexpr Duration kAuditTimeout = 30s;
 
-// Of all collections, including their checks.
-constexpr uint64_t kMaxWindowCount = 4;
+// Of all collections.
+constexpr uint64_t kMaxRunningAuditCount = 4;
+constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
-// Whatever its traffic, a node may spend this share of one core on checks.
-constexpr double kAllowedCoreShare = 0.002;
+// Of the node's query threads. The rest of the promised 5% covers errors of the
+// estimated work.
+constexpr double kCpuShare = 0.04;
+// An idle node accumulates the budget of this period.
+constexpr Duration kMaxCreditDuration = 2s;
 
-// These replace the window and the share while IsLowRecallSuspected. At k = 1,
-// it takes about 60 samples to prove that a recall of 0.78 is below 0.95.
-constexpr Duration kLowRecallWindowDuration = 100ms;
-constexpr double kLowRecallCoreShare = 0.05;
-constexpr uint64_t kMaxLowRecallSampleCount = 1000;
+// A stable class only needs to reveal a change of its queries, so it gets fewer
+// audits per turn, and a smaller part of the budget.
+constexpr size_t kStableQueryCount = 4;
+constexpr double kStableCostFactor = 4;
 
 // Bounds the samples that wait for a controller.
 constexpr int kMaxUntakenSampleCount = 1024;
@@ -51,6 +52,30 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
           .predicts_thresholds = false};
 }
 
+// Sets the recall and the misses of `sample`. Yields NotFound if no row
+// matches.
+Task<absl::Status> MeasureQuery(TrialSearcher& searcher,
+                                std::vector<QueryInput> inputs,
+                                SearchOptions options,
+                                proto::RecallSample& sample) {
+  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                           co_await searcher.Search(inputs, options));
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<std::vector<Hit>> neighbors,
+                           co_await searcher.FindNeighbors(
+                               inputs, options, results[0].stats.probe_count));
+  const std::optional<double> recall =
+      ComputeSampleRecall(results[0].hits, neighbors[0], options.k);
+  if (!recall.has_value()) co_return absl::NotFoundError("no row matches");
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::vector<LevelTrial> trials,
+      co_await searcher.TryLevels(std::move(inputs), std::move(neighbors),
+                                  options, /*counts_probes=*/false));
+  sample.set_recall(*recall);
+  sample.mutable_misses()->Assign(trials[0].misses.begin(),
+                                  trials[0].misses.end());
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 RecallSampler::RecallSampler(const NodeContext& node,
@@ -59,7 +84,10 @@ RecallSampler::RecallSampler(const NodeContext& node,
       fanout_(node, discarded_metrics_),
       context_(MakeBackgroundContext(foreground, node.background_executor,
                                      fanout_, discarded_metrics_)),
-      windows_(node.loop, kMaxWindowCount) {
+      thread_count_(node.query_executor.GetConcurrency()),
+      running_audits_(node.loop, kMaxRunningAuditCount),
+      sample_bytes_(node.loop, kMaxSampleBytes),
+      next_audit_time_(node.loop.GetTime()) {
   node.GetRpc().Serve(
       kExchangeRecall,
       [this](proto::ExchangeRecallRequest request, MonotonicTime /*deadline*/) {
@@ -71,110 +99,98 @@ void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
                                  MatrixView queries,
                                  const SearchOptions& options,
                                  std::span<const SearchResult> results) {
-  if (options.probe_count != 0 || results.empty() ||
-      results.front().stats.segment_count == 0) {
-    return;
+  if (results.empty() || !results.front().class_index.has_value()) return;
+  const auto [entry, is_new] = reservoirs_.try_emplace(collection->GetId());
+  for (size_t i = 0; i < results.size(); ++i) {
+    const SearchResult& result = results[i];
+    // The audit of a partial result would wait for the missing segments.
+    if (!result.class_index.has_value() ||
+        !result.missing_segment_ids.empty()) {
+      continue;
+    }
+    QueryReservoir<SampledQuery>& reservoir =
+        entry->second[*result.class_index];
+    const uint64_t key = context_.loop.GenerateRandomBits();
+    if (!reservoir.OfferQuery(key)) continue;
+    const std::span<const float> vector = queries.GetRow(i);
+    std::optional<Semaphore::Permit> memory =
+        sample_bytes_.TryAcquire(sizeof(SampledQuery) + vector.size_bytes() +
+                                 options.compiled_filter.size());
+    if (!memory.has_value()) continue;
+    reservoir.AddQuery(key,
+                       {{vector.begin(), vector.end()},
+                        {.k = options.k,
+                         .is_exact = options.is_exact,
+                         .is_background = true,
+                         .compiled_filter = options.compiled_filter,
+                         .filter_clause_count = options.filter_clause_count},
+                        *std::move(memory)});
   }
+  if (is_new) Spawn(context_.loop, RunAudits(collection));
+}
+
+bool RecallSampler::IsClassStable(CollectionId collection_id,
+                                  uint32_t class_index) const {
+  const auto found = estimates_.find(collection_id);
+  return found != estimates_.end() &&
+         std::ranges::count(found->second.stable_class_indexes(), class_index) >
+             0;
+}
+
+Task<> RecallSampler::RunAudits(std::shared_ptr<Collection> collection) {
+  const CollectionId collection_id = collection->GetId();
   EventLoop& loop = context_.loop;
-  const MonotonicTime now = loop.GetTime();
-  auto found = samplings_.find(collection->GetId());
-  if (found == samplings_.end()) {
-    // A window retains its collection, so none refers to these entries.
-    std::erase_if(samplings_, [](const auto& entry) {
-      return entry.second.collection.expired();
-    });
-    found = samplings_
-                .emplace(collection->GetId(),
-                         CollectionSampling{.collection = collection,
-                                            .last_search_time = now})
-                .first;
-  }
-  CollectionSampling& sampling = found->second;
-  SampleSelector& selector = sampling.selector;
-  const double core_share = IsLowRecallSuspected(collection->GetId())
-                                ? kLowRecallCoreShare
-                                : kAllowedCoreShare;
-  selector.AddCredit(std::chrono::duration_cast<Duration>(
-      (now - std::exchange(sampling.last_search_time, now)) * core_share /
-      samplings_.size()));
-  if (selector.ShouldOpenWindow(loop.GenerateRandomBits())) {
-    if (auto permit = windows_.TryAcquire()) {
-      selector.OpenWindow();
-      Spawn(loop, RunWindow(collection, sampling, *std::move(permit)));
+  MonotonicTime turn_time = loop.GetTime();
+  while (!reservoirs_.at(collection_id).empty()) {
+    co_await SleepFor(loop, turn_time + kTurnInterval - loop.GetTime());
+    turn_time = loop.GetTime();
+    for (auto& [class_index, reservoir] :
+         std::exchange(reservoirs_.at(collection_id), {})) {
+      const bool is_stable = IsClassStable(collection_id, class_index);
+      auto [queries, weight] = reservoir.TakeSample(
+          is_stable ? kStableQueryCount
+                    : QueryReservoir<SampledQuery>::kCapacity);
+      proto::RecallSample sample;
+      sample.set_collection_id(collection_id);
+      sample.set_class_index(class_index);
+      sample.set_query_count(weight);
+      for (SampledQuery& query : queries) {
+        co_await AuditQuery(*collection, std::move(query), sample,
+                            is_stable ? kStableCostFactor : 1);
+      }
     }
   }
-  if (const auto index =
-          selector.OfferQueries(results.size(), loop.GenerateRandomBits())) {
-    const std::span<const float> vector = queries.GetRow(*index);
-    sampling.query = {{vector.begin(), vector.end()}, options, results[*index]};
-  }
-  Duration work{};
-  for (const SearchResult& result : results) {
-    work += EstimateQueryWork(options, result.stats, queries.dimension);
-  }
-  selector.AddCredit(
-      std::chrono::duration_cast<Duration>(work * SampleSelector::kWorkShare));
+  reservoirs_.erase(collection_id);
 }
 
-bool RecallSampler::IsLowRecallSuspected(CollectionId collection_id) const {
-  const auto found = estimates_.find(collection_id);
-  if (found == estimates_.end()) return false;
-  const proto::RecallEstimate& estimate = found->second;
-  return estimate.sample_count() < kMaxLowRecallSampleCount &&
-         estimate.mean_recall() < estimate.conditions().target_recall();
-}
-
-Task<> RecallSampler::RunWindow(std::shared_ptr<Collection> collection,
-                                CollectionSampling& sampling,
-                                Semaphore::Permit /*permit*/) {
-  const Duration duration = IsLowRecallSuspected(collection->GetId())
-                                ? kLowRecallWindowDuration
-                                : kWindowDuration;
-  co_await SleepFor(context_.loop, duration);
-  const uint64_t query_count = sampling.selector.CloseWindow();
-  const Duration work = co_await CheckQuery(
-      *collection, std::exchange(sampling.query, {}), query_count);
-  sampling.selector.FinishCheck(work, context_.loop.GenerateRandomBits());
-}
-
-Task<Duration> RecallSampler::CheckQuery(Collection& collection,
-                                         SampledQuery query,
-                                         uint64_t query_count) {
-  const MonotonicTime deadline = context_.loop.GetTime() + kCheckTimeout;
-  const absl::StatusOr<Snapshot> snapshot = co_await collection.GetSnapshotAt(
-      query.result.snapshot_version, deadline);
-  // A partial result says nothing about the choice of lists.
-  if (!snapshot.ok() || !query.result.missing_segment_ids.empty()) {
-    co_return Duration::zero();
+Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
+                                 proto::RecallSample sample,
+                                 double cost_factor) {
+  EventLoop& loop = context_.loop;
+  const Semaphore::Permit permit = co_await running_audits_.Acquire();
+  co_await SleepFor(loop, next_audit_time_ - loop.GetTime());
+  if (collection.IsClosed()) co_return;
+  const ReadScope scope = foreground_fanout_.CreateScope(
+      collection.GetLatestSnapshot(), loop.GetTime() + kAuditTimeout);
+  const proto::Manifest& manifest = *scope.snapshot.manifest;
+  if (manifest.segments().empty()) co_return;
+  TrialSearcher searcher(context_, scope);
+  const absl::Status status = co_await MeasureQuery(
+      searcher, CreateQueryInputs({query.vector, query.vector.size()}),
+      std::move(query.options), sample);
+  const double core_count =
+      kCpuShare * budget_factor_ * static_cast<double>(thread_count_);
+  next_audit_time_ =
+      std::max(next_audit_time_, loop.GetTime() - kMaxCreditDuration) +
+      std::chrono::duration_cast<Duration>(searcher.GetWork() * cost_factor /
+                                           core_count);
+  if (!status.ok() ||
+      untaken_samples_.samples_size() >= kMaxUntakenSampleCount) {
+    co_return;
   }
-  const ReadScope scope = foreground_fanout_.CreateScope(*snapshot, deadline);
-  const auto dimension = static_cast<uint32_t>(query.vector.size());
-  Duration work{};
-  std::vector<Hit> reference_hits;
-  for (const SearchOptions& options :
-       MakeReferenceSearches(query.options, query.result.stats.probe_count,
-                             *scope.layout, dimension)) {
-    const SearchOutcomes outcomes = co_await SearchSnapshot(
-        context_, scope, CreateQueryInputs({query.vector, dimension}), options);
-    const SearchResult* reference =
-        outcomes.ok() && outcomes->front().ok() ? &*outcomes->front() : nullptr;
-    work += EstimateCheckWork(
-        options, reference != nullptr ? &reference->stats : nullptr,
-        *scope.layout, dimension);
-    if (reference == nullptr) co_return work;
-    std::ranges::copy(reference->hits, std::back_inserter(reference_hits));
-  }
-  const std::optional<double> recall =
-      ComputeSampleRecall(query.result.hits, reference_hits, query.options.k);
-  if (recall.has_value() &&
-      untaken_samples_.samples_size() < kMaxUntakenSampleCount) {
-    proto::RecallSample& sample = *untaken_samples_.add_samples();
-    sample.set_collection_id(snapshot->collection_id);
-    *sample.mutable_conditions() = GetRecallConditions(*snapshot->manifest);
-    sample.set_recall(*recall);
-    sample.set_query_count(query_count);
-  }
-  co_return work;
+  *sample.mutable_conditions() = GetRecallConditions(manifest);
+  sample.set_miss_factor(GetEffortLevels(manifest).ComputeMissFactor());
+  *untaken_samples_.add_samples() = std::move(sample);
 }
 
 Task<absl::StatusOr<proto::ExchangeRecallResponse>>
@@ -183,16 +199,22 @@ RecallSampler::ExchangeRecall(proto::ExchangeRecallRequest request) {
   for (const proto::RecallEstimate& estimate : request.estimates()) {
     estimates_[estimate.collection_id()] = estimate;
   }
+  budget_factor_ = std::max(1.0, request.budget_factor());
+  untaken_samples_.set_has_pending_audits(!reservoirs_.empty() ||
+                                          !untaken_samples_.samples().empty());
   co_return std::exchange(untaken_samples_, {});
 }
 
 MeasuredRecall RecallSampler::GetMeasuredRecall(
     const Snapshot& snapshot) const {
-  MeasuredRecall measured{.miss_factor = GetMissFactor(*snapshot.manifest)};
+  const proto::Manifest& manifest = *snapshot.manifest;
+  MeasuredRecall measured{.miss_factor =
+                              GetEffortLevels(manifest).ComputeMissFactor()};
   const auto found = estimates_.find(snapshot.collection_id);
   if (found != estimates_.end() &&
+      found->second.miss_factor() == measured.miss_factor &&
       AreConditionsEqual(found->second.conditions(),
-                         GetRecallConditions(*snapshot.manifest))) {
+                         GetRecallConditions(manifest))) {
     measured.mean_recall = found->second.mean_recall();
     measured.sample_count = found->second.sample_count();
   }

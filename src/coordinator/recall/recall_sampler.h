@@ -7,7 +7,8 @@
 
 #include "base/semaphore.h"
 #include "cluster/node_context.h"
-#include "coordinator/recall/sample_selector.h"
+#include "coordinator/recall/level_searches.h"
+#include "coordinator/recall/query_reservoir.h"
 #include "coordinator/search/search_context.h"
 #include "metadata/collection.h"
 #include "service/service.h"
@@ -15,12 +16,13 @@
 
 namespace sivf {
 
-// Repeats a sample of this node's default searches much wider, on the same
-// snapshot and at low priority. The controller takes the samples, and returns
-// the estimates from those of all nodes. Use it on the event loop.
+// Audits a sample of each class of this node's default searches against all
+// lists, at low priority and within a budget of CPU time. The controller takes
+// the outcomes, and returns the estimates from those of all nodes. Use it on
+// the event loop.
 class RecallSampler {
  public:
-  // `foreground` is the context of the users' searches. The checks have their
+  // `foreground` is the context of the users' searches. The audits have their
   // own metrics and worker statistics, so they affect neither.
   RecallSampler(const NodeContext& node, const SearchContext& foreground);
 
@@ -36,27 +38,21 @@ class RecallSampler {
   struct SampledQuery {
     std::vector<float> vector;
     SearchOptions options;
-    SearchResult result;
+    Semaphore::Permit memory;  // Of `sample_bytes_`.
   };
 
-  struct CollectionSampling {
-    std::weak_ptr<Collection> collection;
-    SampleSelector selector;
-    MonotonicTime last_search_time;
-    SampledQuery query;  // Of the open window or the running check.
-  };
+  // By SearchClass::GetIndex.
+  using Reservoirs = std::map<uint32_t, QueryReservoir<SampledQuery>>;
 
-  // Returns whether the estimate is below the target, from so few samples that
-  // the controller may need more to raise the miss factor.
-  bool IsLowRecallSuspected(CollectionId collection_id) const;
+  bool IsClassStable(CollectionId collection_id, uint32_t class_index) const;
 
-  // Waits for the end of the open window, and checks its sample.
-  Task<> RunWindow(std::shared_ptr<Collection> collection,
-                   CollectionSampling& sampling, Semaphore::Permit permit);
+  // Audits the collection's reservoirs in turns, until none has a query.
+  Task<> RunAudits(std::shared_ptr<Collection> collection);
 
-  // Records a sample unless the check fails. Yields its estimated work.
-  Task<Duration> CheckQuery(Collection& collection, SampledQuery query,
-                            uint64_t query_count);
+  // Waits for the budget, and charges `cost_factor` times the work to it.
+  // Completes and records `sample` unless the audit fails.
+  Task<> AuditQuery(Collection& collection, SampledQuery query,
+                    proto::RecallSample sample, double cost_factor);
 
   Task<absl::StatusOr<proto::ExchangeRecallResponse>> ExchangeRecall(
       proto::ExchangeRecallRequest request);
@@ -65,8 +61,13 @@ class RecallSampler {
   CoordinatorMetrics discarded_metrics_;
   FanoutDriver fanout_;
   const SearchContext context_;
-  Semaphore windows_;
-  std::map<CollectionId, CollectionSampling> samplings_;
+  const size_t thread_count_;
+  Semaphore running_audits_;
+  Semaphore sample_bytes_;
+  MonotonicTime next_audit_time_;  // When the budget has credit again.
+  double budget_factor_ = 1;
+  // Has the collections for which RunAudits is running.
+  std::map<CollectionId, Reservoirs> reservoirs_;
   std::map<CollectionId, proto::RecallEstimate> estimates_;
   proto::ExchangeRecallResponse untaken_samples_;
 };

@@ -30,6 +30,7 @@ ProbeDecision AdaptiveProbing::Decide(const ModelRankings& rankings,
            .first(progress_.sample_list_indexes.size())) {
     decisive_ids_.push_back(row.id);
   }
+  progress_.query_type = decision.query_type;
   depth_ = std::max(depth_, decision.depth);
   if (!decision.ranks.empty()) progress_.MarkScanned(decision.ranks);
   return decision;

@@ -38,8 +38,10 @@ std::vector<ModelRankings> RankModels(const RoutingModels& models,
 class AdaptiveProbing {
  public:
   // Retains `setup`.
-  explicit AdaptiveProbing(const ProbeRuleSetup& setup)
-      : setup_(&setup), depth_(setup.first_depth) {}
+  AdaptiveProbing(const ProbeRuleSetup& setup, QueryType query_type)
+      : setup_(&setup),
+        depth_(setup.first_depth),
+        progress_{.query_type = query_type} {}
 
   // Returns how many lists the next decision must have ranked.
   size_t GetDepth() const { return depth_; }

@@ -1,5 +1,6 @@
 #include "coordinator/search/fresh_search.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "coordinator/search/search_executor.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 
 namespace sivf {
 namespace {
@@ -27,13 +29,23 @@ bool CanSearchEarly(const Collection& collection,
          options.compiled_filter.empty();
 }
 
+bool HaveEqualAuditedLevels(const proto::Manifest& left,
+                            const proto::Manifest& right) {
+  if (&left == &right) return true;
+  const EffortLevels left_levels = GetEffortLevels(left);
+  const EffortLevels right_levels = GetEffortLevels(right);
+  return std::ranges::equal(left_levels.audited_levels,
+                            right_levels.audited_levels) &&
+         std::ranges::equal(left_levels.is_audited, right_levels.is_audited);
+}
+
 // A forced recovery may revive rows, because it discards changes. Another
-// target, miss factor or number of live rows selects other lists.
+// target, effort level or number of live rows selects other lists.
 bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
   return fresh.manifest->commit_index() == early.manifest->commit_index() &&
          GetTargetRecall(fresh.manifest->settings()) ==
              GetTargetRecall(early.manifest->settings()) &&
-         GetMissFactor(*fresh.manifest) == GetMissFactor(*early.manifest) &&
+         HaveEqualAuditedLevels(*fresh.manifest, *early.manifest) &&
          MayHaveFewLiveRows(fresh) == MayHaveFewLiveRows(early) &&
          MayHaveRemovedRows(fresh) == MayHaveRemovedRows(early) &&
          fresh.index / kForcedRecoveryIndexGap ==

@@ -50,7 +50,8 @@ bool MayHaveRemovedRows(const Snapshot& snapshot) {
   uint64_t list_count = 1;
   uint64_t total_row_count = manifest.added_row_count();
   for (const proto::ModelInfo& model : manifest.models()) {
-    if (model.has_imported_centroids() || model.trained_row_count() == 0) {
+    if (model.has_imported_centroids() || model.trained_row_count() == 0 ||
+        !model.has_complete_row_history()) {
       return true;
     }
     list_count = std::max<uint64_t>(list_count, model.list_count());
@@ -59,11 +60,6 @@ bool MayHaveRemovedRows(const Snapshot& snapshot) {
   }
   return total_row_count + counts.change_count >=
          counts.unmarked_count + (counts.unmarked_count / list_count);
-}
-
-bool HasIncompleteRowHistory(const proto::Manifest& manifest) {
-  return !std::ranges::all_of(manifest.models(),
-                              &proto::ModelInfo::has_complete_row_history);
 }
 
 }  // namespace sivf

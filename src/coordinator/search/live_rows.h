@@ -11,11 +11,8 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot);
 
 // Returns whether as many rows as a mean list holds may ever have been deleted
 // or replaced. A later calibration does not help: the centroids of their region
-// stay. Imported centroids may have been trained on rows that are absent too.
+// stay. Imported centroids may have been trained on rows that are absent too,
+// and old releases left no record of some removals.
 bool MayHaveRemovedRows(const Snapshot& snapshot);
-
-// Returns whether MayHaveRemovedRows may overlook removals: older releases left
-// no record of a restore, or of an import that replaced whole segments.
-bool HasIncompleteRowHistory(const proto::Manifest& manifest);
 
 }  // namespace sivf

@@ -19,13 +19,18 @@ QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
     : setup_(&setup),
       input_(&input),
       query_index_(query_index),
-      is_routing_shared_(sivf::IsRoutingShared(setup.layout, setup.options)) {
+      is_routing_shared_(sivf::IsRoutingShared(setup.layout, setup.options)),
+      is_exact_(setup.options.is_exact) {
+  if (setup.goal.has_value()) class_ = setup.ClassifyQuery(input.vector);
   if (setup.rule.has_value()) {
-    probing_.emplace(*setup.rule);
+    probing_.emplace(*setup.rule, class_.value_or(SearchClass{}).type);
     step_ = SearchStep::kApplyRule;
-  } else if (setup.initial_probe_count > 0) {
-    WidenTo(setup.initial_probe_count);
+    return;
   }
+  if (setup.goal.has_value() && class_.has_value()) {
+    is_exact_ |= GetEffort(setup.goal->levels.GetLevel(*class_)).is_exact;
+  }
+  if (setup.initial_probe_count > 0) WidenTo(setup.initial_probe_count);
 }
 
 QueryPlan::QueryPlan(QueryPlan plan, QueryInput& input)
@@ -40,12 +45,16 @@ void QueryPlan::ApplyRule() {
   matches_.KeepLowest(setup_->GetCandidateCount());
   const ProbeDecision decision =
       probing_.value().Decide(input_->rankings, matches_);
+  if (class_.has_value()) class_->type = decision.query_type;
   switch (decision.action) {
     case ProbeDecision::Action::kFinish:
       step_ = SearchStep::kMergeTail;
       return;
     case ProbeDecision::Action::kScan:
       return BeginRound(ProbeRange::FromRanks(decision.ranks));
+    case ProbeDecision::Action::kScanAllExactly:
+      is_exact_ = true;
+      return BeginUnrankedRound();
     case ProbeDecision::Action::kScanAll:
       return BeginUnrankedRound();
     case ProbeDecision::Action::kRankDeeper:

@@ -54,6 +54,10 @@ class QueryPlan {
   // Of all rounds.
   uint32_t GetProbeCount() const { return probe_count_; }
   bool IsRoutingShared() const { return is_routing_shared_; }
+  // Whether the current round scans without the codes.
+  bool IsExact() const { return is_exact_; }
+  // As of the last decision. Absent if the setup has no goal.
+  std::optional<SearchClass> GetClass() const { return class_; }
   SegmentMatches& GetMatches() { return matches_; }
 
   // At kApplyRule: the depth of the input's rankings that ApplyRule requires,
@@ -130,11 +134,13 @@ class QueryPlan {
   size_t query_index_;
   SearchStep step_ = SearchStep::kMergeTail;
   std::optional<AdaptiveProbing> probing_;  // Present if the setup has a rule.
+  std::optional<SearchClass> class_;
   ProbeRange range_;
   uint32_t probe_count_ = 0;
   size_t ranked_depth_ = 0;  // That of the last ApplyRule.
   ThresholdSource threshold_source_ = ThresholdSource::kCandidates;
   bool is_routing_shared_;
+  bool is_exact_;
   bool is_first_round_ = true;
   bool is_superseded_ = false;
   bool is_ranked_ = true;  // Otherwise the round scans all lists by ID.

@@ -66,7 +66,8 @@ struct PlanFixture {
         .statistics = {{Metric::kL2, kListCount, uint64_t{100} * kListCount}},
         .goal = {.k = kK,
                  .has_filter = !options.compiled_filter.empty(),
-                 .allowed_miss_share = 0.05},
+                 .permitted_miss = 0.05,
+                 .levels = {.trial_level = 14}},
         .first_depth = kListCount};
   }
 
@@ -363,7 +364,7 @@ TEST(QueryPlanTest,
     fixture.AddPredictor();
     fixture.AddRule();
     // Any further list is then worth scanning.
-    fixture.setup.rule.value().goal.allowed_miss_share = 1e-6;
+    fixture.setup.rule.value().goal.permitted_miss = 1e-6;
     QueryPlan plan(fixture.setup, fixture.input);
     ApplyRule(fixture, plan);
     RouteQuery(fixture, plan);
@@ -373,6 +374,17 @@ TEST(QueryPlanTest,
     RouteQuery(fixture, plan);
     EXPECT_NEAR(plan.ComputeMaxKey(), expected, 0.01);
   }
+}
+
+TEST(QueryPlanTest, HighestLevelScansAllListsExactly) {
+  PlanFixture fixture;
+  fixture.AddRule();
+  fixture.setup.rule.value().goal.levels.trial_level = kExactLevel;
+  QueryPlan plan(fixture.setup, fixture.input);
+  EXPECT_FALSE(plan.IsExact());
+  EXPECT_THAT(RunRounds(fixture, plan, {}),
+              testing::ElementsAre(testing::SizeIs(kListCount)));
+  EXPECT_TRUE(plan.IsExact());
 }
 
 TEST(QueryPlanTest, RanksTheSampleOfASmallKByDistance) {

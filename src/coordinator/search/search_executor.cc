@@ -46,6 +46,17 @@ Plans TakePlans(Plans& plans, SearchStep step) {
   return taken;
 }
 
+// Removes and returns the plans that differ in precision from the first.
+Plans TakeOtherPrecision(Plans& plans) {
+  const bool is_exact = plans.front()->IsExact();
+  Plans taken;
+  std::erase_if(plans, [&](QueryPlan* plan) {
+    if (plan->IsExact() != is_exact) taken.push_back(plan);
+    return plan->IsExact() != is_exact;
+  });
+  return taken;
+}
+
 class SearchExecutor {
  public:
   SearchExecutor(const SearchJob& job, const SearchSetup& setup,
@@ -91,8 +102,13 @@ class SearchExecutor {
                                        members, list_permits_);
         plans.insert(plans.end(), members.begin(), members.end());
       } else {
+        if (Plans others = TakeOtherPrecision(members); !others.empty()) {
+          branches.Start(RunPlans(std::move(others), excluded));
+        }
+        const ScanRound round =
+            ConfigureRound(step, members.front()->IsExact(), excluded);
         status = co_await RunScanRound(
-            ConfigureRound(step, excluded), std::move(members), plans,
+            round, std::move(members), plans,
             [&] {
               branches.Start(RunPlans(std::exchange(plans, {}), excluded));
             },
@@ -131,7 +147,8 @@ class SearchExecutor {
     plans.erase(plans.begin(), first);
   }
 
-  ScanRound ConfigureRound(SearchStep step, const ExcludedGroups& excluded) {
+  ScanRound ConfigureRound(SearchStep step, bool is_exact,
+                           const ExcludedGroups& excluded) {
     SearchStageMetrics& stages = context_.metrics.stages;
     ScanRound round{.context = context_,
                     .scope = job_.scope,
@@ -139,6 +156,7 @@ class SearchExecutor {
                     .plans = plans_,
                     .excluded = excluded,
                     .step = step,
+                    .is_exact = is_exact,
                     .deadline = job_.scope.deadline,
                     .straggler_delay_factor =
                         setup_.rule.has_value() && setup_.rule->goal.has_filter

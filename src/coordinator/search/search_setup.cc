@@ -8,6 +8,8 @@
 #include "coordinator/search/search_context.h"
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
+#include "probing/central_region.h"
 
 namespace sivf {
 namespace {
@@ -24,50 +26,56 @@ bool MayPredictThresholds(const SearchContext& context,
   return context.predicts_thresholds && setup.model != nullptr &&
          !setup.options.allow_partial &&
          setup.options.max_held_out_count == 0 &&
+         !setup.options.trial_level.has_value() &&
          setup.options.compiled_filter.empty() &&
          setup.layout.GetWorkerCount() >= kMinPredictedWorkerCount &&
          setup.initial_probe_count < setup.layout.GetMaxListCount();
 }
 
+ProbeGoal CreateGoal(const proto::Manifest& manifest,
+                     const SearchOptions& options) {
+  ProbeGoal goal{.k = options.k,
+                 .has_filter = !options.compiled_filter.empty(),
+                 .permitted_miss = 1 - GetTargetRecall(manifest.settings())};
+  // A calibration must not depend on its predecessor.
+  if (!options.is_calibration) {
+    goal.typical_probe_count = manifest.calibration().probe_count();
+  }
+  // A calibration tries the levels that would precede any audit.
+  goal.levels = options.trial_level.has_value()
+                    ? EffortLevels{.trial_level = options.trial_level,
+                                   .assumes_audits = !options.is_calibration}
+                    : GetEffortLevels(manifest);
+  return goal;
+}
+
 // With fewer than k stored rows, widening would reach all lists anyway.
 bool NeedsAllLists(const Snapshot& snapshot, const SegmentLayout& layout,
                    const SearchOptions& options) {
-  return layout.GetRowCount() < options.k ||
-         (options.probe_count == 0 &&
-          (layout.GetRowCount() <= kMaxExhaustiveRowCount ||
-           MayHaveFewLiveRows(snapshot)));
+  if (layout.GetRowCount() < options.k) return true;
+  if (options.probe_count != 0) return false;
+  const ProbeGoal goal = CreateGoal(*snapshot.manifest, options);
+  return goal.levels.GetCalibratedLevel(goal.GetClass(QueryType::kOrdinary)) >=
+             kAllListsLevel ||
+         layout.GetRowCount() <= kMaxExhaustiveRowCount ||
+         MayHaveFewLiveRows(snapshot);
 }
 
 ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
                                const SearchSetup& setup, RoutingModels models) {
   const proto::Manifest& manifest = *snapshot.manifest;
   const proto::Calibration& calibration = manifest.calibration();
-  const SearchOptions& options = setup.options;
-  ProbeRuleSetup rule{
-      .models = std::move(models),
-      .goal = {.k = options.k,
-               .has_filter = !options.compiled_filter.empty(),
-               .allowed_miss_share = 1 - GetTargetRecall(manifest.settings())}};
-  if (options.trial_margin.has_value()) {
-    rule.goal.calibrated_margin = *options.trial_margin;
-  } else {
-    rule.goal.allowed_miss_share /= GetMissFactor(manifest);
-    rule.goal.may_lack_rows = MayHaveRemovedRows(snapshot);
-    rule.goal.has_incomplete_row_history = HasIncompleteRowHistory(manifest);
-    rule.goal.replayed_margins = {
-        calibration.replayed_margins().data(),
-        static_cast<size_t>(calibration.replayed_margins_size())};
-    if (calibration.has_margin()) {
-      rule.goal.calibrated_margin = calibration.margin();
-      rule.goal.calibrated_probe_count = calibration.probe_count();
-    }
-  }
+  ProbeRuleSetup rule{.models = std::move(models), .goal = setup.goal.value()};
+  // The levels must suffice without the further lists that this causes.
+  rule.goal.may_lack_rows =
+      !setup.options.is_calibration && MayHaveRemovedRows(snapshot);
   for (const auto& model : rule.models) {
     const Fingerprint& fingerprint = model->GetFingerprint();
     ListStatistics& statistics = rule.statistics.emplace_back() = {
         model->GetMetric(), model->GetListCount(),
         setup.layout.GetModelRowCounts().at(fingerprint)};
     statistics.first_list_index = GetFirstListIndex(manifest, fingerprint);
+    statistics.long_rows = setup.layout.FindLongRows(fingerprint);
     if (fingerprint == calibration.summary_fingerprint()) {
       statistics.encoded_summaries = calibration.list_summaries();
     }
@@ -79,12 +87,24 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
 
 }  // namespace
 
+SearchClass SearchSetup::ClassifyQuery(std::span<const float> query) const {
+  const proto::Calibration& calibration = manifest->calibration();
+  const std::span center(calibration.center().data(),
+                         calibration.center_size());
+  return goal.value().GetClass(IsCentral(GetMetric(manifest->settings()),
+                                         center, calibration.central_distance(),
+                                         query)
+                                   ? QueryType::kCentral
+                                   : QueryType::kOrdinary);
+}
+
 uint32_t GetInitialProbeCount(const Snapshot& snapshot,
                               const SegmentLayout& layout,
                               const SearchOptions& options) {
-  const uint32_t requested =
-      options.probe_count != 0 ? options.probe_count
-                               : snapshot.manifest->calibration().probe_count();
+  uint32_t requested = options.probe_count;
+  if (requested == 0) requested = options.typical_probe_count;
+  if (requested == 0)
+    requested = snapshot.manifest->calibration().probe_count();
   return requested == 0 || NeedsAllLists(snapshot, layout, options)
              ? layout.GetMaxListCount()
              : std::min(requested, layout.GetMaxListCount());
@@ -100,6 +120,10 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
                     .metrics = context.metrics,
                     .seeds_thresholds = context.seeds_thresholds};
   if (manifest.segments().empty()) co_return setup;
+  if (options.probe_count == 0) {
+    setup.goal = CreateGoal(manifest, options);
+    setup.manifest = &manifest;
+  }
   setup.initial_probe_count =
       GetInitialProbeCount(scope.snapshot, setup.layout, options);
   const bool is_shared = IsRoutingShared(setup.layout, options);

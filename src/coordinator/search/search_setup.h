@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 
 #include "base/status.h"
 #include "base/task.h"
@@ -36,6 +37,9 @@ struct SearchSetup {
            options.max_held_out_count;
   }
 
+  // Returns the class of a query before any ranking or scan. Requires `goal`.
+  SearchClass ClassifyQuery(std::span<const float> query) const;
+
   const SegmentLayout& layout;
   const SearchOptions& options;
   CoordinatorMetrics& metrics;
@@ -47,7 +51,10 @@ struct SearchSetup {
   bool seeds_thresholds = true;
   // Null unless the first round may use a predicted threshold.
   std::shared_ptr<ThresholdPredictor> predictor;
-  // Absent if the request has a probe count, or if it needs all lists anyway.
+  // Absent if the request has a probe count, or if there is no segment.
+  std::optional<ProbeGoal> goal;
+  const proto::Manifest* manifest = nullptr;  // Present with `goal`.
+  // Absent without `goal`, or if the search needs all lists anyway.
   std::optional<ProbeRuleSetup> rule;
 };
 

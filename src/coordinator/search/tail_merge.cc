@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "coordinator/fanout/query_chunks.h"
 #include "kernels/top_k.h"
+#include "metadata/probe_inputs.h"
 
 namespace sivf {
 namespace {
@@ -24,7 +25,6 @@ void SelectHits(TopK top_k, const QueryInput& input,
   result.hits.reserve(candidates.size());
   for (const Candidate& row : candidates) {
     result.hits.push_back({row.id, row.distance});
-    if (options.is_calibration) result.list_indexes.push_back(row.list_index);
   }
 }
 
@@ -78,6 +78,11 @@ void DescribeSearch(const Snapshot& snapshot, QueryPlan& plan,
   result.stats.worker_count = matches.asked_node_ids.size();
   result.stats.scanned_row_count = matches.scanned_row_count + tail_row_count;
   result.stats.tail_row_count = tail_row_count;
+  if (const std::optional<SearchClass> search_class = plan.GetClass()) {
+    result.class_index = search_class->GetIndex();
+    result.stats.is_recall_unaudited =
+        !GetEffortLevels(*snapshot.manifest).IsAudited(*search_class);
+  }
 }
 
 // Sets `results`; one that is not valid at the merge's snapshot gets the older

@@ -6,7 +6,7 @@
 #include "attributes/record.h"
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
-#include "metadata/norm_bins.h"
+#include "metadata/probe_inputs.h"
 #include "metadata/segment_limits.h"
 #include "probing/long_rows.h"
 #include "segment/build/segment_writer.h"
@@ -19,49 +19,6 @@ namespace {
 
 // Bounds the response.
 constexpr uint64_t kMaxSegmentCount = 100'000;
-
-google::protobuf::RepeatedPtrField<proto::ListNorm> EncodeLongestLists(
-    const ListNorms& list_norms) {
-  google::protobuf::RepeatedPtrField<proto::ListNorm> entries;
-  for (const auto& [list_id, max_norm] : SelectLongestLists(list_norms)) {
-    proto::ListNorm& entry = *entries.Add();
-    entry.set_list_id(list_id);
-    entry.set_max_norm(max_norm);
-  }
-  return entries;
-}
-
-// Returns the fields that summarize the norms of `rows`.
-proto::SegmentInfo MeasureNorms(const RoutingModel& model, MatrixView rows,
-                                std::span<const ListId> list_ids) {
-  std::vector<double> norms(rows.GetRowCount());
-  ListNorms list_norms;
-  for (size_t row = 0; row < norms.size(); ++row) {
-    norms[row] = ComputeNorm(rows.GetRow(row));
-    double& max_norm = list_norms[list_ids[row]];
-    max_norm = std::max(max_norm, norms[row]);
-  }
-  proto::SegmentInfo info;
-  info.set_soft_max_norm(ComputeSoftMaxNorm(norms));
-  *info.mutable_norm_bins() = EncodeNormBins(ComputeNormHistogram(norms));
-  *info.mutable_list_norms() = EncodeLongestLists(list_norms);
-  // A category of long rows has long centroids, so it does not mask a long row
-  // in another list here.
-  ListNorms relative_norms;
-  // Lists of short rows have great ratios, but do not mask a long row here.
-  ListNorms excess_norms;
-  for (const auto& [list_id, max_norm] : list_norms) {
-    const double centroid_norm =
-        ComputeNorm(model.GetCentroids().GetRow(list_id));
-    if (centroid_norm > 0) relative_norms[list_id] = max_norm / centroid_norm;
-    if (max_norm > centroid_norm) {
-      excess_norms[list_id] = max_norm - centroid_norm;
-    }
-  }
-  *info.mutable_relative_list_norms() = EncodeLongestLists(relative_norms);
-  *info.mutable_excess_list_norms() = EncodeLongestLists(excess_norms);
-  return info;
-}
 
 // Cuts a stream of rows into segments, and writes and loads them.
 class SegmentBuilder {
@@ -148,14 +105,14 @@ class SegmentBuilder {
     CollectionContext& context = task_.context;
     const FileKey key = context.store.GenerateKey(proto::FileReference::SEGMENT,
                                                   task_.scope.owner_id());
-    proto::SegmentInfo norm_fields;
+    LongRowSummary long_rows;
     SegmentSummary summary;
     const auto write_contents = [&](File& file) {
       return task_.RunInBackground([&] {
         const PendingSegment input = std::move(segment);  // Freed here.
         if (model_->GetMetric() == Metric::kDot) {
-          norm_fields =
-              MeasureNorms(*model_, input.rows.GetVectors(), input.list_ids);
+          long_rows =
+              MeasureLongRows(*model_, input.rows.GetVectors(), input.list_ids);
         }
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
@@ -171,7 +128,7 @@ class SegmentBuilder {
     }
     written_keys_.push_back(key);
     info = DescribeSegment(key, summary);
-    info.MergeFrom(norm_fields);
+    EncodeLongRows(long_rows, info);
     const auto manifest = context.GetLatestManifest();
     Throttle throttle = task_.MakeThrottle();
     co_return (co_await context.cache.LoadSegment(info, *manifest, throttle))

@@ -105,6 +105,7 @@ class SearchStats(TypedDict):
     worker_count: int
     scanned_row_count: int
     tail_row_count: int
+    recall_unaudited: bool
     server_time_ms: float
 
 

@@ -1,4 +1,4 @@
-#include "coordinator/recall/recall_check.h"
+#include "coordinator/recall/reference_search.h"
 
 #include <gtest/gtest.h>
 
@@ -8,42 +8,41 @@
 namespace sivf {
 namespace {
 
-TEST(RecallCheckTest, ReferenceIsExactAndExhaustiveOrMuchWider) {
+TEST(ReferenceSearchTest, IsExactInTheNearestListsAndCoversAllLists) {
+  constexpr uint32_t kListCount = 1024;
   struct Case {
     uint64_t row_count;
     uint32_t probe_count;
-    // Of the exact search, then of any quantized one.
-    std::vector<uint32_t> expected_probe_counts;
+    uint32_t expected_exact_count;
   };
-  const std::vector<Case> cases = {
-      {1 << 17, 1, {1024}},        {1 << 21, 1, {64, 1024}},
-      {1 << 25, 1, {4, 64}},       {1 << 25, 10, {40, 160}},
-      {1 << 25, 100, {400, 1024}}, {1 << 25, 300, {1024}}};
-  for (const Case& test_case : cases) {
+  for (const Case& test_case : {Case{1 << 17, 1, kListCount},
+                                {1 << 21, 1, 64},
+                                {1 << 25, 10, 40},
+                                {1 << 25, 300, kListCount}}) {
     const auto manifest = std::make_shared<proto::Manifest>();
-    manifest->add_models()->set_list_count(1024);
+    manifest->add_models()->set_list_count(kListCount);
     proto::SegmentInfo& segment = *manifest->add_segments();
     segment.set_row_count(test_case.row_count);
-    segment.set_list_end(1024);
-    std::vector<SearchOptions> expected;
-    expected.reserve(test_case.expected_probe_counts.size());
-    for (const uint32_t probe_count : test_case.expected_probe_counts) {
-      expected.push_back({.k = 7,
-                          .probe_count = probe_count,
-                          .is_exact = expected.empty(),
-                          .is_background = true,
-                          .compiled_filter = "filter"});
+    segment.set_list_end(kListCount);
+    std::vector<SearchOptions> expected = {
+        {.k = 7,
+         .probe_count = test_case.expected_exact_count,
+         .is_exact = true,
+         .compiled_filter = "filter"}};
+    if (test_case.expected_exact_count < kListCount) {
+      expected.push_back(
+          {.k = 207, .probe_count = kListCount, .compiled_filter = "filter"});
     }
-    EXPECT_EQ(MakeReferenceSearches(
-                  {.k = 7, .allow_partial = true, .compiled_filter = "filter"},
-                  test_case.probe_count, SegmentLayout(manifest), 128),
+    EXPECT_EQ(MakeReferenceSearches({.k = 7, .compiled_filter = "filter"},
+                                    test_case.probe_count,
+                                    SegmentLayout(manifest), 128),
               expected)
         << test_case.row_count << " rows, " << test_case.probe_count
         << " lists";
   }
 }
 
-TEST(RecallCheckTest, ComparesWithTheNearestRowsOfBothSearches) {
+TEST(ReferenceSearchTest, ComparesWithTheNearestRowsOfBothSearches) {
   struct Case {
     std::string name;
     std::vector<Hit> hits;

@@ -1,0 +1,233 @@
+#include "coordinator/recall/level_searches.h"
+
+#include <algorithm>
+#include <iterator>
+#include <numeric>
+#include <utility>
+
+#include "base/async.h"
+#include "coordinator/recall/reference_search.h"
+#include "coordinator/search/search_executor.h"
+#include "metadata/manifest.h"
+
+namespace sivf {
+namespace {
+
+// Of the permitted miss.
+constexpr double kNegligibleMissShare = 0.25;
+
+// A top k of this many times the duplicates is nearly the same without them.
+constexpr size_t kMaxHitsPerDuplicate = 16;
+
+// Returns the first `k` of `neighbors` that `input` does not hold out.
+std::vector<Hit> SelectNeighbors(std::span<const Hit> neighbors,
+                                 const QueryInput& input, uint32_t k) {
+  std::vector<Hit> selected;
+  for (const Hit& hit : neighbors) {
+    if (selected.size() == k) break;
+    if (!std::ranges::binary_search(input.held_out_ids, hit.id)) {
+      selected.push_back(hit);
+    }
+  }
+  return selected;
+}
+
+// The queries of one CalibrationBatch.
+class BatchMeasurement {
+ public:
+  BatchMeasurement(const SearchContext& context, const ReadScope& scope,
+                   const CalibrationBatch& batch)
+      : scope_(scope),
+        batch_(batch),
+        searcher_(context, scope),
+        inputs_(CreateQueryInputs(batch.queries.GetVectors())) {}
+
+  // Precedes the other calls.
+  Task<absl::Status> FindNeighbors() {
+    const proto::Manifest& manifest = *scope_.snapshot.manifest;
+    const std::vector<RowId>& ids = batch_.queries.ids;
+    SIVF_CO_ASSIGN_OR_RETURN(
+        neighbors_,
+        co_await searcher_.FindNeighbors(
+            inputs_,
+            MakeOptions(batch_.max_k + (ids.empty() ? 0 : kDuplicateSearchK)),
+            /*probe_count=*/1));
+    for (size_t i = 0; i < ids.size(); ++i) {
+      HoldOutDuplicates(GetMetric(manifest.settings()), ids[i], neighbors_[i],
+                        inputs_[i]);
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Sets the trials of `bucket`.
+  Task<absl::Status> MeasureBucket(size_t bucket, CalibrationTrials& trials) {
+    const uint32_t k = std::min(kBucketKs[bucket], batch_.max_k);
+    std::vector<size_t> indexes;
+    std::vector<QueryInput> inputs;
+    for (size_t i = 0; i < inputs_.size(); ++i) {
+      if (SelectNeighbors(neighbors_[i], inputs_[i], 1).empty()) continue;
+      indexes.push_back(i);
+      inputs.push_back(inputs_[i]);
+    }
+    const bool has_stored_rows = !batch_.queries.ids.empty();
+    SIVF_CO_ASSIGN_OR_RETURN(
+        trials.unseen_items[bucket],
+        co_await TryLevels(indexes, inputs, k,
+                           has_stored_rows && bucket == FindBucket(kTypicalK)));
+    if (!has_stored_rows) co_return absl::OkStatus();
+
+    std::vector<size_t> view_indexes;
+    std::vector<QueryInput> views;
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      if (k > kMaxHitsPerDuplicate * (inputs[i].held_out_ids.size() - 1)) {
+        trials.further_views[bucket].push_back(trials.unseen_items[bucket][i]);
+        continue;
+      }
+      view_indexes.push_back(indexes[i]);
+      views.push_back({inputs[i].vector, {batch_.queries.ids[indexes[i]]}});
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<LevelTrial> view_trials,
+        co_await TryLevels(view_indexes, views, k, /*counts_probes=*/false));
+    std::ranges::copy(view_trials,
+                      std::back_inserter(trials.further_views[bucket]));
+    co_return absl::OkStatus();
+  }
+
+ private:
+  SearchOptions MakeOptions(uint32_t k) const {
+    return {.k = k,
+            .timeout = kMaxSearchTimeout,
+            .is_calibration = true,
+            .typical_probe_count = batch_.typical_probe_count};
+  }
+
+  // `inputs` are the queries with `indexes`.
+  TrialSearcher::Results<LevelTrial> TryLevels(
+      std::span<const size_t> indexes, const std::vector<QueryInput>& inputs,
+      uint32_t k, bool counts_probes) {
+    std::vector<std::vector<Hit>> neighbors;
+    neighbors.reserve(indexes.size());
+    for (size_t i = 0; i < indexes.size(); ++i) {
+      neighbors.push_back(
+          SelectNeighbors(neighbors_[indexes[i]], inputs[i], k));
+    }
+    return searcher_.TryLevels(inputs, std::move(neighbors), MakeOptions(k),
+                               counts_probes);
+  }
+
+  const ReadScope& scope_;
+  const CalibrationBatch& batch_;
+  TrialSearcher searcher_;
+  std::vector<QueryInput> inputs_;
+  std::vector<std::vector<Hit>> neighbors_;  // With the held-out rows.
+};
+
+}  // namespace
+
+TrialSearcher::Results<SearchResult> TrialSearcher::Search(
+    std::vector<QueryInput> inputs, SearchOptions options) {
+  for (const QueryInput& input : inputs) {
+    options.max_held_out_count =
+        std::max<size_t>(options.max_held_out_count, input.held_out_ids.size());
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<QueryOutcome> outcomes,
+      co_await SearchSnapshot(context_, scope_, std::move(inputs), options));
+  std::vector<SearchResult> results;
+  for (QueryOutcome& outcome : outcomes) {
+    SIVF_CO_RETURN_IF_ERROR(outcome.status());
+    work_ +=
+        EstimateSearchWork(options, outcome->stats, *scope_.layout,
+                           scope_.snapshot.manifest->settings().dimension());
+    results.push_back(*std::move(outcome));
+  }
+  co_return results;
+}
+
+TrialSearcher::Results<std::vector<Hit>> TrialSearcher::FindNeighbors(
+    std::vector<QueryInput> inputs, SearchOptions options,
+    uint32_t probe_count) {
+  std::vector<std::vector<Hit>> neighbors(inputs.size());
+  for (const SearchOptions& reference : MakeReferenceSearches(
+           std::move(options), probe_count, *scope_.layout,
+           scope_.snapshot.manifest->settings().dimension())) {
+    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                             co_await Search(inputs, reference));
+    for (size_t i = 0; i < results.size(); ++i) {
+      neighbors[i] = MergeHits(neighbors[i], results[i].hits);
+    }
+  }
+  co_return neighbors;
+}
+
+TrialSearcher::Results<LevelTrial> TrialSearcher::TryLevels(
+    std::vector<QueryInput> inputs, std::vector<std::vector<Hit>> neighbors,
+    SearchOptions options, bool counts_probes) {
+  const double max_miss_sum =
+      kNegligibleMissShare * static_cast<double>(inputs.size()) *
+      (1 - GetTargetRecall(scope_.snapshot.manifest->settings()));
+  std::vector<LevelTrial> trials(inputs.size());
+  std::vector<size_t> indexes(inputs.size());  // Of the unfinished queries.
+  std::iota(indexes.begin(), indexes.end(), 0);
+  for (size_t step = 0; step < kTrialLevels.size() && !indexes.empty();
+       ++step) {
+    options.trial_level = kTrialLevels[step];
+    std::vector<QueryInput> unfinished;
+    unfinished.reserve(indexes.size());
+    for (const size_t index : indexes) unfinished.push_back(inputs[index]);
+    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                             co_await Search(std::move(unfinished), options));
+    for (size_t i = 0; i < results.size(); ++i) {
+      const double recall =
+          ComputeSampleRecall(results[i].hits, neighbors[indexes[i]], options.k)
+              .value_or(1);
+      LevelTrial& trial = trials[indexes[i]];
+      std::ranges::fill(std::span(trial.misses).subspan(step), 1 - recall);
+      std::ranges::fill(std::span(trial.probe_counts).subspan(step),
+                        results[i].stats.probe_count);
+    }
+    double miss_sum = 0;
+    for (const LevelTrial& trial : trials) miss_sum += trial.misses[step];
+    if (miss_sum <= max_miss_sum) break;
+    std::erase_if(indexes, [&](size_t index) {
+      return trials[index].probe_counts[step] ==
+                 scope_.layout->GetMaxListCount() ||
+             (!counts_probes && trials[index].misses[step] == 0);
+    });
+  }
+  co_return trials;
+}
+
+void HoldOutDuplicates(Metric metric, RowId id, std::span<const Hit> neighbors,
+                       QueryInput& input) {
+  const double own_distance =
+      ComputeDistance(metric, input.vector, input.vector);
+  std::vector<RowExcess> rows;
+  for (const Hit& hit :
+       neighbors.first(std::min<size_t>(neighbors.size(), kDuplicateSearchK))) {
+    rows.push_back({hit.id, hit.distance - own_distance});
+  }
+  input.held_out_ids = SelectNearDuplicates(rows);
+  if (std::ranges::count(input.held_out_ids, id) == 0) {
+    input.held_out_ids.push_back(id);
+  }
+  std::ranges::sort(input.held_out_ids);
+}
+
+Task<absl::StatusOr<CalibrationTrials>> RunCalibrationTrials(
+    const SearchContext& context, ReadScope scope,
+    const CalibrationBatch& batch) {
+  scope.snapshot.tail = {};  // Any search finds its rows.
+  BatchMeasurement measurement(context, scope, batch);
+  SIVF_CO_RETURN_IF_ERROR(co_await measurement.FindNeighbors());
+  CalibrationTrials trials;
+  TaskGroup buckets(context.loop);
+  for (size_t bucket = 0; bucket <= FindBucket(batch.max_k); ++bucket) {
+    buckets.Start(measurement.MeasureBucket(bucket, trials));
+  }
+  SIVF_CO_RETURN_IF_ERROR(co_await buckets.Join());
+  co_return trials;
+}
+
+}  // namespace sivf

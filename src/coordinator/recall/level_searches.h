@@ -1,0 +1,63 @@
+// Measures what searches miss at each effort level, for calibration and for
+// audits. They are real searches, so they show every loss that a level causes.
+
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "coordinator/search/query_input.h"
+#include "coordinator/search/search_context.h"
+#include "probing/calibration.h"
+#include "service/service.h"
+
+namespace sivf {
+
+// Runs searches on one snapshot. Use it on the event loop.
+class TrialSearcher {
+ public:
+  template <typename T>
+  using Results = Task<absl::StatusOr<std::vector<T>>>;
+
+  // Retains both arguments.
+  TrialSearcher(const SearchContext& context, const ReadScope& scope)
+      : context_(context), scope_(scope) {}
+
+  // Yields the results of all queries, or the first refusal.
+  Results<SearchResult> Search(std::vector<QueryInput> inputs,
+                               SearchOptions options);
+
+  // Yields at least the true top `options.k` of each query, nearest first.
+  // Default searches scan about `probe_count` lists.
+  Results<std::vector<Hit>> FindNeighbors(std::vector<QueryInput> inputs,
+                                          SearchOptions options,
+                                          uint32_t probe_count);
+
+  // Compares searches at ascending levels with `neighbors`. A query's last miss
+  // stands for the greater levels once it is negligible. Only if
+  // `counts_probes`, the probe counts above the first level are complete.
+  Results<LevelTrial> TryLevels(std::vector<QueryInput> inputs,
+                                std::vector<std::vector<Hit>> neighbors,
+                                SearchOptions options, bool counts_probes);
+
+  // Returns the estimated CPU time of all searches so far.
+  Duration GetWork() const { return work_; }
+
+ private:
+  const SearchContext& context_;
+  const ReadScope& scope_;
+  Duration work_{};
+};
+
+// Makes the stored row `id` behave like an unseen query: `input` holds out that
+// row, and its near duplicates among `neighbors`.
+void HoldOutDuplicates(Metric metric, RowId id, std::span<const Hit> neighbors,
+                       QueryInput& input);
+
+// Searches only the segments. Omits the queries that have no neighbor.
+Task<absl::StatusOr<CalibrationTrials>> RunCalibrationTrials(
+    const SearchContext& context, ReadScope scope,
+    const CalibrationBatch& batch);
+
+}  // namespace sivf

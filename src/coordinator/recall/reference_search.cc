@@ -1,0 +1,103 @@
+#include "coordinator/recall/reference_search.h"
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <tuple>
+#include <vector>
+
+#include "coordinator/fanout/scan_cost.h"
+
+namespace sivf {
+namespace {
+
+// The probe rule skips some near lists, so its lists reach beyond their count.
+constexpr double kExactProbeFactor = 4;
+// An exact search may always scan this many components, in about 3 ms.
+constexpr double kMinExactComponentCount = 1 << 24;
+
+// The codes discard few rows that lie this far before the k-th.
+constexpr uint32_t kSurplusHitCount = 200;
+
+// The parts of a query's CPU time that do not depend on its scanned rows.
+constexpr Duration kWorkPerHit = 1us;
+constexpr Duration kWorkPerList = 50ns;
+constexpr Duration kWorkPerNode = 160us;
+// Of the rows that a search rescores.
+constexpr double kRescoredRowsPerHit = 8;
+
+}  // namespace
+
+std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
+                                                 uint32_t probe_count,
+                                                 const SegmentLayout& layout,
+                                                 uint32_t dimension) {
+  const double list_count = layout.GetMaxListCount();
+  const double component_count =
+      std::max(1.0, static_cast<double>(layout.GetRowCount()) * dimension);
+  SearchOptions exact = options;
+  exact.is_exact = true;
+  exact.probe_count = static_cast<uint32_t>(std::min(
+      list_count, std::max(kExactProbeFactor * probe_count,
+                           std::ceil(list_count * kMinExactComponentCount /
+                                     component_count))));
+  if (exact.probe_count == layout.GetMaxListCount()) return {exact};
+  options.k = std::max(
+      options.k, std::min(options.k, kSurplusHitCount) + kSurplusHitCount);
+  options.probe_count = layout.GetMaxListCount();
+  options.is_exact = false;
+  return {exact, options};
+}
+
+Duration EstimateSearchWork(const SearchOptions& options,
+                            const SearchStats& stats,
+                            const SegmentLayout& layout, uint32_t dimension) {
+  const auto scanned_count = static_cast<double>(stats.scanned_row_count);
+  const double exact_row_count =
+      static_cast<double>(stats.tail_row_count) +
+      (options.is_exact
+           ? scanned_count
+           : std::min(scanned_count, kRescoredRowsPerHit * options.k));
+  const double quantized_row_count =
+      scanned_count +
+      (static_cast<double>(stats.routing_count) * layout.GetMaxListCount());
+  // A filter is evaluated for every row of the probed lists.
+  const double clause_count = static_cast<double>(options.filter_clause_count) *
+                              static_cast<double>(layout.GetRowCount()) *
+                              stats.probe_count /
+                              std::max(1U, layout.GetMaxListCount());
+  return std::chrono::duration_cast<Duration>(
+             (EstimateRowScanTime(/*is_exact=*/true, dimension) *
+              exact_row_count) +
+             (EstimateRowScanTime(/*is_exact=*/false, dimension) *
+              quantized_row_count) +
+             (kSegmentClauseTime * clause_count) +
+             (kTailClauseTime * options.filter_clause_count *
+              stats.tail_row_count)) +
+         (kWorkPerNode * (stats.worker_count + 1)) + (kWorkPerHit * options.k) +
+         (kWorkPerList * stats.probe_count);
+}
+
+std::vector<Hit> MergeHits(std::span<const Hit> left,
+                           std::span<const Hit> right) {
+  std::vector<Hit> hits(left.begin(), left.end());
+  hits.insert(hits.end(), right.begin(), right.end());
+  std::ranges::sort(
+      hits, {}, [](const Hit& hit) { return std::tie(hit.distance, hit.id); });
+  hits.erase(std::ranges::unique(hits).begin(), hits.end());
+  return hits;
+}
+
+std::optional<double> ComputeSampleRecall(std::span<const Hit> hits,
+                                          std::span<const Hit> reference_hits,
+                                          size_t k) {
+  std::vector<Hit> nearest = MergeHits(hits, reference_hits);
+  nearest.resize(std::min(nearest.size(), k));
+  if (nearest.empty()) return std::nullopt;
+  const auto found_count = std::ranges::count_if(hits, [&](const Hit& hit) {
+    return hit.distance <= nearest.back().distance;
+  });
+  return static_cast<double>(found_count) / static_cast<double>(nearest.size());
+}
+
+}  // namespace sivf

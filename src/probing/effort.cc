@@ -1,0 +1,126 @@
+#include "probing/effort.h"
+
+#include <algorithm>
+
+#include "probing/portable_math.h"
+
+namespace sivf {
+namespace {
+
+// journal/effort-levels.md has the measurements behind these constants.
+
+// A further round costs messages and latency. A low level shows that the first
+// round is reliable, so it tolerates more.
+constexpr double kMaxMissTolerance = 4.5;
+constexpr double kMinMissTolerance = 1.6;
+constexpr EffortLevel kMaxToleranceLevel = 4;
+constexpr EffortLevel kMinToleranceLevel = 14;
+
+// Calibration has no sample of these searches, or only an artificial one, so
+// they get further levels until their class is audited.
+constexpr EffortLevel kAbsentRowHeadroom = 3;
+constexpr EffortLevel kCentralHeadroom = 3;
+constexpr EffortLevel kUnusualHeadroom = 5;
+constexpr EffortLevel kMinUnusualLevel = 16;
+
+// Until then, this replaces the calibrated level 0, at which the stored rows
+// miss too little to show a lower limit.
+constexpr EffortLevel kUnboundedLevel = 12;
+
+// Returns `level` for a class that is not audited.
+EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
+  if (type == QueryType::kCentral) {
+    return std::max(level, std::min(level + kCentralHeadroom, kAllListsLevel));
+  }
+  const EffortLevel raised =
+      type == QueryType::kUnusual
+          ? std::max(level + kUnusualHeadroom, kMinUnusualLevel)
+          : level + (may_lack_rows ? kAbsentRowHeadroom : 0);
+  return std::max(level, std::min(raised, kMaxEstimatedLevel));
+}
+
+// Returns how far `level` lies from `low` to `high`, from 0 to 1.
+float GetFraction(EffortLevel level, EffortLevel low, EffortLevel high) {
+  return static_cast<float>(std::clamp(level, low, high) - low) /
+         static_cast<float>(high - low);
+}
+
+}  // namespace
+
+Effort GetEffort(EffortLevel level) {
+  const float tolerance_fraction =
+      GetFraction(level, kMaxToleranceLevel, kMinToleranceLevel);
+  return {.miss_scale = ComputePowerOfTwo(
+              (kNeutralLevel - static_cast<float>(level)) / kLevelsPerHalving),
+          .miss_tolerance =
+              kMaxMissTolerance -
+              (tolerance_fraction * (kMaxMissTolerance - kMinMissTolerance)),
+          .min_list_exponent =
+              GetFraction(level, kMaxEstimatedLevel, kAllListsLevel),
+          .central_list_exponent = GetFraction(level, 0, kAllListsLevel),
+          .is_exact = level >= kExactLevel};
+}
+
+size_t FindBucket(double k) {
+  return std::lower_bound(kBucketKs.begin(), kBucketKs.end() - 1, k) -
+         kBucketKs.begin();
+}
+
+SearchClass SearchClass::FromIndex(size_t index) {
+  const size_t group = index / kBucketKs.size();
+  return {.bucket = index % kBucketKs.size(),
+          .has_filter = group % 2 == 1,
+          .type = static_cast<QueryType>(group / 2)};
+}
+
+size_t SearchClass::GetIndex() const {
+  const size_t group = (2 * static_cast<size_t>(type)) + (has_filter ? 1 : 0);
+  return (group * kBucketKs.size()) + bucket;
+}
+
+EffortLevel EffortLevels::GetCalibratedLevel(SearchClass search_class) const {
+  if (trial_level.has_value()) return *trial_level;
+  const std::span levels = search_class.type == QueryType::kCentral
+                               ? central_levels
+                               : stored_row_levels;
+  return search_class.bucket < levels.size() ? levels[search_class.bucket]
+                                             : uncalibrated_level;
+}
+
+EffortLevel EffortLevels::GetLevel(SearchClass search_class,
+                                   size_t spanned_bucket,
+                                   bool may_lack_rows) const {
+  EffortLevel level = GetCalibratedLevel(search_class);
+  for (SearchClass wider = search_class; ++wider.bucket <= spanned_bucket;) {
+    level = std::max(level, GetCalibratedLevel(wider));
+  }
+  if (!IsAudited(search_class)) {
+    const bool is_unbounded = level == 0 && !trial_level.has_value();
+    level = std::max(AddHeadroom(level, search_class.type,
+                                 search_class.has_filter || may_lack_rows),
+                     is_unbounded ? kUnboundedLevel : 0);
+  }
+  const size_t index = search_class.GetIndex();
+  return index < audited_levels.size() ? std::max(level, audited_levels[index])
+                                       : level;
+}
+
+bool EffortLevels::IsAudited(SearchClass search_class) const {
+  const size_t index = search_class.GetIndex();
+  return assumes_audits || (index < is_audited.size() && is_audited[index]);
+}
+
+double EffortLevels::ComputeMissFactor() const {
+  EffortLevels unraised = *this;
+  unraised.audited_levels = {};
+  EffortLevel max_increase = 0;
+  for (size_t index = 0; index < SearchClass::kCount; ++index) {
+    const SearchClass search_class = SearchClass::FromIndex(index);
+    max_increase = std::max(
+        max_increase, GetLevel(search_class) - unraised.GetLevel(search_class));
+  }
+  return ComputePowerOfTwo(static_cast<float>(max_increase) /
+                           kLevelsPerHalving);
+}
+
+}  // namespace sivf

@@ -1,0 +1,104 @@
+// One effort level per class of search decides how far it goes. Calibration and
+// audits know only the levels, so a new means of trading recall for time is a
+// further field of Effort. See docs/recall.md.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+namespace sivf {
+
+using EffortLevel = uint32_t;
+
+// This many further levels halve the estimated miss that a search accepts.
+inline constexpr EffortLevel kLevelsPerHalving = 4;
+// At this level, the accepted estimate is the permitted miss.
+inline constexpr EffortLevel kNeutralLevel = 8;
+// A greater level shows that the estimate is unreliable, so it also sets a
+// least number of lists.
+inline constexpr EffortLevel kMaxEstimatedLevel = 22;
+inline constexpr EffortLevel kAllListsLevel = 64;
+inline constexpr EffortLevel kExactLevel = 65;
+
+// What a level fixes.
+struct Effort {
+  // The estimated share of the hits in skipped lists, as a multiple of the
+  // permitted miss.
+  double miss_scale = 1;
+  // A further round starts only if the estimate exceeds that by this factor.
+  double miss_tolerance = 1;
+  // The search scans at least the list count to this power.
+  float min_list_exponent = 0;
+  // The network was not fitted on central queries. They scan the nearest lists
+  // instead: the list count to this power.
+  float central_list_exponent = 0;
+  bool is_exact = false;
+};
+
+Effort GetEffort(EffortLevel level);
+
+// The greatest k of each bucket.
+inline constexpr std::array<uint32_t, 10> kBucketKs = {
+    1, 3, 10, 25, 50, 100, 300, 1000, 3000, 10'000};
+
+// The k of the searches whose mean lists are the typical probe count.
+inline constexpr uint32_t kTypicalK = 50;
+
+// Returns the last bucket for a greater `k` than any has.
+size_t FindBucket(double k);
+
+enum class QueryType : uint8_t {
+  kOrdinary,
+  // The ranking or the scan differs from those of the stored rows.
+  kUnusual,
+  kCentral,  // See CentralRegion.
+};
+
+struct SearchClass {
+  static constexpr size_t kCount = kBucketKs.size() * 2 * 3;
+
+  // Requires `index` < kCount.
+  static SearchClass FromIndex(size_t index);
+
+  // The manifest stores levels by this index.
+  size_t GetIndex() const;
+
+  size_t bucket = 0;
+  bool has_filter = false;
+  QueryType type = QueryType::kOrdinary;
+};
+
+// The levels of one snapshot. Each span may be empty.
+struct EffortLevels {
+  // Returns the level that the stored rows have shown to be necessary.
+  EffortLevel GetCalibratedLevel(SearchClass search_class) const;
+
+  // The hits of a filter lie among more than k rows, up to those of
+  // `spanned_bucket`, so the calibrated levels of those buckets apply too. A
+  // search that `may_lack_rows` has a filter's headroom until it is audited.
+  EffortLevel GetLevel(SearchClass search_class, size_t spanned_bucket = 0,
+                       bool may_lack_rows = false) const;
+
+  bool IsAudited(SearchClass search_class) const;
+
+  // Returns the greatest factor by which audits have lowered any class's
+  // accepted miss, and at least 1.
+  double ComputeMissFactor() const;
+
+  // By bucket.
+  std::span<const EffortLevel> stored_row_levels;
+  std::span<const EffortLevel> central_levels;
+  // By SearchClass::GetIndex.
+  std::span<const EffortLevel> audited_levels;
+  std::span<const bool> is_audited;
+  EffortLevel uncalibrated_level = kAllListsLevel;  // For empty spans.
+  // Replaces every calibrated level.
+  std::optional<EffortLevel> trial_level;
+  bool assumes_audits = false;  // Whether every class counts as audited.
+};
+
+}  // namespace sivf
