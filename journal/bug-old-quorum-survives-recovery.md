@@ -24,6 +24,9 @@ All were compared by reasoning.
 Voters count by node ID, so a successor and its cut-off predecessor could complete both quorums. The recovery therefore ignores a voter whose process has
 replaced another since the log last served, or whose instance is not the one in the log. A reboot looks the same, and then only costs the flag.
 
+At first, the successor of a voter without a log replica counted again once it had restarted in place. On real processes, the recovery then succeeded without
+the flag while the old majority acknowledged a write. The generation in a registration shows every earlier takeover, so the rule now uses that.
+
 **Failed run.** Three tests with a deadline of 10 s failed at first: the wait had consumed the time in which the calling node catches up. That step now has its own timeout.
 
 **Cost.** A recovery takes 11 s longer. Without both etcd and a majority of the voters, logs stop after 10 s. After any forced recovery, a starting leader needs one read of etcd.
@@ -32,6 +35,5 @@ replaced another since the log last served, or whose instance is not the one in 
 
 A minority cannot tell a destroyed majority from one that is cut off, and that majority must serve without etcd. So a false `--nodes-are-stopped` loses its writes.
 The same holds if the old side keeps an etcd of its own after `sivf etcd --accept-data-loss`. A lease also outlasts a hypervisor's pause that stops `CLOCK_BOOTTIME`.
-A successor of a voter without a log replica counts again once it has restarted in place, although its predecessor may run.
 
 **Tests.** `RecoveryFenceTest` and `RecoveryLeaseTest`. The remainder is `test_false_claim_that_a_majority_is_stopped_loses_no_write`, which is expected to fail.

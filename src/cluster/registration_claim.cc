@@ -23,6 +23,10 @@ bool HasEnded(const proto::NodeRegistration& other,
 
 }  // namespace
 
+bool FollowsTakeover(const proto::NodeRegistration& registration) {
+  return registration.generation() > kTakeoverGenerationStep;
+}
+
 RegistrationClaim::RegistrationClaim(proto::NodeRegistration registration,
                                      uint64_t incarnation_id)
     : registration_(std::move(registration)) {

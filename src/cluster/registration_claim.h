@@ -8,6 +8,10 @@
 
 namespace sivf {
 
+// Returns whether the process of `registration`, or an earlier one, has taken
+// its node ID over from another address or data directory.
+bool FollowsTakeover(const proto::NodeRegistration& registration);
+
 // Decides whether this process or another one has its node ID. A process claims
 // the ID at most once, and never takes it back, so a registration cannot
 // alternate. Performs no I/O and reads no clock.

@@ -152,10 +152,16 @@ void EndConfirmations(LogContext& context, const std::set<NodeId>& node_ids,
 // and renew their leases as a voter.
 std::set<NodeId> ListReplacedNodes(const LogSurvey& survey) {
   std::set<NodeId> node_ids;
+  const Configuration& recent = survey.GetMostRecentStatus().configuration();
+  const Configuration& stored = survey.stored.record.committed_configuration();
   for (const auto& [node_id, status] : survey.statuses) {
-    if (status.may_have_predecessor() ||
-        HasOtherInstance(survey.GetMostRecentStatus().configuration(), node_id,
-                         status.instance_id())) {
+    // The log itself names the processes of its replicas.
+    const Instance* instance = FindInstance(recent, node_id);
+    const bool is_named =
+        instance != nullptr && instance->instance_id() != 0 &&
+        !HasOtherInstance(stored, node_id, status.instance_id());
+    if ((status.may_have_predecessor() && !is_named) ||
+        HasOtherInstance(recent, node_id, status.instance_id())) {
       node_ids.insert(node_id);
     }
   }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/strings/str_join.h"
+#include "cluster/registration_claim.h"
 #include "log/epoch_store.h"
 #include "log/forced_recovery.h"
 #include "sivf/quarantine.pb.h"
@@ -43,6 +44,17 @@ Configuration MakeInitialConfiguration(const std::vector<NodeId>& node_ids) {
   configuration.mutable_replica_node_ids()->Assign(node_ids.begin(),
                                                    node_ids.end());
   return configuration;
+}
+
+// A predecessor on another machine also outlasts a restart of its successor.
+bool MayHavePredecessor(const LogContext& context) {
+  const ClusterDirectory* directory = context.options.directory;
+  if (directory == nullptr) return false;
+  const auto view = directory->GetView();
+  const auto member = view->members.find(context.node.node_id);
+  return directory->IsReplacement() ||
+         (member != view->members.end() &&
+          FollowsTakeover(member->second.registration));
 }
 
 }  // namespace
@@ -274,10 +286,8 @@ Result<proto::LogReplicaStatus> LogNode::Handle(
     proto::LogStatusRequest /*request*/) {
   context_.status_request_time = context_.GetTime();
   proto::LogReplicaStatus status = context_.GetReplicaStatus();
-  const ClusterDirectory* directory = context_.options.directory;
   status.set_may_have_predecessor(!catch_up_status_.ok() &&
-                                  directory != nullptr &&
-                                  directory->IsReplacement());
+                                  MayHavePredecessor(context_));
   co_return status;
 }
 

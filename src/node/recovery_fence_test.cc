@@ -108,6 +108,10 @@ TEST_P(RecoveryFenceTest, SuccessorOfACutOffVoterCompletesNoMajority) {
   nodes_.RunFor(15s);
   ASSERT_OK(UpsertRow(3));
   EXPECT_THAT(Recover(4).ToString(), HasSubstr("--nodes-are-stopped"));
+
+  nodes_.RestartNode(successor);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(Recover(4).ToString(), HasSubstr("--nodes-are-stopped"));
 }
 
 TEST_P(RecoveryFenceTest, ReplicasServeWithTheStoreAloneButNotWithoutIt) {
