@@ -2,7 +2,6 @@
 
 import importlib
 import re
-import tomllib
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -52,5 +51,4 @@ def test_readme_lists_exactly_the_issues_that_have_an_expected_failure():
         body = (REPOSITORY / path).read_text().partition(f", {test_name}) {{")[2]
         assert "EXPECT_NONFATAL_FAILURE" in body.partition("\n}\n")[0]
     titles = {mark.kwargs["reason"] for mark in marks} | CPP_TESTS.keys()
-    titles |= tomllib.loads((DIRECTORY / "cases.toml").read_text()).keys()
     assert sorted(list_readme_titles()) == sorted(titles)
