@@ -8,6 +8,9 @@ query threads used ten times the CPU time.
 **Cause.** A calibration of up to 50,000 rows is not paced, and nothing limits the calibrations across collections. Before that limit, such
 collections stayed untrained.
 
-**State.** Open, not attempted. The limit stays, since tails without one can exhaust the memory of every node.
+**Fix.** The controller runs the trial searches of one collection at a time. In the reproduction, 25 of 305 searches got 504 before, and none of 1,059 after; one run each,
+on three cores of a loaded machine.
 
-**Test.** `tests/known_bugs/storage/early_trainings_make_searches_time_out.py`, expected to fail. It may pass on an idle machine.
+**Cost.** A job's calibration waits for its turns. The calibrations are still not paced: the query threads used 69 CPU seconds in 50 s, against 76 before.
+
+**Test.** `CalibrationTurnTest`, which fails without the turns.
