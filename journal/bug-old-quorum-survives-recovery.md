@@ -36,4 +36,4 @@ the flag while the old majority acknowledged a write. The generation in a regist
 A minority cannot tell a destroyed majority from one that is cut off, and that majority must serve without etcd. So a false `--nodes-are-stopped` loses its writes.
 The same holds if the old side keeps an etcd of its own after `sivf etcd --accept-data-loss`. A lease also outlasts a hypervisor's pause that stops `CLOCK_BOOTTIME`.
 
-**Tests.** `RecoveryFenceTest` and `RecoveryLeaseTest`. The remainder is `test_false_claim_that_a_majority_is_stopped_loses_no_write`, which is expected to fail.
+**Tests.** `RecoveryFenceTest`, `RecoveryLeaseTest` and `tests/faults/test_recovery_fence.py`. The remainder is `test_false_claim_that_a_majority_is_stopped_loses_no_write`, which is expected to fail.

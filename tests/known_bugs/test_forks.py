@@ -1,10 +1,10 @@
 """Losses whose disks and messages equal those of a history that must serve; see docs/log.md."""
 
 import contextlib
-import itertools
 
 import pytest
 
+from faults.cut_off_side import cut_off_and_pause
 from faults.partition_proxy import PROXY_HOST, PartitionProxy
 from support.cluster import run_sivf
 from support.known_issues import HAS_TRIGGER, KnownIssueError, mark_known_issue
@@ -55,19 +55,10 @@ def test_false_claim_that_a_majority_is_stopped_loses_no_write(start_cluster):
     with PartitionProxy(cluster) as proxy:
         wait_until_all_nodes_vote(cluster)
         *pair_ids, survivor_id = cluster.get_collection("items").create(1)["log_node_ids"]
-        spare_id, voter_id = sorted(set(cluster.node_ids) - {*pair_ids, survivor_id})
-        majority_ids, minority_ids = [*pair_ids, voter_id], [survivor_id, spare_id]
+        voter_id = max(set(cluster.node_ids) - {*pair_ids, survivor_id})
+        majority_ids = [*pair_ids, voter_id]
         survivor = cluster.get_collection("items", survivor_id)
-        links = list(itertools.product(majority_ids, minority_ids))
-
-        def is_minority_alone() -> bool:
-            nodes = survivor.client.call("GET", "/v1/cluster")["nodes"]
-            return {node["node_id"] for node in nodes if node["live"]} == set(minority_ids)
-
-        with proxy.block_links(links + [link[::-1] for link in links]):
-            # The proxy cannot cut links to etcd, so the majority and etcd run in turn.
-            cluster.pause(*majority_ids)
-            wait_until(is_minority_alone, "the leases of the majority expire")
+        with cut_off_and_pause(cluster, proxy, majority_ids):
             command = [
                 "node",
                 "recover",
