@@ -208,7 +208,8 @@ class Exporter {
     }
     if (log.GetLastIndex() == 0) {
       missing_.emplace_back(
-          "the log, so deleted rows may reappear, and only the segments of "
+          "the log, so deleted rows may reappear, a row may have an earlier "
+          "version, and only the segments of "
           "this entry are included");
     } else if (!stored.state.is_complete()) {
       missing_.push_back(
@@ -286,7 +287,8 @@ class Exporter {
     return absl::OkStatus();
   }
 
-  // The segment with the later owner has the newer row of an ID.
+  // The segment with the later owner has the newer row of an ID, unless it was
+  // written during an import of that ID. Only the log could tell.
   absl::Status VisitUnlistedRows(const RowVisitor& visit) {
     const Path& directory = directories_.front();
     SIVF_ASSIGN_OR_RETURN(const auto names,

@@ -1,5 +1,7 @@
 // Files and running nodes whose entries are not those of the cluster's log.
 
+#include <gtest/gtest-spi.h>
+
 #include <array>
 
 #include "absl/strings/match.h"
@@ -235,6 +237,24 @@ TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryOfARestartedReplica) {
   cluster_->RunFor(3500ms);
   cluster_->RestartNode(leader_);
   ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+// Known issue: "Two losses of state at once can lose data without notice".
+TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryOfTheLastSeconds) {
+  const ClusterImage clone = RunClone(1, 3);
+  AppendEntries(leader_, 1);
+  // Neither a disk nor the store says that this entry is committed.
+  ASSERT_LT(cluster_->GetStoredRecord().witness().index(), last_index_);
+  for (size_t node = 0; node < kNodeCount; ++node) cluster_->CrashNode(node);
+  // The state machines would otherwise report each differing entry.
+  cluster_->GetHistory() = {};
+  cluster_->StartNode(leader_);
+  for (const size_t node : {follower_, other_follower_}) {
+    cluster_->GetFileSystem(node).RestoreImage(clone.disks[node]);
+    cluster_->StartNode(node);
+  }
+  const bool is_served = cluster_->Read(follower_).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
 TEST_P(FileReviewTest, TwoClonedDisksWaitForTheReplicaThatTheyHaveExcluded) {
