@@ -18,6 +18,10 @@ namespace json = boost::json;
 constexpr Duration kHedgeDelay = 250ms;
 // Bounds the copies of one request that wait at a paused member.
 constexpr Duration kAttemptTimeout = 3s;
+// Each unanswered copy costs a connection, so their rate during an outage must
+// not grow with the number of calls. The delay exceeds an election.
+constexpr Duration kProbingDelay = 2s;
+constexpr Duration kProbeInterval = 500ms;
 constexpr int kHttpOk = 200;
 constexpr int kHttpNotFound = 404;
 
@@ -63,6 +67,21 @@ struct EtcdGateway::HedgedCall {
   size_t failure_count = 0;
   absl::Status last_error;
 };
+
+// Limits the attempts of all calls while no member responds. Shared with the
+// attempts.
+struct EtcdGateway::ProbeSchedule {
+  explicit ProbeSchedule(EventLoop& loop) : member_responded(loop) {}
+
+  Notifier member_responded;
+  // kProbingDelay after the first attempt since the last response.
+  MonotonicTime start_time = MonotonicTime::max();
+  MonotonicTime next_time;
+  size_t sent_count = 0;
+};
+
+EtcdGateway::EtcdGateway(AsioEventLoop& loop)
+    : loop_(loop), probes_(std::make_shared<ProbeSchedule>(loop)) {}
 
 absl::StatusOr<EtcdGateway> EtcdGateway::Create(
     AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
@@ -114,6 +133,29 @@ Task<absl::StatusOr<json::value>> EtcdGateway::SendToMember(
   co_return ParseResponse(response, message_count);
 }
 
+void EtcdGateway::StartAttempt(const std::shared_ptr<HedgedCall>& call,
+                               size_t member_index, HttpRequest request,
+                               MonotonicTime deadline) {
+  Spawn(loop_,
+        SendToMember(member_index, std::move(request),
+                     std::min(deadline, loop_.GetTime() + kAttemptTimeout)),
+        [call, member_index,
+         probes = probes_](absl::StatusOr<json::value> response) {
+          if (!absl::IsDeadlineExceeded(response.status())) {
+            probes->start_time = MonotonicTime::max();
+            probes->member_responded.NotifyAll();
+          }
+          if (!response.ok() && !absl::IsNotFound(response.status())) {
+            ++call->failure_count;
+            call->last_error = response.status();
+          } else if (!call->result.has_value()) {
+            call->result = std::move(response);
+            call->responding_index = member_index;
+          }
+          call->attempt_finished.NotifyAll();
+        });
+}
+
 Task<absl::StatusOr<EtcdGateway::Response>> EtcdGateway::SendWithHedging(
     HttpRequest request, MonotonicTime deadline) {
   const auto call = std::make_shared<HedgedCall>(loop_);
@@ -130,22 +172,23 @@ Task<absl::StatusOr<EtcdGateway::Response>> EtcdGateway::SendWithHedging(
     if (call->failure_count >= members_.size()) {
       co_return absl::UnavailableError(call->last_error.message());
     }
-    const size_t index = (first_index + attempt_count++) % members_.size();
-    Spawn(
-        loop_,
-        SendToMember(index, request, std::min(deadline, now + kAttemptTimeout)),
-        [call, index](absl::StatusOr<json::value> response) {
-          if (!response.ok() && !absl::IsNotFound(response.status())) {
-            ++call->failure_count;
-            call->last_error = response.status();
-          } else if (!call->result.has_value()) {
-            call->result = std::move(response);
-            call->responding_index = index;
-          }
-          call->attempt_finished.NotifyAll();
-        });
-    co_await call->attempt_finished.WaitUntil(
-        std::min(deadline, now + kHedgeDelay));
+    const bool is_probing = now >= probes_->start_time;
+    if (!is_probing) {
+      probes_->start_time = std::min(probes_->start_time, now + kProbingDelay);
+      const size_t index = (first_index + attempt_count++) % members_.size();
+      StartAttempt(call, index, request, deadline);
+      co_await call->attempt_finished.WaitUntil(
+          std::min(deadline, now + kHedgeDelay));
+      continue;
+    }
+    if (now >= probes_->next_time) {
+      probes_->next_time = now + kProbeInterval;
+      ++attempt_count;
+      StartAttempt(call, probes_->sent_count++ % members_.size(), request,
+                   deadline);
+    }
+    co_await probes_->member_responded.WaitUntil(
+        std::min(deadline, probes_->next_time));
   }
   preferred_index_ = call->responding_index;
   SIVF_CO_ASSIGN_OR_RETURN(json::value body, std::move(*call->result));

@@ -34,6 +34,8 @@ class EtcdGateway {
   // next member when one fails or is slow, so the request must tolerate
   // duplication. Yields the first success, NotFound for an unknown lease or
   // member, Unavailable once every member has failed, or DeadlineExceeded.
+  // After 2 s without any response, all calls together send two copies per
+  // second, until a member responds or refuses one.
   Task<absl::StatusOr<Response>> Call(std::string target,
                                       const boost::json::value& request,
                                       MonotonicTime deadline);
@@ -49,18 +51,23 @@ class EtcdGateway {
 
  private:
   struct HedgedCall;
+  struct ProbeSchedule;
 
-  explicit EtcdGateway(AsioEventLoop& loop) : loop_(loop) {}
+  explicit EtcdGateway(AsioEventLoop& loop);
 
   Task<absl::StatusOr<boost::json::value>> SendToMember(
       size_t member_index, HttpRequest request, MonotonicTime deadline,
       size_t message_count = 1);
+  void StartAttempt(const std::shared_ptr<HedgedCall>& call,
+                    size_t member_index, HttpRequest request,
+                    MonotonicTime deadline);
   Task<absl::StatusOr<Response>> SendWithHedging(HttpRequest request,
                                                  MonotonicTime deadline);
 
   AsioEventLoop& loop_;
   std::vector<std::unique_ptr<HttpClient>> members_;
   size_t preferred_index_ = 0;
+  std::shared_ptr<ProbeSchedule> probes_;
 };
 
 // Returns a request for "/v3/kv/range" that only a caught-up voter of a cluster

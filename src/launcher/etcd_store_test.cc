@@ -159,5 +159,52 @@ TEST_F(EtcdStoreTest, FailsOverFromEachPausedMemberButNeedsAQuorum) {
   EXPECT_FALSE(loop_.RunTask(store_->ReadKey("0", GetDeadline(1s))).ok());
 }
 
+TEST_F(EtcdStoreTest, CompletesAllWaitingCallsAfterAPauseOfAllMembers) {
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    SignalMember(index, SIGSTOP);
+  }
+  EXPECT_FALSE(loop_.RunTask(store_->ReadKey("a", GetDeadline(3s))).ok());
+  constexpr size_t kCallCount = 20;
+  const auto create_key = [&](size_t index) {
+    return CreateEmptyKey(absl::StrFormat("p/%d", index));
+  };
+  const Promise<absl::Status> status = StartTask(
+      loop_, RunConcurrently(loop_, kCallCount, kCallCount, create_key));
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    SignalMember(index, SIGCONT);
+  }
+  EXPECT_OK(
+      loop_.RunTask(status.WaitUntil(GetDeadline(), absl::UnknownError(""))));
+}
+
+TEST(EtcdGatewayTest, OpensTwoConnectionsPerSecondWhileNoMemberResponds) {
+  AsioEventLoop loop;
+  ASSERT_OK_AND_ASSIGN(TcpAcceptor member,
+                       ListenTcp(loop.GetIoContext(), {kLoopbackHost, 0}));
+  member.non_blocking(true);
+  const std::string url = absl::StrFormat("http://%s:%d", kLoopbackHost,
+                                          member.local_endpoint().port());
+  ASSERT_OK_AND_ASSIGN(EtcdGateway gateway,
+                       EtcdGateway::Create(loop, {{url, url, url}}));
+  const auto count_connections = [&](size_t call_count) {
+    std::vector<Task<absl::StatusOr<EtcdGateway::Response>>> calls;
+    const MonotonicTime deadline = loop.GetTime() + 2500ms;
+    while (calls.size() < call_count) {
+      calls.push_back(gateway.Call("/v3/kv/range", MakeQuorumRead(), deadline));
+    }
+    for (const auto& result :
+         loop.RunTask(WaitForAll(loop, std::move(calls)))) {
+      EXPECT_FALSE(result.ok());
+    }
+    int connection_count = 0;
+    boost::system::error_code error;
+    while (member.accept(error).is_open()) ++connection_count;
+    return connection_count;
+  };
+  EXPECT_GE(count_connections(1), 1);
+  EXPECT_THAT(count_connections(20),
+              testing::AllOf(testing::Ge(1), testing::Le(6)));
+}
+
 }  // namespace
 }  // namespace sivf
