@@ -31,12 +31,25 @@ Creation IDs count down from the process's random start, and collection IDs up, 
 
 **Cost.** A live collection separates up to two ranges of dropped IDs instead of one. Creating a name within two seconds of its drop takes one more write.
 
-**Remainder.** A node's own write to etcd is delayed while another node creates the collection and it is dropped, and arrives just after etcd is rolled back to the placeholder. An empty collection appears.
-The write must outlive etcd's restart, so it takes a proxy in front of etcd, or a node paused between building and sending it. etcd cannot refuse it, since its state equals the one in which the write
-was valid. The nodes could drop an entry whose creation ID is dropped, but an acknowledged collection looks the same after the cleaner raced with its creation, so that rule would delete rows.
-Storing the whole planned entry in the placeholder, for any node to commit, would narrow this to creations that must be planned again; that was not built.
-
-**Tests.** `SessionEndsEvenIfTheRolledBackStoreHasTheDrop`, `SessionMatchesNoLaterPlaceholderAtItsRevision`. `WriteInTransitDuringARollbackRecreatesNothing` is expected to fail.
+**Tests.** `SessionEndsEvenIfTheRolledBackStoreHasTheDrop`, `SessionMatchesNoLaterPlaceholderAtItsRevision`.
 
 **A wrong test.** `AcknowledgedCreatesSurviveRandomFaults` required an acknowledged creation in each of 200 seeds, and failed when one more random number was drawn. Before this fix, 7 of 3,000 seeds
 had none. It now requires five names per seed on average, and all seven, with unchanged IDs, once the faults end.
+
+## Third fix: a write in transit
+
+**Symptom.** A node's own write to etcd is delayed while another node creates the collection, and arrives just after etcd is rolled back to the placeholder. If the collection was dropped, an empty one appears.
+Otherwise the empty one takes the name, and the real one becomes `NAME-restored-ID`. etcd cannot refuse the write, since its state equals the one in which the write was valid.
+
+**Fix.** A node adds no unknown entry whose creation ID is dropped, or belongs to another of its collections. It deletes the key, as it does a corrupt one. A node that has the collection writes it back
+without a creation ID, so no rows are deleted. The cleaner drops an abandoned ID only if no name has changed since its read.
+
+**Rejected.** Dropping such an entry: an acknowledged collection looks the same once the cleaner has dropped its placeholder after a rollback.
+
+**Failed attempt.** The first version lacked the cleaner's condition. A creation that raced with the cleaner was then deleted from etcd by a node that had not seen it, and a single returning holder waited for a second one.
+
+**Remainder.** A node that missed the drop and reads the entry first adds it. It then has the same file and the same etcd as the holder of that acknowledged collection, so it must write the entry back.
+A placeholder that holds the whole planned entry, for any node to commit, would avoid this except where a drain forces a new plan. It costs a third write per creation, and was not built.
+
+**Tests.** In `ClusterDirectoryTest`: `WriteInTransitDuringARollbackRecreatesNothing`, `WriteInTransitDuringARollbackRenamesNothing`, `CollectionOutlastsTheDropOfItsCreationId` and
+`CleanerDropsNoCreationIdThatWasJustUsed`. `NodeThatMissedTheDropAddsNoWriteInTransit` is expected to fail.

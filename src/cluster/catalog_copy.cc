@@ -131,6 +131,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
   std::erase_if(refuted_drop_ids_,
                 [&](CollectionId id) { return stored_drops.Contains(id); });
   dropped_ids_.Merge(stored_drops);
+  DropReusedCreationIds(stored);
   if (restores_drops && !stored_drops.ContainsAll(dropped_ids_)) {
     // This copy advances too. Otherwise the generations that its own repair
     // forgets would make it too old to restore its collections.
@@ -150,6 +151,7 @@ std::deque<CatalogCopy::Repair> CatalogCopy::Merge(const StoredCluster& stored,
   }
   MergeIntents(stored, repairs);
   MergeCollections(stored);
+  if (restores_drops) DeleteLateEntries(stored, repairs);
   AssignNames(stored, repairs);
   // These come last, since they imply the changes that preceded them.
   if (voters_.version() > stored.voters.version()) {
@@ -197,10 +199,42 @@ void CatalogCopy::MergeClusterId(const StoredCluster& stored,
   }
 }
 
+bool CatalogCopy::IsKnown(const proto::CatalogEntry& entry) const {
+  return collections_.contains(entry.collection_id()) ||
+         dropped_ids_.Contains(entry.collection_id());
+}
+
+bool CatalogCopy::HasDroppedCreationId(const proto::CatalogEntry& entry) const {
+  return entry.creation_id() != 0 && dropped_ids_.Contains(entry.creation_id());
+}
+
+void CatalogCopy::DropReusedCreationIds(const StoredCluster& stored) {
+  for (const auto& [entry, key] : stored.name_keys) {
+    if (entry.creation_id() == 0 || IsKnown(entry)) continue;
+    for (const auto& [id, known] : collections_) {
+      if (known.creation_id() == entry.creation_id()) {
+        dropped_ids_.Add(entry.creation_id());
+      }
+    }
+  }
+}
+
+// A node that has such an entry writes it back without its creation ID.
+void CatalogCopy::DeleteLateEntries(const StoredCluster& stored,
+                                    std::deque<Repair>& repairs) const {
+  for (const auto& [entry, key] : stored.name_keys) {
+    if (!IsKnown(entry)) {
+      repairs.push_back({{.key = key.key, .is_deletion = true}});
+    }
+  }
+}
+
 void CatalogCopy::MergeCollections(const StoredCluster& stored) {
   for (const auto* keys : {&stored.name_keys, &stored.id_keys}) {
     for (const auto& [entry, key] : *keys) {
       if (dropped_ids_.Contains(entry.collection_id())) continue;
+      // Its write may have been in transit during a rollback of the store.
+      if (HasDroppedCreationId(entry) && !IsKnown(entry)) continue;
       auto& known =
           collections_.try_emplace(entry.collection_id(), entry).first->second;
       const uint64_t recovery_count =
@@ -212,6 +246,9 @@ void CatalogCopy::MergeCollections(const StoredCluster& stored) {
   std::erase_if(collections_, [this](const auto& entry) {
     return dropped_ids_.Contains(entry.first);
   });
+  for (auto& [id, entry] : collections_) {
+    if (HasDroppedCreationId(entry)) entry.clear_creation_id();
+  }
   std::erase_if(started_log_ids_,
                 [this](CollectionId id) { return !collections_.contains(id); });
 }
@@ -291,7 +328,10 @@ void CatalogCopy::AssignNames(const StoredCluster& stored,
   for (auto& [id, entry] : collections_) {
     const auto owner = owners.find(entry.name());
     if (owner != owners.end() && owner->second->collection_id() == id) {
-      if (owner->second->recovery_count() == entry.recovery_count()) continue;
+      if (owner->second->recovery_count() == entry.recovery_count() &&
+          !HasDroppedCreationId(*owner->second)) {
+        continue;
+      }
     } else if (owner != owners.end()) {
       if (entry.former_name().empty()) RenameCollection(entry);
       if (owners.contains(entry.name())) continue;

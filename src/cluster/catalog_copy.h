@@ -85,7 +85,14 @@ class CatalogCopy {
 
  private:
   void MergeClusterId(const StoredCluster& stored, std::deque<Repair>& repairs);
+  bool IsKnown(const proto::CatalogEntry& entry) const;
+  bool HasDroppedCreationId(const proto::CatalogEntry& entry) const;
+  // Drops each creation ID that an unknown entry shares with a known one.
+  void DropReusedCreationIds(const StoredCluster& stored);
   void MergeCollections(const StoredCluster& stored);
+  // Deletes the names' entries that MergeCollections has not added.
+  void DeleteLateEntries(const StoredCluster& stored,
+                         std::deque<Repair>& repairs) const;
   void MergeIntents(const StoredCluster& stored, std::deque<Repair>& repairs);
   void MergeVoters(const StoredCluster& stored);
   void ReplaceCorruptKeys(const StoredCluster& stored,

@@ -59,6 +59,9 @@ bool Catalog::ReviewCopy(CatalogReview& review, const StoredCluster& stored) {
       LogWarning(
           "discarding the drop of collection %d, which the cluster keeps", id);
       copy_.RevokeDrop(id);
+      for (const auto& [entry, key] : stored.name_keys) {
+        if (entry.collection_id() == id) copy_.RevokeDrop(entry.creation_id());
+      }
       revocable_drop_ids_.Remove(id);
     }
     if (verdict.are_drops_confirmed) {

@@ -7,6 +7,7 @@
 #include <set>
 #include <type_traits>
 
+#include "absl/functional/function_ref.h"
 #include "base/logging.h"
 #include "base/test_support.h"
 #include "cluster/catalog.h"
@@ -138,23 +139,118 @@ TEST(ClusterDirectoryTest, DelayedCreationDoesNotRecreateADroppedCollection) {
   }
 }
 
+// Runs `change` while a message of StartDelayedCreation is in transit, and
+// rolls the store back just before that arrives.
+void RollBackDuringDelayedCreation(DirectoryCluster& cluster, Duration offset,
+                                   absl::FunctionRef<void()> change) {
+  StartDelayedCreation(cluster, offset);
+  const SimulatedStore::Image image = cluster.GetStore().GetImage();
+  const MonotonicTime rollback_time = cluster.GetTime() + 19'990ms;
+  cluster.RunFor(5s);
+  change();
+  cluster.RunFor(rollback_time - cluster.GetTime());
+  cluster.GetStore().RestoreImage(image);
+  cluster.RunFor(10s);
+}
+
 TEST(ClusterDirectoryTest, WriteInTransitDuringARollbackRecreatesNothing) {
-  size_t recreation_count = 0;
   // Each iteration delays another message of the creation.
   for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+    SCOPED_TRACE(offset / 1ms);
     DirectoryCluster cluster;
-    StartDelayedCreation(cluster, offset);
-    const SimulatedStore::Image image = cluster.GetStore().GetImage();
-    const MonotonicTime rollback_time = cluster.GetTime() + 19'990ms;
+    RollBackDuringDelayedCreation(cluster, offset, [&] {
+      ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
+    });
+    EXPECT_TRUE(cluster.GetView(1).collections.empty());
+    cluster.RunFor(3min);
+    EXPECT_FALSE(cluster.GetStore().GetImage().entries.contains(
+        MakeClusterKey(KeyKind::kName, "items")));
+  }
+}
+
+TEST(ClusterDirectoryTest, WriteInTransitDuringARollbackRenamesNothing) {
+  for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+    SCOPED_TRACE(offset / 1ms);
+    DirectoryCluster cluster;
+    CollectionId id = 0;
+    RollBackDuringDelayedCreation(cluster, offset,
+                                  [&] { id = cluster.Create(1, "items"); });
+    ASSERT_EQ(cluster.GetView(1).collections.size(), 1);
+    EXPECT_EQ(cluster.GetView(1).collections.at(id).name(), "items");
+  }
+}
+
+TEST(ClusterDirectoryTest, NodeThatMissedTheDropAddsNoWriteInTransit) {
+  size_t recreation_count = 0;
+  for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+    DirectoryCluster cluster;
+    RollBackDuringDelayedCreation(cluster, offset, [&] {
+      cluster.CrashNode(2);
+      ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
+      for (const size_t index : {0, 1}) cluster.PauseNode(index);
+    });
+    cluster.StartNode(2);
     cluster.RunFor(5s);
-    ASSERT_OK(cluster.Drop(1, cluster.Create(1, "items")));
-    cluster.RunFor(rollback_time - cluster.GetTime());
-    cluster.GetStore().RestoreImage(image);
+    for (const size_t index : {0, 1}) cluster.ResumeNode(index);
     cluster.RunFor(10s);
     recreation_count += cluster.GetView(1).collections.size();
   }
   // Expected to fail; see journal/bug-rollback-revives-creation-session.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recreation_count, 0), "recreation_count");
+}
+
+TEST(ClusterDirectoryTest, CollectionOutlastsTheDropOfItsCreationId) {
+  DirectoryCluster cluster;
+  cluster.CrashNode(2);
+  const CollectionId id = cluster.Create(0, "items");
+  // After a rollback, the cleaner took its placeholder for abandoned.
+  DroppedIds drops;
+  drops.Add(cluster.GetView(0).collections.at(id).creation_id());
+  drops.AdvanceGeneration();
+  for (const size_t index : {0, 1}) cluster.CrashNode(index);
+  SimulatedStore::Image image = cluster.GetStore().GetImage();
+  const std::string key = MakeClusterKey(KeyKind::kDroppedIds, "");
+  image.entries[key].key_value = {
+      .key = key, .value = drops.EncodeValue(), .revision = ++image.revision};
+  cluster.GetStore().RestoreImage(image);
+
+  cluster.StartNode(2);
+  cluster.RunFor(10s);
+  Catalog& catalog = cluster.GetDirectory(2).GetCatalog();
+  EXPECT_FALSE(
+      cluster.RunTask(2, catalog.ConfirmCompleteness(cluster.GetDeadline(2)))
+          .ok());
+  for (const size_t index : {0, 1}) cluster.StartNode(index);
+  cluster.RunFor(10s);
+  EXPECT_EQ(cluster.GetView(2).collections.at(id).name(), "items");
+}
+
+TEST(ClusterDirectoryTest, CleanerDropsNoCreationIdThatWasJustUsed) {
+  const auto prepare_creation = [](DirectoryCluster& cluster) {
+    cluster.GetStore().SetLatency({1ms, 1ms});
+    Catalog& catalog = cluster.GetDirectory(2).GetCatalog();
+    return cluster
+        .RunTask(2, catalog.PrepareCreation("items", cluster.GetDeadline(2)))
+        .value();
+  };
+  DirectoryCluster idle;
+  const uint64_t idle_id = prepare_creation(idle);
+  while (!idle.GetView(0).dropped_ids.Contains(idle_id)) idle.RunFor(1ms);
+
+  for (Duration offset = 0ms; offset < 15ms; offset += 1ms) {
+    SCOPED_TRACE(offset / 1ms);
+    DirectoryCluster cluster;
+    ASSERT_EQ(prepare_creation(cluster), idle_id);
+    cluster.RunFor(idle.GetTime() - offset - cluster.GetTime());
+    const auto entry = cluster.RunTask(2, cluster.StartCreate(2, "items"));
+    cluster.RunFor(5s);
+    const ClusterView& view = cluster.GetView(0);
+    EXPECT_EQ(view.collections.size(), entry.ok() ? 1 : 0);
+    if (entry.ok()) {
+      EXPECT_NE(entry->creation_id(), 0);
+      EXPECT_FALSE(view.dropped_ids.Contains(entry->creation_id()));
+    }
+  }
 }
 
 TEST(ClusterDirectoryTest, RestartedNodeTakesOverTheKeysOfItsPredecessor) {

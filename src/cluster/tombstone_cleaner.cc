@@ -93,14 +93,17 @@ Task<absl::Status> DeleteDroppedLogRecords(const NodeContext& context,
 
 // Requires that `stored` corresponds to the present entries of `mirror`.
 Task<bool> FoldIds(StoreMirror& mirror, const StoredCluster& stored,
-                   std::vector<CollectionId> ids) {
+                   std::vector<CollectionId> ids, bool has_placeholder) {
   ids.resize(std::min(ids.size(), kMaxFoldCount));
   DroppedIds folded = stored.dropped_ids;
   for (const CollectionId id : ids) folded.Add(id);
   folded.AdvanceGeneration();
-  return mirror.AttemptWrite(
-      {MakeClusterKey(KeyKind::kDroppedIds, ""), folded.EncodeValue()},
-      MonotonicTime::max());
+  StoreMirror::Write write{MakeClusterKey(KeyKind::kDroppedIds, ""),
+                           folded.EncodeValue()};
+  // A placeholder may have become an entry, whose creation ID must remain.
+  if (has_placeholder)
+    write.compared_prefix = MakeClusterKey(KeyKind::kName, "");
+  return mirror.AttemptWrite(std::move(write), MonotonicTime::max());
 }
 
 }  // namespace
@@ -123,14 +126,17 @@ Task<> RunTombstoneCleaner(NodeContext context, StoreMirror& mirror) {
     const StoredCluster stored = ParseStoredCluster(mirror.GetEntries());
     std::vector<KeyValue> folded_keys = ListFoldedKeys(stored);
     std::vector<CollectionId> unfolded_ids = ListTombstoneIds(stored);
+    bool has_placeholder = false;
     for (const auto& [entry, key] : stored.placeholder_keys) {
       // Only a placeholder that outlasts a sweep interval is abandoned.
       if (is_sweep_due && key.revision <= swept_revision) {
         unfolded_ids.push_back(entry.creation_id());
+        has_placeholder = true;
       }
     }
     if (folded_keys.empty() && !unfolded_ids.empty()) {
-      co_await FoldIds(mirror, stored, std::move(unfolded_ids));
+      co_await FoldIds(mirror, stored, std::move(unfolded_ids),
+                       has_placeholder);
     } else if (folded_keys.empty() && !stored.unchecked_keys.empty()) {
       co_await RewriteKeys(context, stored.unchecked_keys);
     } else if (folded_keys.empty() && !is_sweep_due) {

@@ -23,7 +23,7 @@ CPP_TESTS = {
     ),
     "A write in transit to etcd can recreate a dropped collection": (
         "src/cluster/cluster_directory_test.cc",
-        "WriteInTransitDuringARollbackRecreatesNothing",
+        "NodeThatMissedTheDropAddsNoWriteInTransit",
     ),
     "A returning node can keep a dropped collection's files": (
         "src/node/catalog_recovery_test.cc",
