@@ -63,6 +63,9 @@ def test_means_of_gaussian_rows_reach_target_recall_from_the_first_query(
 
         measurement = meter.measure_recall()
         assert measurement.recall >= TARGET_RECALL, measurement
+    for k in (1000, 10_000):
+        means = draw_means(random, rows, (20, 9))
+        assert measure_recall(collection, "l2", rows, means, k).recall >= TARGET_RECALL
     assert measure_recall(collection, "l2", rows, rows[:200], 100).scanned_share < 0.4
 
 

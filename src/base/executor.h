@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 
 #include "absl/functional/any_invocable.h"
@@ -19,6 +20,10 @@ class Executor {
 
   // Returns how many closures can run at the same time.
   virtual size_t GetConcurrency() const = 0;
+
+  // Returns the CPU time of the calling thread so far, or always 0 if closures
+  // take no real time. No result may depend on it.
+  virtual std::chrono::nanoseconds GetThreadCpuTime() const { return {}; }
 };
 
 // Calls `body(i)` for each i in [0, `count`) and returns when all calls have

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <utility>
 
 namespace sivf {
@@ -38,6 +39,13 @@ ThreadPool::~ThreadPool() {
   }
   queue_changed_.notify_all();
   threads_.clear();
+}
+
+std::chrono::nanoseconds ThreadPool::GetThreadCpuTime() const {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::nanoseconds(time.tv_nsec);
 }
 
 void ThreadPool::Submit(Closure closure) {

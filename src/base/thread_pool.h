@@ -24,6 +24,7 @@ class ThreadPool final : public Executor {
 
   void Submit(Closure closure) override;
   size_t GetConcurrency() const override { return thread_count_; }
+  std::chrono::nanoseconds GetThreadCpuTime() const override;
 
  private:
   void RunClosures();

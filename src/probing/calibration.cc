@@ -43,8 +43,10 @@ constexpr double kLowerEndErrorCount = 1.5;
 // miss there; see EffortLevels::GetLevel.
 constexpr double kBoundingMissShare = 1.0 / 3;
 
-// For a k that was not measured.
+// For a k that was not measured. The estimate accounts for k, but a central
+// query uses none, so its level grows with each bucket.
 constexpr EffortLevel kExtrapolationHeadroom = 4;
+constexpr EffortLevel kCentralLevelsPerBucket = 8;
 
 // Returns the trials that scan the most lists at the least level. At greater
 // ones, those of sparse regions scan many lists too.
@@ -81,7 +83,7 @@ void CalibrationTrials::Append(const CalibrationTrials& other) {
 
 std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
                                          double target_recall,
-                                         uint64_t row_count) {
+                                         uint64_t row_count, QueryType type) {
   const double permitted_miss = 1 - target_recall;
   const double used_miss =
       row_count >= kSmallRowCount
@@ -111,9 +113,12 @@ std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
     levels.push_back(level);
   }
   const EffortLevel last = levels.empty() ? kAllListsLevel : levels.back();
-  levels.resize(
-      kBucketKs.size(),
-      std::max(last, std::min(last + kExtrapolationHeadroom, kAllListsLevel)));
+  for (EffortLevel count = 1; levels.size() < kBucketKs.size(); ++count) {
+    const EffortLevel increase = type == QueryType::kCentral
+                                     ? count * kCentralLevelsPerBucket
+                                     : kExtrapolationHeadroom;
+    levels.push_back(std::max(last, std::min(last + increase, kAllListsLevel)));
+  }
   return levels;
 }
 

@@ -113,6 +113,8 @@ TEST(FitBucketLevelsTest, CoversBothEndsOfABucketAndBothKindsOfQuery) {
                                  .further_views = {MakeSeries(0.7)}};
   EXPECT_THAT(FitBucketLevels(trials, 0.95, kRowCount),
               testing::ElementsAre(16, 16, 4, 8, 8, 8, 8, 8, 8, 8));
+  EXPECT_THAT(FitBucketLevels(trials, 0.95, kRowCount, QueryType::kCentral),
+              testing::ElementsAre(16, 16, 4, 12, 20, 28, 36, 44, 52, 60));
   EXPECT_THAT(FitBucketLevels({}, 0.95, kRowCount),
               testing::Each(kAllListsLevel));
 }

@@ -89,7 +89,7 @@ CalibrationResult MeasureLevels(const Scope& scope,
     SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
                              co_await RunTrials(scope, group));
     std::ranges::transform(
-        FitBucketLevels(central_trials, target_recall, row_count),
+        FitBucketLevels(central_trials, target_recall, row_count, QueryType::kCentral),
         fitted.central_levels, fitted.central_levels.begin(), std::ranges::max);
   }
   if (!typical_trials.empty()) {

@@ -43,6 +43,8 @@ struct BatchDepth {
 constexpr std::array<BatchDepth, 4> kBatchDepths = {
     {{16, kBucketKs.back()}, {8, 1000}, {2, 100}, {1, kTypicalK}}};
 constexpr uint64_t kMinRowsPerHit = 8;
+// Central queries try many levels each.
+constexpr uint32_t kMaxCentralK = 100;
 
 // About the part of the permitted miss that a fitted level takes.
 constexpr double kTypicalMissShare = 0.7;
@@ -122,7 +124,7 @@ CalibrationBatch MakeBatch(const proto::Manifest& manifest,
   const std::span values = vectors.GetRows(begin, count).values;
   CalibrationBatch batch{
       {queries.dimension, {}, {values.begin(), values.end()}},
-      ChooseMaxK(manifest, batch_index),
+      queries.ids.empty() ? kMaxCentralK : ChooseMaxK(manifest, batch_index),
       typical_probe_count};
   if (!queries.ids.empty()) {
     const std::span ids = std::span(queries.ids).subspan(begin, count);

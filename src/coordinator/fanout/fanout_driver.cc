@@ -206,6 +206,13 @@ Duration FanoutDriver::GetYieldDuration(size_t filter_bytes,
                             (deadline - now) / kYieldTimeDivisor);
 }
 
+void FanoutDriver::RecordCpuTime(const std::string& response_bytes) {
+  const auto response =
+      ParseMessage<proto::ReadSegmentsResponse>(response_bytes);
+  if (!response.ok()) return;
+  reported_cpu_time_ += std::chrono::nanoseconds(response->cpu_time_ns());
+}
+
 void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
                                size_t attempt_index,
                                const proto::ReadSegmentsRequest& request,
@@ -217,6 +224,7 @@ void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
   Transport::ResponseCallback receive =
       [this, node_id = attempt.node_id, attempt_index, work = attempt.work,
        start_time = attempt.start_time,
+       is_background = request.scan().is_background(),
        inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
         const MonotonicTime now = loop_.GetTime();
         if (bytes.ok()) {
@@ -224,6 +232,8 @@ void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
         } else {
           tracker_.RecordFailure(node_id, work, now);
         }
+        // Also if a hedge has superseded the response.
+        if (is_background && bytes.ok()) RecordCpuTime(*bytes);
         inbox->replies.push_back({attempt_index, std::move(bytes)});
         inbox->reply_arrived.NotifyAll();
       };

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
@@ -88,6 +89,12 @@ class FanoutDriver {
     return layouts_.GetLayout(snapshot.collection_id, snapshot.manifest);
   }
 
+  // Returns the CPU time that workers have reported for background scans since
+  // the last call.
+  Duration TakeReportedCpuTime() {
+    return std::exchange(reported_cpu_time_, {});
+  }
+
   ReadScope CreateScope(const Snapshot& snapshot, MonotonicTime deadline);
 
   // Yields once all `targets` have answered, or at `deadline`. Yields
@@ -107,6 +114,8 @@ class FanoutDriver {
   // event loops to other reads.
   Duration GetYieldDuration(size_t filter_bytes, MonotonicTime deadline) const;
 
+  void RecordCpuTime(const std::string& response_bytes);
+
   void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
                    const proto::ReadSegmentsRequest& request,
                    MonotonicTime deadline, std::shared_ptr<Inbox> inbox);
@@ -117,6 +126,7 @@ class FanoutDriver {
   WorkerTracker tracker_;
   SegmentLayoutCache layouts_;
   LeaseRenewer lease_renewer_;
+  Duration reported_cpu_time_{};
   // When the last request without a large filter was sent.
   MonotonicTime last_small_request_time_ = MonotonicTime::min();
 };

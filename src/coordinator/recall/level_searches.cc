@@ -138,7 +138,7 @@ TrialSearcher::Results<SearchResult> TrialSearcher::Search(
   for (QueryOutcome& outcome : outcomes) {
     SIVF_CO_RETURN_IF_ERROR(outcome.status());
     work_ +=
-        EstimateSearchWork(options, outcome->stats, *scope_.layout,
+        EstimateUnreportedWork(options, outcome->stats, *scope_.layout,
                            scope_.snapshot.manifest->settings().dimension());
     results.push_back(*std::move(outcome));
   }

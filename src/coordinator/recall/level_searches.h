@@ -41,8 +41,8 @@ class TrialSearcher {
                                 std::vector<std::vector<Hit>> neighbors,
                                 SearchOptions options, bool counts_probes);
 
-  // Returns the estimated CPU time of all searches so far.
-  Duration GetWork() const { return work_; }
+  // Returns the sum of EstimateUnreportedWork for all searches so far.
+  Duration GetUnreportedWork() const { return work_; }
 
  private:
   const SearchContext& context_;

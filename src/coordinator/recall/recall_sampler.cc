@@ -22,8 +22,8 @@ constexpr Duration kAuditTimeout = 30s;
 constexpr uint64_t kMaxRunningAuditCount = 4;
 constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
-// Of the node's query threads. The rest of the promised 5% covers errors of the
-// estimated work.
+// Of the node's query threads. The rest of the promised 5% covers the work that is
+// estimated instead of measured.
 constexpr double kCpuShare = 0.04;
 // An idle node accumulates the budget of this period.
 constexpr Duration kMaxCreditDuration = 2s;
@@ -178,11 +178,12 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   const absl::Status status = co_await MeasureQuery(
       searcher, CreateQueryInputs({query.vector, query.vector.size()}),
       std::move(query.options), sample);
+  const Duration work = searcher.GetUnreportedWork() + fanout_.TakeReportedCpuTime();
   const double core_count =
       kCpuShare * budget_factor_ * static_cast<double>(thread_count_);
   next_audit_time_ =
       std::max(next_audit_time_, loop.GetTime() - kMaxCreditDuration) +
-      std::chrono::duration_cast<Duration>(searcher.GetWork() * cost_factor /
+      std::chrono::duration_cast<Duration>(work * cost_factor /
                                            core_count);
   if (!status.ok() ||
       untaken_samples_.samples_size() >= kMaxUntakenSampleCount) {

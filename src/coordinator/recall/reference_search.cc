@@ -11,20 +11,15 @@
 namespace sivf {
 namespace {
 
-// The probe rule skips some near lists, so its lists reach beyond their count.
-constexpr double kExactProbeFactor = 4;
-// An exact search may always scan this many components, in about 3 ms.
+// An exact search may always scan this many components.
 constexpr double kMinExactComponentCount = 1 << 24;
 
 // The codes discard few rows that lie this far before the k-th.
 constexpr uint32_t kSurplusHitCount = 200;
 
-// The parts of a query's CPU time that do not depend on its scanned rows.
 constexpr Duration kWorkPerHit = 1us;
 constexpr Duration kWorkPerList = 50ns;
-constexpr Duration kWorkPerNode = 160us;
-// Of the rows that a search rescores.
-constexpr double kRescoredRowsPerHit = 8;
+constexpr Duration kWorkPerNode = 200us;
 
 }  // namespace
 
@@ -38,7 +33,7 @@ std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
   SearchOptions exact = options;
   exact.is_exact = true;
   exact.probe_count = static_cast<uint32_t>(std::min(
-      list_count, std::max(kExactProbeFactor * probe_count,
+      list_count, std::max<double>(probe_count,
                            std::ceil(list_count * kMinExactComponentCount /
                                      component_count))));
   if (exact.probe_count == layout.GetMaxListCount()) return {exact};
@@ -49,29 +44,15 @@ std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
   return {exact, options};
 }
 
-Duration EstimateSearchWork(const SearchOptions& options,
-                            const SearchStats& stats,
-                            const SegmentLayout& layout, uint32_t dimension) {
-  const auto scanned_count = static_cast<double>(stats.scanned_row_count);
-  const double exact_row_count =
-      static_cast<double>(stats.tail_row_count) +
-      (options.is_exact
-           ? scanned_count
-           : std::min(scanned_count, kRescoredRowsPerHit * options.k));
-  const double quantized_row_count =
-      scanned_count +
-      (static_cast<double>(stats.routing_count) * layout.GetMaxListCount());
-  // A filter is evaluated for every row of the probed lists.
-  const double clause_count = static_cast<double>(options.filter_clause_count) *
-                              static_cast<double>(layout.GetRowCount()) *
-                              stats.probe_count /
-                              std::max(1U, layout.GetMaxListCount());
+Duration EstimateUnreportedWork(const SearchOptions& options,
+                                const SearchStats& stats,
+                                const SegmentLayout& layout, uint32_t dimension) {
+  const uint64_t compared_count =
+      stats.tail_row_count +
+      (uint64_t{stats.routing_count} * layout.GetMaxListCount());
   return std::chrono::duration_cast<Duration>(
              (EstimateRowScanTime(/*is_exact=*/true, dimension) *
-              exact_row_count) +
-             (EstimateRowScanTime(/*is_exact=*/false, dimension) *
-              quantized_row_count) +
-             (kSegmentClauseTime * clause_count) +
+              compared_count) +
              (kTailClauseTime * options.filter_clause_count *
               stats.tail_row_count)) +
          (kWorkPerNode * (stats.worker_count + 1)) + (kWorkPerHit * options.k) +

@@ -15,19 +15,19 @@
 namespace sivf {
 
 // Returns the options of searches that together find the top `options.k` of all
-// lists. The first is exact, so it finds the rows that the codes discard, in
-// several times `probe_count` lists. Unless those are all, a second one scans
+// lists. The first is exact, so it finds the rows that the codes discard, in at
+// least the nearest `probe_count` lists. Unless those are all, a second one scans
 // all lists with the looser threshold of a greater k.
 std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
                                                  uint32_t probe_count,
                                                  const SegmentLayout& layout,
                                                  uint32_t dimension);
 
-// Estimates the CPU time, on all nodes, of a search that shares nothing with
-// other queries.
-Duration EstimateSearchWork(const SearchOptions& options,
-                            const SearchStats& stats,
-                            const SegmentLayout& layout, uint32_t dimension);
+// Estimates the CPU time of a single query's search apart from the scans of
+// segments, which the workers measure.
+Duration EstimateUnreportedWork(const SearchOptions& options,
+                                const SearchStats& stats,
+                                const SegmentLayout& layout, uint32_t dimension);
 
 // Returns the distinct rows of both spans, nearest first.
 std::vector<Hit> MergeHits(std::span<const Hit> left,

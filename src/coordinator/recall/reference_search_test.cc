@@ -17,8 +17,8 @@ TEST(ReferenceSearchTest, IsExactInTheNearestListsAndCoversAllLists) {
   };
   for (const Case& test_case : {Case{1 << 17, 1, kListCount},
                                 {1 << 21, 1, 64},
-                                {1 << 25, 10, 40},
-                                {1 << 25, 300, kListCount}}) {
+                                {1 << 25, 10, 10},
+                                {1 << 25, kListCount, kListCount}}) {
     const auto manifest = std::make_shared<proto::Manifest>();
     manifest->add_models()->set_list_count(kListCount);
     proto::SegmentInfo& segment = *manifest->add_segments();

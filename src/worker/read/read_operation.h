@@ -51,12 +51,21 @@ struct ReadOperation {
     return is_background ? node.background_executor : node.query_executor;
   }
 
+  // These enclose each stay of a task on a thread of the executor.
+  void BeginCpuTime() const { cpu_time_ns -= GetBackgroundClock(); }
+  void EndCpuTime() const { cpu_time_ns += GetBackgroundClock(); }
+
+  int64_t GetBackgroundClock() const {
+    return is_background ? GetExecutor().GetThreadCpuTime().count() : 0;
+  }
+
   const NodeContext& node;
   bool is_background = false;  // See SearchOptions.
   Snapshot snapshot;
   std::vector<LiveSegment> segments;
   std::atomic<bool> is_expired = false;
   std::atomic<const LiveSegment*> corrupt_segment = nullptr;
+  mutable std::atomic<int64_t> cpu_time_ns = 0;  // Only if `is_background`.
 };
 
 // Shares a thread of the query executor among requests, in round-robin order.
@@ -73,7 +82,9 @@ class TimeSlice {
   Task<absl::Status> BeginStep(uint64_t byte_count) {
     if (used_byte_count_ > 0 && used_byte_count_ + byte_count > kMaxBytes) {
       used_byte_count_ = 0;
+      operation_.EndCpuTime();
       co_await ResumeOnExecutor(operation_.GetExecutor());
+      operation_.BeginCpuTime();
     }
     used_byte_count_ += byte_count;
     if (!operation_.is_expired) co_return absl::OkStatus();
@@ -90,7 +101,9 @@ class TimeSlice {
 template <typename T>
 Task<T> AwaitOnExecutor(const ReadOperation& read, Task<T> task) {
   co_await ResumeOnExecutor(read.GetExecutor());
+  read.BeginCpuTime();
   T result = co_await task;
+  read.EndCpuTime();
   co_await ResumeOnLoop(read.node.loop);
   co_return result;
 }

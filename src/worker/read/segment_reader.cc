@@ -112,6 +112,7 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
     context.cache.ReportCorruption(corrupt_segment->info->file(), status);
   }
   SIVF_CO_RETURN_IF_ERROR(status);
+  response.set_cpu_time_ns(read.cpu_time_ns);
   context.load_counter.RecordScan(read.snapshot.manifest->shard_map(),
                                   request.scan(), response.scan());
   co_return response;
