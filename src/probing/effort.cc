@@ -110,6 +110,13 @@ bool EffortLevels::IsAudited(SearchClass search_class) const {
   return assumes_audits || (index < is_audited.size() && is_audited[index]);
 }
 
+EffortLevels EffortLevels::OmitAudits() const {
+  EffortLevels levels = *this;
+  levels.audited_levels = {};
+  levels.is_audited = {};
+  return levels;
+}
+
 double EffortLevels::ComputeMissFactor() const {
   EffortLevels unraised = *this;
   unraised.audited_levels = {};

@@ -85,6 +85,9 @@ struct EffortLevels {
 
   bool IsAudited(SearchClass search_class) const;
 
+  // Returns the levels as they were before any audit.
+  EffortLevels OmitAudits() const;
+
   // Returns the greatest factor by which audits have lowered any class's
   // accepted miss, and at least 1.
   double ComputeMissFactor() const;

@@ -150,11 +150,20 @@ class ProbeRule {
     if (type == QueryType::kOrdinary && IsClassifiedAsUnusual()) {
       type = QueryType::kUnusual;
     }
-    ProbeDecision decision = DecideForType(type);
-    if (type == QueryType::kOrdinary && NeedsUnusuallyManyLists(decision)) {
-      decision = DecideForType(QueryType::kUnusual);
+    if (type == QueryType::kOrdinary && IsFirstRound() &&
+        goal_.typical_probe_count > 0) {
+      // The type must not depend on audits: a raised level would move its
+      // queries to a class whose level is still low.
+      const EffortLevel level = GetLevel(goal_.levels.OmitAudits(), type);
+      ProbeDecision decision = DecideAtLevel(level, type);
+      if (NeedsUnusuallyManyLists(decision)) {
+        type = QueryType::kUnusual;
+      } else if (decision.action == ProbeDecision::Action::kRankDeeper ||
+                 level == GetLevel(goal_.levels, type)) {
+        return decision;
+      }
     }
-    return decision;
+    return DecideAtLevel(GetLevel(goal_.levels, type), type);
   }
 
  private:
@@ -165,17 +174,19 @@ class ProbeRule {
   }
 
   bool NeedsUnusuallyManyLists(const ProbeDecision& decision) const {
-    return IsFirstRound() && goal_.typical_probe_count > 0 &&
-           static_cast<double>(decision.ranks.size()) >=
+    return static_cast<double>(decision.ranks.size()) >=
                kUnusualExtraListCount +
                    (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
                     static_cast<double>(goal_.typical_probe_count));
   }
 
-  ProbeDecision DecideForType(QueryType type) {
-    effort_ = GetEffort(goal_.levels.GetLevel(goal_.GetClass(type),
-                                              FindBucket(CountSpannedRows()),
-                                              goal_.may_lack_rows));
+  EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {
+    return levels.GetLevel(goal_.GetClass(type), FindBucket(CountSpannedRows()),
+                           goal_.may_lack_rows);
+  }
+
+  ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {
+    effort_ = GetEffort(level);
     ProbeDecision decision = SelectLists();
     decision.query_type = type;
     return decision;

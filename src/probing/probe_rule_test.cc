@@ -212,6 +212,25 @@ TEST(ProbeRuleTest, QueryThatNeedsFarMoreListsThanTheMeanIsUnusual) {
   EXPECT_GT(decide(count / 4).ranks.size(), count);
 }
 
+TEST(ProbeRuleTest, AuditedLevelAppliesWithoutChangingTheQueryType) {
+  const TestLists lists;
+  const ListRanking ranking = lists.Rank(kListCount);
+  const std::vector<EffortLevel> calibrated_levels(kBucketKs.size(), 4);
+  ProbeGoal goal{.k = 50,
+                 .permitted_miss = 0.05,
+                 .levels = {.stored_row_levels = calibrated_levels}};
+  goal.typical_probe_count = lists.Decide(goal).ranks.size();
+  for (const EffortLevel level : {10, 22, 56, 60}) {
+    const std::vector<EffortLevel> ordinary_levels(kBucketKs.size(), level);
+    goal.levels.audited_levels = ordinary_levels;
+    const ProbeDecision decision =
+        DecideProbes({&ranking, 1}, {&lists.statistics, 1}, goal, {});
+    EXPECT_EQ(decision.query_type, QueryType::kOrdinary) << "level=" << level;
+    EXPECT_EQ(decision.ranks, lists.Decide(MakeGoal(50, level)).ranks)
+        << "level=" << level;
+  }
+}
+
 TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
   const std::vector<uint32_t> ranks =
       TestLists()
