@@ -1,6 +1,6 @@
 # A default search for a new view misses the item's only stored view
 
-**Open.** The measured recall now corrects it sooner, but searches are below the target until then.
+**Fixed** by the audits of [effort-levels.md](effort-levels.md), which restore the recall within a minute. The attempts below preceded them.
 
 **Found by** an independent model-run test of [the margins per `k`](bug-small-k-misses-first-hits.md).
 
@@ -50,4 +50,4 @@ axes that vary by view no longer decide the assignment. The scanned share counts
 **Not tried.** That second index in the engine, although the model suggests that it fixes such data at a small cost in scanned rows. It needs a second model, a second list order in
 each segment, routing across the list-range shards, and a rebuild of existing segments. It was not modelled for views that differ along minor axes, or on real embeddings.
 
-**Test.** `MeasuredRecallTest.SamplesMoreOftenWhileTheEstimateIsBelowTheTarget` covers the sampling.
+**Test.** `test_audits_restore_the_recall_of_new_views_of_items_within_a_minute`.

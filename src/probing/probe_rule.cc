@@ -175,9 +175,9 @@ class ProbeRule {
 
   bool NeedsUnusuallyManyLists(const ProbeDecision& decision) const {
     return static_cast<double>(decision.ranks.size()) >=
-               kUnusualExtraListCount +
-                   (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
-                    static_cast<double>(goal_.typical_probe_count));
+           kUnusualExtraListCount +
+               (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
+                static_cast<double>(goal_.typical_probe_count));
   }
 
   EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {

@@ -10,13 +10,13 @@
 
 namespace sivf {
 
+inline constexpr size_t kReservoirCapacity = 16;
+
 // Keeps a uniform sample of the offered queries of one class. Neither the
 // choice of a query nor its weight depends on its cost. Not thread-safe.
 template <typename Query>
 class QueryReservoir {
  public:
-  static constexpr size_t kCapacity = 16;
-
   struct Sample {
     std::vector<Query> queries;
     double weight = 0;  // The offered queries that each stands for.
@@ -25,12 +25,14 @@ class QueryReservoir {
   // Counts a query. Returns whether to pass it to AddQuery.
   bool OfferQuery(uint64_t random_key) {
     ++offered_count_;
-    return queries_.size() < kCapacity || random_key < queries_.rbegin()->first;
+    return queries_.size() < kReservoirCapacity ||
+           random_key < queries_.rbegin()->first;
   }
 
   void AddQuery(uint64_t random_key, Query query) {
     queries_.emplace(random_key, std::move(query));
-    if (queries_.size() > kCapacity) queries_.erase(std::prev(queries_.end()));
+    if (queries_.size() > kReservoirCapacity)
+      queries_.erase(std::prev(queries_.end()));
   }
 
   // Returns at most `max_count` queries, and begins a new sample.

@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "coordinator/recall/reference_search.h"
+#include "metadata/manifest.h"
 #include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
 
@@ -18,15 +19,13 @@ constexpr Duration kTurnInterval = 1s;
 // The background threads may be busy, but an audit retains its snapshot.
 constexpr Duration kAuditTimeout = 30s;
 
-// Of all collections.
+// Of all collections. Suspect classes may run as many further audits.
 constexpr uint64_t kMaxRunningAuditCount = 4;
 constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
 // Of the node's query threads. The rest of the promised 5% covers the work that is
 // estimated instead of measured.
 constexpr double kCpuShare = 0.04;
-// An idle node accumulates the budget of this period.
-constexpr Duration kMaxCreditDuration = 2s;
 
 // A stable class only needs to reveal a change of its queries, so it gets fewer
 // audits per turn, and a smaller part of the budget.
@@ -86,8 +85,9 @@ RecallSampler::RecallSampler(const NodeContext& node,
                                      fanout_, discarded_metrics_)),
       thread_count_(node.query_executor.GetConcurrency()),
       running_audits_(node.loop, kMaxRunningAuditCount),
+      running_suspect_audits_(node.loop, kMaxRunningAuditCount),
       sample_bytes_(node.loop, kMaxSampleBytes),
-      next_audit_time_(node.loop.GetTime()) {
+      budget_(node.loop.GetTime()) {
   node.GetRpc().Serve(
       kExchangeRecall,
       [this](proto::ExchangeRecallRequest request, MonotonicTime /*deadline*/) {
@@ -141,34 +141,53 @@ Task<> RecallSampler::RunAudits(std::shared_ptr<Collection> collection) {
   const CollectionId collection_id = collection->GetId();
   EventLoop& loop = context_.loop;
   MonotonicTime turn_time = loop.GetTime();
+  AuditSchedule schedule;
   while (!reservoirs_.at(collection_id).empty()) {
     co_await SleepFor(loop, turn_time + kTurnInterval - loop.GetTime());
     turn_time = loop.GetTime();
-    for (auto& [class_index, reservoir] :
-         std::exchange(reservoirs_.at(collection_id), {})) {
-      const bool is_stable = IsClassStable(collection_id, class_index);
-      auto [queries, weight] = reservoir.TakeSample(
-          is_stable ? kStableQueryCount
-                    : QueryReservoir<SampledQuery>::kCapacity);
-      proto::RecallSample sample;
-      sample.set_collection_id(collection_id);
-      sample.set_class_index(class_index);
-      sample.set_query_count(weight);
-      for (SampledQuery& query : queries) {
-        co_await AuditQuery(*collection, std::move(query), sample,
-                            is_stable ? kStableCostFactor : 1);
-      }
-    }
+    co_await RunTurn(*collection,
+                     std::exchange(reservoirs_.at(collection_id), {}),
+                     schedule);
   }
   reservoirs_.erase(collection_id);
 }
 
+Task<> RecallSampler::RunTurn(Collection& collection, Reservoirs reservoirs,
+                              AuditSchedule& schedule) {
+  size_t audit_count = 0;  // Without suspect classes, like `duration`.
+  Duration duration{};
+  for (auto& [class_index, reservoir] : reservoirs) {
+    const MonotonicTime start_time = context_.loop.GetTime();
+    const bool is_suspect = schedule.IsSuspect(class_index);
+    const bool is_stable =
+        !is_suspect && IsClassStable(collection.GetId(), class_index);
+    const size_t count = schedule.GetQueryCount(class_index, reservoirs.size());
+    auto [queries, weight] = reservoir.TakeSample(
+        is_stable ? std::min(count, kStableQueryCount) : count);
+    proto::RecallSample sample;
+    sample.set_collection_id(collection.GetId());
+    sample.set_class_index(class_index);
+    sample.set_query_count(weight);
+    for (SampledQuery& query : queries) {
+      co_await AuditQuery(collection, std::move(query), sample,
+                          is_stable ? kStableCostFactor : 1, schedule);
+    }
+    if (is_suspect) continue;
+    audit_count += queries.size();
+    duration += context_.loop.GetTime() - start_time;
+  }
+  schedule.RecordTurn(audit_count, duration);
+}
+
 Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
-                                 proto::RecallSample sample,
-                                 double cost_factor) {
+                                 proto::RecallSample sample, double cost_factor,
+                                 AuditSchedule& schedule) {
   EventLoop& loop = context_.loop;
-  const Semaphore::Permit permit = co_await running_audits_.Acquire();
-  co_await SleepFor(loop, next_audit_time_ - loop.GetTime());
+  const bool is_suspect = schedule.IsSuspect(sample.class_index());
+  const Semaphore::Permit permit =
+      co_await (is_suspect ? running_suspect_audits_ : running_audits_)
+          .Acquire();
+  co_await SleepFor(loop, budget_.GetStartTime(is_suspect) - loop.GetTime());
   if (collection.IsClosed()) co_return;
   const ReadScope scope = foreground_fanout_.CreateScope(
       collection.GetLatestSnapshot(), loop.GetTime() + kAuditTimeout);
@@ -181,14 +200,15 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   const Duration work = searcher.GetUnreportedWork() + fanout_.TakeReportedCpuTime();
   const double core_count =
       kCpuShare * budget_factor_ * static_cast<double>(thread_count_);
-  next_audit_time_ =
-      std::max(next_audit_time_, loop.GetTime() - kMaxCreditDuration) +
-      std::chrono::duration_cast<Duration>(work * cost_factor /
-                                           core_count);
-  if (!status.ok() ||
-      untaken_samples_.samples_size() >= kMaxUntakenSampleCount) {
-    co_return;
-  }
+  budget_.ChargeAudit(is_suspect,
+                      std::chrono::duration_cast<Duration>(
+                          work * cost_factor / core_count),
+                      loop.GetTime());
+  if (!status.ok()) co_return;
+  schedule.RecordMiss(
+      sample.class_index(),
+      (1 - sample.recall()) / (1 - GetTargetRecall(manifest.settings())));
+  if (untaken_samples_.samples_size() >= kMaxUntakenSampleCount) co_return;
   *sample.mutable_conditions() = GetRecallConditions(manifest);
   sample.set_miss_factor(GetEffortLevels(manifest).ComputeMissFactor());
   *untaken_samples_.add_samples() = std::move(sample);

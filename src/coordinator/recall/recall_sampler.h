@@ -7,6 +7,7 @@
 
 #include "base/semaphore.h"
 #include "cluster/node_context.h"
+#include "coordinator/recall/audit_schedule.h"
 #include "coordinator/recall/level_searches.h"
 #include "coordinator/recall/query_reservoir.h"
 #include "coordinator/search/search_context.h"
@@ -49,10 +50,14 @@ class RecallSampler {
   // Audits the collection's reservoirs in turns, until none has a query.
   Task<> RunAudits(std::shared_ptr<Collection> collection);
 
+  Task<> RunTurn(Collection& collection, Reservoirs reservoirs,
+                 AuditSchedule& schedule);
+
   // Waits for the budget, and charges `cost_factor` times the work to it.
   // Completes and records `sample` unless the audit fails.
   Task<> AuditQuery(Collection& collection, SampledQuery query,
-                    proto::RecallSample sample, double cost_factor);
+                    proto::RecallSample sample, double cost_factor,
+                    AuditSchedule& schedule);
 
   Task<absl::StatusOr<proto::ExchangeRecallResponse>> ExchangeRecall(
       proto::ExchangeRecallRequest request);
@@ -63,8 +68,9 @@ class RecallSampler {
   const SearchContext context_;
   const size_t thread_count_;
   Semaphore running_audits_;
+  Semaphore running_suspect_audits_;
   Semaphore sample_bytes_;
-  MonotonicTime next_audit_time_;  // When the budget has credit again.
+  AuditBudget budget_;
   double budget_factor_ = 1;
   // Has the collections for which RunAudits is running.
   std::map<CollectionId, Reservoirs> reservoirs_;

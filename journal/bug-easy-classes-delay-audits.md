@@ -1,0 +1,13 @@
+# Easy searches delayed the audits of a class with a low recall
+
+**Symptom.** 330,000 rows of 128 components on three nodes of two threads. Ten hard queries per second had `k` = 1, and 60 easy ones six other values of `k`.
+The hard queries had a recall of 0.88 after 60 s and after 100 s. Without the easy ones, it was 0.99 after 60 s.
+
+**Cause.** Each turn audited up to 16 queries of every class. The budget allowed about 15 audits per second, so each class waited for all others.
+
+**Fix.** `AuditSchedule` marks a class as suspect while a moving mean of its audited miss exceeds the permitted one. Only such a class keeps its whole
+sample when the budget is short, and `AuditBudget` lets it pass the audits of other collections. With this and
+[the stable query type](bug-raised-level-changes-query-class.md), the same traffic had a recall of 1.00 from 10 to 20 s on. The cost is that
+a class without misses may be confirmed later.
+
+**Test.** `audit_schedule_test.cc`.

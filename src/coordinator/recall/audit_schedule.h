@@ -1,0 +1,57 @@
+// Divides the budget of audits among the classes of search. Performs no I/O and
+// reads no clock. See docs/recall.md.
+
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/types.h"
+#include "coordinator/recall/query_reservoir.h"
+#include "probing/effort.h"
+
+namespace sivf {
+
+// How many queries of each class a turn of one collection audits. A class whose
+// recent audits miss too much is *suspect*, and gets all of its sample. The
+// others get fewer while the budget is short, so that turns stay frequent. Not
+// thread-safe.
+class AuditSchedule {
+ public:
+  bool IsSuspect(uint32_t class_index) const;
+
+  // Returns at least 1. `class_count` classes have queries in this turn.
+  size_t GetQueryCount(uint32_t class_index, size_t class_count) const;
+
+  // `relative_miss` is a multiple of the permitted miss.
+  void RecordMiss(uint32_t class_index, double relative_miss);
+
+  // The audits of a turn's classes that were not suspect took `duration`.
+  void RecordTurn(size_t audit_count, Duration duration);
+
+ private:
+  std::array<double, SearchClass::kCount> mean_relative_misses_{};
+  size_t turn_query_count_ =
+      2 * kReservoirCapacity;  // Without suspect classes.
+};
+
+// The CPU time of one node's audits. Those of suspect classes do not wait for
+// the others, but leave them a part. Not thread-safe.
+class AuditBudget {
+ public:
+  explicit AuditBudget(MonotonicTime now)
+      : start_time_(now), suspect_start_time_(now) {}
+
+  // Returns when the next audit may start.
+  MonotonicTime GetStartTime(bool is_suspect) const;
+
+  // An audit that ended at `now` has used the whole budget of `duration`.
+  void ChargeAudit(bool is_suspect, Duration duration, MonotonicTime now);
+
+ private:
+  MonotonicTime start_time_;
+  MonotonicTime suspect_start_time_;
+};
+
+}  // namespace sivf
