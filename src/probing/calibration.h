@@ -53,11 +53,11 @@ struct CalibrationTrials {
 
 // Returns for each bucket the least level at which unseen queries like those of
 // `trials` reach `target_recall` with high confidence, in a collection of
-// `row_count` rows. Without trials, that is kAllListsLevel. The buckets after the
-// last measured one get further levels, as queries of `type` need.
+// `row_count` rows. Without trials, that is kAllListsLevel. The buckets after
+// the last measured one get further levels, as queries of `type` need.
 std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
                                          double target_recall,
                                          uint64_t row_count,
-QueryType type = QueryType::kOrdinary);
+                                         QueryType type = QueryType::kOrdinary);
 
 }  // namespace sivf

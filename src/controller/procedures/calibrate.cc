@@ -88,9 +88,10 @@ CalibrationResult MeasureLevels(const Scope& scope,
   for (const RowBatch& group : means) {
     SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
                              co_await RunTrials(scope, group));
-    std::ranges::transform(
-        FitBucketLevels(central_trials, target_recall, row_count, QueryType::kCentral),
-        fitted.central_levels, fitted.central_levels.begin(), std::ranges::max);
+    std::ranges::transform(FitBucketLevels(central_trials, target_recall,
+                                           row_count, QueryType::kCentral),
+                           fitted.central_levels, fitted.central_levels.begin(),
+                           std::ranges::max);
   }
   if (!typical_trials.empty()) {
     fitted.typical_probe_count = InterpolateProbeCount(

@@ -137,9 +137,9 @@ TrialSearcher::Results<SearchResult> TrialSearcher::Search(
   std::vector<SearchResult> results;
   for (QueryOutcome& outcome : outcomes) {
     SIVF_CO_RETURN_IF_ERROR(outcome.status());
-    work_ +=
-        EstimateUnreportedWork(options, outcome->stats, *scope_.layout,
-                           scope_.snapshot.manifest->settings().dimension());
+    work_ += EstimateUnreportedWork(
+        options, outcome->stats, *scope_.layout,
+        scope_.snapshot.manifest->settings().dimension());
     results.push_back(*std::move(outcome));
   }
   co_return results;

@@ -23,8 +23,8 @@ constexpr Duration kAuditTimeout = 30s;
 constexpr uint64_t kMaxRunningAuditCount = 4;
 constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
-// Of the node's query threads. The rest of the promised 5% covers the work that is
-// estimated instead of measured.
+// Of the node's query threads. The rest of the promised 5% covers the work that
+// is estimated instead of measured.
 constexpr double kCpuShare = 0.04;
 
 // A stable class only needs to reveal a change of its queries, so it gets fewer
@@ -197,13 +197,14 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   const absl::Status status = co_await MeasureQuery(
       searcher, CreateQueryInputs({query.vector, query.vector.size()}),
       std::move(query.options), sample);
-  const Duration work = searcher.GetUnreportedWork() + fanout_.TakeReportedCpuTime();
+  const Duration work =
+      searcher.GetUnreportedWork() + fanout_.TakeReportedCpuTime();
   const double core_count =
       kCpuShare * budget_factor_ * static_cast<double>(thread_count_);
-  budget_.ChargeAudit(is_suspect,
-                      std::chrono::duration_cast<Duration>(
-                          work * cost_factor / core_count),
-                      loop.GetTime());
+  budget_.ChargeAudit(
+      is_suspect,
+      std::chrono::duration_cast<Duration>(work * cost_factor / core_count),
+      loop.GetTime());
   if (!status.ok()) co_return;
   schedule.RecordMiss(
       sample.class_index(),

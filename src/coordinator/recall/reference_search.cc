@@ -33,9 +33,10 @@ std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
   SearchOptions exact = options;
   exact.is_exact = true;
   exact.probe_count = static_cast<uint32_t>(std::min(
-      list_count, std::max<double>(probe_count,
-                           std::ceil(list_count * kMinExactComponentCount /
-                                     component_count))));
+      list_count,
+      std::max<double>(
+          probe_count,
+          std::ceil(list_count * kMinExactComponentCount / component_count))));
   if (exact.probe_count == layout.GetMaxListCount()) return {exact};
   options.k = std::max(
       options.k, std::min(options.k, kSurplusHitCount) + kSurplusHitCount);
@@ -46,7 +47,8 @@ std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
 
 Duration EstimateUnreportedWork(const SearchOptions& options,
                                 const SearchStats& stats,
-                                const SegmentLayout& layout, uint32_t dimension) {
+                                const SegmentLayout& layout,
+                                uint32_t dimension) {
   const uint64_t compared_count =
       stats.tail_row_count +
       (uint64_t{stats.routing_count} * layout.GetMaxListCount());

@@ -16,8 +16,8 @@ namespace sivf {
 
 // Returns the options of searches that together find the top `options.k` of all
 // lists. The first is exact, so it finds the rows that the codes discard, in at
-// least the nearest `probe_count` lists. Unless those are all, a second one scans
-// all lists with the looser threshold of a greater k.
+// least the nearest `probe_count` lists. Unless those are all, a second one
+// scans all lists with the looser threshold of a greater k.
 std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
                                                  uint32_t probe_count,
                                                  const SegmentLayout& layout,
@@ -27,7 +27,8 @@ std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
 // segments, which the workers measure.
 Duration EstimateUnreportedWork(const SearchOptions& options,
                                 const SearchStats& stats,
-                                const SegmentLayout& layout, uint32_t dimension);
+                                const SegmentLayout& layout,
+                                uint32_t dimension);
 
 // Returns the distinct rows of both spans, nearest first.
 std::vector<Hit> MergeHits(std::span<const Hit> left,
