@@ -6,6 +6,7 @@
 #include <span>
 
 #include "metadata/manifest.h"
+#include "probing/portable_math.h"
 
 namespace sivf {
 namespace {
@@ -24,6 +25,15 @@ EffortLevel ConvertMargins(const proto::Calibration& calibration) {
   return static_cast<EffortLevel>(std::clamp<float>(
       std::ceil(kNeutralLevel + (kLevelsPerHalving * (margin + 1))),
       kMaxEstimatedLevel, kAllListsLevel));
+}
+
+// A provisional calibration has no target.
+float CountTargetHalvings(const proto::Manifest& manifest) {
+  const double calibrated = manifest.calibration().target_recall();
+  const double current = GetTargetRecall(manifest.settings());
+  if (calibrated == 0 || calibrated >= current) return 0;
+  return ComputeBinaryLogarithm(
+      static_cast<float>((1 - calibrated) / (1 - current)));
 }
 
 void EncodeLongRow(const LongRow& row, proto::LongRow& message) {
@@ -53,7 +63,8 @@ EffortLevels GetEffortLevels(const proto::Manifest& manifest) {
       .stored_row_levels = ViewField(calibration.stored_row_levels()),
       .central_levels = ViewField(calibration.central_levels()),
       .audited_levels = ViewField(audited.levels()),
-      .uncalibrated_level = ConvertMargins(calibration)};
+      .uncalibrated_level = ConvertMargins(calibration),
+      .target_halving_count = CountTargetHalvings(manifest)};
   if (audited.fingerprint() == manifest.current_fingerprint() &&
       audited.target_recall() == GetTargetRecall(manifest.settings())) {
     levels.is_audited = ViewField(audited.is_audited());

@@ -1,6 +1,9 @@
 #include "metadata/probe_inputs.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <array>
 
 namespace sivf {
 namespace {
@@ -16,6 +19,26 @@ TEST(ProbeInputsTest, LevelExceedsEveryMarginOfAnEarlierRelease) {
   EXPECT_EQ(get_level(), 44);
   manifest.mutable_calibration()->add_replayed_margins(14);
   EXPECT_EQ(get_level(), kAllListsLevel);
+}
+
+TEST(ProbeInputsTest, HigherTargetRaisesTheLevelsUntilItIsCalibrated) {
+  proto::Manifest manifest;
+  proto::Calibration& calibration = *manifest.mutable_calibration();
+  calibration.set_target_recall(0.75);
+  calibration.add_stored_row_levels(6);
+  calibration.add_stored_row_levels(60);
+  calibration.add_central_levels(20);
+  const auto get_levels = [&](double target_recall) {
+    manifest.mutable_settings()->set_target_recall(target_recall);
+    const EffortLevels levels = GetEffortLevels(manifest);
+    return std::array{levels.GetCalibratedLevel({.bucket = 0}),
+                      levels.GetCalibratedLevel({.bucket = 1}),
+                      levels.GetCalibratedLevel({.type = QueryType::kCentral})};
+  };
+  EXPECT_THAT(get_levels(0.5), testing::ElementsAre(6, 60, 20));
+  EXPECT_THAT(get_levels(0.9375), testing::ElementsAre(10, kAllListsLevel, 34));
+  calibration.set_target_recall(0.9375);
+  EXPECT_THAT(get_levels(0.9375), testing::ElementsAre(6, 60, 20));
 }
 
 }  // namespace

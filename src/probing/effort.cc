@@ -1,6 +1,7 @@
 #include "probing/effort.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "probing/portable_math.h"
 
@@ -26,6 +27,23 @@ constexpr EffortLevel kMinUnusualLevel = 16;
 // Until then, this replaces the calibrated level 0, at which the stored rows
 // miss too little to show a lower limit.
 constexpr EffortLevel kUnboundedLevel = 12;
+
+// Per halving of the permitted miss since the calibration. The accepted
+// estimate follows the target by itself, unlike a level's least number of
+// lists.
+constexpr float kEstimatedLevelsPerHalving = 2;
+constexpr float kCountedLevelsPerHalving = 7;
+
+// Returns `level` for a target that the calibration has not measured yet.
+EffortLevel AdaptToTarget(EffortLevel level, QueryType type,
+                          float halving_count) {
+  const bool is_estimated =
+      type != QueryType::kCentral && level <= kMaxEstimatedLevel;
+  const auto increase = static_cast<EffortLevel>(
+      std::ceil(halving_count * (is_estimated ? kEstimatedLevelsPerHalving
+                                              : kCountedLevelsPerHalving)));
+  return std::max(level, std::min(level + increase, kAllListsLevel));
+}
 
 // Returns `level` for a class that is not audited.
 EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
@@ -83,8 +101,9 @@ EffortLevel EffortLevels::GetCalibratedLevel(SearchClass search_class) const {
   const std::span levels = search_class.type == QueryType::kCentral
                                ? central_levels
                                : stored_row_levels;
-  return search_class.bucket < levels.size() ? levels[search_class.bucket]
-                                             : uncalibrated_level;
+  if (search_class.bucket >= levels.size()) return uncalibrated_level;
+  return AdaptToTarget(levels[search_class.bucket], search_class.type,
+                       target_halving_count);
 }
 
 EffortLevel EffortLevels::GetLevel(SearchClass search_class,

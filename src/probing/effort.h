@@ -99,6 +99,9 @@ struct EffortLevels {
   std::span<const EffortLevel> audited_levels;
   std::span<const bool> is_audited;
   EffortLevel uncalibrated_level = kAllListsLevel;  // For empty spans.
+  // How often a later target has halved the miss that the calibration
+  // permitted.
+  float target_halving_count = 0;
   // Replaces every calibrated level.
   std::optional<EffortLevel> trial_level;
   bool assumes_audits = false;  // Whether every class counts as audited.
