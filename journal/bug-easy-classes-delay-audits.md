@@ -11,3 +11,9 @@ sample when the budget is short, and `AuditBudget` lets it pass the audits of ot
 a class without misses may be confirmed later.
 
 **Test.** `audit_schedule_test.cc`.
+
+## A too small first increase
+
+At 330,000 × 768, the first proof raised a level from 3 to 22, where 47 was needed. The recall then stayed at 0.85 for 75 s, because a proof of that smaller deficit takes
+over 128 audits. After one proof, a class's level now rises whenever the mean of its audits is too low. The same traffic had 0.95 from 10 to 20 s on; each figure is one run.
+The test is `RecallPolicyTest.CorrectsATooSmallIncreaseWithoutASecondProof`.

@@ -52,13 +52,20 @@ std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
       FindViolation(level, kProofErrorCount, kMinAuditCount);
   if (violation_count.has_value()) {
     trials_.erase(trials_.begin(), trials_.end() - *violation_count);
+    has_proven_violation_ = true;
   }
   const bool is_audited = trials_.size() >= kMinAuditCount;
-  if (!violation_count.has_value() && !is_audited) return std::nullopt;
+  // The few audits of a proof often understate the needed level, and a second
+  // proof of the smaller deficit would take far more of them.
+  const bool is_too_low =
+      violation_count.has_value() ||
+      (has_proven_violation_ &&
+       MissBound(trials_, 0).GetMiss(level) > permitted_miss_);
+  if (!is_too_low && !is_audited) return std::nullopt;
   const EffortLevel fitted =
       FitLevel(trials_, kNewErrorCount, kNewMissShare * permitted_miss_,
                permitted_miss_);
-  if (violation_count.has_value() ||
+  if (is_too_low ||
       MissBound(trials_, kKeptErrorCount).GetMiss(level) > permitted_miss_) {
     return Verdict{std::max(level, fitted), is_audited};
   }

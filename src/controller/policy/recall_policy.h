@@ -53,6 +53,7 @@ class ClassAudits {
 
   double permitted_miss_;
   std::vector<LevelTrial> trials_;  // Oldest first.
+  bool has_proven_violation_ = false;
 };
 
 // The audits of one collection. Not thread-safe.

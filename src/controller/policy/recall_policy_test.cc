@@ -110,6 +110,56 @@ TEST(RecallPolicyTest, RestoresTheRecallWithinAMinuteOfAuditsAfterAnyHistory) {
   EXPECT_LT(std::ranges::max(misses), 1.2 * kPermittedMiss);
 }
 
+TEST(RecallPolicyTest, CorrectsATooSmallIncreaseWithoutASecondProof) {
+  const auto record_trials = [](ClassAudits& audits, size_t count,
+                                EffortLevel needed_level) {
+    LevelTrial trial;
+    for (size_t i = 0; kTrialLevels[i] < needed_level; ++i) trial.misses[i] = 1;
+    for (size_t i = 0; i < count; ++i) audits.RecordTrial(trial);
+  };
+  ClassAudits audits(kPermittedMiss);
+  record_trials(audits, 8, 22);
+  const EffortLevel level = audits.JudgeLevel(kCalibratedLevel).value().level;
+  ASSERT_LE(level, 22);
+  record_trials(audits, 10, 0);
+  EXPECT_EQ(audits.JudgeLevel(level), std::nullopt);
+  record_trials(audits, 2, 48);
+  EXPECT_GT(audits.JudgeLevel(level).value().level, 40);
+
+  // Without an earlier proof, the same misses may be chance.
+  ClassAudits other_audits(kPermittedMiss);
+  record_trials(other_audits, 18, 0);
+  record_trials(other_audits, 2, 48);
+  EXPECT_EQ(other_audits.JudgeLevel(level), std::nullopt);
+}
+
+TEST(RecallPolicyTest, KeepsTheMeanMissBelowButNearThePermittedOne) {
+  constexpr size_t kPollCount = 1000;
+  for (const Traffic traffic : {Traffic{0.045}, {0.2}, {0.7}}) {
+    SCOPED_TRACE(traffic.list_miss);
+    AuditedCollection collection;
+    double miss_sum = 0;
+    for (size_t poll = 0; poll < kPollCount; ++poll) {
+      miss_sum += traffic.GetMiss(collection.GetLevel());
+      collection.RunAudits(20, traffic);
+    }
+    EXPECT_LE(miss_sum / kPollCount, kPermittedMiss);
+    EXPECT_GT(traffic.GetMiss(collection.GetLevel()), kPermittedMiss / 3);
+  }
+}
+
+TEST(RecallPolicyTest, NewModelDiscardsTheAuditsOfTheFormerOne) {
+  AuditedCollection collection;
+  collection.RunAudits(300, {0.01});
+  ASSERT_TRUE(collection.IsAudited());
+  const proto::RecallSample former_sample = collection.DrawSample({}, {});
+  collection.manifest.set_current_fingerprint("other");
+  collection.policy.ObserveManifest(collection.manifest);
+  collection.policy.RecordSample(former_sample);
+  EXPECT_EQ(collection.policy.GetEstimate(), std::nullopt);
+  EXPECT_FALSE(collection.IsAudited());
+}
+
 TEST(RecallPolicyTest, LowersTheLevelWhenItsCauseEndsButNotBelowCalibration) {
   AuditedCollection collection;
   collection.RunAudits(3000, {0.4});
