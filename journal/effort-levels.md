@@ -58,7 +58,9 @@ With new views at ten queries per second, the level rose after 8 s at 360,000 ×
 - **Central stored rows among the ordinary calibration queries.** One in 512 raised a level from 8 to 12 or more, in a third of the runs.
 - **Ranking depth from the previous calibration.** After a raise of the target, trials missed 6.7% where searches missed 4.6%. Later batches now use the count that the earlier ones measured.
 - **Calling a query unusual at odds of 2 to 1** flagged up to 30% of ordinary queries, and scanned 12 to 18% more. Even odds flag 1 to 13%.
-- **Level 0 for well-separated clusters.** The stored rows miss nothing there, but means of three rows got 0.92 to 0.95. Such a class starts at level 12 until it is audited.
+- **Level 0 for well-separated clusters.** The stored rows miss nothing there, but means of three rows got 0.92 to 0.95. Re-listed items under `dot` got 0.953 at level 1. Such a class starts at level 12 until it is audited.
+- **Three further levels for unaudited central queries.** That was too little at level 30, where Gaussian means got 0.959, and too much at 60, where profiles scanned 86% for 0.998.
+  They now get half of the way to level 60, and at most twelve; with eight, Pareto means fell to 0.957.
 - **All lists for a calibration of 0.3.0** would overload a large cluster after the upgrade. Its greatest margin becomes one level, of at least 22.
 
 ## What remains

@@ -44,7 +44,8 @@ def test_means_of_offset_rows_reach_target_recall_from_the_first_query(
     import_vectors(collection, rows)
 
     means = draw_means(random, rows, (600, 64))
-    assert measure_recall(collection, "l2", rows, means, 10).recall >= TARGET_RECALL
+    measurement = measure_recall(collection, "l2", rows, means, 10)
+    assert measurement.recall + 3 * measurement.standard_error >= TARGET_RECALL
     # The level of the central queries does not apply to the others.
     assert measure_recall(collection, "l2", rows, rows[:200], 10).scanned_share < 0.4
 

@@ -39,9 +39,11 @@ constexpr double kHardErrorCount = 0.5;
 // For the lower end of a bucket, which only few searches have.
 constexpr double kLowerEndErrorCount = 1.5;
 
-// The level 0 is reserved for trials that miss less than this part of the used
-// miss there; see EffortLevels::GetLevel.
-constexpr double kBoundingMissShare = 1.0 / 3;
+// The level 0 is reserved for trials that show no reliable lower limit; see
+// EffortLevels::GetLevel. They miss less than this part of the used miss there,
+// or belong to a small collection and need less than this level.
+constexpr double kBoundingMissShare = 0.6;
+constexpr EffortLevel kMinSmallBoundingLevel = 4;
 
 // For a k that was not measured. The estimate accounts for k, but a central
 // query uses none, so its level grows with each bucket.
@@ -110,7 +112,9 @@ std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
           std::max(lower_end_level, FitLevel(*series, kLowerEndErrorCount,
                                              permitted_miss, permitted_miss));
     }
-    levels.push_back(level);
+    const bool is_unreliable =
+        row_count < kSmallRowCount && level < kMinSmallBoundingLevel;
+    levels.push_back(is_unreliable ? 0 : level);
   }
   const EffortLevel last = levels.empty() ? kAllListsLevel : levels.back();
   for (EffortLevel count = 1; levels.size() < kBucketKs.size(); ++count) {

@@ -87,6 +87,7 @@ TEST(FitBucketLevelsTest, RequiresMoreForNoisyRecallsAndSmallCollections) {
 TEST(FitBucketLevelsTest, ReservesLevelZeroForTrialsWithoutALowerLimit) {
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.01)), 0);
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.04)), 1);
+  EXPECT_EQ(FitFirstBucket(MakeSeries(0.04), 0.95, kRowCount - 1), 0);
 }
 
 TEST(FitBucketLevelsTest, HoldsTheQueriesWithTheMostListsToTheTarget) {

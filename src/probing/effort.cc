@@ -20,12 +20,15 @@ constexpr EffortLevel kMinToleranceLevel = 14;
 // Calibration has no sample of these searches, or only an artificial one, so
 // they get further levels until their class is audited.
 constexpr EffortLevel kAbsentRowHeadroom = 3;
-constexpr EffortLevel kCentralHeadroom = 3;
 constexpr EffortLevel kUnusualHeadroom = 5;
 constexpr EffortLevel kMinUnusualLevel = 16;
+// A central query gets at most half of the way to the second level, above which
+// each level adds many lists and few hits.
+constexpr EffortLevel kCentralHeadroom = 12;
+constexpr EffortLevel kMaxCentralHeadroomLevel = 60;
 
-// Until then, this replaces the calibrated level 0, at which the stored rows
-// miss too little to show a lower limit.
+// Until then, this replaces the calibrated level 0, which means that the stored
+// rows show no reliable lower limit.
 constexpr EffortLevel kUnboundedLevel = 12;
 
 // Per halving of the permitted miss since the calibration. The accepted
@@ -48,7 +51,9 @@ EffortLevel AdaptToTarget(EffortLevel level, QueryType type,
 // Returns `level` for a class that is not audited.
 EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
   if (type == QueryType::kCentral) {
-    return std::max(level, std::min(level + kCentralHeadroom, kAllListsLevel));
+    if (level >= kMaxCentralHeadroomLevel) return level;
+    return level +
+           std::min(kCentralHeadroom, (kMaxCentralHeadroomLevel - level) / 2);
   }
   const EffortLevel raised =
       type == QueryType::kUnusual
