@@ -1,6 +1,6 @@
 #include "coordinator/search/query_plan.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <algorithm>
 #include <functional>
