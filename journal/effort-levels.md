@@ -68,3 +68,6 @@ With new views at ten queries per second, the level rose after 8 s at 360,000 ×
 - Means of a few rows that lie outside the central region rely on the network's classifier and on audits. They got 0.96 to 0.99.
 - Some Gaussian models have no centroid near the center. Central queries then scan 57% of the rows instead of 9%.
 - Audits were not measured beyond 154 million components, and their threads starve on a saturated node.
+- Calibration repeats a search per level and bucket. On 300,000 Gaussian rows in 8,192 lists and 300 segments, with one scalar thread per node, it took over 300 s against 177 s in 0.3.0, on a loaded machine.
+  Such nearly exhaustive collections now use 256 queries and no central ones; that whole import then took under 173 s.
+- Means of 64 Pareto rows got 0.951 to 0.998 over twelve trainings, so the central calibration has little reserve there.

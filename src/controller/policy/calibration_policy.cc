@@ -135,6 +135,15 @@ bool NeedsCalibration(const proto::Manifest& manifest, double added_share) {
           CountUncalibratedRows(manifest) >= kRewrittenShare * row_count);
 }
 
+bool IsNearlyExhaustive(const proto::Manifest& manifest,
+                        uint32_t typical_probe_count) {
+  constexpr uint32_t kMinCostlyProbeCount = 512;
+  constexpr uint32_t kMaxListsPerProbe = 4;
+  return typical_probe_count >=
+         std::max(kMinCostlyProbeCount,
+                  GetLargestModel(manifest).list_count() / kMaxListsPerProbe);
+}
+
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
                                      size_t worker_count) {
   // The first shuffle is about to make this calibration obsolete.

@@ -12,6 +12,9 @@
 namespace sivf {
 
 inline constexpr uint64_t kMinCalibrationQueryCount = 512;
+// Fewer trials of stored rows give no levels.
+inline constexpr uint64_t kMinCalibrationTrialCount =
+    kMinCalibrationQueryCount / 2;
 
 // Returns the model whose segments have the most rows. Requires a segment.
 const proto::ModelInfo& GetLargestModel(const proto::Manifest& manifest);
@@ -32,6 +35,12 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
 // segments have changed their models, lost or rewritten notably many rows, or
 // received `added_share` times the rows they had.
 bool NeedsCalibration(const proto::Manifest& manifest, double added_share);
+
+// Returns whether searches of `typical_probe_count` lists are so costly, and so
+// near to a scan of all lists, that a precise level is not worth its trials.
+// Requires a segment.
+bool IsNearlyExhaustive(const proto::Manifest& manifest,
+                        uint32_t typical_probe_count);
 
 // Returns how many stored rows a calibration uses as queries.
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,

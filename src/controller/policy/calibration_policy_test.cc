@@ -69,6 +69,17 @@ TEST(CalibrationPolicyTest, RecalibratesWhenAQuarterOfTheRowsIsRewritten) {
   }
 }
 
+TEST(CalibrationPolicyTest,
+     NearlyExhaustiveSearchesScanManyAndAQuarterOfTheLists) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 1000);
+  manifest.mutable_models(0)->set_list_count(8192);
+  EXPECT_FALSE(IsNearlyExhaustive(manifest, 2047));
+  EXPECT_TRUE(IsNearlyExhaustive(manifest, 2048));
+  manifest.mutable_models(0)->set_list_count(500);
+  EXPECT_FALSE(IsNearlyExhaustive(manifest, 500));
+}
+
 TEST(CalibrationPolicyTest, UsesFewQueriesOnlyBeforeTheFirstShuffle) {
   proto::Manifest manifest = MakeTestManifest();
   manifest.mutable_models(0)->set_list_count(2048);

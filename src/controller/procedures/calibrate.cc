@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -73,18 +74,23 @@ CalibrationResult SummarizeRows(const Scope& scope,
 CalibrationResult MeasureLevels(const Scope& scope,
                                 const proto::Manifest& manifest,
                                 const RowBatch& rows,
-                                const std::vector<RowBatch>& means) {
+                                std::span<const RowBatch> means) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
   const double target_recall = GetTargetRecall(manifest.settings());
   SIVF_CO_ASSIGN_OR_RETURN(CalibrationTrials trials,
                            co_await RunTrials(scope, rows));
   const std::vector<LevelTrial>& typical_trials = trials.GetTypicalTrials();
-  if (typical_trials.size() < kMinCalibrationQueryCount / 2) trials = {};
+  if (typical_trials.size() < kMinCalibrationTrialCount) trials = {};
   FittedLevels fitted{
       .stored_row_levels = FitBucketLevels(trials, target_recall, row_count),
-      .central_levels =
-          std::vector(kBucketKs.size(), means.empty() ? kAllListsLevel : 0),
       .typical_probe_count = GetLargestModel(manifest).list_count()};
+  if (!typical_trials.empty()) {
+    fitted.typical_probe_count = InterpolateProbeCount(
+        typical_trials, fitted.stored_row_levels[FindBucket(kTypicalK)]);
+  }
+  if (IsNearlyExhaustive(manifest, fitted.typical_probe_count)) means = {};
+  fitted.central_levels.resize(kBucketKs.size(),
+                               means.empty() ? kAllListsLevel : 0);
   for (const RowBatch& group : means) {
     SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
                              co_await RunTrials(scope, group));
@@ -92,10 +98,6 @@ CalibrationResult MeasureLevels(const Scope& scope,
                                            row_count, QueryType::kCentral),
                            fitted.central_levels, fitted.central_levels.begin(),
                            std::ranges::max);
-  }
-  if (!typical_trials.empty()) {
-    fitted.typical_probe_count = InterpolateProbeCount(
-        typical_trials, fitted.stored_row_levels[FindBucket(kTypicalK)]);
   }
   LogInfo(
       "collection %s: calibrated a mean nprobe of %d on %d rows, and the "

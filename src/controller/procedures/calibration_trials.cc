@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "controller/policy/calibration_policy.h"
 #include "controller/policy/compaction_policy.h"
 #include "controller/steps/task_input.h"
 #include "controller/steps/worker_calls.h"
@@ -199,6 +200,12 @@ Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
       typical_probe_count = InterpolateProbeCount(
           typical,
           MissBound(typical, 0).FindLevel(kTypicalMissShare * permitted_miss));
+    }
+    const auto manifest = scope.term.GetManifest();
+    if (typical.size() >= kMinCalibrationTrialCount &&
+        !manifest->segments().empty() &&
+        IsNearlyExhaustive(*manifest, typical_probe_count)) {
+      break;
     }
   }
   co_return trials;

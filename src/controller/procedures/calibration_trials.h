@@ -12,6 +12,7 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
                                                 uint64_t row_count);
 
 // Runs the trials of `queries`, which have IDs only if they are stored rows.
+// Stops at the least number of trials if IsNearlyExhaustive.
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
                                                   const RowBatch& queries);
 
