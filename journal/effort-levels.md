@@ -61,6 +61,9 @@ With new views at ten queries per second, the level rose after 8 s at 360,000 ×
 - **Level 0 for well-separated clusters.** The stored rows miss nothing there, but means of three rows got 0.92 to 0.95. Re-listed items under `dot` got 0.953 at level 1. Such a class starts at level 12 until it is audited.
 - **Three further levels for unaudited central queries.** That was too little at level 30, where Gaussian means got 0.959, and too much at 60, where profiles scanned 86% for 0.998.
   They now get half of the way to level 60, and at most twelve; with eight, Pareto means fell to 0.957.
+- **Three further levels after removals, at any size.** Under 2,000 writes/s, `embedding` at 3M × 768 then had a recall of 0.985 instead of 0.963 and 2.1 times the rows. With the
+  underestimated audits, it sustained a fifth of the rate of 0.3.0. By reading, those levels explain most of the rows, so they now apply only below a million rows; that benchmark was not repeated.
+  Without them, deleted categories of 60,000 and 100,000 rows got 0.956 to 0.993.
 - **All lists for a calibration of 0.3.0** would overload a large cluster after the upgrade. Its greatest margin becomes one level, of at least 22.
 
 ## What remains

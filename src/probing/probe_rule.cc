@@ -24,6 +24,11 @@ constexpr float kMinOrdinaryLogOdds = 0;
 constexpr double kUnusualProbeFactor = 2;
 constexpr double kUnusualExtraListCount = 3;
 
+// Nearly every collection under writes may lack rows, and the audits of a large
+// one take minutes. So from this size, only the check of late hits accounts for
+// removed rows, without further levels.
+constexpr uint64_t kMaxHeadroomRowCount = 1'000'000;
+
 // Long rows in skipped lists may take this part of the permitted miss. A round
 // for them leaves half of that.
 constexpr double kLongRowMissShare = 0.5;
@@ -181,8 +186,9 @@ class ProbeRule {
   }
 
   EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {
-    return levels.GetLevel(goal_.GetClass(type), FindBucket(CountSpannedRows()),
-                           goal_.may_lack_rows);
+    return levels.GetLevel(
+        goal_.GetClass(type), FindBucket(CountSpannedRows()),
+        goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount);
   }
 
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {

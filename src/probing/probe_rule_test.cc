@@ -231,6 +231,18 @@ TEST(ProbeRuleTest, AuditedLevelAppliesWithoutChangingTheQueryType) {
   }
 }
 
+TEST(ProbeRuleTest, RemovedRowsRaiseTheLevelOnlyInASmallCollection) {
+  for (const uint64_t row_count : {999'999, 1'000'000}) {
+    TestLists lists;
+    lists.statistics.row_count = row_count;
+    ProbeGoal goal{
+        .k = 50, .permitted_miss = 0.05, .levels = {.trial_level = 8}};
+    const size_t count = lists.Decide(goal).ranks.size();
+    goal.may_lack_rows = true;
+    EXPECT_EQ(lists.Decide(goal).ranks.size() > count, row_count < 1'000'000);
+  }
+}
+
 TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
   const std::vector<uint32_t> ranks =
       TestLists()
