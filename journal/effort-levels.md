@@ -74,3 +74,23 @@ With new views at ten queries per second, the level rose after 8 s at 360,000 ×
 - Calibration repeats a search per level and bucket. On 300,000 Gaussian rows in 8,192 lists and 300 segments, with one scalar thread per node, it took over 300 s against 177 s in 0.3.0, on a loaded machine.
   Such nearly exhaustive collections now use 256 queries and no central ones; that whole import then took under 173 s.
 - Means of 64 Pareto rows got 0.951 to 0.998 over twelve trainings, so the central calibration has little reserve there.
+
+## The main job
+
+`scripts/benchmark --dataset embedding --rows 3000000 --mix uniform --duration 15`, alternately on an idle 32-core EPYC with AVX2. No answer was wrong.
+
+| Version | Queries/s per core | CPU per query, ms | Rows scanned | Recall |
+|---|---|---|---|---|
+| 0.3.0 | 79, 78, 100 | 6.0, 5.8, 6.4 | 232,000 to 241,000 | 0.961 to 0.964 |
+| `caa7530`, with estimated audit costs and further levels under writes | 14, 15, 19 | 34.5, 31.8, 26.6 | 496,000 to 539,000 | 0.982 to 0.985 |
+
+Every earlier measurement of the levels had no writes and at most 200,000 rows of this dimension, so none showed this. After the two changes,
+one run each at 1.2M rows, 300 queries/s and 2,000 writes/s, side by side on a busy machine:
+
+| Version | Rows scanned | Recall | Busy cores | p99, ms | Worst 5 s, ms |
+|---|---|---|---|---|---|
+| 0.3.0 | 137,171 | 0.965 | 2.1 | 26.2 | 36.8 |
+| `755ec83` | 110,284 | 0.960 | 2.6 | 40.8 | 129.2 |
+
+The half core fits the audits' budget. The worst window was the last one, and its cause is not established. A suspect is the background
+calibration, which scans all lists on the query threads.

@@ -34,11 +34,7 @@ UNRECORDED_DURATION_S = 1
 FUZZ_DURATION_S = 30
 # A simulation runs 10 to 20 times slower under ASan.
 ASAN_SEED_COUNT = 30
-# Under a sanitizer, replaying this test's 16 million changes can outlast the timeout of `sivf up`.
-SANITIZER_SELECTION = [
-    *("-k", "not test_change_history_is_limited_while_a_node"),
-    *("-m", "not release_only"),
-]
+SANITIZER_SELECTION = ["-m", "not release_only"]
 # The simulations have one thread, so they cannot contain a data race. All tests of the module
 # `node` are simulations.
 TSAN_SELECTION = ["--exclude-regex", "SimulationTest", "--label-exclude", "^node$"]

@@ -20,6 +20,9 @@ from test_deployment import deployment, stopped_deployment  # noqa: F401
 
 # The returning nodes have this long to form a quorum, or to apply their catalog.
 RETURN_DURATION_S = 2
+# The recovered cluster runs this long before they return.
+RECOVERED_DURATION_S = 5
+READINESS_TIMEOUT_S = 20
 
 
 def upsert_row(collection: Collection, row_id: int) -> int:
@@ -95,6 +98,7 @@ def test_kept_version_is_below_the_lost_writes_despite_unreplicated_entries(host
     assert kept_version < min(versions.values())
 
 
+@pytest.mark.release_only
 @pytest.mark.parametrize("is_survivor_paused", [False, True])
 def test_returning_nodes_with_a_higher_epoch_adopt_the_recovered_log(hosts, is_survivor_paused):
     abandoned, survivor = hosts.get_collection("items", 0), hosts.get_collection("items", 2)
@@ -121,8 +125,7 @@ def test_returning_nodes_with_a_higher_epoch_adopt_the_recovered_log(hosts, is_s
         upsert_row(survivor, 3)
         survivor.delete([1])
         assert Collection(new_client, "items").get_rows([1, 2, 3]).keys() == {3}
-        for client in (survivor.client, new_client):
-            wait_until(client.is_ready, f"{client.endpoint} is ready")
+        time.sleep(RECOVERED_DURATION_S)
 
         if is_survivor_paused:
             survivor_process.send_signal(signal.SIGSTOP)
@@ -132,11 +135,12 @@ def test_returning_nodes_with_a_higher_epoch_adopt_the_recovered_log(hosts, is_s
         survivor_process.send_signal(signal.SIGCONT)
 
         clients = [*map(hosts.get_client, HOST_INDEXES), new_client]
+        wait_until(lambda: all(map(Client.is_ready, clients)), "all are ready", READINESS_TIMEOUT_S)
+        assert abandoned.send("upsert", rows=encode_rows([4], [[4, 0]])).status == 200
         for client in clients:
-            wait_until(client.is_ready, f"{client.endpoint} is ready")
-        upsert_row(abandoned, 4)
-        for client in clients:
-            assert Collection(client, "items").get_rows([1, 2, 3, 4]).keys() == {3, 4}
+            response = Collection(client, "items").send("get", ids=[1, 2, 3, 4])
+            assert response.status == 200, response.content
+            assert [row["id"] for row in json.loads(response.content)["rows"]] == ["3", "4"]
 
 
 def test_returning_nodes_do_not_drop_the_recovered_collection(hosts):

@@ -1,8 +1,5 @@
 """Default searches on rows whose top 50 is easier to find than other hits."""
 
-import os
-from pathlib import Path
-
 import numpy as np
 import pytest
 
@@ -10,6 +7,7 @@ from support import datasets
 from support.attributes import MirroredCollection
 from support.client import Collection
 from support.recall_measurement import BruteForce, RecallMeter
+from support.releases import CALIBRATED_RELEASES, use_previous_release
 from support.waiting import wait_until
 from support.workload import import_vectors
 
@@ -132,11 +130,9 @@ def test_large_k_and_narrow_filter_find_rows_of_a_second_topic(collection):
     assert_reaches_target(meter)
 
 
-def test_recall_holds_after_an_upgrade(start_cluster, monkeypatch):
-    if "SIVF_PREVIOUS_BINARY" not in os.environ:
-        pytest.skip("SIVF_PREVIOUS_BINARY is not set")
-    with monkeypatch.context() as patch:
-        patch.setattr("support.cluster.BINARY", Path(os.environ["SIVF_PREVIOUS_BINARY"]))
+@pytest.mark.parametrize(("release_variable", "is_calibrated"), CALIBRATED_RELEASES)
+def test_recall_holds_after_an_upgrade(start_cluster, release_variable, is_calibrated):
+    with use_previous_release(release_variable):
         cluster = start_cluster()
     views, products = cluster.get_collection("views"), cluster.get_collection("products")
     view_rows, view_queries = generate_item_views()
@@ -151,6 +147,10 @@ def test_recall_holds_after_an_upgrade(start_cluster, monkeypatch):
 
     cluster.stop()
     cluster.start()
+    if not is_calibrated:
+        first = RecallMeter(products, BruteForce("l2", rows), queries, 10, groups != 0)
+        assert first.measure_recall().recall >= TARGET_RECALL
+        wait_until(lambda: first.measure_recall().scanned_share <= 0.8, "the calibration has ended")
     for node_id in cluster.node_ids:
         products = cluster.get_collection("products", node_id)
         meter = RecallMeter(products, BruteForce("l2", rows), queries, 10, groups != 0)

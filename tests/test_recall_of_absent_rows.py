@@ -1,14 +1,13 @@
 """Default searches for the neighbors of rows that are deleted or filtered out."""
 
-import os
-from pathlib import Path
-
 import numpy as np
 import pytest
 
 from support.attributes import MirroredCollection
 from support.oracle import generate_vectors
 from support.recall_measurement import BruteForce, RecallMeter
+from support.releases import CALIBRATED_RELEASES, use_previous_release
+from support.waiting import wait_until
 from support.workload import import_vectors, run_client_command
 
 ROW_COUNT = 60_000
@@ -97,15 +96,13 @@ def test_recall_holds_after_an_import_replaces_whole_segments(collection):
     assert measurement.scanned_share < 0.6
 
 
-def test_recall_holds_in_a_collection_that_the_previous_release_restored(
-    start_cluster, monkeypatch, tmp_path
+@pytest.mark.parametrize(("release_variable", "is_calibrated"), CALIBRATED_RELEASES)
+def test_recall_holds_in_a_collection_that_an_earlier_release_restored(
+    start_cluster, release_variable, is_calibrated, tmp_path
 ):
-    if "SIVF_PREVIOUS_BINARY" not in os.environ:
-        pytest.skip("SIVF_PREVIOUS_BINARY is not set")
     rows, categories, queries = generate_heavy_tailed_categories()
     trained_row_count = 40_000
-    with monkeypatch.context() as patch:
-        patch.setattr("support.cluster.BINARY", Path(os.environ["SIVF_PREVIOUS_BINARY"]))
+    with use_previous_release(release_variable):
         cluster = start_cluster()
         collection = cluster.get_collection("products")
         import_vectors(collection, rows[:trained_row_count])
@@ -119,6 +116,9 @@ def test_recall_holds_in_a_collection_that_the_previous_release_restored(
 
     collection = cluster.get_collection("products")
     meter = RecallMeter(collection, BruteForce("l2", rows), queries, 10, categories >= 3)
+    if not is_calibrated:
+        assert meter.measure_recall().recall >= 0.95
+        wait_until(lambda: meter.measure_recall().scanned_share < 0.6, "the calibration has ended")
     measurement = meter.measure_recall()
     print(measurement)
     assert measurement.recall >= 0.95

@@ -88,10 +88,10 @@ Task<absl::Status> RecoveryLease::CheckRevocable(std::set<NodeId> ignored_ids) {
   if (!missing_ids) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(absl::StrFormat(
       "the voters %s are unreachable or were replaced, and the others are too "
-      "few "
-      "to fence the former replicas. If they still run, they would "
-      "acknowledge writes that are lost. Reconnect them, or stop their "
-      "processes and pass --nodes-are-stopped (`nodes_are_stopped` in the API)",
+      "few to fence the former replicas. If those still run, they would "
+      "acknowledge writes that are lost. Reconnect the voters, or make sure "
+      "that their unreachable or earlier processes have stopped and pass "
+      "--nodes-are-stopped (`nodes_are_stopped` in the API)",
       absl::StrJoin(*missing_ids, ", ")));
 }
 

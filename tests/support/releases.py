@@ -1,4 +1,4 @@
-"""The binary of the previous release, which scripts/test builds."""
+"""The binaries of earlier releases, which scripts/test builds."""
 
 import contextlib
 import os
@@ -10,13 +10,22 @@ import pytest
 
 PREVIOUS_BINARY = Path(os.environ.get("SIVF_PREVIOUS_BINARY", "")).absolute()
 
+# Each release's variable, and whether its calibration is still used. Otherwise default searches
+# scan all lists until the next one.
+CALIBRATED_RELEASES = [
+    pytest.param("SIVF_0_2_0_BINARY", False, marks=pytest.mark.release_only),
+    ("SIVF_PREVIOUS_BINARY", True),
+]
+
 needs_previous_binary = pytest.mark.skipif(
     "SIVF_PREVIOUS_BINARY" not in os.environ, reason="SIVF_PREVIOUS_BINARY is not set"
 )
 
 
 @contextlib.contextmanager
-def use_previous_release() -> Iterator[None]:
-    """Makes `run_sivf`, and with it `Cluster.start`, run PREVIOUS_BINARY."""
-    with mock.patch("support.cluster.BINARY", PREVIOUS_BINARY):
+def use_previous_release(variable: str = "SIVF_PREVIOUS_BINARY") -> Iterator[None]:
+    """Makes `run_sivf`, and with it `Cluster.start`, run the binary that `variable` names."""
+    if variable not in os.environ:
+        pytest.skip(f"{variable} is not set")
+    with mock.patch("support.cluster.BINARY", Path(os.environ[variable]).absolute()):
         yield
