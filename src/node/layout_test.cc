@@ -336,17 +336,20 @@ TEST(DrainTest, NoSearchLacksASegmentWhoseSlowMoveIsAborted) {
     const LogIndex commit_index = collection.GetManifest().commit_index();
     nodes.GetNetwork().GetConditions().delay = {40ms, 60ms};
 
-    ASSERT_OK(SetNodeState(collection, source, proto::NodeIntent::DRAINING));
+    // The acknowledgment of either state can take as long as the move.
+    EventLoop& loop = nodes.GetContext(collection.GetClientIndex()).loop;
+    Service& service = nodes.GetService(collection.GetClientIndex());
+    proto::NodeIntent intent;
+    intent.set_node_id(nodes.GetNodeId(source));
+    intent.set_state(proto::NodeIntent::DRAINING);
+    // The activation may supersede this request; the transaction shows that it
+    // was applied.
+    Spawn(loop, service.SetNodeState(intent), [](const auto& /*result*/) {});
     ASSERT_TRUE(collection.WaitForManifest(
         [](const auto& manifest) { return !manifest.transactions().empty(); },
         1min));
-    // The acknowledgment of the activation can take as long as the move.
-    proto::NodeIntent intent;
-    intent.set_node_id(nodes.GetNodeId(source));
     intent.set_state(proto::NodeIntent::ACTIVE);
-    EventLoop& loop = nodes.GetContext(collection.GetClientIndex()).loop;
-    Spawn(loop,
-          nodes.GetService(collection.GetClientIndex()).SetNodeState(intent),
+    Spawn(loop, service.SetNodeState(intent),
           [&](const auto& result) { is_activated = result.ok(); });
     nodes.RunFor(step * 50ms);
     nodes.CrashNode(controller);
