@@ -19,6 +19,7 @@ MAX_MEMORY_GROWTH_BYTES = 768 * MIB
 SOCKET_TIMEOUT_S = 60
 CONNECTION_COUNT = 100
 PORT_OFFSETS = {"http": 0, "rpc": 1}
+FRAME_VERSION = 3  # kStateVersion; a node closes the connection at any other.
 REQUEST_FRAME, RESPONSE_FRAME = 2, 3
 METHOD_IDS = [*range(14), 100, 101, 102, *range(110, 115), 120, 121, 65535]
 
@@ -34,7 +35,7 @@ def compute_crc32c(content: bytes) -> int:
 
 def encode_request(method_id: int, payload: bytes, size: int = 0, timeout_ns: int = 10**9) -> bytes:
     """Returns an RPC frame. A nonzero `size` replaces the declared size of `payload`."""
-    fields = (1, REQUEST_FRAME, method_id, size or len(payload), 1, timeout_ns)
+    fields = (FRAME_VERSION, REQUEST_FRAME, method_id, size or len(payload), 1, timeout_ns)
     header = struct.pack("<BBHIQqI", *fields, compute_crc32c(payload))
     return header + struct.pack("<I", compute_crc32c(header)) + payload
 
