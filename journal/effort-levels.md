@@ -94,3 +94,6 @@ one run each at 1.2M rows, 300 queries/s and 2,000 writes/s, side by side on a b
 
 The half core fits the audits' budget. The worst window was the last one, and its cause is not established. A suspect is the background
 calibration, which scans all lists on the query threads.
+
+`scripts/benchmark --mix uniform --duration 15` (`catalog`, 10M × 128) shows the further levels alone. `bab6009`, which had the measured audit costs, sustained
+299, 304 and 356 queries/s per core against 442, 516 and 464 in 0.3.0. It scanned 389,000 to 445,000 rows against 233,000 to 239,000, at a recall of 0.976 to 0.988.

@@ -21,7 +21,9 @@ CONNECTION_COUNT = 100
 PORT_OFFSETS = {"http": 0, "rpc": 1}
 FRAME_VERSION = 3  # kStateVersion; a node closes the connection at any other.
 REQUEST_FRAME, RESPONSE_FRAME = 2, 3
-METHOD_IDS = [*range(14), 100, 101, 102, *range(110, 115), 120, 121, 65535]
+METHOD_IDS = [*range(14), 100, 101, 102, *range(110, 115), 120, 121, 65535, 14]
+# Its empty request is valid: the lease state of a cluster without a forced recovery.
+EXCHANGE_LEASE_STATE = 13
 
 
 def compute_crc32c(content: bytes) -> int:
@@ -130,4 +132,5 @@ def test_answers_every_rpc_with_a_garbage_payload(cluster):
                 while kind != RESPONSE_FRAME:
                     kind, status_code, response_size = struct.unpack("<xBHI24x", stream.read(32))
                     stream.read(response_size)
-                assert status_code != 0, f"method {method_id} accepted {payload!r}"
+                is_valid = method_id == EXCHANGE_LEASE_STATE and not payload
+                assert (status_code == 0) == is_valid, f"method {method_id} with {payload!r}"
