@@ -11,7 +11,7 @@ namespace {
 
 // Indexed by FileReference::Kind.
 constexpr std::array<std::string_view, proto::FileReference::Kind_ARRAYSIZE>
-    kExtensions = {"segment", "bitmap", "model", "part", "record"};
+    kExtensions = {"segment", "bitmap", "model", "part", "record", "run"};
 
 }  // namespace
 
