@@ -163,7 +163,7 @@ Task<absl::Status> SpillNextImportRecord(Term& term) {
   const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
   // The import that holds back the history the most.
   const LogIndex spilled_index =
-      HistoryRetention(*snapshot.manifest).import_index;
+      HistoryRetention(snapshot.manifest).import_index;
   if (snapshot.changes.CountChanges(spilled_index) <=
       GetMaxChangeCount(*snapshot.manifest) / kSpillDivisor) {
     co_return absl::OkStatus();

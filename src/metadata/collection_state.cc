@@ -31,9 +31,25 @@ constexpr size_t kTailRowOverheadBytes = 64;
 constexpr size_t kMaxRemovedRowsPerLiveRow = 3;
 constexpr size_t kMinCompactedRowCount = 16'384;
 
-// Hashing more IDs, or copying a manifest with more segments, is slow.
+// Hashing more IDs, or editing more segments, is slow.
 constexpr size_t kMaxFastIdCount = 16'384;
-constexpr int kMaxFastSegmentCount = 256;
+constexpr int kMaxFastSegmentCount = 128;
+
+int CountEditedSegments(const proto::Command& command,
+                        const proto::Manifest& manifest) {
+  const proto::CommitTransactions& commit = command.commit_transactions();
+  if (command.begin_transaction().lock_all_segments() ||
+      command.has_discard_segments()) {
+    return manifest.segments_size();
+  }
+  int count = command.begin_transaction().segment_ids_size() +
+              commit.added_segments_size();
+  for (const LogIndex id : commit.transaction_ids()) {
+    const proto::Transaction* transaction = FindTransaction(manifest, id);
+    if (transaction != nullptr) count += transaction->segment_ids_size();
+  }
+  return count;
+}
 
 absl::Status UpdateSettings(const proto::UpdateSettings& update,
                             proto::CollectionSettings& settings) {
@@ -60,10 +76,10 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
 
 CollectionState::CollectionState(const proto::CollectionSettings& settings,
                                  const std::string& restore_token) {
-  auto manifest = std::make_shared<proto::Manifest>();
-  *manifest->mutable_settings() = settings;
-  if (!restore_token.empty()) StartRestoring(restore_token, *manifest);
-  SetManifest(std::move(manifest));
+  ManifestContents contents;
+  *contents.header.mutable_settings() = settings;
+  if (!restore_token.empty()) StartRestoring(restore_token, contents.header);
+  SetManifest(AssembleManifest(std::move(contents)));
   tail_ = CreateTail();
 }
 
@@ -101,17 +117,18 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
                             command.nonce()));
     if (is_applied) return absl::OkStatus();
   }
-  auto edited = std::make_shared<proto::Manifest>(*manifest_);
-  SIVF_RETURN_IF_ERROR(EditManifest(command, *edited));
-  // Commit checks the size itself, before it changes the tail.
-  if (!command.has_commit_transactions()) {
-    SIVF_RETURN_IF_ERROR(CheckManifestSize(command, *manifest_, *edited));
+  const std::shared_ptr<const proto::Manifest> original = manifest_;
+  if (command.has_commit_transactions()) {
+    SIVF_RETURN_IF_ERROR(CommitEdit(command));
+  } else {
+    ManifestContents contents = GetManifestContents(original);
+    SIVF_RETURN_IF_ERROR(EditManifest(command, contents));
+    SIVF_RETURN_IF_ERROR(ReplaceManifest(command, std::move(contents)));
   }
   if (command.session_id() != 0) {
     sessions_.MarkApplied(command.session_id(), command.sequence_number(),
-                          index, GetStateLimits(*manifest_), command.nonce());
+                          index, GetStateLimits(*original), command.nonce());
   }
-  SetManifest(std::move(edited));
   return absl::OkStatus();
 }
 
@@ -128,7 +145,7 @@ bool CollectionState::IsSlowCommand(const proto::Command& command) const {
     return false;
   }
   const Snapshot snapshot = GetSnapshot();
-  return manifest_->segments_size() > kMaxFastSegmentCount ||
+  return CountEditedSegments(command, *manifest_) > kMaxFastSegmentCount ||
          snapshot.tail.GetStoredRowCount() + snapshot.changes.CountChanges(0) >
              kMaxFastIdCount;
 }
@@ -219,15 +236,16 @@ absl::Status CollectionState::ReserveHistory(size_t change_count) {
                                limits.max_change_count()));
   if (changes.CountChanges(retention_.import_index) >=
       limits.max_change_count()) {
-    auto edited = std::make_shared<proto::Manifest>(*manifest_);
-    FailUnspilledImports(changes, index_, *edited);
-    SetManifest(std::move(edited));
+    ManifestContents contents = GetManifestContents(manifest_);
+    FailUnspilledImports(changes, index_, contents.header);
+    SetManifest(AssembleManifest(std::move(contents)));
   }
   return absl::OkStatus();
 }
 
 absl::Status CollectionState::EditManifest(const proto::Command& command,
-                                           proto::Manifest& manifest) {
+                                           ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   switch (command.action_case()) {
     case proto::Command::kUpdateSettings:
       if (command.update_settings().has_restart_index() &&
@@ -263,23 +281,21 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       manifest.set_flush_request_index(index_);
       break;
     case proto::Command::kBeginTransaction:
-      return BeginTransaction(command.begin_transaction(), index_, manifest);
+      return BeginTransaction(command.begin_transaction(), index_, contents);
     case proto::Command::kAbortTransaction:
       EndTransaction(command.abort_transaction().transaction_id(), manifest);
       break;
-    case proto::Command::kCommitTransactions:
-      return Commit(command, manifest);
     case proto::Command::kDiscardSegments:
       manifest.set_commit_index(index_);
-      return DiscardSegments(command.discard_segments(), index_, manifest);
+      return DiscardSegments(command.discard_segments(), index_, contents);
     case proto::Command::kSubmitJob:
       return SubmitJobWithRecord(command.submit_job(),
                                  tail_->GetSnapshot(index_).GetRowCount(),
                                  index_, manifest);
     case proto::Command::kAddImportPart:
-      return AddImportPart(command.add_import_part(), index_, manifest);
+      return AddImportPart(command.add_import_part(), index_, contents);
     case proto::Command::kCommitImport:
-      return CommitImport(command.commit_import(), index_, manifest);
+      return CommitImport(command.commit_import(), index_, contents);
     case proto::Command::kExtendImportRecord:
       return ExtendImportRecord(command.extend_import_record(), index_,
                                 manifest);
@@ -287,6 +303,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       return ReportJobProgress(command.report_job_progress(), index_, manifest);
     case proto::Command::kFinishJob:
       return FinishJobKeepingRecord(command.finish_job(), index_, manifest);
+    case proto::Command::kCommitTransactions:
     case proto::Command::kWriteRows:
     case proto::Command::kOpenSession:
     case proto::Command::ACTION_NOT_SET:
@@ -295,8 +312,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
   return absl::OkStatus();
 }
 
-absl::Status CollectionState::Commit(const proto::Command& command,
-                                     proto::Manifest& manifest) {
+absl::Status CollectionState::CommitEdit(const proto::Command& command) {
+  ManifestContents contents = GetManifestContents(manifest_);
+  proto::Manifest& manifest = contents.header;
   const proto::CommitTransactions& commit = command.commit_transactions();
   // A returning node may know other segments under the IDs that follow those of
   // the history that survived a forced recovery.
@@ -307,9 +325,9 @@ absl::Status CollectionState::Commit(const proto::Command& command,
     SIVF_RETURN_IF_ERROR(RecordPublishedImport(commit, index_, manifest));
   }
   SIVF_ASSIGN_OR_RETURN(const LogIndex tail_transaction_id,
-                        CommitTransactions(commit, manifest));
+                        CommitTransactions(commit, contents));
   manifest.set_commit_index(index_);
-  SIVF_RETURN_IF_ERROR(CheckManifestSize(command, *manifest_, manifest));
+  SIVF_RETURN_IF_ERROR(ReplaceManifest(command, std::move(contents)));
   // Nothing below can fail, so the tail changes together with the manifest.
   for (const RowId id : commit.hidden_tail_ids()) {
     tail_->RemoveRow(id, tail_transaction_id, index_);
@@ -318,10 +336,19 @@ absl::Status CollectionState::Commit(const proto::Command& command,
   return absl::OkStatus();
 }
 
+absl::Status CollectionState::ReplaceManifest(const proto::Command& command,
+                                              ManifestContents contents) {
+  auto edited = AssembleManifest(std::move(contents));
+  SIVF_RETURN_IF_ERROR(CheckManifestSize(
+      command, GetManifestContents(manifest_), GetManifestContents(edited)));
+  SetManifest(std::move(edited));
+  return absl::OkStatus();
+}
+
 void CollectionState::SetManifest(
     std::shared_ptr<const proto::Manifest> manifest) {
   manifest_ = std::move(manifest);
-  retention_ = HistoryRetention(*manifest_);
+  retention_ = HistoryRetention(manifest_);
   changes_.DropChanges(retention_.GetMinIndex());
 }
 
@@ -423,7 +450,7 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
       std::make_unique<CollectionState>(checkpoint.manifest().settings());
   state->index_ = index;
   state->first_write_index_ = checkpoint.first_write_index();
-  state->SetManifest(std::make_shared<proto::Manifest>(checkpoint.manifest()));
+  state->SetManifest(AssembleManifest({.header = checkpoint.manifest()}));
   state->sessions_ = SessionTable::RestoreSessions(checkpoint);
   for (int i = 0; i < checkpoint.changed_ids_size(); ++i) {
     state->changes_.RecordChange(checkpoint.changed_ids(i),

@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "metadata/change_history.h"
+#include "metadata/manifest_contents.h"
 #include "metadata/session_table.h"
 #include "metadata/snapshot.h"
 #include "metadata/state_limits.h"
@@ -63,10 +64,16 @@ class CollectionState {
   // changes. Otherwise fails the imports that alone would leave none.
   absl::Status ReserveHistory(size_t change_count);
 
-  // Applies a command other than WriteRows and OpenSession to `manifest`.
+  // Applies a command other than WriteRows, OpenSession and CommitTransactions
+  // to `contents`.
   absl::Status EditManifest(const proto::Command& command,
-                            proto::Manifest& manifest);
-  absl::Status Commit(const proto::Command& command, proto::Manifest& manifest);
+                            ManifestContents& contents);
+  absl::Status CommitEdit(const proto::Command& command);
+
+  // Replaces the manifest with `contents`, unless `command` may not enlarge it
+  // that far.
+  absl::Status ReplaceManifest(const proto::Command& command,
+                               ManifestContents contents);
 
   // Also releases the changes that `manifest` does not depend on.
   void SetManifest(std::shared_ptr<const proto::Manifest> manifest);

@@ -6,13 +6,10 @@
 #include <utility>
 
 #include "metadata/manifest.h"
-#include "metadata/repeated_field.h"
 #include "metadata/state_limits.h"
 
 namespace sivf {
 namespace {
-
-using Parts = google::protobuf::RepeatedPtrField<proto::ImportPartInfo>;
 
 // Returns the job for modification at `index`.
 absl::StatusOr<proto::Job*> EditJob(LogIndex job_id, LogIndex index,
@@ -42,16 +39,16 @@ absl::Status CheckPublishable(LogIndex job_id, const proto::Job* job) {
       absl::StrFormat("job %d is not running or is published", job_id));
 }
 
-absl::Status CheckPartCount(const Parts& parts, uint32_t expected_count,
-                            std::string_view name) {
-  // Parts are ordered by their distinct indexes.
-  if (std::cmp_equal(parts.size(), expected_count) &&
-      (parts.empty() || parts.rbegin()->part_index() == expected_count - 1)) {
+absl::Status CheckPartCount(const ImportPartTable& parts,
+                            uint32_t expected_count, std::string_view name) {
+  const size_t part_count = parts.GetMessageCount();
+  if (part_count == expected_count &&
+      (part_count == 0 || parts.GetMaxKey() == expected_count - 1)) {
     return absl::OkStatus();
   }
   return absl::InvalidArgumentError(absl::StrFormat(
       "the import has %d %s, expected %d with consecutive indexes from 0",
-      parts.size(), name, expected_count));
+      part_count, name, expected_count));
 }
 
 absl::Status StartDownloading(const proto::BackupOptions& options,
@@ -141,9 +138,9 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
 }
 
 absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
-                           proto::Manifest& manifest) {
-  SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
-                        EditJob(command.job_id(), index, manifest));
+                           ManifestContents& contents) {
+  SIVF_ASSIGN_OR_RETURN(const proto::Job* const job,
+                        EditJob(command.job_id(), index, contents.header));
   SIVF_RETURN_IF_ERROR(CheckUploading(*job));
   const uint32_t part_index = command.part().part_index();
   if (part_index >= kMaxImportPartCount) {
@@ -151,30 +148,24 @@ absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
         absl::StrFormat("the part index is %d, expected less than %d",
                         part_index, kMaxImportPartCount));
   }
-  Parts& parts = command.has_centroids() ? *job->mutable_centroid_parts()
-                                         : *job->mutable_parts();
-  EraseIf(parts, [&](const proto::ImportPartInfo& part) {
-    return part.part_index() == part_index;
-  });
-  *parts.Add() = command.part();
-  for (int i = parts.size() - 1;
-       i > 0 && parts[i - 1].part_index() > part_index; --i) {
-    parts.SwapElements(i - 1, i);
-  }
+  ImportPartTables& tables = contents.import_parts[command.job_id()];
+  (command.has_centroids() ? tables.centroid_parts : tables.parts)
+      .PutMessage(command.part());
   return absl::OkStatus();
 }
 
 absl::Status CommitImport(const proto::CommitImport& command, LogIndex index,
-                          proto::Manifest& manifest) {
+                          ManifestContents& contents) {
   SIVF_ASSIGN_OR_RETURN(proto::Job* const job,
-                        EditJob(command.job_id(), index, manifest));
+                        EditJob(command.job_id(), index, contents.header));
   if (job->has_import_options()) return absl::OkStatus();
   SIVF_RETURN_IF_ERROR(CheckUploading(*job));
   const proto::ImportOptions& options = command.options();
+  const ImportPartTables& tables = contents.import_parts[command.job_id()];
   SIVF_RETURN_IF_ERROR(
-      CheckPartCount(job->parts(), options.part_count(), "parts"));
+      CheckPartCount(tables.parts, options.part_count(), "parts"));
   SIVF_RETURN_IF_ERROR(CheckPartCount(
-      job->centroid_parts(), options.centroid_part_count(), "centroid parts"));
+      tables.centroid_parts, options.centroid_part_count(), "centroid parts"));
   *job->mutable_import_options() = options;
   job->set_state(proto::Job::RUNNING);
   return absl::OkStatus();
@@ -224,8 +215,6 @@ absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
     job->set_error_code(command.error_code());
     job->set_error_message(TruncateText(command.error_message(), manifest));
   }
-  job->clear_parts();
-  job->clear_centroid_parts();
   job->clear_progress();
   job->clear_import_record();
   ExpireOldestFinishedJob(manifest);

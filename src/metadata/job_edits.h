@@ -7,6 +7,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "metadata/manifest_contents.h"
 #include "sivf/command.pb.h"
 
 namespace sivf {
@@ -25,10 +26,10 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
                        proto::Manifest& manifest);
 
 absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
-                           proto::Manifest& manifest);
+                           ManifestContents& contents);
 
 absl::Status CommitImport(const proto::CommitImport& command, LogIndex index,
-                          proto::Manifest& manifest);
+                          ManifestContents& contents);
 
 absl::Status ReportJobProgress(const proto::ReportJobProgress& command,
                                LogIndex index, proto::Manifest& manifest);

@@ -37,9 +37,9 @@ proto::StateLimits MakeDefaultLimits() {
 
 // Returns the size up to which `command` may enlarge the manifest.
 uint64_t GetMaxManifestBytes(const proto::Command& command,
-                             const proto::Manifest& original,
-                             const proto::Manifest& edited) {
-  const uint64_t max_bytes = GetStateLimits(edited).max_manifest_bytes();
+                             const ManifestContents& original,
+                             const ManifestContents& edited) {
+  const uint64_t max_bytes = GetStateLimits(edited.header).max_manifest_bytes();
   switch (command.action_case()) {
     case proto::Command::kSubmitJob:
       // A compaction is how a user shrinks the manifest.
@@ -51,7 +51,8 @@ uint64_t GetMaxManifestBytes(const proto::Command& command,
     case proto::Command::kExtendImportRecord:
       return max_bytes / 2;
     case proto::Command::kCommitTransactions:
-      return edited.segments_size() > original.segments_size()
+      return edited.segments.GetMessageCount() >
+                     original.segments.GetMessageCount()
                  ? max_bytes - (max_bytes / 4)
                  : max_bytes;
     case proto::Command::kBeginTransaction:
@@ -116,12 +117,12 @@ uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
 }
 
 absl::Status CheckManifestSize(const proto::Command& command,
-                               const proto::Manifest& original,
-                               const proto::Manifest& edited) {
+                               const ManifestContents& original,
+                               const ManifestContents& edited) {
   const uint64_t max_bytes = GetMaxManifestBytes(command, original, edited);
   if (max_bytes == kUnlimited) return absl::OkStatus();
-  const uint64_t byte_count = edited.ByteSizeLong();
-  if (byte_count <= max_bytes || byte_count <= original.ByteSizeLong()) {
+  const uint64_t byte_count = edited.GetByteCount();
+  if (byte_count <= max_bytes || byte_count <= original.GetByteCount()) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError(absl::StrFormat(
@@ -130,14 +131,13 @@ absl::Status CheckManifestSize(const proto::Command& command,
       byte_count, max_bytes));
 }
 
-HistoryRetention::HistoryRetention(const proto::Manifest& manifest) {
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    segment_index = std::min(segment_index, segment.base_index());
-  }
-  for (const proto::Transaction& transaction : manifest.transactions()) {
+HistoryRetention::HistoryRetention(
+    const std::shared_ptr<const proto::Manifest>& manifest)
+    : segment_index(GetSegmentTotals(manifest).min_base_index) {
+  for (const proto::Transaction& transaction : manifest->transactions()) {
     segment_index = std::min(segment_index, transaction.transaction_id());
   }
-  for (const proto::Job& job : manifest.jobs()) {
+  for (const proto::Job& job : manifest->jobs()) {
     if (!job.has_import_record()) continue;
     import_index = std::min(import_index, job.import_record().spilled_index());
   }
@@ -145,7 +145,7 @@ HistoryRetention::HistoryRetention(const proto::Manifest& manifest) {
 
 uint64_t CountRetainedChanges(const Snapshot& snapshot) {
   return snapshot.changes.CountChanges(
-      HistoryRetention(*snapshot.manifest).GetMinIndex());
+      HistoryRetention(snapshot.manifest).GetMinIndex());
 }
 
 }  // namespace sivf

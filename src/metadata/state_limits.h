@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <memory>
 
 #include "base/status.h"
+#include "metadata/manifest_contents.h"
 #include "metadata/snapshot.h"
 #include "sivf/command.pb.h"
 
@@ -33,15 +35,16 @@ uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits);
 // may not enlarge the manifest that far. Requests of clients are refused first
 // and new segments next, which leaves room for the work that shrinks it.
 absl::Status CheckManifestSize(const proto::Command& command,
-                               const proto::Manifest& original,
-                               const proto::Manifest& edited);
+                               const ManifestContents& original,
+                               const ManifestContents& edited);
 
 // The log indexes after which the change history must be complete.
 struct HistoryRetention {
   static constexpr LogIndex kUnneeded = UINT64_MAX;
 
   HistoryRetention() = default;
-  explicit HistoryRetention(const proto::Manifest& manifest);
+  explicit HistoryRetention(
+      const std::shared_ptr<const proto::Manifest>& manifest);
 
   LogIndex GetMinIndex() const { return std::min(segment_index, import_index); }
 

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
+#include <utility>
 
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
@@ -78,47 +80,47 @@ void MarkExtraCopies(const proto::CollectionSettings& settings,
 }
 
 absl::Status UpdateSegments(const proto::CommitTransactions& command,
-                            const Locks& locks, proto::Manifest& manifest) {
+                            const Locks& locks, ManifestContents& contents) {
   std::map<SegmentId, const proto::SegmentInfo*> updates;
   for (const proto::SegmentInfo& update : command.updated_segments()) {
     SIVF_RETURN_IF_ERROR(CheckLocked(locks, update.segment_id()));
     SIVF_RETURN_IF_ERROR(CheckHolders(update, kMinReplicationFactor));
     updates[update.segment_id()] = &update;
   }
-  for (proto::SegmentInfo& segment : *manifest.mutable_segments()) {
-    const auto found = updates.find(segment.segment_id());
-    if (found == updates.end()) continue;
-    const proto::SegmentInfo& update = *found->second;
+  for (const auto& [segment_id, latest_update] : updates) {
+    const proto::SegmentInfo* original =
+        contents.segments.FindMessage(segment_id);
+    if (original == nullptr) continue;
+    proto::SegmentInfo segment = *original;
+    const proto::SegmentInfo& update = *latest_update;
     if (update.base_index() != segment.base_index()) {
       SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, update.base_index()));
     }
     segment.set_base_index(update.base_index());
     *segment.mutable_node_ids() = update.node_ids();
-    MarkExtraCopies(manifest.settings(), segment);
+    MarkExtraCopies(contents.header.settings(), segment);
     segment.set_deleted_row_count(update.deleted_row_count());
     segment.clear_delete_bitmap();
     if (update.has_delete_bitmap()) {
       *segment.mutable_delete_bitmap() = update.delete_bitmap();
     }
+    contents.segments.PutMessage(std::move(segment));
   }
   return absl::OkStatus();
 }
 
 absl::Status RemoveSegments(const proto::CommitTransactions& command,
-                            const Locks& locks, proto::Manifest& manifest) {
-  const std::set<SegmentId> removed_ids(command.removed_segment_ids().begin(),
-                                        command.removed_segment_ids().end());
-  for (const SegmentId id : removed_ids) {
+                            const Locks& locks, SegmentTable& segments) {
+  for (const SegmentId id : command.removed_segment_ids()) {
     SIVF_RETURN_IF_ERROR(CheckLocked(locks, id));
+    segments.EraseMessage(id);
   }
-  EraseIf(*manifest.mutable_segments(), [&](const proto::SegmentInfo& segment) {
-    return removed_ids.contains(segment.segment_id());
-  });
   return absl::OkStatus();
 }
 
 absl::Status AddSegments(const proto::CommitTransactions& command,
-                         const Locks& locks, proto::Manifest& manifest) {
+                         const Locks& locks, ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   for (const proto::SegmentInfo& segment : command.added_segments()) {
     SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, segment.base_index()));
     SIVF_RETURN_IF_ERROR(
@@ -126,24 +128,18 @@ absl::Status AddSegments(const proto::CommitTransactions& command,
                                   ? kMinReplicationFactor
                                   : manifest.settings().replication_factor()));
     manifest.set_last_segment_id(manifest.last_segment_id() + 1);
-    proto::SegmentInfo& added = *manifest.add_segments() = segment;
+    proto::SegmentInfo added = segment;
     added.set_segment_id(manifest.last_segment_id());
     MarkExtraCopies(manifest.settings(), added);
+    contents.segments.PutMessage(std::move(added));
   }
   return absl::OkStatus();
 }
 
-uint64_t CountStoredRows(const proto::Manifest& manifest) {
-  uint64_t row_count = 0;
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    row_count += segment.row_count();
-  }
-  return row_count;
-}
-
 // Leaves exactly the current model and those that segments use.
 absl::Status UpdateModels(const proto::CommitTransactions& command,
-                          proto::Manifest& manifest) {
+                          ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   for (const proto::ModelInfo& model : command.added_models()) {
     if (FindModel(manifest, model.fingerprint()) == nullptr) {
       *manifest.add_models() = model;
@@ -156,8 +152,9 @@ absl::Status UpdateModels(const proto::CommitTransactions& command,
   if (!manifest.current_fingerprint().empty()) {
     used.insert(manifest.current_fingerprint());
   }
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    used.insert(segment.fingerprint());
+  const SegmentTotals totals = contents.segments.GetTotals();
+  for (const std::string_view fingerprint : totals.fingerprints) {
+    used.emplace(fingerprint);
   }
   for (const std::string& fingerprint : used) {
     if (FindModel(manifest, fingerprint) == nullptr) {
@@ -171,10 +168,10 @@ absl::Status UpdateModels(const proto::CommitTransactions& command,
   return absl::OkStatus();
 }
 
-absl::Status CheckSegmentIsUnchanged(const proto::Manifest& manifest,
+absl::Status CheckSegmentIsUnchanged(const SegmentTable& segments,
                                      const proto::SegmentInfo& expected) {
   const proto::SegmentInfo* segment =
-      FindSegment(manifest, expected.segment_id());
+      segments.FindMessage(expected.segment_id());
   if (segment != nullptr &&
       google::protobuf::util::MessageDifferencer::Equals(*segment, expected)) {
     return absl::OkStatus();
@@ -205,16 +202,18 @@ void AddDiscardRecord(const proto::DiscardSegments& command, LogIndex index,
 }  // namespace
 
 absl::Status BeginTransaction(const proto::BeginTransaction& command,
-                              LogIndex index, proto::Manifest& manifest) {
+                              LogIndex index, ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   std::set<SegmentId> segment_ids(command.segment_ids().begin(),
                                   command.segment_ids().end());
   if (command.lock_all_segments()) {
-    for (const proto::SegmentInfo& segment : manifest.segments()) {
+    contents.segments.VisitMessages([&](const proto::SegmentInfo& segment) {
       segment_ids.insert(segment.segment_id());
-    }
+    });
   }
   for (const SegmentId id : segment_ids) {
-    if (FindSegment(manifest, id) == nullptr || IsSegmentLocked(manifest, id)) {
+    if (contents.segments.FindMessage(id) == nullptr ||
+        IsSegmentLocked(manifest, id)) {
       return absl::AbortedError(
           absl::StrFormat("segment %d is absent or locked", id));
     }
@@ -240,19 +239,21 @@ void EndTransaction(LogIndex transaction_id, proto::Manifest& manifest) {
 }
 
 absl::StatusOr<LogIndex> CommitTransactions(
-    const proto::CommitTransactions& command, proto::Manifest& manifest) {
+    const proto::CommitTransactions& command, ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   if (manifest.restart_index() > command.confirmation_index()) {
     return absl::AbortedError(
         "a node has restarted since confirming the files");
   }
   SIVF_ASSIGN_OR_RETURN(const Locks locks, ReleaseLocks(command, manifest));
-  const uint64_t old_row_count = CountStoredRows(manifest);
-  SIVF_RETURN_IF_ERROR(UpdateSegments(command, locks, manifest));
-  SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, manifest));
-  SIVF_RETURN_IF_ERROR(AddSegments(command, locks, manifest));
-  SIVF_RETURN_IF_ERROR(UpdateModels(command, manifest));
+  const uint64_t old_row_count = contents.segments.GetTotals().row_count;
+  SIVF_RETURN_IF_ERROR(UpdateSegments(command, locks, contents));
+  SIVF_RETURN_IF_ERROR(RemoveSegments(command, locks, contents.segments));
+  SIVF_RETURN_IF_ERROR(AddSegments(command, locks, contents));
+  SIVF_RETURN_IF_ERROR(UpdateModels(command, contents));
   const uint64_t net_gain =
-      std::max(CountStoredRows(manifest), old_row_count) - old_row_count;
+      std::max(contents.segments.GetTotals().row_count, old_row_count) -
+      old_row_count;
   manifest.set_added_row_count(manifest.added_row_count() +
                                std::max(net_gain, command.new_row_count()));
   if (command.flush_tail()) {
@@ -268,15 +269,17 @@ absl::StatusOr<LogIndex> CommitTransactions(
 }
 
 absl::Status DiscardSegments(const proto::DiscardSegments& command,
-                             LogIndex index, proto::Manifest& manifest) {
+                             LogIndex index, ManifestContents& contents) {
+  proto::Manifest& manifest = contents.header;
   std::set<SegmentId> discarded_ids;
   for (const proto::SegmentInfo& segment : command.segments()) {
-    SIVF_RETURN_IF_ERROR(CheckSegmentIsUnchanged(manifest, segment));
+    SIVF_RETURN_IF_ERROR(CheckSegmentIsUnchanged(contents.segments, segment));
     discarded_ids.insert(segment.segment_id());
   }
   std::map<SegmentId, const proto::DiscardSegments::Adoption*> adoptions;
   for (const auto& adoption : command.adoptions()) {
-    SIVF_RETURN_IF_ERROR(CheckSegmentIsUnchanged(manifest, adoption.segment()));
+    SIVF_RETURN_IF_ERROR(
+        CheckSegmentIsUnchanged(contents.segments, adoption.segment()));
     if (adoption.node_ids().empty()) {
       return absl::InvalidArgumentError("an adoption has no node_ids");
     }
@@ -290,15 +293,13 @@ absl::Status DiscardSegments(const proto::DiscardSegments& command,
           [&](const proto::Transaction& transaction) {
             return std::ranges::any_of(transaction.segment_ids(), is_changed);
           });
-  EraseIf(*manifest.mutable_segments(), [&](const proto::SegmentInfo& segment) {
-    return discarded_ids.contains(segment.segment_id());
-  });
-  for (proto::SegmentInfo& segment : *manifest.mutable_segments()) {
-    const auto adoption = adoptions.find(segment.segment_id());
-    if (adoption == adoptions.end()) continue;
-    *segment.mutable_node_ids() = adoption->second->node_ids();
+  for (const auto& [segment_id, adoption] : adoptions) {
+    proto::SegmentInfo segment = adoption->segment();
+    *segment.mutable_node_ids() = adoption->node_ids();
+    contents.segments.PutMessage(std::move(segment));
   }
-  return UpdateModels({}, manifest);
+  for (const SegmentId id : discarded_ids) contents.segments.EraseMessage(id);
+  return UpdateModels({}, contents);
 }
 
 }  // namespace sivf

@@ -5,6 +5,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "metadata/manifest_contents.h"
 #include "sivf/command.pb.h"
 
 namespace sivf {
@@ -13,15 +14,15 @@ namespace sivf {
 inline constexpr uint32_t kMinReplicationFactor = 2;
 
 absl::Status BeginTransaction(const proto::BeginTransaction& command,
-                              LogIndex index, proto::Manifest& manifest);
+                              LogIndex index, ManifestContents& contents);
 
 void EndTransaction(LogIndex transaction_id, proto::Manifest& manifest);
 
 // Returns the ID of the committed transaction that locked the tail, or 0.
 absl::StatusOr<LogIndex> CommitTransactions(
-    const proto::CommitTransactions& command, proto::Manifest& manifest);
+    const proto::CommitTransactions& command, ManifestContents& contents);
 
 absl::Status DiscardSegments(const proto::DiscardSegments& command,
-                             LogIndex index, proto::Manifest& manifest);
+                             LogIndex index, ManifestContents& contents);
 
 }  // namespace sivf

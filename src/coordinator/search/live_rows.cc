@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "metadata/manifest_contents.h"
 #include "probing/probe_rule.h"
 
 namespace sivf {
@@ -15,13 +16,10 @@ struct SegmentRowCounts {
 };
 
 SegmentRowCounts CountSegmentRows(const Snapshot& snapshot) {
-  uint64_t unmarked_count = 0;
-  LogIndex base_index = snapshot.index;
-  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
-    unmarked_count += segment.row_count() - segment.deleted_row_count();
-    base_index = std::min(base_index, segment.base_index());
-  }
-  return {unmarked_count, snapshot.changes.CountChanges(base_index)};
+  const SegmentTotals totals = GetSegmentTotals(snapshot.manifest);
+  return {totals.row_count - totals.deleted_row_count,
+          snapshot.changes.CountChanges(
+              std::min(snapshot.index, totals.min_base_index))};
 }
 
 }  // namespace

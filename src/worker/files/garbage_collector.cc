@@ -9,6 +9,7 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "metadata/manifest_delta.h"
 #include "worker/files/history_guard.h"
 
 namespace sivf {
@@ -26,18 +27,38 @@ bool MayMoveRecordFile(const proto::Transaction& transaction) {
   return transaction.segment_ids().empty() && !transaction.locks_tail();
 }
 
-void EraseRequiredFiles(const proto::Manifest& manifest, const NodeId& node_id,
+void EraseSegmentFiles(const proto::SegmentInfo& segment,
+                       std::set<FileKey>& files) {
+  files.erase(GetFileKey(segment.file()));
+  files.erase(GetFileKey(segment.delete_bitmap()));
+}
+
+// Skips the segments and transactions that `handled` has too.
+void EraseRequiredFiles(const proto::Manifest& manifest,
+                        const proto::Manifest* handled, const NodeId& node_id,
                         bool may_receive_record_files,
                         std::set<FileKey>& files) {
   for (const proto::ModelInfo& model : manifest.models()) {
     files.erase(GetFileKey(model.file()));
   }
-  for (const proto::SegmentInfo& segment : manifest.segments()) {
-    // A locked segment may be in transit to this node.
-    if (IsHolder(segment, node_id) ||
-        IsSegmentLocked(manifest, segment.segment_id())) {
-      files.erase(GetFileKey(segment.file()));
-      files.erase(GetFileKey(segment.delete_bitmap()));
+  if (handled != nullptr) {
+    const ManifestDelta delta = ComputeManifestDelta(*handled, manifest);
+    for (const proto::SegmentInfo* segment : delta.added) {
+      if (IsHolder(*segment, node_id)) EraseSegmentFiles(*segment, files);
+    }
+  }
+  // A locked segment may be in transit to this node. It does not change while
+  // its transaction is open.
+  for (const proto::Transaction& transaction : manifest.transactions()) {
+    if (files.empty() ||
+        (handled != nullptr &&
+         FindTransaction(*handled, transaction.transaction_id()) != nullptr)) {
+      continue;
+    }
+    for (const SegmentId id : transaction.segment_ids()) {
+      if (const auto* segment = FindSegment(manifest, id)) {
+        EraseSegmentFiles(*segment, files);
+      }
     }
   }
   for (const proto::Job& job : manifest.jobs()) {
@@ -77,6 +98,7 @@ class RecoveryTracker {
 
 std::set<FileKey> SelectGarbage(const CollectionContext& context,
                                 RecoveryTracker& recoveries,
+                                HeldSegments& held_segments,
                                 std::set<FileKey> files) {
   Collection& collection = *context.collection;
   // Before that, the manifest may predate a file's assignment to this node.
@@ -93,22 +115,28 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
   if (recoveries.IsRecoveryRecent(snapshot.index,
                                   context.node.loop.GetTime())) {
     for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
-      files.erase(GetFileKey(segment.file()));
-      files.erase(GetFileKey(segment.delete_bitmap()));
+      EraseSegmentFiles(segment, files);
     }
   }
   const bool may_receive_record_files =
       std::ranges::any_of(snapshot.manifest->transactions(), MayMoveRecordFile);
+  for (const auto* segment : held_segments.ListSegments(snapshot.manifest)) {
+    EraseSegmentFiles(*segment, files);
+  }
+  // The last manifest is that of `snapshot`.
+  const proto::Manifest* handled = nullptr;
   for (const auto& manifest : std::views::reverse(manifests)) {
     if (files.empty()) break;
-    EraseRequiredFiles(*manifest, context.node.node_id,
+    EraseRequiredFiles(*manifest, handled, context.node.node_id,
                        may_receive_record_files, files);
+    handled = manifest.get();
   }
   return files;
 }
 
 Task<absl::Status> CollectGarbage(CollectionContext& context,
                                   RecoveryTracker& recoveries,
+                                  HeldSegments& held_segments,
                                   HistoryGuard& guard) {
   SIVF_CO_RETURN_IF_ERROR(co_await guard.LoadRecord());
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
@@ -125,8 +153,8 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
   // later waits for its removal, then fetches it again.
   listing.files.merge(context.cache.GetKeys());
   std::vector<std::pair<FileKey, FileStore::FileLock>> garbage;
-  for (const FileKey& key :
-       SelectGarbage(context, recoveries, std::move(listing.files))) {
+  for (const FileKey& key : SelectGarbage(context, recoveries, held_segments,
+                                          std::move(listing.files))) {
     if (auto lock = context.store.TryLockFile(key)) {
       garbage.emplace_back(key, *std::move(lock));
     }
@@ -141,11 +169,12 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
 
 Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context) {
   RecoveryTracker recoveries;
+  HeldSegments held_segments(context->node.node_id);
   HistoryGuard guard(*context);
   absl::Status previous_status;
   while (!context->collection->IsClosed()) {
     const absl::Status status =
-        co_await CollectGarbage(*context, recoveries, guard);
+        co_await CollectGarbage(*context, recoveries, held_segments, guard);
     if (!status.ok() && previous_status.ok()) {
       LogWarning("collection %s: garbage collection failed: %s",
                  context->collection->GetName(), GetMessage(status));

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "metadata/manifest_delta.h"
 
 namespace sivf {
 namespace {
@@ -19,12 +20,14 @@ Task<> RunMemoryLocker(std::shared_ptr<CollectionContext> context,
   // A lock ends with the segment's mapping.
   std::map<std::weak_ptr<const Segment>, Semaphore::Permit, std::owner_less<>>
       permits;
+  HeldSegments held_segments(node.node_id);
   bool has_warned = false;
   while (!context->collection->IsClosed()) {
     std::erase_if(permits,
                   [](const auto& entry) { return entry.first.expired(); });
-    for (const auto manifest = context->GetLatestManifest();
-         const proto::SegmentInfo& info : manifest->segments()) {
+    for (const auto* held :
+         held_segments.ListSegments(context->GetLatestManifest())) {
+      const proto::SegmentInfo& info = *held;
       if (!context->cache.IsIntact(info.file())) continue;
       const auto live = context->cache.GetLoadedSegment(info);
       if (!live.ok() || permits.contains(live->segment)) continue;

@@ -38,6 +38,7 @@ constexpr Duration kMaxVerificationDelay = 5s;
 
 Reconciler::Reconciler(std::shared_ptr<CollectionContext> context)
     : context_(std::move(context)),
+      held_segments_(context_->node.node_id),
       segment_load_slots_(context_->node.loop, kMaxConcurrentSegmentLoads),
       verification_slots_(context_->node.loop, kMaxConcurrentVerifications),
       load_finished_(context_->node.loop) {}
@@ -56,8 +57,8 @@ absl::Status Reconciler::CheckReadiness() const {
       return MakeNotLoadedError(model.file());
     }
   }
-  for (const proto::SegmentInfo& segment : manifest->segments()) {
-    if (!IsHolder(segment, context_->node.node_id)) continue;
+  for (const proto::SegmentInfo* held : held_segments_.ListSegments(manifest)) {
+    const proto::SegmentInfo& segment = *held;
     const proto::FileReference* missing_file = nullptr;
     if (segment.has_delete_bitmap() && !IsStored(segment.delete_bitmap())) {
       missing_file = &segment.delete_bitmap();
@@ -120,8 +121,8 @@ Task<> Reconciler::FollowManifest() {
     for (const proto::ModelInfo& model : manifest->models()) {
       StartModelLoad(model);
     }
-    for (const proto::SegmentInfo& segment : manifest->segments()) {
-      if (IsHolder(segment, context_->node.node_id)) StartSegmentLoad(segment);
+    for (const auto* segment : held_segments_.ListSegments(manifest)) {
+      StartSegmentLoad(*segment);
     }
     std::erase_if(load_errors_, [&](const auto& entry) {
       return !pending_files_.contains(entry.first);
@@ -268,9 +269,8 @@ bool Reconciler::RequiresFile(const FileKey& key) const {
     return GetFileKey(info.file()) == key;
   };
   return std::ranges::any_of(manifest->models(), has_key) ||
-         std::ranges::any_of(manifest->segments(), [&](const auto& segment) {
-           return has_key(segment) && IsHolder(segment, context_->node.node_id);
-         });
+         std::ranges::any_of(held_segments_.ListSegments(manifest),
+                             [&](const auto* info) { return has_key(*info); });
 }
 
 absl::Status Reconciler::MakeNotLoadedError(

@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "metadata/manifest_delta.h"
 #include "worker/collection_context.h"
 
 namespace sivf {
@@ -60,6 +61,7 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   absl::Status MakeNotLoadedError(const proto::FileReference& file) const;
 
   const std::shared_ptr<CollectionContext> context_;
+  mutable HeldSegments held_segments_;  // A cache.
   Semaphore segment_load_slots_;
   size_t active_load_count_ = 0;  // Of segments.
   Semaphore verification_slots_;
