@@ -132,6 +132,8 @@ Task<absl::Status> SegmentReader::RunOperation(
     case proto::ReadSegmentsRequest::kCount:
       co_return co_await StoreResult(row_counter.CountRows(read),
                                      *response.mutable_counts());
+    case proto::ReadSegmentsRequest::kCountMatches:
+    case proto::ReadSegmentsRequest::kListIds:
     case proto::ReadSegmentsRequest::OPERATION_NOT_SET:
       break;
   }
