@@ -241,6 +241,11 @@ Task<absl::Status> Candidate::Campaign() {
   }
   ExtendLineage(configuration, {epoch, last.index + 1}, last.epoch,
                 context_.incarnation_id);
+  if (std::ranges::all_of(GetMembers(configuration), [&](const NodeId& member) {
+        return votes.contains(member);
+      })) {
+    MarkLastEpochUnanimous(configuration);
+  }
   replica.BecomeLeader(configuration);
   StartLeader();
   co_return absl::OkStatus();

@@ -1,7 +1,5 @@
 // Files and running nodes whose entries are not those of the cluster's log.
 
-#include <gtest/gtest-spi.h>
-
 #include <array>
 
 #include "absl/strings/match.h"
@@ -107,6 +105,13 @@ class FileReviewTest : public LogTestFixture {
     EXPECT_FALSE(cluster_->Read(follower_).ok());
     EXPECT_THAT(GetWaitingReason(follower_), HasSubstr("have not confirmed"));
     ExpectNoEntryOfClone();
+  }
+
+  // Neither a disk nor the store then says that the entry is committed.
+  void CrashAllAfterOneEntry() {
+    AppendEntries(leader_, 1);
+    ASSERT_LT(cluster_->GetStoredRecord().witness().index(), last_index_);
+    for (size_t node = 0; node < kNodeCount; ++node) cluster_->CrashNode(node);
   }
 
   // Leaves `other_follower_` paused, with entries that the other two replicas
@@ -239,22 +244,35 @@ TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryOfARestartedReplica) {
   ExpectRefusalOfTwoClonedDisks(clone);
 }
 
-// Known issue: "Two losses of state at once can lose data without notice".
 TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryOfTheLastSeconds) {
   const ClusterImage clone = RunClone(1, 3);
-  AppendEntries(leader_, 1);
-  // Neither a disk nor the store says that this entry is committed.
-  ASSERT_LT(cluster_->GetStoredRecord().witness().index(), last_index_);
-  for (size_t node = 0; node < kNodeCount; ++node) cluster_->CrashNode(node);
-  // The state machines would otherwise report each differing entry.
-  cluster_->GetHistory() = {};
+  CrashAllAfterOneEntry();
   cluster_->StartNode(leader_);
-  for (const size_t node : {follower_, other_follower_}) {
-    cluster_->GetFileSystem(node).RestoreImage(clone.disks[node]);
-    cluster_->StartNode(node);
-  }
-  const bool is_served = cluster_->Read(follower_).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+  ExpectRefusalOfTwoClonedDisks(clone);
+  ASSERT_OK(ForceRecovery(leader_, {}));
+  ExpectFreshRead(follower_);
+  EXPECT_FALSE(HasSetFilesAside(leader_));
+  ExpectNoEntryOfClone();
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryBesideAnEmptyStore) {
+  const ClusterImage clone = RunClone(2, 3);
+  CrashAllAfterOneEntry();
+  cluster_->GetStore().RestoreImage({});
+  cluster_->StartNode(leader_);
+  ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, ClaimOfTheOriginalDoesNotConfirmTwoClonedDisks) {
+  const ClusterImage clone = RunClone(1, 3);
+  CrashAllAfterOneEntry();
+  const uint64_t epoch = cluster_->GetStoredRecord().epoch();
+  for (size_t node = 0; node < kNodeCount; ++node) cluster_->StartNode(node);
+  ASSERT_TRUE(cluster_->RunUntil(
+      [&] { return cluster_->GetStoredRecord().epoch() > epoch; }, 10s));
+  for (size_t node = 0; node < kNodeCount; ++node) cluster_->CrashNode(node);
+  cluster_->ScheduleAfter(2s, [this] { cluster_->StartNode(leader_); });
+  ExpectRefusalOfTwoClonedDisks(clone);
 }
 
 TEST_P(FileReviewTest, TwoClonedDisksWaitForTheReplicaThatTheyHaveExcluded) {

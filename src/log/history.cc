@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <vector>
 
+#include "absl/algorithm/container.h"
+
 namespace sivf::replication {
 namespace {
 
@@ -55,13 +57,44 @@ bool CanCompare(const History& history, const proto::LogReplicaStatus& peer) {
          lineage.epochs(0) <= peer.commit().epoch();
 }
 
+// Returns whether `peer` cannot have cast the vote that `configuration` records
+// for it. A voter's log ends no later than the candidate's, and afterwards
+// receives only entries that follow the first of that epoch.
+bool ContradictsUnanimousVote(const Configuration& configuration,
+                              const proto::LogReplicaStatus& peer) {
+  const proto::LogLineage& lineage = configuration.lineage();
+  for (int i = 0; i < CountEpochs(lineage); ++i) {
+    const Position candidate_last{lineage.previous_epochs(i),
+                                  lineage.first_indexes(i) - 1};
+    if (absl::c_linear_search(lineage.unanimous_epochs(), lineage.epochs(i)) &&
+        Position::FromProto(peer.last()) > candidate_last &&
+        FindLeaderNonce(peer.configuration(), lineage.epochs(i)) !=
+            lineage.leader_nonces(i)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+// Returns whether the last claim in `record` is that of the leader of
+// `configuration`. Leaders before release 0.3.0 recorded no nonce.
+bool IsClaimOfLeader(const proto::LogEpochRecord& record,
+                     const Configuration& configuration) {
+  const Epoch epoch = configuration.position().epoch();
+  const auto nonce = FindLeaderNonce(configuration, epoch);
+  if (!nonce) return record.epoch() >= epoch;
+  return record.epoch() == epoch &&
+         static_cast<uint32_t>(record.claim_id() ^ epoch) == nonce;
+}
+
 // The numbers of peers by what they say about a history.
 struct PeerCounts {
   size_t confirming = 0;
   size_t confirming_loaded = 0;  // Those of them whose history is confirmed.
   // The members whose committed entries are known to agree with the history.
   size_t consistent_members = 0;
-  size_t diverged = 0;         // In their committed entries.
+  size_t responding_members = 0;
+  size_t diverged = 0;         // In their committed entries or their votes.
   size_t diverged_loaded = 0;  // Those of them whose own history is confirmed.
   size_t conflicting = 0;      // In any of their entries.
   size_t incomplete = 0;       // They may have lost the history.
@@ -73,7 +106,12 @@ PeerCounts CountPeers(const proto::LogReplicaStatus& own,
   PeerCounts counts;
   for (const auto& [node_id, peer] : peers) {
     const bool is_member = IsMember(own.configuration(), node_id);
-    if (HaveDiverged(history, GetCommittedHistory(peer))) {
+    if (is_member) ++counts.responding_members;
+    const bool has_conflict = HaveDiverged(
+        history, {peer.configuration(), Position::FromProto(peer.last())});
+    if (HaveDiverged(history, GetCommittedHistory(peer)) ||
+        (has_conflict && is_member &&
+         ContradictsUnanimousVote(history.configuration, peer))) {
       ++counts.diverged;
       ++counts.conflicting;
       if (!peer.is_unconfirmed()) ++counts.diverged_loaded;
@@ -84,10 +122,7 @@ PeerCounts CountPeers(const proto::LogReplicaStatus& own,
     } else if (!peer.is_complete() && IsMember(peer.configuration(), node_id)) {
       ++counts.incomplete;
     } else {
-      if (HaveDiverged(history, {peer.configuration(),
-                                 Position::FromProto(peer.last())})) {
-        ++counts.conflicting;
-      }
+      if (has_conflict) ++counts.conflicting;
       if (is_member && CanCompare(history, peer)) ++counts.consistent_members;
     }
   }
@@ -102,13 +137,18 @@ bool IsConfirmedByPeers(const proto::LogReplicaStatus& own,
   if (peers.confirming_loaded > 0) return true;
   // Two copies of a clone would confirm each other.
   if (!evidence.record) return false;
+  const size_t member_count = GetMembers(own.configuration()).size();
+  if (evidence.record->epoch() >=
+      own.committed_configuration().position().epoch()) {
+    // The claim is another candidate's, possibly in the original of a clone.
+    return peers.responding_members + 1 >= member_count;
+  }
   if (evidence.record->epoch() == 0) {
     return peers.confirming > 0 || peers.incomplete > 0;
   }
   // Either the store was rolled back, or a clone has claimed that epoch. A
   // write of the original is then in the witness or on all of its replicas.
-  return peers.confirming > 0 &&
-         peers.consistent_members + 1 >= GetMembers(own.configuration()).size();
+  return peers.confirming > 0 && peers.consistent_members + 1 >= member_count;
 }
 
 }  // namespace
@@ -125,6 +165,17 @@ void ExtendLineage(Configuration& configuration, Position first,
   append(lineage.mutable_previous_epochs(), previous_epoch);
   append(lineage.mutable_leader_nonces(),
          static_cast<uint32_t>(incarnation_id));
+  auto& unanimous_epochs = *lineage.mutable_unanimous_epochs();
+  unanimous_epochs.erase(
+      unanimous_epochs.begin(),
+      std::ranges::find_if(unanimous_epochs, [&](Epoch epoch) {
+        return epoch >= lineage.epochs(0);
+      }));
+}
+
+void MarkLastEpochUnanimous(Configuration& configuration) {
+  proto::LogLineage& lineage = *configuration.mutable_lineage();
+  lineage.add_unanimous_epochs(*lineage.epochs().rbegin());
 }
 
 History GetCommittedHistory(const proto::LogReplicaStatus& status) {
@@ -218,7 +269,9 @@ HistoryVerdict JudgeHistory(const proto::LogReplicaStatus& own,
       has_store_diverged
           ? evidence.have_all_responded &&
                 peers.confirming == evidence.peers.size()
-          : is_claimed || IsConfirmedByPeers(own, evidence, peers);
+          : (record &&
+             IsClaimOfLeader(*record, own.committed_configuration())) ||
+                IsConfirmedByPeers(own, evidence, peers);
   return is_confirmed ? kConfirmed : kUnknown;
 }
 

@@ -17,6 +17,10 @@ namespace sivf::replication {
 void ExtendLineage(Configuration& configuration, Position first,
                    Epoch previous_epoch, uint64_t incarnation_id);
 
+// Records that every member has voted for the leader of the lineage's last
+// epoch, as after a restart of all replicas.
+void MarkLastEpochUnanimous(Configuration& configuration);
+
 // The entries up to `configuration`, and up to `end` if that is later.
 struct History {
   const Configuration& configuration;
