@@ -17,6 +17,6 @@ so that a node that has it but reads an intact member of etcd notices.
 
 **Cost.** 9 bytes per value, and one write per old value after the upgrade.
 
-**Limit.** Damage to the tag and to the rest of one value makes it look old. Refusing old values after the upgrade would need a record that survives a rollback of etcd.
+**Limit.** Damage to the tag and to the rest of one value made it look old, and [so did a flipped length](bug-truncated-etcd-value.md). Refusing old values after the upgrade would need a record that survives a rollback of etcd.
 
 **Tests.** `ChecksummedStoreTest`; `RepairsAFlippedBitInEachValueOfTheStore`, `EmptyNodesActOnNoCorruptEntry` and `AddsChecksumsToTheValuesOfAnOlderRelease` in `CatalogRecoveryTest`.

@@ -21,6 +21,8 @@ from test_malformed_input import compute_crc32c
 VALUE = b"the original value"
 # Beyond this many entries, no member joins two voters whose stores differ.
 MAX_REPLAYED_ENTRY_COUNT = 5000
+# Exceeds etcd's snapshot count, so that a joining member copies the database.
+SNAPSHOT_WRITE_COUNT = 10_500
 
 
 def get_database_path(deployment: Deployment, index: int) -> Path:
@@ -32,6 +34,12 @@ def store_key(deployment: Deployment, key: bytes, indexes: tuple[int, ...]) -> N
     deployment.call_etcd(indexes[0], "put", key=key, value=VALUE)
     paths = [get_database_path(deployment, index) for index in indexes]
     wait_until(lambda: all(key in path.read_bytes() for path in paths), f"{indexes} store {key!r}")
+
+
+def exceed_snapshot_count(deployment: Deployment) -> None:
+    with ThreadPoolExecutor(8) as executor:
+        keys = [b"counter"] * SNAPSHOT_WRITE_COUNT
+        list(executor.map(lambda key: deployment.call_etcd(0, "put", key=key), keys))
 
 
 @pytest.fixture

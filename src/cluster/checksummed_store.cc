@@ -15,6 +15,8 @@ namespace {
 // stored form of a message still parses as that message.
 constexpr std::string_view kChecksumTag = "\xFD\xFF\xFF\xFF\x0F";
 constexpr size_t kSuffixSize = kChecksumTag.size() + sizeof(uint32_t);
+// A protobuf varint field with the second highest number.
+constexpr std::string_view kStartMarker = "\xF0\xFF\xFF\xFF\x0F\x01";
 
 std::string EncodeChecksum(std::string_view key, std::string_view value) {
   static_assert(std::endian::native == std::endian::little);
@@ -22,15 +24,28 @@ std::string EncodeChecksum(std::string_view key, std::string_view value) {
   return {reinterpret_cast<const char*>(&checksum), sizeof(checksum)};
 }
 
-void VerifyChecksums(std::vector<KeyValue>& entries) {
-  for (KeyValue& entry : entries) {
-    // A watch reports a deletion without a value.
-    if (entry.revision == 0) continue;
-    entry = VerifyChecksum(std::move(entry));
-    if (entry.integrity == KeyValue::Integrity::kCorrupt) {
-      LogError("ignoring key %s of etcd at revision %d: checksum mismatch",
-               entry.key, entry.revision);
-    }
+// Also accepts a `stored` value that ends inside the marker.
+bool HasStartMarker(std::string_view stored) {
+  return !stored.empty() &&
+         kStartMarker.starts_with(stored.substr(0, kStartMarker.size()));
+}
+
+void MarkCorrupt(KeyValue& entry) {
+  entry.integrity = KeyValue::Integrity::kCorrupt;
+  entry.value.clear();
+}
+
+// No intact entry has a revision outside [1, `store_revision`].
+void VerifyEntry(KeyValue& entry, int64_t store_revision) {
+  entry = VerifyChecksum(std::move(entry));
+  if (entry.revision <= 0 || entry.revision > store_revision) {
+    MarkCorrupt(entry);
+  }
+  if (entry.integrity == KeyValue::Integrity::kCorrupt) {
+    LogError(
+        "ignoring key %s of etcd at revision %d: checksum mismatch, or a "
+        "revision outside [1, %d]",
+        entry.key, entry.revision, store_revision);
   }
 }
 
@@ -43,14 +58,16 @@ class ChecksummedStore final : public KeyValueStore {
                                         MonotonicTime deadline) override {
     SIVF_CO_ASSIGN_OR_RETURN(
         Range range, co_await store_->ReadRange(std::move(request), deadline));
-    VerifyChecksums(range.entries);
+    for (KeyValue& entry : range.entries) VerifyEntry(entry, range.revision);
     co_return range;
   }
 
   Task<absl::StatusOr<int64_t>> CompareAndSwap(
       std::string key, int64_t expected_revision, std::string value,
       LeaseId lease_id, MonotonicTime deadline) override {
-    value = AppendChecksum(key, std::move(value));
+    // An older release must still recognize the holders of leases.
+    value = lease_id == 0 ? EncodeStoredValue(key, std::move(value))
+                          : AppendChecksum(key, std::move(value));
     return store_->CompareAndSwap(std::move(key), expected_revision,
                                   std::move(value), lease_id, deadline);
   }
@@ -59,7 +76,7 @@ class ChecksummedStore final : public KeyValueStore {
       std::string prefix, int64_t max_revision, std::string key,
       int64_t expected_revision, std::string value,
       MonotonicTime deadline) override {
-    value = AppendChecksum(key, std::move(value));
+    value = EncodeStoredValue(key, std::move(value));
     return store_->ComparePrefixAndSwap(std::move(prefix), max_revision,
                                         std::move(key), expected_revision,
                                         std::move(value), deadline);
@@ -76,7 +93,10 @@ class ChecksummedStore final : public KeyValueStore {
     SIVF_CO_ASSIGN_OR_RETURN(
         Changes changes,
         co_await store_->WatchPrefix(std::move(prefix), revision, deadline));
-    VerifyChecksums(changes.entries);
+    for (KeyValue& entry : changes.entries) {
+      // A watch reports a deletion without a value.
+      if (entry.revision != 0) VerifyEntry(entry, changes.revision);
+    }
     co_return changes;
   }
 
@@ -106,20 +126,29 @@ std::string AppendChecksum(std::string_view key, std::string value) {
   return value;
 }
 
+std::string EncodeStoredValue(std::string_view key, std::string value) {
+  value.insert(0, kStartMarker);
+  return AppendChecksum(key, std::move(value));
+}
+
 KeyValue VerifyChecksum(KeyValue entry) {
-  entry.integrity = KeyValue::Integrity::kUnchecked;
-  if (entry.value.size() < kSuffixSize) return entry;
-  const size_t value_size = entry.value.size() - kSuffixSize;
   const std::string_view stored = entry.value;
-  const bool has_tag = stored.substr(value_size).starts_with(kChecksumTag);
+  const bool has_marker = HasStartMarker(stored);
+  const bool can_have_suffix = stored.size() >= kSuffixSize;
+  const size_t suffix_offset = stored.size() - kSuffixSize;
+  const bool has_tag =
+      can_have_suffix && stored.substr(suffix_offset).starts_with(kChecksumTag);
   const bool has_checksum =
-      stored.ends_with(EncodeChecksum(entry.key, stored.substr(0, value_size)));
+      can_have_suffix && stored.ends_with(EncodeChecksum(
+                             entry.key, stored.substr(0, suffix_offset)));
   if (has_tag && has_checksum) {
     entry.integrity = KeyValue::Integrity::kVerified;
-    entry.value.resize(value_size);
-  } else if (has_tag || has_checksum) {
-    entry.integrity = KeyValue::Integrity::kCorrupt;
-    entry.value.clear();
+    entry.value.resize(suffix_offset);
+    if (has_marker) entry.value.erase(0, kStartMarker.size());
+  } else if (has_marker || has_tag || has_checksum) {
+    MarkCorrupt(entry);
+  } else {
+    entry.integrity = KeyValue::Integrity::kUnchecked;
   }
   return entry;
 }

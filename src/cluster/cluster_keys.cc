@@ -68,6 +68,8 @@ absl::Status AddKey(KeyValue entry, StoredCluster& stored,
   if (entry.integrity == KeyValue::Integrity::kCorrupt) {
     return absl::DataLossError("checksum mismatch");
   }
+  // No release writes one, and it would parse as a message of any type.
+  if (entry.value.empty()) return absl::DataLossError("the value is empty");
   // The owner of a lease writes these two again by itself.
   if (HasKind(entry, KeyKind::kLiveness)) {
     live_node_ids.insert(ParseLeaseHolder(entry.value));

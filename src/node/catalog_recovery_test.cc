@@ -659,6 +659,41 @@ TEST_P(CatalogRecoveryTest, RepairsAFlippedBitInEachValueOfTheStore) {
   }
 }
 
+// A flipped bit in the length of a value has this effect.
+TEST_P(CatalogRecoveryTest, KeepsTheStateOfANodeWhoseIntentIsTruncated) {
+  ASSERT_NO_FATAL_FAILURE(CreateKeysOfEachKind());
+  SimulatedStore::Image image = nodes_.GetStore().GetImage();
+  std::string& value =
+      image.entries.at(MakeClusterKey(KeyKind::kIntent, "n3")).key_value.value;
+  value.resize(value.find("n3") + 2);
+  nodes_.GetStore().RestoreImage(image);
+  nodes_.RunFor(15s);
+  ExpectKeysOfEachKindAreIntact();
+}
+
+TEST_P(CatalogRecoveryTest, RepairsAnEmptyValueOrAFutureRevisionOfEachKey) {
+  ASSERT_NO_FATAL_FAILURE(CreateKeysOfEachKind());
+  const SimulatedStore::Image intact_image = nodes_.GetStore().GetImage();
+  for (const bool clears_value : {false, true}) {
+    for (const auto& [key, intact_entry] : intact_image.entries) {
+      SCOPED_TRACE(key);
+      SimulatedStore::Image image = nodes_.GetStore().GetImage();
+      KeyValue& entry = image.entries.at(key).key_value;
+      if (clears_value) {
+        entry.value.clear();
+      } else {
+        entry.revision |= int64_t{1} << 20;
+      }
+      nodes_.GetStore().RestoreImage(image);
+      nodes_.RunFor(15s);
+      ASSERT_NO_FATAL_FAILURE(ExpectKeysOfEachKindAreIntact());
+    }
+    // A creation compares the revisions of all intents with the store's.
+    EXPECT_OK(Create(0, "temporary"));
+    Drop("temporary");
+  }
+}
+
 TEST_P(CatalogRecoveryTest, EmptyNodesActOnNoCorruptEntry) {
   CreateWithRows(0, "items", 2);
   nodes_.RunFor(1s);

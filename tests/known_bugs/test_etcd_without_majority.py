@@ -1,15 +1,17 @@
 """Conflicts between etcd members that no majority can decide; see docs/operations.md."""
 
 import base64
-from concurrent.futures import ThreadPoolExecutor
 
 from support.deployment import HOST_INDEXES
 from support.known_issues import HAS_TRIGGER, KnownIssueError, mark_known_issue
 from test_deployment import stopped_deployment  # noqa: F401
-from test_etcd_members import VALUE, damage_database, members, wait_for_voters  # noqa: F401
-
-# Exceeds etcd's snapshot count, so that a joining member copies the database.
-WRITE_COUNT = 10_500
+from test_etcd_members import (  # noqa: F401
+    VALUE,
+    damage_database,
+    exceed_snapshot_count,
+    members,
+    wait_for_voters,
+)
 
 
 @mark_known_issue("Of two forced restarts of etcd, the earlier can win")
@@ -27,9 +29,8 @@ def test_later_forced_restart_of_one_member_keeps_its_write(members):  # noqa: F
 
 @mark_known_issue("A wrong value in an etcd member can last")
 def test_joining_members_copy_no_wrong_value(members):  # noqa: F811
-    with members.run_member_with_consent(0), ThreadPoolExecutor(8) as executor:
-        keys = [b"counter"] * WRITE_COUNT
-        list(executor.map(lambda key: members.call_etcd(0, "put", key=key), keys))
+    with members.run_member_with_consent(0):
+        exceed_snapshot_count(members)
     if HAS_TRIGGER:
         damage_database(members, 0, "value")
     with members.run_members(*HOST_INDEXES):
