@@ -9,12 +9,12 @@ namespace sivf {
 // The variants of each kernel. Search results are equal on all of them.
 enum class InstructionSet : uint8_t {
   kScalar,
-  kAvx2,    // With FMA and BMI2.
+  kAvx2,    // With FMA, F16C and BMI2.
   kAvx512,  // F, BW, DQ, VL, VBMI, VNNI and VPOPCNTDQ.
 };
 
 // Function attributes that enable exactly the extensions named above.
-#define SIVF_TARGET_AVX2 [[gnu::target("avx2,fma,bmi,bmi2")]]
+#define SIVF_TARGET_AVX2 [[gnu::target("avx2,fma,f16c,bmi,bmi2")]]
 #define SIVF_TARGET_AVX512                                               \
   [[gnu::target(                                                         \
       "avx2,fma,bmi,bmi2,avx512f,avx512bw,avx512dq,avx512vl,avx512vbmi," \
