@@ -4,15 +4,13 @@
 
 #include <array>
 #include <cstring>
-#include <utility>
 
 namespace sivf {
 namespace {
 
-// The instruction has a latency of three cycles, so long inputs are processed
-// as this many independent stripes at a time.
-constexpr size_t kStripeCount = 4;
-constexpr size_t kStripeBytes = 4096;
+// The instruction has a latency of three cycles, so an input is processed as
+// this many independent stripes at a time.
+constexpr size_t kStripeCount = 3;
 
 // The reflected polynomial, in which the highest bit is the constant term.
 constexpr uint32_t kPolynomial = 0x82f63b78;
@@ -22,22 +20,26 @@ constexpr uint32_t MultiplyByX(uint32_t value) {
   return (value >> 1) ^ ((value & 1) * kPolynomial);
 }
 
-// Returns `state` after kStripeBytes zero bytes.
-uint32_t SkipStripe(uint32_t state) {
-  // Element i is the result for the state x^i.
+// Returns `state` after kByteCount zero bytes.
+template <size_t kByteCount>
+uint32_t SkipBytes(uint32_t state) {
+  constexpr size_t kNibbleCount = 8;
+  // Element [i][j] is the result for the state with only nibble i, equal to j.
   static constexpr auto kImages = [] {
     uint32_t power = kConstantTerm;
-    for (size_t i = 0; i < 8 * kStripeBytes; ++i) power = MultiplyByX(power);
-    std::array<uint32_t, 32> images{};
-    for (uint32_t& image : images) {
-      image = std::exchange(power, MultiplyByX(power));
+    for (size_t i = 0; i < 8 * kByteCount; ++i) power = MultiplyByX(power);
+    std::array<std::array<uint32_t, 16>, kNibbleCount> images{};
+    for (size_t bit = 32; bit-- > 0; power = MultiplyByX(power)) {
+      for (size_t nibble = 0; nibble < 16; ++nibble) {
+        if ((nibble >> (bit % 4) & 1) != 0) images[bit / 4][nibble] ^= power;
+      }
     }
     return images;
   }();
   uint32_t result = 0;
-  for (const uint32_t image : kImages) {
-    result ^= (state / kConstantTerm) * image;
-    state <<= 1;
+#pragma unroll
+  for (size_t i = 0; i < kNibbleCount; ++i) {
+    result ^= kImages[i][state >> (4 * i) & 15];
   }
   return result;
 }
@@ -48,10 +50,10 @@ uint64_t AddWord(uint64_t state, const char* bytes) {
   return _mm_crc32_u64(state, word);
 }
 
-}  // namespace
-
-uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous) {
-  uint64_t state = ~previous;
+// Adds and removes the longest prefix of `bytes` that consists of groups of
+// kStripeCount stripes.
+template <size_t kStripeBytes>
+uint64_t AddStripes(uint64_t state, std::string_view& bytes) {
   for (; bytes.size() >= kStripeCount * kStripeBytes;
        bytes.remove_prefix(kStripeCount * kStripeBytes)) {
     std::array<uint64_t, kStripeCount> states = {state};
@@ -63,9 +65,18 @@ uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous) {
     }
     state = states[0];
     for (size_t i = 1; i < kStripeCount; ++i) {
-      state = SkipStripe(state) ^ states[i];
+      state = SkipBytes<kStripeBytes>(state) ^ states[i];
     }
   }
+  return state;
+}
+
+}  // namespace
+
+uint32_t ComputeCrc32c(std::string_view bytes, uint32_t previous) {
+  uint64_t state = AddStripes<4096>(~previous, bytes);
+  state = AddStripes<512>(state, bytes);
+  state = AddStripes<80>(state, bytes);
   for (; bytes.size() >= sizeof(uint64_t);
        bytes.remove_prefix(sizeof(uint64_t))) {
     state = AddWord(state, &bytes.front());

@@ -26,7 +26,8 @@ TEST(Crc32cTest, ContinuesFromEverySplitOffset) {
 TEST(Crc32cTest, LongInputsMatchTheBytewiseChecksum) {
   std::string bytes;
   uint32_t expected = 7;
-  for (const size_t size : {16'383, 16'384, 16'385, 100'003}) {
+  for (const size_t size :
+       {239, 240, 241, 1535, 1536, 1544, 12'287, 12'288, 16'385, 100'003}) {
     while (bytes.size() < size) {
       bytes += static_cast<char>(bytes.size() % 251);
       expected = ComputeCrc32c({&bytes.back(), 1}, expected);

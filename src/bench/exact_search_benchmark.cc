@@ -28,7 +28,7 @@ constexpr size_t kResultSize = 50;
 constexpr size_t kSetupThreads = 8;
 constexpr size_t kSampleRows = 2'000'000;
 constexpr size_t kMaxSampleRowsPerList = 256;
-constexpr size_t kMinFilteredChunkRows = 4096;
+constexpr size_t kMinChunkRows = 1024;
 // The median distance of the 50th neighbor among 300M catalog rows.
 constexpr double kSegmentThreshold = 12.7;
 
@@ -65,8 +65,12 @@ const TailSnapshot& GetTail(size_t row_count) {
       tail.UpsertRow(id, GetCatalog().GenerateRow(id), 1);
     }
     snapshots[row_count] = tail.GetSnapshot(1);
-    // Each scan builds the filter of one chunk.
-    for (size_t row = 0; row < row_count; row += kMinFilteredChunkRows) {
+    {
+      ThreadPool pool("training", 1);
+      snapshots[row_count].TrainProjectionIfDue(pool);
+    }
+    // Each scan projects one chunk.
+    for (size_t row = 0; row < row_count; row += kMinChunkRows) {
       TopK result(1);
       snapshots[row_count].Scan(GetSample().GetRows(0, 1), {&result, 1});
     }

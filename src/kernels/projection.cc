@@ -60,16 +60,15 @@ double BoundSpectralNorm(MatrixView matrix) {
   return std::sqrt(max_sum) * (1 + kRelativeMargin);
 }
 
-// Writes kProjectionDimensionStep columns of the products of `matrix` and the
-// kVectorCount consecutive `vectors`, which share its loads.
-template <size_t kVectorCount>
+// Writes kColumnCount columns of the products of `matrix` and the kVectorCount
+// consecutive `vectors`, which share its loads.
+template <size_t kVectorCount, size_t kColumnCount = kProjectionDimensionStep>
 [[gnu::always_inline]] inline void MultiplyColumns(const float* vectors,
                                                    size_t size,
                                                    MatrixView matrix,
                                                    size_t column,
                                                    float* output) {
-  using Lanes =
-      float __attribute__((ext_vector_type(kProjectionDimensionStep)));
+  using Lanes = float __attribute__((ext_vector_type(kColumnCount)));
   using Sums = Lanes[kVectorCount];
   const auto add_row = [&](size_t row, Sums& sums) {
     Lanes values;
@@ -95,6 +94,23 @@ template <size_t kVectorCount>
   }
 }
 
+// Multiplies the complete tiles of kRowCount rows, and returns their rows.
+template <size_t kRowCount, size_t kColumnCount>
+size_t MultiplyTiles(MatrixView left, MatrixView right, float* output) {
+  const size_t tiled_count = left.GetRowCount() / kRowCount * kRowCount;
+  RunVectorized([=] {
+    for (size_t i = 0; i < tiled_count; i += kRowCount) {
+      for (size_t column = 0; column < right.dimension;
+           column += kColumnCount) {
+        MultiplyColumns<kRowCount, kColumnCount>(left.GetRow(i).data(),
+                                                 left.dimension, right, column,
+                                                 output + i * right.dimension);
+      }
+    }
+  });
+  return tiled_count;
+}
+
 }  // namespace
 
 void MultiplyVector(std::span<const float> vector, MatrixView matrix,
@@ -108,20 +124,12 @@ void MultiplyVector(std::span<const float> vector, MatrixView matrix,
 }
 
 void MultiplyMatrices(MatrixView left, MatrixView right, float* output) {
-  constexpr size_t kTileRowCount = 4;
-  const size_t row_count = left.GetRowCount();
-  const size_t tiled_count = row_count - row_count % kTileRowCount;
-  RunVectorized([=] {
-    for (size_t i = 0; i < tiled_count; i += kTileRowCount) {
-      for (size_t column = 0; column < right.dimension;
-           column += kProjectionDimensionStep) {
-        MultiplyColumns<kTileRowCount>(left.GetRow(i).data(), left.dimension,
-                                       right, column,
-                                       output + i * right.dimension);
-      }
-    }
-  });
-  for (size_t i = tiled_count; i < row_count; ++i) {
+  // The sums of a tile must fit in the registers.
+  const size_t tiled_count =
+      GetInstructionSet() == InstructionSet::kAvx512
+          ? MultiplyTiles<4, kProjectionDimensionStep>(left, right, output)
+          : MultiplyTiles<3, kProjectionDimensionStep / 2>(left, right, output);
+  for (size_t i = tiled_count; i < left.GetRowCount(); ++i) {
     MultiplyVector(left.GetRow(i), right, output + i * right.dimension);
   }
 }
@@ -192,13 +200,39 @@ std::vector<float> Projection::SampleResiduals(MatrixView rows) {
 double Projection::ProjectVector(std::span<const float> vector,
                                  std::span<float> residual,
                                  std::span<float> output) const {
+  const double error = PrepareResidual(vector, residual);
+  MultiplyVector(residual, GetBasis(), output.data());
+  return error;
+}
+
+std::vector<double> Projection::ProjectVectors(MatrixView vectors,
+                                               std::span<float> outputs) const {
+  // The residuals of this many vectors stay in the cache.
+  constexpr size_t kBatchSize = 48;
+  const size_t dimension = vectors.dimension;
+  std::vector<double> errors(vectors.GetRowCount());
+  std::vector<float> residuals;
+  for (size_t first = 0; first < errors.size(); first += kBatchSize) {
+    const size_t count = std::min(kBatchSize, errors.size() - first);
+    residuals.resize(count * dimension);
+    for (size_t i = 0; i < count; ++i) {
+      errors[first + i] = PrepareResidual(
+          vectors.GetRow(first + i), {&residuals[i * dimension], dimension});
+    }
+    MultiplyMatrices({residuals, dimension}, GetBasis(),
+                     &outputs[first * output_dimension_]);
+  }
+  return errors;
+}
+
+double Projection::PrepareResidual(std::span<const float> vector,
+                                   std::span<float> residual) const {
   ComputeResidual(metric_, vector, center_, residual.data());
   const double norm = ComputeNorm(residual);
   if (norm > kMaxResidualNorm) {
-    std::ranges::fill(output, 0);
+    std::ranges::fill(residual, 0);
     return std::numeric_limits<double>::infinity();
   }
-  MultiplyVector(residual, {basis_, output_dimension_}, output.data());
   return stretch_ * norm * kRoundoff * static_cast<double>(vector.size() + 2) *
              std::sqrt(static_cast<double>(output_dimension_)) +
          kUnderflowMargin;

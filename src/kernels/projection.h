@@ -49,12 +49,20 @@ class Projection {
   double ProjectVector(std::span<const float> vector, std::span<float> residual,
                        std::span<float> output) const;
 
+  // The same for each of `vectors`, in less time. Returns the errors.
+  std::vector<double> ProjectVectors(MatrixView vectors,
+                                     std::span<float> outputs) const;
+
   // Returns the largest distance that the unrounded projections of two vectors
   // with at most this `separation` can have.
   double BoundDistance(double separation) const;
 
  private:
   std::vector<float> SampleResiduals(MatrixView rows);
+  // Writes the residual of `vector`, or zeros if the error that this returns is
+  // infinite.
+  double PrepareResidual(std::span<const float> vector,
+                         std::span<float> residual) const;
 
   const Metric metric_;
   const size_t output_dimension_;

@@ -6,8 +6,9 @@
 #include <ranges>
 
 #include "attributes/filter.h"
-#include "kernels/exact_search.h"
 #include "tail/tail_chunk.h"
+#include "tail/tail_projector.h"
+#include "tail/tail_scan.h"
 
 namespace sivf {
 namespace {
@@ -27,31 +28,6 @@ size_t EstimateRowBytes(size_t dimension, std::string_view attribute_record) {
          attribute_record.size();
 }
 
-// Evaluates a filter at most once per row of a chunk, for all queries of a
-// scan.
-class ChunkMatcher {
- public:
-  // A null `filter` matches every row.
-  ChunkMatcher(const proto::Filter* filter, const TailChunk& chunk)
-      : filter_(filter),
-        chunk_(chunk),
-        outcomes_(filter == nullptr ? 0 : chunk.GetCapacity()) {}
-
-  bool MatchesRow(size_t row_index) {
-    if (filter_ == nullptr) return true;
-    std::optional<bool>& outcome = outcomes_[row_index];
-    if (!outcome.has_value()) {
-      outcome = MatchesFilter(*filter_, chunk_.GetAttributeRecord(row_index));
-    }
-    return *outcome;
-  }
-
- private:
-  const proto::Filter* filter_;
-  const TailChunk& chunk_;
-  std::vector<std::optional<bool>> outcomes_;
-};
-
 }  // namespace
 
 void TailSnapshot::VisitChunks(
@@ -70,27 +46,36 @@ void TailSnapshot::VisitChunks(
 void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results,
                         const proto::Filter* attribute_filter) const {
   if (live_row_count_ == 0) return;
-  ExactSearch search(metric_, queries.dimension);
-  search.StartSearch(queries, results);
-  // A filter takes milliseconds to build, so a scan builds at most one.
-  bool has_built_filter = false;
+  const std::shared_ptr<const Projection> projection =
+      projector_->GetProjection();
+  // Projecting a chunk takes milliseconds, so a scan projects at most one.
+  bool may_project = projection != nullptr;
+  std::vector<ChunkRange> ranges;
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
-    const bool is_full = end == chunk.GetCapacity();
-    if (is_full && !has_built_filter) has_built_filter = chunk.BuildFilter();
-    ChunkMatcher matcher(attribute_filter, chunk);
-    search.ScanRows(
-        chunk.GetVectors(end), chunk.GetCodes(),
-        [&](size_t row_index) -> std::optional<RowId> {
-          const TailRow& row = chunk.GetRow(row_index);
-          if (row_index < begin || !matcher.MatchesRow(row_index) ||
-              !row.IsLiveAt(index_)) {
-            return std::nullopt;
-          }
-          return row.id;
-        },
-        is_full ? chunk.GetFilter() : nullptr);
+    if (may_project && end == chunk.GetCapacity()) {
+      may_project = !chunk.ProjectRows(projection);
+    }
+    ranges.push_back({&chunk, begin, end});
   });
-  search.FinishSearch();
+  ScanChunks(ranges, {metric_, index_, attribute_filter}, queries, results);
+}
+
+void TailSnapshot::TrainProjectionIfDue(Executor& executor) const {
+  if (projector_ == nullptr ||
+      !projector_->ClaimTraining(stored_row_count_, appended_row_count_)) {
+    return;
+  }
+  executor.Submit([snapshot = *this] {
+    const size_t sample_count = snapshot.projector_->GetSampleRowCount();
+    std::vector<float> values;
+    for (size_t i = 0; i < sample_count; ++i) {
+      const auto [chunk, row_index] =
+          snapshot.LocateRow(i * snapshot.stored_row_count_ / sample_count);
+      const auto row = chunk->GetVectors(row_index + 1).GetRow(row_index);
+      values.insert(values.end(), row.begin(), row.end());
+    }
+    snapshot.projector_->Train({values, values.size() / sample_count});
+  });
 }
 
 void TailSnapshot::VisitRows(
@@ -217,6 +202,7 @@ std::vector<TailSnapshot> TailSnapshot::SplitRows(size_t max_row_count) const {
 
 Tail::Tail(Metric metric, size_t dimension) : dimension_(dimension) {
   contents_.metric_ = metric;
+  contents_.projector_ = std::make_shared<TailProjector>(metric, dimension);
 }
 
 void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
@@ -229,6 +215,7 @@ void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
   if (live_row != nullptr) live_row->MarkRemoved(index);
   live_row = &contents_.chunks_->back()->AppendRow(id, vector, index);
   ++contents_.stored_row_count_;
+  ++contents_.appended_row_count_;
   contents_.stored_byte_count_ +=
       EstimateRowBytes(dimension_, attribute_record);
   UncountAttributes(id);

@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "base/executor.h"
 #include "base/types.h"
 #include "kernels/distance.h"
 #include "kernels/matrix.h"
@@ -22,6 +23,7 @@ class Filter;
 }  // namespace proto
 
 class TailChunk;
+class TailProjector;
 struct TailRow;
 
 // The tail at one log index. Holds at most one live row per ID. Copying takes
@@ -35,6 +37,10 @@ class TailSnapshot {
   // do not match `attribute_filter`, unless it is null.
   void Scan(MatrixView queries, std::span<TopK> results,
             const proto::Filter* attribute_filter = nullptr) const;
+
+  // Starts on `executor` the occasional training of a projection, with which
+  // later scans of all snapshots read fewer bytes. Cheap if none is due.
+  void TrainProjectionIfDue(Executor& executor) const;
 
   // Calls `visit` for each live row in insertion order, with the log index that
   // inserted it. The vector stays valid as long as this snapshot exists.
@@ -99,6 +105,8 @@ class TailSnapshot {
   size_t stored_row_count_ = 0;
   size_t stored_byte_count_ = 0;
   size_t live_row_count_ = 0;
+  uint64_t appended_row_count_ = 0;  // Including dropped ones.
+  std::shared_ptr<TailProjector> projector_;
 };
 
 // The mutable tail of one collection. Not thread-safe. Each call's `index` is

@@ -11,7 +11,7 @@
 
 #include "base/types.h"
 #include "kernels/matrix.h"
-#include "kernels/projection_filter.h"
+#include "kernels/projected_screen.h"
 #include "kernels/screen_codes.h"
 
 namespace sivf {
@@ -42,8 +42,7 @@ struct TailRow {
 class TailChunk {
  public:
   TailChunk(Metric metric, size_t dimension, size_t capacity)
-      : metric_(metric),
-        dimension_(dimension),
+      : dimension_(dimension),
         rows_(capacity),
         values_(new float[capacity * dimension]),
         codes_(metric, dimension, capacity) {}
@@ -82,23 +81,25 @@ class TailChunk {
     return {{values_.get(), row_count * dimension_}, dimension_};
   }
 
-  // Builds the projection filter unless another call has begun to, and returns
-  // whether this call did. Requires a snapshot in which the chunk is full.
-  bool BuildFilter() const {
-    if (is_filter_claimed_.test() || is_filter_claimed_.test_and_set()) {
+  // Projects the rows unless another call has begun to, and returns whether
+  // this call did. Requires a snapshot in which the chunk is full.
+  bool ProjectRows(const std::shared_ptr<const Projection>& projection) const {
+    if (is_projection_claimed_.test() ||
+        is_projection_claimed_.test_and_set()) {
       return false;
     }
-    filter_ =
-        ProjectionFilter::Create(metric_, GetVectors(GetCapacity()), codes_);
-    published_filter_.store(filter_.get());
+    projected_rows_ =
+        std::make_unique<ProjectedRows>(projection, GetVectors(GetCapacity()));
+    published_rows_.store(projected_rows_.get());
     return true;
   }
 
-  // Returns null until BuildFilter has finished, and if the chunk needs none.
-  const ProjectionFilter* GetFilter() const { return published_filter_.load(); }
+  // Returns null until ProjectRows has finished.
+  const ProjectedRows* GetProjectedRows() const {
+    return published_rows_.load();
+  }
 
  private:
-  const Metric metric_;
   const size_t dimension_;
   size_t row_count_ = 0;
   std::vector<TailRow> rows_;
@@ -107,9 +108,9 @@ class TailChunk {
   std::unique_ptr<float[]> values_;  // Unused capacity stays untouched.
   ScreenRowCodes codes_;
   // A cache that readers fill, so the appending thread never pauses for it.
-  mutable std::atomic_flag is_filter_claimed_;
-  mutable std::unique_ptr<const ProjectionFilter> filter_;
-  mutable std::atomic<const ProjectionFilter*> published_filter_ = nullptr;
+  mutable std::atomic_flag is_projection_claimed_;
+  mutable std::unique_ptr<const ProjectedRows> projected_rows_;
+  mutable std::atomic<const ProjectedRows*> published_rows_ = nullptr;
 };
 
 }  // namespace sivf

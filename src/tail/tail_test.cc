@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/thread_pool.h"
 #include "kernels/search_problem.h"
 
 namespace sivf {
@@ -154,9 +155,60 @@ TEST(TailTest, DropsRowsInTheMiddleOfAChunk) {
   EXPECT_TRUE(ScanOne(tail.GetSnapshot(61), Vector{0}, 1).empty());
 }
 
-TEST(TailTest, ConcurrentScansOfFilteredChunksSkipRemovedAndDroppedRows) {
+// Returns once `snapshot` has a projection and has projected all full chunks.
+void ProjectAllChunks(const TailSnapshot& snapshot,
+                      std::span<const float> query) {
+  {
+    ThreadPool pool("training", 1);
+    snapshot.TrainProjectionIfDue(pool);
+  }
+  for (int chunk = 0; chunk < 10; ++chunk) ScanOne(snapshot, query, 1);
+}
+
+TEST(TailTest, ProjectedScansMatchBruteForceWithAnyThreshold) {
+  constexpr size_t kDimension = 70;
+  constexpr size_t kRowCount = 2500;
+  constexpr size_t kQueryCount = 9;
+  constexpr size_t kK = 5;
+  for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
+    for (int kind = 0; kind < static_cast<int>(Distribution::kCount); ++kind) {
+      const Vector values =
+          GenerateLowRankRows(static_cast<Distribution>(kind),
+                              kRowCount + kQueryCount, kDimension, kind);
+      const MatrixView vectors = {values, kDimension};
+      // The first query is a stored row.
+      const MatrixView queries = vectors.GetRows(kRowCount - 1, kQueryCount);
+      Tail tail(metric, kDimension);
+      for (RowId id = 0; id < kRowCount; ++id) {
+        tail.UpsertRow(id, vectors.GetRow(id), 1);
+      }
+      const TailSnapshot snapshot = tail.GetSnapshot(1);
+      ProjectAllChunks(snapshot, queries.GetRow(0));
+      const RowBatch rows = CollectRows(snapshot, kDimension);
+      std::vector<std::vector<Candidate>> expected;
+      std::vector<TopK> initial_results;
+      for (size_t i = 0; i < kQueryCount; ++i) {
+        expected.push_back(
+            SearchByBruteForce(metric, queries.GetRow(i), rows, kK));
+        // The tightest threshold that keeps the result, or none.
+        initial_results.emplace_back(
+            kK, i % 3 == 2 ? INFINITY : expected.back().back().distance);
+      }
+      RunOnEachInstructionSet([&] {
+        std::vector<TopK> results = initial_results;
+        snapshot.Scan(queries, results);
+        for (size_t i = 0; i < kQueryCount; ++i) {
+          EXPECT_EQ(std::move(results[i]).TakeSorted(), expected[i])
+              << "distribution=" << kind << " query=" << i;
+        }
+      });
+    }
+  }
+}
+
+TEST(TailTest, ConcurrentScansOfProjectedChunksSkipRemovedAndDroppedRows) {
   constexpr size_t kDimension = 64;
-  constexpr size_t kRowCount = 16'000;  // Two full chunks can have a filter.
+  constexpr size_t kRowCount = 16'000;
   const Vector values =
       GenerateLowRankRows(Distribution::kNormal, kRowCount, kDimension, 1);
   const MatrixView vectors = {values, kDimension};
@@ -170,6 +222,8 @@ TEST(TailTest, ConcurrentScansOfFilteredChunksSkipRemovedAndDroppedRows) {
   tail.DropRows(3000);
   const TailSnapshot snapshot = tail.GetSnapshot(kRowCount + 1);
   const RowBatch live_rows = CollectRows(snapshot, kDimension);
+  ThreadPool pool("training", 1);
+  snapshot.TrainProjectionIfDue(pool);
   const auto scan_repeatedly = [&] {
     for (size_t row = 0; row < kRowCount; row += 499) {
       EXPECT_EQ(

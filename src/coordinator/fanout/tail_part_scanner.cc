@@ -82,6 +82,8 @@ Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ScanPart(
   const TailSnapshot part =
       snapshot.tail.SelectRows(request.index_begin(), request.index_end());
 
+  snapshot.tail.TrainProjectionIfDue(node_.background_executor);
+
   proto::ScanTailResponse response;
   std::vector<TopK> results;
   for (const double max_key : request.max_keys()) {

@@ -40,6 +40,7 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
                                     CoordinatorMetrics& metrics) {
   return {.loop = foreground.loop,
           .executor = executor,
+          .background_executor = foreground.background_executor,
           .fanout = fanout,
           .tail_fanout = foreground.tail_fanout,
           .models = foreground.models,

@@ -15,6 +15,7 @@ namespace sivf {
 struct SearchContext {
   EventLoop& loop;
   Executor& executor;
+  Executor& background_executor;
   FanoutDriver& fanout;
   TailFanout& tail_fanout;
   ModelSource& models;

@@ -159,6 +159,7 @@ Task<absl::Status> MergeTail(
   }
   std::erase_if(plans, is_refused);
 
+  merge.snapshot.tail.TrainProjectionIfDue(context.background_executor);
   SIVF_CO_ASSIGN_OR_RETURN(
       const TailFanout::QueryCandidates tail_candidates,
       co_await context.tail_fanout.ScanBacklog(merge.snapshot, merge.options,
