@@ -107,13 +107,15 @@ class FakeCluster final : public HttpClient {
       hits.push_back(
           {{"id", std::to_string(hit.id)}, {"distance", hit.distance}});
     }
-    return json::object{
-        {"hits", hits},
-        {"partial", defect_ == Defect::kAnswersPartially},
-        {"missing_segment_ids", json::array()},
-        {"snapshot_version", std::to_string(version_)},
-        {"stats",
-         {{"nprobe", 3}, {"scanned_row_count", 9}, {"tail_row_count", 0}}}};
+    return json::object{{"hits", hits},
+                        {"partial", defect_ == Defect::kAnswersPartially},
+                        {"missing_segment_ids", json::array()},
+                        {"snapshot_version", std::to_string(version_)},
+                        {"stats",
+                         {{"nprobe", 3},
+                          {"scanned_row_count", 9},
+                          {"tail_row_count", 0},
+                          {"worker_count", 1}}}};
   }
 
   Simulator& simulator_;

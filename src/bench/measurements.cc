@@ -25,6 +25,7 @@ void Measurements::RecordSearchLatency(Duration offset, Duration latency) {
 void Measurements::RecordAnswer(const Answer& answer) {
   ++answer_count;
   probe_count_sum += answer.probe_count;
+  worker_count_sum += answer.worker_count;
   scanned_row_count_sum += answer.scanned_row_count;
   tail_row_count_sum += answer.tail_row_count;
   max_tail_row_count = std::max(max_tail_row_count, answer.tail_row_count);
@@ -49,6 +50,7 @@ void Measurements::Merge(Measurements other) {
 
   answer_count += other.answer_count;
   probe_count_sum += other.probe_count_sum;
+  worker_count_sum += other.worker_count_sum;
   scanned_row_count_sum += other.scanned_row_count_sum;
   tail_row_count_sum += other.tail_row_count_sum;
   max_tail_row_count = std::max(max_tail_row_count, other.max_tail_row_count);

@@ -45,6 +45,7 @@ struct Measurements {
   // Over the complete, timely answers.
   uint64_t answer_count = 0;
   uint64_t probe_count_sum = 0;
+  uint64_t worker_count_sum = 0;
   uint64_t scanned_row_count_sum = 0;
   uint64_t tail_row_count_sum = 0;
   uint64_t max_tail_row_count = 0;

@@ -206,7 +206,8 @@ absl::StatusOr<Answer> ParseAnswer(const v1::StreamResponse& response) {
       .snapshot_version = search.snapshot_version(),
       .probe_count = search.stats().nprobe(),
       .scanned_row_count = search.stats().scanned_row_count(),
-      .tail_row_count = search.stats().tail_row_count()};
+      .tail_row_count = search.stats().tail_row_count(),
+      .worker_count = search.stats().worker_count()};
   for (int i = 0; i < search.ids_size(); ++i) {
     answer.hits[i] = {search.ids(i), search.distances(i)};
   }
@@ -222,7 +223,8 @@ absl::StatusOr<Answer> ParseAnswer(std::string_view body) {
         .snapshot_version = ConvertToInteger(response.at("snapshot_version")),
         .probe_count = ConvertToInteger(stats.at("nprobe")),
         .scanned_row_count = ConvertToInteger(stats.at("scanned_row_count")),
-        .tail_row_count = ConvertToInteger(stats.at("tail_row_count"))};
+        .tail_row_count = ConvertToInteger(stats.at("tail_row_count")),
+        .worker_count = ConvertToInteger(stats.at("worker_count"))};
     answer.hits.reserve(kHitCount);
     for (const json::value& hit : response.at("hits").as_array()) {
       answer.hits.push_back({ConvertToInteger(hit.at("id")),

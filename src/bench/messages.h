@@ -36,6 +36,7 @@ struct Answer {
   uint64_t probe_count = 0;
   uint64_t scanned_row_count = 0;
   uint64_t tail_row_count = 0;
+  uint64_t worker_count = 0;
 };
 
 // Builds the requests for one collection.

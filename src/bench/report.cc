@@ -33,6 +33,7 @@ struct TrialSummary {
     write_p99_ms = measured.write_latencies.GetQuantileMs(0.99);
     send_delay_p99_ms = measured.send_delays.GetQuantileMs(0.99);
     probe_count = get_mean(measured.probe_count_sum);
+    worker_count = get_mean(measured.worker_count_sum);
     scanned_row_count = get_mean(measured.scanned_row_count_sum);
     tail_row_count = get_mean(measured.tail_row_count_sum);
     server_cpu_us = get_mean(trial.server_usage.cpu_time / 1us);
@@ -48,6 +49,7 @@ struct TrialSummary {
   double send_delay_p99_ms;
   // Means per answer.
   double probe_count;
+  double worker_count;
   double scanned_row_count;
   double tail_row_count;
   double server_cpu_us;
@@ -173,6 +175,7 @@ json::object EncodeTrial(const TrialResult& trial) {
       {"write_p50_ms", EncodeNumber(summary.write_p50_ms)},
       {"write_p99_ms", EncodeNumber(summary.write_p99_ms)},
       {"nprobe", EncodeNumber(summary.probe_count)},
+      {"worker_count", EncodeNumber(summary.worker_count)},
       {"scanned_row_count", EncodeNumber(summary.scanned_row_count)},
       {"tail_row_count", EncodeNumber(summary.tail_row_count)},
       {"max_tail_row_count", measured.max_tail_row_count},

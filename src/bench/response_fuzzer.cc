@@ -58,7 +58,8 @@ std::vector<std::string> GenerateFuzzSeeds() {
   const std::string answer =
       R"({"hits":[{"id":"7","distance":5e-1}],"partial":false,)"
       R"("missing_segment_ids":["3"],"snapshot_version":"9",)"
-      R"("stats":{"nprobe":4,"scanned_row_count":8,"tail_row_count":0}})";
+      R"("stats":{"nprobe":4,"scanned_row_count":8,"tail_row_count":0,)"
+      R"("worker_count":1}})";
   return {answer, R"({"rows":[{"id":7}],"session_id":"1-2","row_count":1.0})",
           R"({"error":{"code":"UNAVAILABLE","message":"50%25"}})",
           FrameGrpcMessage(response) + FrameGrpcMessage(response)};

@@ -1,9 +1,11 @@
 #include "controller/background_work.h"
 
 #include <algorithm>
+#include <type_traits>
 #include <utility>
 
 #include "base/logging.h"
+#include "controller/pacing.h"
 #include "controller/policy/shard_policy.h"
 #include "controller/policy/training_policy.h"
 #include "controller/procedures/flush.h"
@@ -36,6 +38,15 @@ constexpr Duration kReplicaReplacementTimeout = 30s;
 
 const TailSnapshot& GetTail(const Term& term) {
   return term.GetCollection()->GetLatestSnapshot().tail;
+}
+
+// Yields `plan()`, which must read only its caller's local variables.
+template <typename Plan>
+Task<std::invoke_result_t<Plan>> RunPolicy(Term& term, Plan plan) {
+  if (term.GetManifest()->segments_size() <= kMaxInlinePlanningSegmentCount) {
+    co_return plan();
+  }
+  co_return co_await RunOn(term.GetLoop(), term.GetContext().executor, plan);
 }
 
 // A drain fences the log with a ReportRestart, so the view then shows it.
@@ -138,7 +149,8 @@ Task<absl::Status> SegmentMerger::operator()(Term& term) {
     co_return status;
   }
   if (manifest == idle_manifest_) co_return absl::OkStatus();
-  std::vector<Segments> merges = PlanMerges(*manifest);
+  std::vector<Segments> merges =
+      co_await RunPolicy(term, [&] { return PlanMerges(*manifest); });
   if (merges.empty()) {
     idle_manifest_ = manifest;
     co_return absl::OkStatus();
@@ -162,12 +174,15 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
     return FindSegment(*manifest, entry.first) == nullptr;
   });
   std::vector<SegmentMove> moves =
-      PlanRepairs(*manifest, workers, failure_times_);
+      co_await RunPolicy(term, [&, failure_times = failure_times_] {
+        return PlanRepairs(*manifest, workers, failure_times);
+      });
   const bool is_repair = !moves.empty();
   const MonotonicTime now = term.GetLoop().GetTime();
   if (moves.empty() && now >= next_rebalancing_time_ &&
       FindNextJob(*manifest) == nullptr) {
-    moves = PlanRebalancing(*manifest, workers);
+    moves = co_await RunPolicy(
+        term, [&] { return PlanRebalancing(*manifest, workers); });
     if (moves.empty()) next_rebalancing_time_ = now + kRebalancingInterval;
   }
   if (moves.empty()) co_return absl::OkStatus();

@@ -7,6 +7,7 @@
 #include "controller/background_work.h"
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
+#include "controller/pacing.h"
 #include "controller/procedures/extra_copies.h"
 #include "controller/procedures/record_move.h"
 #include "controller/recall_collector.h"
@@ -51,6 +52,20 @@ Task<absl::Status> RunActivity(Term& term, std::string_view name,
   co_return status;
 }
 
+// For an activity whose policy reads every segment.
+Task<absl::Status> RunPlanner(Activity& activity, Term& term) {
+  const Duration interval =
+      GetPlanningInterval(term.GetManifest()->segments_size());
+  if (interval > Duration::zero()) {
+    // The jitter keeps the policies from running in one iteration of the loop.
+    EventLoop& loop = term.GetLoop();
+    co_await SleepFor(loop, interval + Duration(loop.GenerateRandomBits() %
+                                                interval.count()));
+    if (!term.IsActive()) co_return absl::OkStatus();
+  }
+  co_return co_await activity(term);
+}
+
 // The activities exclude each other only through the locks of transactions, so
 // a long merge or job delays no flush.
 Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
@@ -58,18 +73,21 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
   const auto add_activity = [&](std::string_view name, Activity activity) {
     activities.push_back(RunActivity(*term, name, std::move(activity)));
   };
-  add_activity("job or calibration", JobExecutor());
+  const auto add_planner = [&](std::string_view name, Activity activity) {
+    add_activity(name, std::bind_front(RunPlanner, std::move(activity)));
+  };
+  add_planner("job or calibration", JobExecutor());
   add_activity("progress report", PublishJobProgress);
   add_activity("job expiry", JobExpirer());
   add_activity("transaction abort", AbortOrphanedTransactions);
   add_activity("address refresh", &Term::RefreshAddresses);
   add_activity("log repair", RepairLog);
-  add_activity("segment repair", SegmentMover());
+  add_planner("segment repair", SegmentMover());
   add_activity("extra copies", ExtraCopyBalancer());
-  add_activity("training", TrainingScheduler());
+  add_planner("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
-  add_activity("merge", SegmentMerger());
-  add_activity("fold", ChangeFolder());
+  add_planner("merge", SegmentMerger());
+  add_planner("fold", ChangeFolder());
   add_activity("import record", SpillNextImportRecord);
   add_activity("import record repair", MoveRecordFiles);
   add_activity("audited levels",

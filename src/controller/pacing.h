@@ -45,4 +45,16 @@ class TaskPacer {
   MonotonicTime next_start_time_ = MonotonicTime::min();
 };
 
+// A policy reads every segment. Up to this many, it runs on the event loop at
+// each change of the manifest. See journal/incremental-manifest.md.
+inline constexpr int kMaxInlinePlanningSegmentCount = 1024;
+
+// Returns the minimum time between two runs of a policy, which keeps its share
+// of a core constant as the manifest grows.
+inline Duration GetPlanningInterval(int segment_count) {
+  constexpr Duration kIntervalPerSegment = 25us;
+  return kIntervalPerSegment *
+         std::max(0, segment_count - kMaxInlinePlanningSegmentCount);
+}
+
 }  // namespace sivf

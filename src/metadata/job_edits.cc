@@ -51,6 +51,17 @@ absl::Status CheckPartCount(const ImportPartTable& parts,
       part_count, name, expected_count));
 }
 
+absl::Status PutPart(const proto::ImportPartInfo& part,
+                     ImportPartTable& parts) {
+  if (part.part_index() >= kMaxImportPartCount) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("the part index is %d, expected less than %d",
+                        part.part_index(), kMaxImportPartCount));
+  }
+  parts.PutMessage(part);
+  return absl::OkStatus();
+}
+
 absl::Status StartDownloading(const proto::BackupOptions& options,
                               const proto::Manifest& manifest,
                               proto::Job& job) {
@@ -142,15 +153,13 @@ absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
   SIVF_ASSIGN_OR_RETURN(const proto::Job* const job,
                         EditJob(command.job_id(), index, contents.header));
   SIVF_RETURN_IF_ERROR(CheckUploading(*job));
-  const uint32_t part_index = command.part().part_index();
-  if (part_index >= kMaxImportPartCount) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("the part index is %d, expected less than %d",
-                        part_index, kMaxImportPartCount));
-  }
   ImportPartTables& tables = contents.import_parts[command.job_id()];
-  (command.has_centroids() ? tables.centroid_parts : tables.parts)
-      .PutMessage(command.part());
+  ImportPartTable& parts =
+      command.has_centroids() ? tables.centroid_parts : tables.parts;
+  SIVF_RETURN_IF_ERROR(PutPart(command.part(), parts));
+  for (const proto::ImportPartInfo& part : command.further_parts()) {
+    SIVF_RETURN_IF_ERROR(PutPart(part, parts));
+  }
   return absl::OkStatus();
 }
 

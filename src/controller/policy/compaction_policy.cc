@@ -320,7 +320,7 @@ Segments SelectFoldInputs(const proto::Manifest& manifest,
       std::clamp<uint64_t>(kMaxDeletedFraction * CountUnmarkedRows(manifest),
                            kMinFoldChangeCount, kMaxFoldChangeCount),
       (GetMaxChangeCount(manifest) / 4) + 1);
-  Segments segments;
+  SegmentPointers segments;
   bool is_due = false;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
     const uint64_t change_count = count_changes(segment.base_index());
@@ -329,11 +329,14 @@ Segments SelectFoldInputs(const proto::Manifest& manifest,
     if (change_count >= threshold / kFoldJoinDivisor &&
         !IsSegmentLocked(manifest, segment.segment_id()) &&
         std::ranges::all_of(segment.node_ids(), is_live)) {
-      segments.push_back(segment);
+      segments.push_back(&segment);
       is_due |= change_count >= threshold;
     }
   }
-  return is_due ? segments : Segments();
+  if (!is_due) return {};
+  Segments inputs;
+  for (const proto::SegmentInfo* segment : segments) inputs.push_back(*segment);
+  return inputs;
 }
 
 }  // namespace sivf

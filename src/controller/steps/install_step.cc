@@ -38,6 +38,63 @@ bool RemoveHolder(const NodeId& node_id, const std::vector<SegmentCopy>& copies,
   return true;
 }
 
+// Copies a model along a binomial tree: each node that has received it supplies
+// one more node at a time. So the time is logarithmic in the node count, and a
+// slow node delays only the node that it supplies.
+class ModelDistribution {
+ public:
+  ModelDistribution(const Scope& scope, const proto::ModelInfo& model,
+                    const NodeIds& node_ids)
+      : scope_(scope),
+        model_(model),
+        node_ids_(node_ids),
+        results_(node_ids.size()) {}
+
+  // Yields the result of each node.
+  Task<std::vector<absl::Status>> InstallOnAllNodes() {
+    (co_await SupplyNodes(NodeIds(kRootCount))).IgnoreError();
+    co_return std::move(results_);
+  }
+
+ private:
+  // These nodes ask random members, until they reach one that has the model.
+  static constexpr size_t kRootCount = 6;
+
+  // Runs one sequence of copies per element of `source_ids`. Always yields OK.
+  Task<absl::Status> SupplyNodes(NodeIds source_ids) {
+    std::vector<Task<absl::Status>> tasks;
+    for (NodeId& source_id : source_ids) {
+      tasks.push_back(SupplyNextNode(std::move(source_id)));
+    }
+    co_await WaitForAll(scope_.term.GetLoop(), std::move(tasks));
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> SupplyNextNode(NodeId source_id) {
+    while (next_index_ < node_ids_.size()) {
+      const size_t index = next_index_++;
+      const NodeId& node_id = node_ids_[index];
+      proto::InstallFilesRequest request;
+      *request.add_models() = model_;
+      request.set_model_source_node_id(source_id);
+      results_[index] =
+          (co_await InstallOnNode(scope_, node_id, std::move(request)))
+              .status();
+      if (!results_[index].ok()) continue;
+      NodeIds source_ids = {node_id};
+      if (!source_id.empty()) source_ids.push_back(source_id);
+      co_return co_await SupplyNodes(std::move(source_ids));
+    }
+    co_return absl::OkStatus();
+  }
+
+  const Scope& scope_;
+  const proto::ModelInfo& model_;
+  const NodeIds& node_ids_;
+  std::vector<absl::Status> results_;
+  size_t next_index_ = 0;
+};
+
 }  // namespace
 
 Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
@@ -86,27 +143,22 @@ Task<absl::StatusOr<Segments>> InstallSegments(const Scope& scope,
 
 Task<absl::Status> InstallModel(const Scope& scope,
                                 const proto::ModelInfo& model) {
-  proto::InstallFilesRequest request;
-  *request.add_models() = model;
-  std::vector<InstallTask> tasks;
   const NodeTracker& nodes = scope.term.GetNodes();
   NodeIds node_ids = nodes.GetLiveNodes();
   // A removed node may be refused the log, and would then never respond.
   std::erase_if(node_ids,
                 [&](const NodeId& id) { return nodes.IsRemoved(id); });
-  for (const NodeId& node_id : node_ids) {
-    tasks.push_back(InstallOnNode(scope, node_id, request));
-  }
-  const auto results =
-      co_await WaitForAll(scope.term.GetLoop(), std::move(tasks));
+  ModelDistribution distribution(scope, model, node_ids);
+  const std::vector<absl::Status> results =
+      co_await distribution.InstallOnAllNodes();
   size_t copy_count = 0;
   size_t full_disk_count = 0;
   absl::Status error;
   const NodeIds draining_ids = scope.term.GetNodes().GetDrainingNodes();
   for (size_t i = 0; i < results.size(); ++i) {
     copy_count += results[i].ok() && !ContainsNode(draining_ids, node_ids[i]);
-    full_disk_count += absl::IsResourceExhausted(results[i].status());
-    error.Update(results[i].status());
+    full_disk_count += absl::IsResourceExhausted(results[i]);
+    error.Update(results[i]);
   }
   const size_t replication_factor =
       scope.term.GetManifest()->settings().replication_factor();

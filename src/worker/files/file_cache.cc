@@ -167,10 +167,17 @@ std::set<FileKey> FileCache::GetKeys() const {
 }
 
 Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> FileCache::LoadModel(
-    const proto::ModelInfo& info, Throttle& throttle) {
-  return LoadFile<RoutingModel>(
-      models_, info.file(), transfer_.GetMemberIds(), throttle,
-      [&info](const File& file) { return ParseModel(file, info); });
+    const proto::ModelInfo& info, Throttle& throttle, NodeId source_id) {
+  const auto load_from = [&](std::vector<NodeId> holder_ids) {
+    return LoadFile<RoutingModel>(
+        models_, info.file(), std::move(holder_ids), throttle,
+        [&info](const File& file) { return ParseModel(file, info); });
+  };
+  if (!source_id.empty()) {
+    const LoadResult<RoutingModel> model = co_await load_from({source_id});
+    if (!absl::IsUnavailable(model.status())) co_return model;
+  }
+  co_return co_await load_from(transfer_.GetMemberIds());
 }
 
 Task<absl::Status> FileCache::LoadModelWithoutStoring(

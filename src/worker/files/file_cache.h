@@ -43,8 +43,9 @@ class FileCache {
 
   std::set<FileKey> GetKeys() const;
 
+  // Asks `source_id` first, unless it is empty, and then all members.
   Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> LoadModel(
-      const proto::ModelInfo& info, Throttle& throttle);
+      const proto::ModelInfo& info, Throttle& throttle, NodeId source_id = "");
 
   // For a disk that refuses writes: fetches the model into memory alone. It is
   // not intact until LoadModel has stored it.

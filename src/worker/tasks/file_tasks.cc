@@ -71,7 +71,9 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
   co_await context.cache.CheckFiles(std::move(keys));
   for (const proto::ModelInfo& model : request.models()) {
     SIVF_CO_RETURN_IF_ERROR(
-        (co_await context.cache.LoadModel(model, throttle)).status());
+        (co_await context.cache.LoadModel(model, throttle,
+                                          request.model_source_node_id()))
+            .status());
   }
   const auto manifest = context.GetLatestManifest();
   SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
