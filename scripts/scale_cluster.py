@@ -1,0 +1,189 @@
+"""The processes of a large cluster, derived from a list of hosts. See scale_benchmark.py."""
+
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass
+from pathlib import Path
+
+# A control host runs an etcd member, and a node with the log and controller roles.
+NODE_ROLES = {"control": "log,controller", "coordinator": "coordinator", "worker": "worker"}
+PORT_COUNTS = {"etcd": 3, "control": 2, "coordinator": 2, "worker": 2, "load": 0}
+CONTROL_HOST_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Process:
+    role: str
+    index: int  # Among the processes of its role.
+    host: str
+    port: int  # The first of PORT_COUNTS[role].
+    zone: str
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}{self.index}"
+
+    @property
+    def url(self) -> str:
+        return f"http://{self.host}:{self.port}"
+
+
+def plan_processes(host_lines: list[str], first_port: int) -> list[Process]:
+    """Each line is `HOST ROLE [COUNT]`, and is one zone."""
+    processes: list[Process] = []
+    next_ports: dict[str, int] = {}
+    for line_number, line in enumerate(host_lines, 1):
+        fields = line.partition("#")[0].split()
+        if not fields:
+            continue
+        host, role, count, *surplus = [*fields, "1", "1"][: max(3, len(fields))]
+        if role not in [*NODE_ROLES, "load"] or not count.isdecimal() or surplus:
+            raise SystemExit(
+                f"line {line_number} of the hosts is {line!r}, expected HOST ROLE [COUNT] with "
+                "the role control, coordinator, worker or load"
+            )
+        for process_role in (["etcd", role] if role == "control" else [role]) * int(count):
+            port = next_ports.get(host, first_port)
+            next_ports[host] = port + PORT_COUNTS[process_role]
+            index = sum(process.role == process_role for process in processes)
+            processes.append(Process(process_role, index, host, port, f"zone{line_number}"))
+    roles = [process.role for process in processes]
+    if roles.count("control") != CONTROL_HOST_COUNT or not {"coordinator", "worker"} <= set(roles):
+        raise SystemExit(
+            f"the hosts have {roles.count('control')} control nodes, {roles.count('coordinator')} "
+            f"coordinators and {roles.count('worker')} workers, expected {CONTROL_HOST_COUNT}, "
+            "at least 1 and at least 1"
+        )
+    return processes
+
+
+def fetch_text(url: str) -> str | None:
+    """Returns None for any failure. Ignores the environment's proxies."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(url, timeout=5) as response:
+            return str(response.read().decode())
+    except OSError:
+        return None
+
+
+@dataclass
+class Cluster:
+    processes: list[Process]
+    host: str  # The methods start and signal only the processes of this host.
+    binary: Path
+    data_directory: Path
+    output_directory: Path
+
+    def select_processes(self, *roles: str) -> list[Process]:
+        return [process for process in self.processes if process.role in roles]
+
+    def select_local_processes(self, *roles: str) -> list[Process]:
+        return [process for process in self.select_processes(*roles) if process.host == self.host]
+
+    def build_server_arguments(self, process: Process, worker_memory_mib: int) -> list[str]:
+        members = self.select_processes("etcd")
+        listen_host = "127.0.0.1" if process.host == "127.0.0.1" else "0.0.0.0"
+        common = ["--insecure", f"--data-dir={self.data_directory / process.name}"]
+        if process.role == "etcd":
+            addresses = ",".join(f"{peer.name}={peer.host}:{peer.port}" for peer in members)
+            options = [f"--name={process.name}", f"--members={addresses}"]
+            return ["etcd", *common, *options, f"--listen-host={listen_host}"]
+        # Rotates the members, so that the nodes do not all prefer the first.
+        shift = process.index % len(members)
+        options = [
+            f"--node-id={process.name}",
+            f"--roles={NODE_ROLES[process.role]}",
+            f"--zone={process.zone}",
+            f"--etcd-endpoints={','.join(peer.url for peer in members[shift:] + members[:shift])}",
+            "--local-etcd-endpoint=none",
+            f"--http-address={listen_host}:{process.port}",
+            f"--rpc-address={listen_host}:{process.port + 1}",
+            f"--advertised-host={process.host}",
+        ]
+        core_share = len(os.sched_getaffinity(0)) // len(self.select_local_processes(*NODE_ROLES))
+        options.append(f"--threads={max(1, core_share)}")
+        if process.role == "worker":
+            options.append(f"--memory-budget-mib={worker_memory_mib}")
+        return ["serve", *common, *options]
+
+    def get_pid_path(self, process: Process) -> Path:
+        return self.data_directory / f"{process.name}.pid"
+
+    def find_pid(self, process: Process) -> int | None:
+        """Returns None unless the recorded PID still belongs to the process."""
+        try:
+            pid = int(self.get_pid_path(process).read_text())
+            arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+        except OSError:
+            return None
+        return pid if f"--data-dir={self.data_directory / process.name}" in arguments else None
+
+    def start_servers(self, worker_memory_mib: int) -> None:
+        """Starts those that are not running."""
+        self.data_directory.mkdir(parents=True, exist_ok=True)
+        for process in self.select_local_processes("etcd", *NODE_ROLES):
+            if self.find_pid(process) is not None:
+                continue
+            with (self.output_directory / f"{process.name}.log").open("a") as log_file:
+                child = subprocess.Popen(
+                    [self.binary, *self.build_server_arguments(process, worker_memory_mib)],
+                    stdin=subprocess.DEVNULL,
+                    stdout=log_file,
+                    stderr=log_file,
+                    process_group=0,
+                )
+            self.get_pid_path(process).write_text(str(child.pid))
+
+    def wait_until_ready(self, timeout_s: float) -> None:
+        deadline = time.monotonic() + timeout_s
+        for process in self.select_local_processes(*NODE_ROLES):
+            while fetch_text(f"{process.url}/readyz") is None:
+                if time.monotonic() > deadline:
+                    raise SystemExit(
+                        f"{process.name} is not ready after {timeout_s} s; see "
+                        f"{self.output_directory / process.name}.log"
+                    )
+                time.sleep(0.2)
+
+    def send_signal(self, process: Process, signal_number: signal.Signals) -> None:
+        pid = self.find_pid(process)
+        if pid is not None:
+            os.killpg(pid, signal_number)
+
+    def stop_servers(self) -> None:
+        nodes = self.select_local_processes(*NODE_ROLES)
+        members = self.select_local_processes("etcd")
+        for process in nodes:
+            self.send_signal(process, signal.SIGKILL)
+        # `sivf etcd` stops its child process.
+        for process in members:
+            self.send_signal(process, signal.SIGTERM)
+        while any(self.find_pid(process) is not None for process in nodes + members):
+            time.sleep(0.1)
+
+    def measure_counters(self, process: Process) -> dict[str, float]:
+        """Returns the CPU time of the process and its children, and its cumulative metrics."""
+        pid = self.find_pid(process)
+        if pid is None:
+            return {}
+        child_pids = [
+            child_pid
+            for path in Path(f"/proc/{pid}/task").glob("*/children")
+            for child_pid in path.read_text().split()
+        ]
+        counters = {"cpu_seconds": sum(map(read_cpu_seconds, [str(pid), *child_pids]))}
+        metrics = None if process.role == "etcd" else fetch_text(f"{process.url}/metrics")
+        for line in (metrics or "").splitlines():
+            name, _, value = line.rpartition(" ")
+            if name[:1] != "#" and name.partition("{")[0].endswith(("_total", "_sum", "_count")):
+                counters[name] = float(value)
+        return counters
+
+
+def read_cpu_seconds(pid: str) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
