@@ -17,6 +17,11 @@ constexpr double kMinMissTolerance = 1.6;
 constexpr EffortLevel kMaxToleranceLevel = 4;
 constexpr EffortLevel kMinToleranceLevel = 14;
 
+// The margins of the levels 0 and kAllListsLevel. They reach their defaults at
+// kMaxEstimatedLevel. See journal/scan-margins.md.
+constexpr ScanMargins kMinMargins = {1, 1, 1};
+constexpr ScanMargins kMaxMargins = {1.5, 1.5, 1.5};
+
 // Calibration has no sample of these searches, or only an artificial one, so
 // they get further levels until their class is audited.
 constexpr EffortLevel kAbsentRowHeadroom = 3;
@@ -68,6 +73,24 @@ float GetFraction(EffortLevel level, EffortLevel low, EffortLevel high) {
          static_cast<float>(high - low);
 }
 
+ScanMargins InterpolateMargins(const ScanMargins& low, const ScanMargins& high,
+                               float fraction) {
+  const auto interpolate = [&](float ScanMargins::* margin) {
+    return low.*margin + (fraction * (high.*margin - low.*margin));
+  };
+  return {interpolate(&ScanMargins::list), interpolate(&ScanMargins::row),
+          interpolate(&ScanMargins::refinement)};
+}
+
+ScanMargins GetLevelMargins(EffortLevel level) {
+  if (level < kMaxEstimatedLevel) {
+    return InterpolateMargins(kMinMargins, {},
+                              GetFraction(level, 0, kMaxEstimatedLevel));
+  }
+  return InterpolateMargins(
+      {}, kMaxMargins, GetFraction(level, kMaxEstimatedLevel, kAllListsLevel));
+}
+
 }  // namespace
 
 Effort GetEffort(EffortLevel level) {
@@ -81,7 +104,14 @@ Effort GetEffort(EffortLevel level) {
           .min_list_exponent =
               GetFraction(level, kMaxEstimatedLevel, kAllListsLevel),
           .central_list_exponent = GetFraction(level, 0, kAllListsLevel),
+          .margins = GetLevelMargins(level),
           .is_exact = level >= kExactLevel};
+}
+
+ScanMargins SelectWiderMargins(const ScanMargins& left,
+                               const ScanMargins& right) {
+  return {std::max(left.list, right.list), std::max(left.row, right.row),
+          std::max(left.refinement, right.refinement)};
 }
 
 size_t FindBucket(double k) {

@@ -10,6 +10,8 @@
 #include <optional>
 #include <span>
 
+#include "codec/scan_margins.h"
+
 namespace sivf {
 
 using EffortLevel = uint32_t;
@@ -36,10 +38,19 @@ struct Effort {
   // The network was not fitted on central queries. They scan the nearest lists
   // instead: the list count to this power.
   float central_list_exponent = 0;
+  // The widths of the bounds; see ProbeGoal::GetMargins.
+  ScanMargins margins;
   bool is_exact = false;
 };
 
 Effort GetEffort(EffortLevel level);
+
+// Returns the greater of each pair of margins.
+ScanMargins SelectWiderMargins(const ScanMargins& left,
+                               const ScanMargins& right);
+
+// Those of the search of all lists with which the levels are compared.
+inline constexpr ScanMargins kReferenceMargins = {2, 2, 2};
 
 // The greatest k of each bucket.
 inline constexpr std::array<uint32_t, 10> kBucketKs = {

@@ -468,6 +468,16 @@ class ProbeRule {
 
 }  // namespace
 
+ScanMargins ProbeGoal::GetMargins(QueryType type) const {
+  const SearchClass search_class = GetClass(type);
+  const ScanMargins margins = GetEffort(levels.GetLevel(search_class)).margins;
+  // Filters of one class differ too much for the mean of their audits.
+  const bool may_be_narrow =
+      allows_narrow_margins && !has_filter && type != QueryType::kCentral &&
+      (levels.trial_level.has_value() || levels.IsAudited(search_class));
+  return may_be_narrow ? margins : SelectWiderMargins(margins, {});
+}
+
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
   is_scanned.resize(std::max<size_t>(is_scanned.size(), ranks.back() + 1));
   for (const uint32_t rank : ranks) is_scanned[rank] = true;

@@ -32,10 +32,16 @@ struct ProbeGoal {
     return {FindBucket(k), has_filter, type};
   }
 
+  // Returns the margins of the level of `type`. They are narrower than their
+  // defaults only in a trial, or once audits of the class have confirmed them.
+  ScanMargins GetMargins(QueryType type) const;
+
   uint32_t k = 1;
   bool has_filter = false;
   // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
+  // Whether the calibration has tried margins below their defaults.
+  bool allows_narrow_margins = false;
   double permitted_miss = 0;  // 1 - target recall.
   EffortLevels levels;
   size_t typical_probe_count = 0;  // 0 if it is unknown.

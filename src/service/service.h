@@ -61,6 +61,9 @@ struct SearchOptions {
   bool is_calibration = false;
   // Runs on the low-priority threads of all nodes, and is no lasting load.
   bool is_background = false;
+  // For measurements of recall: `probe_count` lists only yield a threshold,
+  // under which all lists are then scanned with kReferenceMargins.
+  bool is_reference = false;
   // For measurements of recall: the most rows that any query holds out, and a
   // replacement for the snapshot's effort levels.
   uint32_t max_held_out_count = 0;

@@ -22,8 +22,9 @@ namespace {
 constexpr size_t kQueryBatchSize = 16;
 constexpr size_t kWorkersPerConcurrentBatch = 4;
 // A batch may involve every worker, so without a limit the responses that one
-// node awaits would grow with the square of the worker count.
-constexpr size_t kMaxConcurrentBatchCount = 16;
+// node awaits would grow with the square of the worker count. With 16
+// batches, they delayed the renewals of the controller's lease on 400 workers.
+constexpr size_t kMaxConcurrentBatchCount = 4;
 
 // A batch on so few rows mostly waits for round trips. See
 // journal/job-stalls.md.

@@ -257,6 +257,10 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
       scan.add_list_counts(list_count - begin);
     }
     scan.add_max_keys(queries_[index].max_key);
+    const ScanMargins& margins = queries_[index].plan->GetMargins();
+    scan.add_list_margins(margins.list);
+    scan.add_row_margins(margins.row);
+    scan.add_refinement_margins(margins.refinement);
     indexes.push_back(index);
   }
   list_ids.resize(list_count);

@@ -10,6 +10,8 @@ namespace {
 // full sample without a miss clears it.
 constexpr double kLatestMissWeight = 1.0 / kReservoirCapacity;
 
+constexpr double kLatestWorkWeight = 0.125;
+
 // Of the audits of a turn's classes that are not suspect.
 constexpr Duration kMaxTurnDuration = 1s;
 
@@ -17,6 +19,14 @@ constexpr Duration kMaxTurnDuration = 1s;
 constexpr Duration kMaxCreditDuration = 2s;
 
 constexpr double kMaxSuspectShare = 0.8;
+
+// An exact search costs about ten audits.
+constexpr size_t kAuditsPerVerification = 16;
+constexpr size_t kVerifiedAuditCountAfterLoss = 64;
+
+// A few searches must still pay for enough audits to reveal a change of their
+// queries within a minute.
+constexpr double kMinBusyThreadCount = 0.5;
 
 void AdvanceStartTime(MonotonicTime& start_time, Duration duration,
                       MonotonicTime now) {
@@ -45,6 +55,33 @@ void AuditSchedule::RecordTurn(size_t audit_count, Duration duration) {
   turn_query_count_ = duration > kMaxTurnDuration
                           ? 1 + (audit_count * kMaxTurnDuration / duration)
                           : std::max(turn_query_count_, 2 * audit_count);
+}
+
+bool AuditSchedule::NeedsVerification(uint32_t class_index) const {
+  const References& references = references_[class_index];
+  return references.audit_count < references.verified_audit_end ||
+         references.audit_count % kAuditsPerVerification == 0;
+}
+
+void AuditSchedule::RecordReference(uint32_t class_index, bool has_found_loss) {
+  References& references = references_[class_index];
+  ++references.audit_count;
+  if (has_found_loss) {
+    references.verified_audit_end =
+        references.audit_count + kVerifiedAuditCountAfterLoss;
+  }
+}
+
+void AuditSchedule::RecordSearchWork(Duration work) {
+  const double seconds = std::chrono::duration<double>(work).count();
+  mean_search_seconds_ += kLatestWorkWeight * (seconds - mean_search_seconds_);
+}
+
+double AuditSchedule::ComputeIdleCostFactor(double queries_per_second,
+                                            double thread_count) const {
+  const double busy_thread_count = queries_per_second * mean_search_seconds_;
+  return std::max(
+      1.0, thread_count / std::max(busy_thread_count, kMinBusyThreadCount));
 }
 
 MonotonicTime AuditBudget::GetStartTime(bool is_suspect) const {

@@ -30,7 +30,28 @@ class AuditSchedule {
   // The audits of a turn's classes that were not suspect took `duration`.
   void RecordTurn(size_t audit_count, Duration duration);
 
+  // Returns whether an exact search must verify the reference of the class's
+  // next audit. That holds for a sample, and for many audits after a loss.
+  bool NeedsVerification(uint32_t class_index) const;
+  void RecordReference(uint32_t class_index, bool has_found_loss);
+
+  // An audit has repeated a user's search, at a CPU time of `work`.
+  void RecordSearchWork(Duration work);
+
+  // Returns the factor by which audits are charged more, so that their budget
+  // is a share of the CPU time of `queries_per_second` searches instead of that
+  // of `thread_count` threads.
+  double ComputeIdleCostFactor(double queries_per_second,
+                               double thread_count) const;
+
  private:
+  struct References {
+    size_t audit_count = 0;
+    size_t verified_audit_end = 0;  // All audits below it are verified.
+  };
+
+  double mean_search_seconds_ = 0;
+  std::array<References, SearchClass::kCount> references_{};
   std::array<double, SearchClass::kCount> mean_relative_misses_{};
   size_t turn_query_count_ =
       2 * kReservoirCapacity;  // Without suspect classes.

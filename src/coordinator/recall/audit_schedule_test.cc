@@ -9,6 +9,31 @@ namespace {
 
 constexpr Duration kAuditDuration = 100ms;
 
+TEST(AuditScheduleTest, VerifiesASampleOfReferencesOrAllAfterALoss) {
+  AuditSchedule schedule;
+  const auto count_verifications = [&](int audit_count) {
+    int count = 0;
+    for (int i = 0; i < audit_count; ++i) {
+      count += schedule.NeedsVerification(0) ? 1 : 0;
+      schedule.RecordReference(0, /*has_found_loss=*/false);
+    }
+    return count;
+  };
+  EXPECT_EQ(count_verifications(64), 4);
+  schedule.RecordReference(0, /*has_found_loss=*/true);
+  EXPECT_EQ(count_verifications(64), 64);
+  EXPECT_EQ(count_verifications(64), 4);
+}
+
+TEST(AuditScheduleTest, BudgetFollowsTheCpuTimeOfTheSearches) {
+  constexpr double kThreadCount = 16;
+  AuditSchedule schedule;
+  for (int i = 0; i < 100; ++i) schedule.RecordSearchWork(2ms);
+  EXPECT_EQ(schedule.ComputeIdleCostFactor(10'000, kThreadCount), 1);
+  EXPECT_NEAR(schedule.ComputeIdleCostFactor(1000, kThreadCount), 8, 0.01);
+  EXPECT_EQ(schedule.ComputeIdleCostFactor(10, kThreadCount), 32);
+}
+
 TEST(AuditScheduleTest, ClassIsSuspectWhileItsRecentAuditsMissTooMuch) {
   AuditSchedule schedule;
   for (int i = 0; i < 100; ++i) schedule.RecordMiss(0, 0.8);

@@ -16,6 +16,12 @@ namespace {
 // Of the permitted miss.
 constexpr double kNegligibleMissShare = 0.25;
 
+// A greater miss of the wide reference would distort the levels.
+constexpr double kMaxReferenceMiss = 0.002;
+
+// One in this many queries of a calibration is verified by an exact search.
+constexpr size_t kQueriesPerVerification = 8;
+
 // A top k of this many times the duplicates is nearly the same without them.
 constexpr size_t kMaxHitsPerDuplicate = 16;
 
@@ -51,7 +57,9 @@ class BatchMeasurement {
         co_await searcher_.FindNeighbors(
             inputs_,
             MakeOptions(batch_.max_k + (ids.empty() ? 0 : kDuplicateSearchK)),
-            /*probe_count=*/1));
+            {.probe_count = batch_.typical_probe_count,
+             .verified_query_count =
+                 1 + ((inputs_.size() - 1) / kQueriesPerVerification)}));
     for (size_t i = 0; i < ids.size(); ++i) {
       HoldOutDuplicates(GetMetric(manifest.settings()), ids[i], neighbors_[i],
                         inputs_[i]);
@@ -127,13 +135,18 @@ class BatchMeasurement {
 
 TrialSearcher::Results<SearchResult> TrialSearcher::Search(
     std::vector<QueryInput> inputs, SearchOptions options) {
-  for (const QueryInput& input : inputs) {
-    options.max_held_out_count =
-        std::max<size_t>(options.max_held_out_count, input.held_out_ids.size());
+  co_return co_await SearchInputs(GetInputPointers(inputs), std::move(options));
+}
+
+TrialSearcher::Results<SearchResult> TrialSearcher::SearchInputs(
+    std::vector<QueryInput*> inputs, SearchOptions options) {
+  for (const QueryInput* input : inputs) {
+    options.max_held_out_count = std::max<size_t>(options.max_held_out_count,
+                                                  input->held_out_ids.size());
   }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<QueryOutcome> outcomes,
-      co_await SearchSnapshot(context_, scope_, std::move(inputs), options));
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<QueryOutcome> outcomes,
+                           co_await SearchSnapshotInPlace(
+                               context_, scope_, std::move(inputs), options));
   std::vector<SearchResult> results;
   for (QueryOutcome& outcome : outcomes) {
     SIVF_CO_RETURN_IF_ERROR(outcome.status());
@@ -147,18 +160,50 @@ TrialSearcher::Results<SearchResult> TrialSearcher::Search(
 
 TrialSearcher::Results<std::vector<Hit>> TrialSearcher::FindNeighbors(
     std::vector<QueryInput> inputs, SearchOptions options,
-    uint32_t probe_count) {
-  std::vector<std::vector<Hit>> neighbors(inputs.size());
-  for (const SearchOptions& reference : MakeReferenceSearches(
-           std::move(options), probe_count, *scope_.layout,
-           scope_.snapshot.manifest->settings().dimension())) {
-    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
-                             co_await Search(inputs, reference));
-    for (size_t i = 0; i < results.size(); ++i) {
-      neighbors[i] = MergeHits(neighbors[i], results[i].hits);
-    }
+    ReferenceEffort effort) {
+  const SegmentLayout& layout = *scope_.layout;
+  const uint32_t dimension = scope_.snapshot.manifest->settings().dimension();
+  const SearchOptions exact =
+      MakeExactReference(options, effort.exact_probe_count, layout, dimension);
+  const bool is_exact = AllowsExactReference(layout, dimension);
+  const SearchOptions reference =
+      is_exact ? exact : MakeWideReference(options, effort.probe_count, layout);
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
+                           co_await Search(inputs, reference));
+  std::vector<std::vector<Hit>> neighbors;
+  neighbors.reserve(results.size());
+  for (SearchResult& result : results) {
+    neighbors.push_back(std::move(result.hits));
+  }
+  if (is_exact) co_return neighbors;
+  const size_t count = std::min(effort.verified_query_count, inputs.size());
+  SIVF_CO_RETURN_IF_ERROR(co_await VerifyNeighbors(
+      std::span(inputs).first(count), exact, neighbors));
+  if (has_found_reference_loss_) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await VerifyNeighbors(std::span(inputs).subspan(count), exact,
+                                 std::span(neighbors).subspan(count)));
   }
   co_return neighbors;
+}
+
+Task<absl::Status> TrialSearcher::VerifyNeighbors(
+    std::span<const QueryInput> inputs, SearchOptions exact,
+    std::span<std::vector<Hit>> neighbors) {
+  if (inputs.empty()) co_return absl::OkStatus();
+  std::vector<QueryInput> copies(inputs.begin(), inputs.end());
+  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                           co_await Search(std::move(copies), exact));
+  double miss_sum = 0;
+  for (size_t i = 0; i < results.size(); ++i) {
+    miss_sum +=
+        1 -
+        ComputeSampleRecall(neighbors[i], results[i].hits, exact.k).value_or(1);
+    neighbors[i] = MergeHits(neighbors[i], results[i].hits);
+  }
+  has_found_reference_loss_ |=
+      miss_sum > kMaxReferenceMiss * static_cast<double>(results.size());
+  co_return absl::OkStatus();
 }
 
 TrialSearcher::Results<LevelTrial> TrialSearcher::TryLevels(
@@ -173,11 +218,12 @@ TrialSearcher::Results<LevelTrial> TrialSearcher::TryLevels(
   for (size_t step = 0; step < kTrialLevels.size() && !indexes.empty();
        ++step) {
     options.trial_level = kTrialLevels[step];
-    std::vector<QueryInput> unfinished;
+    std::vector<QueryInput*> unfinished;
     unfinished.reserve(indexes.size());
-    for (const size_t index : indexes) unfinished.push_back(inputs[index]);
-    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
-                             co_await Search(std::move(unfinished), options));
+    for (const size_t index : indexes) unfinished.push_back(&inputs[index]);
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<SearchResult> results,
+        co_await SearchInputs(std::move(unfinished), options));
     for (size_t i = 0; i < results.size(); ++i) {
       const double recall =
           ComputeSampleRecall(results[i].hits, neighbors[indexes[i]], options.k)

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "coordinator/search/query_input.h"
@@ -28,11 +29,25 @@ class TrialSearcher {
   Results<SearchResult> Search(std::vector<QueryInput> inputs,
                                SearchOptions options);
 
+  // Like Search, but leaves each ranking in its input for the next search.
+  Results<SearchResult> SearchInputs(std::vector<QueryInput*> inputs,
+                                     SearchOptions options);
+
+  struct ReferenceEffort {
+    uint32_t probe_count = 0;  // About that of default searches; 0 if unknown.
+    // An exact search of at least `exact_probe_count` lists verifies this many
+    // queries, and all others if it shows a loss.
+    size_t verified_query_count = 0;
+    uint32_t exact_probe_count = 1;
+  };
+
   // Yields at least the true top `options.k` of each query, nearest first.
-  // Default searches scan about `probe_count` lists.
   Results<std::vector<Hit>> FindNeighbors(std::vector<QueryInput> inputs,
                                           SearchOptions options,
-                                          uint32_t probe_count);
+                                          ReferenceEffort effort);
+
+  // Returns whether FindNeighbors has found that wide bounds lose neighbors.
+  bool HasFoundReferenceLoss() const { return has_found_reference_loss_; }
 
   // Compares searches at ascending levels with `neighbors`. A query's last miss
   // stands for the greater levels once it is negligible. Only if
@@ -41,13 +56,19 @@ class TrialSearcher {
                                 std::vector<std::vector<Hit>> neighbors,
                                 SearchOptions options, bool counts_probes);
 
-  // Returns the sum of EstimateUnreportedWork for all searches so far.
-  Duration GetUnreportedWork() const { return work_; }
+  // Returns the sum of EstimateUnreportedWork since the last call.
+  Duration TakeUnreportedWork() { return std::exchange(work_, {}); }
 
  private:
+  // Adds the hits of `exact` to `neighbors`, which has an element per input.
+  Task<absl::Status> VerifyNeighbors(std::span<const QueryInput> inputs,
+                                     SearchOptions exact,
+                                     std::span<std::vector<Hit>> neighbors);
+
   const SearchContext& context_;
   const ReadScope& scope_;
   Duration work_{};
+  bool has_found_reference_loss_ = false;
 };
 
 // Makes the stored row `id` behave like an unseen query: `input` holds out that

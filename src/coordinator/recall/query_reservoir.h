@@ -35,6 +35,8 @@ class QueryReservoir {
       queries_.erase(std::prev(queries_.end()));
   }
 
+  uint64_t GetOfferedCount() const { return offered_count_; }
+
   // Returns at most `max_count` queries, and begins a new sample.
   Sample TakeSample(size_t max_count) {
     Sample sample;

@@ -23,8 +23,9 @@ constexpr Duration kAuditTimeout = 30s;
 constexpr uint64_t kMaxRunningAuditCount = 4;
 constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
-// Of the node's query threads. The rest of the promised 5% covers the work that
-// is estimated instead of measured.
+// Of the searches' CPU time, or while a class is unaudited or suspect, of the
+// node's query threads. The rest of the promised 5% covers the work that is
+// estimated instead of measured.
 constexpr double kCpuShare = 0.04;
 
 // A stable class only needs to reveal a change of its queries, so it gets fewer
@@ -52,17 +53,20 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
           .predicts_thresholds = false};
 }
 
-// Sets the recall and the misses of `sample`. Yields NotFound if no row
-// matches.
+// Sets the recall of `results` and the misses of `sample`. Yields NotFound if
+// no row matches.
 Task<absl::Status> MeasureQuery(TrialSearcher& searcher,
                                 std::vector<QueryInput> inputs,
-                                SearchOptions options,
+                                std::span<const SearchResult> results,
+                                SearchOptions options, bool is_verified,
                                 proto::RecallSample& sample) {
-  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
-                           co_await searcher.Search(inputs, options));
-  SIVF_CO_ASSIGN_OR_RETURN(std::vector<std::vector<Hit>> neighbors,
-                           co_await searcher.FindNeighbors(
-                               inputs, options, results[0].stats.probe_count));
+  const TrialSearcher::ReferenceEffort effort{
+      .probe_count = results[0].stats.probe_count,
+      .verified_query_count = is_verified ? inputs.size() : 0,
+      .exact_probe_count = results[0].stats.probe_count};
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<std::vector<Hit>> neighbors,
+      co_await searcher.FindNeighbors(inputs, options, effort));
   const std::optional<double> recall =
       ComputeSampleRecall(results[0].hits, neighbors[0], options.k);
   if (!recall.has_value()) co_return absl::NotFoundError("no row matches");
@@ -145,16 +149,25 @@ Task<> RecallSampler::RunAudits(std::shared_ptr<Collection> collection) {
   AuditSchedule schedule;
   while (!reservoirs_.at(collection_id).empty()) {
     co_await SleepFor(loop, turn_time + kTurnInterval - loop.GetTime());
+    const Duration sampled_duration = loop.GetTime() - turn_time;
     turn_time = loop.GetTime();
     co_await RunTurn(*collection,
                      std::exchange(reservoirs_.at(collection_id), {}),
-                     schedule);
+                     sampled_duration, schedule);
   }
   reservoirs_.erase(collection_id);
 }
 
 Task<> RecallSampler::RunTurn(Collection& collection, Reservoirs reservoirs,
+                              Duration sampled_duration,
                               AuditSchedule& schedule) {
+  double query_count = 0;
+  for (const auto& [class_index, reservoir] : reservoirs) {
+    query_count += static_cast<double>(reservoir.GetOfferedCount());
+  }
+  const double idle_cost_factor = schedule.ComputeIdleCostFactor(
+      query_count / std::chrono::duration<double>(sampled_duration).count(),
+      GetBudgetThreadCount());
   size_t audit_count = 0;  // Without suspect classes, like `duration`.
   Duration duration{};
   for (auto& [class_index, reservoir] : reservoirs) {
@@ -162,6 +175,12 @@ Task<> RecallSampler::RunTurn(Collection& collection, Reservoirs reservoirs,
     const bool is_suspect = schedule.IsSuspect(class_index);
     const bool is_stable =
         !is_suspect && IsClassStable(collection.GetId(), class_index);
+    // The others must be audited within a minute, at any rate of searches.
+    const bool is_confirmed =
+        !is_suspect && GetEffortLevels(*collection.GetLatestSnapshot().manifest)
+                           .IsAudited(SearchClass::FromIndex(class_index));
+    const double cost_factor = (is_stable ? kStableCostFactor : 1) *
+                               (is_confirmed ? idle_cost_factor : 1);
     const size_t count = schedule.GetQueryCount(class_index, reservoirs.size());
     auto [queries, weight] = reservoir.TakeSample(
         is_stable ? std::min(count, kStableQueryCount) : count);
@@ -170,8 +189,8 @@ Task<> RecallSampler::RunTurn(Collection& collection, Reservoirs reservoirs,
     sample.set_class_index(class_index);
     sample.set_query_count(weight);
     for (SampledQuery& query : queries) {
-      co_await AuditQuery(collection, std::move(query), sample,
-                          is_stable ? kStableCostFactor : 1, schedule);
+      co_await AuditQuery(collection, std::move(query), sample, cost_factor,
+                          schedule);
     }
     if (is_suspect) continue;
     audit_count += queries.size();
@@ -195,18 +214,27 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   if (manifest.segments().empty()) co_return;
   TrialSearcher searcher(context_, scope);
-  const absl::Status status = co_await MeasureQuery(
-      searcher, CreateQueryInputs({query.vector, query.vector.size()}),
-      std::move(query.options), sample);
-  const Duration work =
-      searcher.GetUnreportedWork() + fanout_.TakeReportedCpuTime();
-  const double core_count =
-      kCpuShare * budget_factor_ * static_cast<double>(thread_count_);
+  std::vector<QueryInput> inputs =
+      CreateQueryInputs({query.vector, query.vector.size()});
+  const absl::StatusOr<std::vector<SearchResult>> results =
+      co_await searcher.SearchInputs(GetInputPointers(inputs), query.options);
+  Duration work = TakeWork(searcher);
+  absl::Status status = results.status();
+  if (results.ok()) {
+    schedule.RecordSearchWork(work);
+    status = co_await MeasureQuery(
+        searcher, std::move(inputs), *results, std::move(query.options),
+        schedule.NeedsVerification(sample.class_index()), sample);
+    work += TakeWork(searcher);
+  }
+  const double core_count = kCpuShare * GetBudgetThreadCount();
   budget_.ChargeAudit(
       is_suspect,
       std::chrono::duration_cast<Duration>(work * cost_factor / core_count),
       loop.GetTime());
   if (!status.ok()) co_return;
+  schedule.RecordReference(sample.class_index(),
+                           searcher.HasFoundReferenceLoss());
   schedule.RecordMiss(
       sample.class_index(),
       (1 - sample.recall()) / (1 - GetTargetRecall(manifest.settings())));

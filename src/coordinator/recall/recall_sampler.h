@@ -47,11 +47,22 @@ class RecallSampler {
 
   bool IsClassStable(CollectionId collection_id, uint32_t class_index) const;
 
+  // Includes the threads of the nodes that lend their budgets.
+  double GetBudgetThreadCount() const {
+    return budget_factor_ * static_cast<double>(thread_count_);
+  }
+
+  // Returns the CPU time of the searches since the last call.
+  Duration TakeWork(TrialSearcher& searcher) {
+    return searcher.TakeUnreportedWork() + fanout_.TakeReportedCpuTime();
+  }
+
   // Audits the collection's reservoirs in turns, until none has a query.
   Task<> RunAudits(std::shared_ptr<Collection> collection);
 
+  // `sampled_duration` is the time in which `reservoirs` were filled.
   Task<> RunTurn(Collection& collection, Reservoirs reservoirs,
-                 AuditSchedule& schedule);
+                 Duration sampled_duration, AuditSchedule& schedule);
 
   // Waits for the budget, and charges `cost_factor` times the work to it.
   // Completes and records `sample` unless the audit fails.

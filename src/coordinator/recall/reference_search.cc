@@ -11,38 +11,47 @@
 namespace sivf {
 namespace {
 
-// An exact search may always scan this many components.
+// An exact search may scan this many components: for each query if those are
+// all, and otherwise for a sample of the queries.
+constexpr double kMaxCheapComponentCount = 1 << 22;
 constexpr double kMinExactComponentCount = 1 << 24;
-
-// The codes discard few rows that lie this far before the k-th.
-constexpr uint32_t kSurplusHitCount = 200;
 
 constexpr Duration kWorkPerHit = 1us;
 constexpr Duration kWorkPerList = 50ns;
 constexpr Duration kWorkPerNode = 200us;
 
+double CountComponents(const SegmentLayout& layout, uint32_t dimension) {
+  return std::max(1.0, static_cast<double>(layout.GetRowCount()) * dimension);
+}
+
 }  // namespace
 
-std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
-                                                 uint32_t probe_count,
-                                                 const SegmentLayout& layout,
-                                                 uint32_t dimension) {
-  const double list_count = layout.GetMaxListCount();
-  const double component_count =
-      std::max(1.0, static_cast<double>(layout.GetRowCount()) * dimension);
-  SearchOptions exact = options;
-  exact.is_exact = true;
-  exact.probe_count = static_cast<uint32_t>(std::min(
-      list_count,
-      std::max<double>(
-          probe_count,
-          std::ceil(list_count * kMinExactComponentCount / component_count))));
-  if (exact.probe_count == layout.GetMaxListCount()) return {exact};
-  options.k = std::max(
-      options.k, std::min(options.k, kSurplusHitCount) + kSurplusHitCount);
-  options.probe_count = layout.GetMaxListCount();
+bool AllowsExactReference(const SegmentLayout& layout, uint32_t dimension) {
+  return CountComponents(layout, dimension) <= kMaxCheapComponentCount;
+}
+
+SearchOptions MakeWideReference(SearchOptions options, uint32_t probe_count,
+                                const SegmentLayout& layout) {
+  options.is_reference = true;
   options.is_exact = false;
-  return {exact, options};
+  options.probe_count =
+      probe_count != 0 ? probe_count
+                       : static_cast<uint32_t>(
+                             std::ceil(std::sqrt(layout.GetMaxListCount())));
+  return options;
+}
+
+SearchOptions MakeExactReference(SearchOptions options, uint32_t probe_count,
+                                 const SegmentLayout& layout,
+                                 uint32_t dimension) {
+  const double list_count = layout.GetMaxListCount();
+  options.is_exact = true;
+  options.probe_count = static_cast<uint32_t>(std::min(
+      list_count,
+      std::max<double>(probe_count,
+                       std::ceil(list_count * kMinExactComponentCount /
+                                 CountComponents(layout, dimension)))));
+  return options;
 }
 
 Duration EstimateUnreportedWork(const SearchOptions& options,

@@ -14,14 +14,19 @@
 
 namespace sivf {
 
-// Returns the options of searches that together find the top `options.k` of all
-// lists. The first is exact, so it finds the rows that the codes discard, in at
-// least the nearest `probe_count` lists. Unless those are all, a second one
-// scans all lists with the looser threshold of a greater k.
-std::vector<SearchOptions> MakeReferenceSearches(SearchOptions options,
-                                                 uint32_t probe_count,
-                                                 const SegmentLayout& layout,
-                                                 uint32_t dimension);
+// Returns whether an exact search of all rows is cheap enough for every query.
+bool AllowsExactReference(const SegmentLayout& layout, uint32_t dimension);
+
+// Returns the options of a search of all lists with wide bounds. The nearest
+// `probe_count` lists yield its threshold, or a guessed count if that is 0.
+SearchOptions MakeWideReference(SearchOptions options, uint32_t probe_count,
+                                const SegmentLayout& layout);
+
+// Returns the options of an exact search, which finds the rows that even wide
+// bounds discard, in at least the nearest `probe_count` lists.
+SearchOptions MakeExactReference(SearchOptions options, uint32_t probe_count,
+                                 const SegmentLayout& layout,
+                                 uint32_t dimension);
 
 // Estimates the CPU time of a single query's search apart from the scans of
 // segments, which the workers measure.

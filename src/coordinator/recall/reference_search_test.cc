@@ -8,7 +8,7 @@
 namespace sivf {
 namespace {
 
-TEST(ReferenceSearchTest, IsExactInTheNearestListsAndCoversAllLists) {
+TEST(ReferenceSearchTest, ExactReferenceCoversTheNearestListsOrAFixedCost) {
   constexpr uint32_t kListCount = 1024;
   struct Case {
     uint64_t row_count;
@@ -24,19 +24,14 @@ TEST(ReferenceSearchTest, IsExactInTheNearestListsAndCoversAllLists) {
     proto::SegmentInfo& segment = *manifest->add_segments();
     segment.set_row_count(test_case.row_count);
     segment.set_list_end(kListCount);
-    std::vector<SearchOptions> expected = {
-        {.k = 7,
-         .probe_count = test_case.expected_exact_count,
-         .is_exact = true,
-         .compiled_filter = "filter"}};
-    if (test_case.expected_exact_count < kListCount) {
-      expected.push_back(
-          {.k = 207, .probe_count = kListCount, .compiled_filter = "filter"});
-    }
-    EXPECT_EQ(MakeReferenceSearches({.k = 7, .compiled_filter = "filter"},
-                                    test_case.probe_count,
-                                    SegmentLayout(manifest), 128),
-              expected)
+    const SearchOptions expected{.k = 7,
+                                 .probe_count = test_case.expected_exact_count,
+                                 .is_exact = true,
+                                 .compiled_filter = "filter"};
+    EXPECT_EQ(
+        MakeExactReference({.k = 7, .compiled_filter = "filter"},
+                           test_case.probe_count, SegmentLayout(manifest), 128),
+        expected)
         << test_case.row_count << " rows, " << test_case.probe_count
         << " lists";
   }

@@ -20,6 +20,13 @@ std::vector<QueryInput> CreateQueryInputs(MatrixView vectors) {
   return inputs;
 }
 
+std::vector<QueryInput*> GetInputPointers(std::span<QueryInput> inputs) {
+  std::vector<QueryInput*> pointers;
+  pointers.reserve(inputs.size());
+  for (QueryInput& input : inputs) pointers.push_back(&input);
+  return pointers;
+}
+
 RowBatch GatherVectors(std::span<QueryInput* const> inputs) {
   RowBatch rows{inputs.front()->vector.size()};
   rows.values.reserve(inputs.size() * rows.dimension);

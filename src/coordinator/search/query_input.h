@@ -30,6 +30,8 @@ struct QueryInput {
 
 std::vector<QueryInput> CreateQueryInputs(MatrixView vectors);
 
+std::vector<QueryInput*> GetInputPointers(std::span<QueryInput> inputs);
+
 // Copies the vectors into a matrix. Requires at least one input.
 RowBatch GatherVectors(std::span<QueryInput* const> inputs);
 

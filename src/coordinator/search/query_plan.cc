@@ -62,14 +62,22 @@ void QueryPlan::ApplyRule() {
   }
 }
 
+ScanMargins QueryPlan::ChooseMargins() const {
+  if (setup_->options.is_reference && !is_ranked_) return kReferenceMargins;
+  if (!setup_->goal.has_value() || !class_.has_value()) return {};
+  return setup_->goal->GetMargins(class_->type);
+}
+
 void QueryPlan::BeginRound(ProbeRange range) {
+  margins_ = SelectWiderMargins(margins_, ChooseMargins());
   range_ = std::move(range);
   probe_count_ += range_.GetSize();
   step_ = is_routing_shared_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
 void QueryPlan::WidenTo(uint32_t probe_count) {
-  if (!setup_->options.compiled_filter.empty() &&
+  if ((!setup_->options.compiled_filter.empty() ||
+       setup_->options.is_reference) &&
       probe_count == setup_->layout.GetMaxListCount()) {
     return BeginUnrankedRound();
   }
@@ -189,6 +197,8 @@ void QueryPlan::FinishRound() {
     step_ = SearchStep::kApplyRule;
   } else if (matches_.candidates.size() < setup_->options.k) {
     WidenTo(std::min(probe_count_ * kWideningFactor, list_count));
+  } else if (setup_->options.is_reference) {
+    BeginUnrankedRound();
   }
 }
 

@@ -56,6 +56,8 @@ class QueryPlan {
   bool IsRoutingShared() const { return is_routing_shared_; }
   // Whether the current round scans without the codes.
   bool IsExact() const { return is_exact_; }
+  // Of the current round. They never narrow, so no row's key grows.
+  const ScanMargins& GetMargins() const { return margins_; }
   // As of the last decision. Absent if the setup has no goal.
   std::optional<SearchClass> GetClass() const { return class_; }
   SegmentMatches& GetMatches() { return matches_; }
@@ -117,6 +119,7 @@ class QueryPlan {
     kSeedRound,
   };
 
+  ScanMargins ChooseMargins() const;
   void BeginRound(ProbeRange range);
   // Starts a round after which the first `probe_count` lists are scanned.
   void WidenTo(uint32_t probe_count);
@@ -136,6 +139,7 @@ class QueryPlan {
   std::optional<AdaptiveProbing> probing_;  // Present if the setup has a rule.
   std::optional<SearchClass> class_;
   ProbeRange range_;
+  ScanMargins margins_ = {0, 0, 0};
   uint32_t probe_count_ = 0;
   size_t ranked_depth_ = 0;  // That of the last ApplyRule.
   ThresholdSource threshold_source_ = ThresholdSource::kCandidates;

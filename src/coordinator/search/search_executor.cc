@@ -213,9 +213,14 @@ Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
                                     const ReadScope& scope,
                                     std::vector<QueryInput> inputs,
                                     const SearchOptions& options) {
-  std::vector<QueryInput*> pointers;
-  pointers.reserve(inputs.size());
-  for (QueryInput& input : inputs) pointers.push_back(&input);
+  co_return co_await SearchSnapshotInPlace(context, scope,
+                                           GetInputPointers(inputs), options);
+}
+
+Task<SearchOutcomes> SearchSnapshotInPlace(const SearchContext& context,
+                                           const ReadScope& scope,
+                                           std::vector<QueryInput*> inputs,
+                                           const SearchOptions& options) {
   std::vector<QueryOutcome> outcomes(inputs.size());
   const SearchJob job{.context = context,
                       .scope = scope,
@@ -224,7 +229,7 @@ Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
                       .deliver = [&](size_t index, QueryOutcome outcome) {
                         outcomes[index] = std::move(outcome);
                       }};
-  SIVF_CO_RETURN_IF_ERROR(co_await RunSearch(job, std::move(pointers)));
+  SIVF_CO_RETURN_IF_ERROR(co_await RunSearch(job, std::move(inputs)));
   co_return outcomes;
 }
 

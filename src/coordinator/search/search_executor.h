@@ -42,4 +42,10 @@ Task<SearchOutcomes> SearchSnapshot(const SearchContext& context,
                                     std::vector<QueryInput> inputs,
                                     const SearchOptions& options);
 
+// The same, but leaves each ranking in its input, for a later search.
+Task<SearchOutcomes> SearchSnapshotInPlace(const SearchContext& context,
+                                           const ReadScope& scope,
+                                           std::vector<QueryInput*> inputs,
+                                           const SearchOptions& options);
+
 }  // namespace sivf

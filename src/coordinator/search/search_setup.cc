@@ -19,6 +19,9 @@ namespace {
 // journal/one-machine-throughput.md.
 constexpr size_t kMinPredictedWorkerCount = 6;
 
+// Up to this size, the scan is a small part of a search's cost.
+constexpr uint64_t kMaxDefaultMarginRowCount = 50'000;
+
 // A partial result has no time left for a repetition, and each filter would
 // need its own model.
 bool MayPredictThresholds(const SearchContext& context,
@@ -27,12 +30,13 @@ bool MayPredictThresholds(const SearchContext& context,
          !setup.options.allow_partial &&
          setup.options.max_held_out_count == 0 &&
          !setup.options.trial_level.has_value() &&
-         setup.options.compiled_filter.empty() &&
+         !setup.options.is_reference && setup.options.compiled_filter.empty() &&
          setup.layout.GetWorkerCount() >= kMinPredictedWorkerCount &&
          setup.initial_probe_count < setup.layout.GetMaxListCount();
 }
 
 ProbeGoal CreateGoal(const proto::Manifest& manifest,
+                     const SegmentLayout& layout,
                      const SearchOptions& options) {
   ProbeGoal goal{.k = options.k,
                  .has_filter = !options.compiled_filter.empty(),
@@ -41,6 +45,13 @@ ProbeGoal CreateGoal(const proto::Manifest& manifest,
   if (!options.is_calibration) {
     goal.typical_probe_count = manifest.calibration().probe_count();
   }
+  const uint64_t calibrated_row_count =
+      options.is_calibration ? layout.GetRowCount()
+                             : manifest.calibration().row_count();
+  // Under kDot, a few long rows can be most hits, and a sample misses them.
+  goal.allows_narrow_margins =
+      calibrated_row_count > kMaxDefaultMarginRowCount &&
+      GetMetric(manifest.settings()) != Metric::kDot;
   // A calibration tries the levels that would precede any audit.
   goal.levels = options.trial_level.has_value()
                     ? EffortLevels{.trial_level = options.trial_level,
@@ -54,7 +65,7 @@ bool NeedsAllLists(const Snapshot& snapshot, const SegmentLayout& layout,
                    const SearchOptions& options) {
   if (layout.GetRowCount() < options.k) return true;
   if (options.probe_count != 0) return false;
-  const ProbeGoal goal = CreateGoal(*snapshot.manifest, options);
+  const ProbeGoal goal = CreateGoal(*snapshot.manifest, layout, options);
   return goal.levels.GetCalibratedLevel(goal.GetClass(QueryType::kOrdinary)) >=
              kAllListsLevel ||
          layout.GetRowCount() <= kMaxExhaustiveRowCount ||
@@ -121,7 +132,7 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
                     .seeds_thresholds = context.seeds_thresholds};
   if (manifest.segments().empty()) co_return setup;
   if (options.probe_count == 0) {
-    setup.goal = CreateGoal(manifest, options);
+    setup.goal = CreateGoal(manifest, setup.layout, options);
     setup.manifest = &manifest;
   }
   setup.initial_probe_count =
