@@ -11,7 +11,7 @@ add_subdirectory(proto)
 
 # A module may depend only on modules that precede it in this list.
 foreach(module IN ITEMS
-    base kernels datasets formats attributes routing probing fitting tail segment rpc grpc cluster launcher simulation
+    base kernels codec datasets formats attributes routing probing fitting tail segment rpc grpc cluster launcher simulation
     quarantine log metadata service worker controller coordinator api node client bench cli)
   add_subdirectory(src/${module})
 endforeach()

@@ -32,16 +32,16 @@ struct HitCounts {
 };
 
 // Counts the hits of the lists after the first `skipped_share` of the rows.
-HitCounts CountLateHits(std::span<const ScannedList> lists,
+HitCounts CountLateHits(std::span<const CheckedList> lists,
                         double skipped_share) {
-  ScannedList total;
-  for (const ScannedList& list : lists) {
+  CheckedList total;
+  for (const CheckedList& list : lists) {
     total.row_count += list.row_count;
     total.estimated_share += list.estimated_share;
     total.hit_count += list.hit_count;
   }
   HitCounts counts;
-  for (double row_count = 0; const ScannedList& list : lists) {
+  for (double row_count = 0; const CheckedList& list : lists) {
     if (row_count + (list.row_count / 2) > skipped_share * total.row_count) {
       counts.row_count += list.row_count;
       counts.observed += static_cast<double>(list.hit_count);
@@ -57,17 +57,17 @@ HitCounts CountLateHits(std::span<const ScannedList> lists,
 }
 
 // Returns `lists` with their mean as the row count of each.
-std::vector<ScannedList> EqualizeRowCounts(std::span<const ScannedList> lists) {
+std::vector<CheckedList> EqualizeRowCounts(std::span<const CheckedList> lists) {
   double row_count = 0;
-  for (const ScannedList& list : lists) row_count += list.row_count;
-  std::vector<ScannedList> equal_lists(lists.begin(), lists.end());
-  for (ScannedList& list : equal_lists) {
+  for (const CheckedList& list : lists) row_count += list.row_count;
+  std::vector<CheckedList> equal_lists(lists.begin(), lists.end());
+  for (CheckedList& list : equal_lists) {
     list.row_count = row_count / static_cast<double>(lists.size());
   }
   return equal_lists;
 }
 
-bool HasTooManyLateHits(std::span<const ScannedList> lists,
+bool HasTooManyLateHits(std::span<const CheckedList> lists,
                         const CheckContext& context) {
   const auto hit_count = static_cast<double>(context.hit_count);
   // Each doubling of the rows yields fewer hits than the one before.
@@ -92,7 +92,7 @@ bool HasTooManyLateHits(std::span<const ScannedList> lists,
 
 }  // namespace
 
-bool NeedsMoreLists(std::span<const ScannedList> lists,
+bool NeedsMoreLists(std::span<const CheckedList> lists,
                     const CheckContext& context) {
   // One large list without matches can be the whole last half of the rows, so
   // these checks also divide the lists by their number.

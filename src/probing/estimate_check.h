@@ -10,7 +10,7 @@
 
 namespace sivf {
 
-struct ScannedList {
+struct CheckedList {
   double row_count = 0;
   double estimated_share = 0;  // Positive multiples are equivalent.
   size_t hit_count = 0;
@@ -28,7 +28,7 @@ struct CheckContext {
 // promising one, hold so many hits that the following lists probably hold more
 // than the permitted miss. A pure function, with equal results on every
 // instruction set.
-bool NeedsMoreLists(std::span<const ScannedList> lists,
+bool NeedsMoreLists(std::span<const CheckedList> lists,
                     const CheckContext& context);
 
 }  // namespace sivf

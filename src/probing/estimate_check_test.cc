@@ -32,7 +32,7 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
       {"a lower target allows that", kFlat, {50, 22, 16, 12}, false, true, 0.2},
       {"the last lists add little", kSteep, {0, 96, 3, 1}, false}};
   for (const Case& test_case : cases) {
-    std::vector<ScannedList> lists(test_case.shares.size());
+    std::vector<CheckedList> lists(test_case.shares.size());
     for (size_t i = 0; i < lists.size(); ++i) {
       lists[i] = {1000, test_case.shares[i], test_case.hit_counts[i]};
     }
@@ -44,7 +44,7 @@ TEST(EstimateCheckTest, NeedsMoreListsIfTheLastOnesHoldManyHits) {
 }
 
 TEST(EstimateCheckTest, LargeListWithoutMatchesDoesNotHideLateHits) {
-  std::vector<ScannedList> lists = {
+  std::vector<CheckedList> lists = {
       {100, 0.75, 40}, {100, 0.17, 20}, {100, 0.05, 40}, {10'000, 0.03, 0}};
   const CheckContext context{
       .hit_count = 100, .permitted_miss = 0.05, .may_lack_rows = true};

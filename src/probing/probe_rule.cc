@@ -308,7 +308,7 @@ class ProbeRule {
     const std::vector<float> long_row_shares =
         EstimateModelLongRows(model, hit_count, progress_.sample_evidence);
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
-      std::vector<ScannedList> lists;
+      std::vector<CheckedList> lists;
       for (const uint32_t rank : ranks) {
         if (!IsScanned(rank) ||
             (!long_row_shares.empty() &&

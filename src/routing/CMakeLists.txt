@@ -1,1 +1,1 @@
-sivf_add_module(routing DEPENDS sivf_kernels OpenSSL::Crypto)
+sivf_add_module(routing DEPENDS sivf_codec OpenSSL::Crypto)

@@ -4,11 +4,13 @@
 #include <array>
 #include <cstring>
 #include <limits>
+#include <mutex>
 #include <optional>
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "base/sha256.h"
+#include "codec/codec.h"
 #include "kernels/code_basis.h"
 #include "kernels/exact_search.h"
 #include "kernels/resident_buffer.h"
@@ -23,7 +25,8 @@ constexpr uint32_t kFormatVersion = 1;
 constexpr uint32_t kRoutingRule = 1;
 constexpr uint32_t kScalarTypeFloat32 = 1;
 
-// A file is this header, the centroids, and the CRC-32C of both.
+// A file is this header, the centroids, optionally a codec, and the CRC-32C of
+// them all.
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
   uint32_t format_version = kFormatVersion;
@@ -35,7 +38,7 @@ struct FileHeader {
 };
 static_assert(sizeof(FileHeader) == 32);
 
-// Returns the file without its checksum, which is the fingerprint's input.
+// Returns the header and the centroids, which are the fingerprint's input.
 std::string SerializeBody(Metric metric, MatrixView centroids) {
   const FileHeader header = {
       .metric = static_cast<uint32_t>(metric),
@@ -47,6 +50,15 @@ std::string SerializeBody(Metric metric, MatrixView centroids) {
   body.append(ViewAsBytes(std::span(&header, 1)));
   body.append(ViewAsBytes(centroids.values));
   return body;
+}
+
+// `codec` may be null.
+std::string SerializeFile(const RoutingModel& model, const Codec* codec) {
+  std::string bytes = SerializeBody(model.GetMetric(), model.GetCentroids());
+  if (codec != nullptr) bytes.append(codec->Serialize());
+  const uint32_t checksum = ComputeTrailerChecksum(bytes);
+  bytes.append(ViewAsBytes(std::span(&checksum, 1)));
+  return bytes;
 }
 
 Fingerprint ComputeFingerprint(Metric metric, MatrixView centroids) {
@@ -84,9 +96,8 @@ absl::StatusOr<FileHeader> ParseHeader(std::string_view bytes) {
         static_cast<int>(Metric::kDot)));
   }
   const size_t centroid_bytes = bytes.size() - kOverhead;
-  if (centroid_bytes % sizeof(float) != 0 ||
-      centroid_bytes / sizeof(float) !=
-          uint64_t{header.list_count} * header.dimension) {
+  if (centroid_bytes / sizeof(float) <
+      uint64_t{header.list_count} * header.dimension) {
     return absl::DataLossError(absl::StrFormat(
         "routing model has %d bytes of centroids, expected %d lists of "
         "dimension %d",
@@ -147,6 +158,10 @@ struct RoutingModel::Contents {
   const CodeBasis code_basis{metric, centroids};
   const ExactIndex selection_index;
   std::optional<ExactIndex> assignment_index;  // If its metric differs.
+  // Set by Parse before it shares the model.
+  mutable std::shared_ptr<const Codec> stored_codec;
+  mutable std::once_flag derivation_flag;
+  mutable std::shared_ptr<const Codec> derived_codec;
 };
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Create(
@@ -172,6 +187,13 @@ absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Parse(
         absl::StrFormat("routing model has fingerprint %s, expected %s",
                         (*model)->GetFingerprint(), expected_fingerprint));
   }
+  bytes.remove_prefix(sizeof(header) + sizeof(float) * values.size());
+  bytes.remove_suffix(sizeof(uint32_t));
+  if (!bytes.empty()) {
+    SIVF_ASSIGN_OR_RETURN(
+        (*model)->contents_->stored_codec,
+        Codec::Parse(bytes, (*model)->GetMetric(), (*model)->GetCentroids()));
+  }
   return model;
 }
 
@@ -181,10 +203,21 @@ RoutingModel::RoutingModel(std::unique_ptr<const Contents> contents)
 RoutingModel::~RoutingModel() = default;
 
 std::string RoutingModel::Serialize() const {
-  std::string bytes = SerializeBody(GetMetric(), GetCentroids());
-  const uint32_t checksum = ComputeTrailerChecksum(bytes);
-  bytes.append(ViewAsBytes(std::span(&checksum, 1)));
-  return bytes;
+  return SerializeFile(*this, contents_->stored_codec.get());
+}
+
+std::string RoutingModel::SerializeWithTrainedCodec(MatrixView sample,
+                                                    Executor& executor) const {
+  constexpr size_t kTaskRowCount = 512;
+  std::vector<ListId> list_ids(sample.GetRowCount());
+  ForEachRange(
+      executor, list_ids.size(), kTaskRowCount, [&](size_t begin, size_t end) {
+        std::ranges::copy(AssignLists(sample.GetRows(begin, end - begin)),
+                          &list_ids[begin]);
+      });
+  return SerializeFile(*this, Codec::Train(GetMetric(), GetCentroids(), sample,
+                                           list_ids, &executor)
+                                  .get());
 }
 
 std::vector<ListId> RoutingModel::SelectLists(MatrixView queries,
@@ -221,6 +254,14 @@ MatrixView RoutingModel::GetCentroids() const { return contents_->centroids; }
 
 const CodeBasis& RoutingModel::GetCodeBasis() const {
   return contents_->code_basis;
+}
+
+const Codec& RoutingModel::GetCodec() const {
+  if (contents_->stored_codec != nullptr) return *contents_->stored_codec;
+  std::call_once(contents_->derivation_flag, [&] {
+    contents_->derived_codec = Codec::Derive(GetMetric(), GetCentroids());
+  });
+  return *contents_->derived_codec;
 }
 
 }  // namespace sivf

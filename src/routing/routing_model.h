@@ -14,6 +14,8 @@
 namespace sivf {
 
 class CodeBasis;
+class Codec;
+class Executor;
 
 // The SHA-256 of everything that determines routing, as 64 lowercase hex
 // digits: format version, routing rule, metric, dimension, list count, scalar
@@ -50,6 +52,11 @@ class RoutingModel {
   // Returns the contents of a model file.
   std::string Serialize() const;
 
+  // Returns a model file with the same fingerprint, whose codec is trained on
+  // one or more valid `sample` rows.
+  std::string SerializeWithTrainedCodec(MatrixView sample,
+                                        Executor& executor) const;
+
   // Returns `probe_count` list IDs per query, query after query: the first
   // lists by (canonical distance, list ID). The set is exact, but its order is
   // only approximately that, so a prefix is not the result for a lower count.
@@ -71,6 +78,11 @@ class RoutingModel {
   size_t GetListCount() const;
   MatrixView GetCentroids() const;
   const CodeBasis& GetCodeBasis() const;
+
+  // Returns the codec of the model's file. Without one, as for supplied
+  // centroids, the first call derives it from the centroids. It is outside the
+  // fingerprint.
+  const Codec& GetCodec() const;
 
  private:
   struct Contents;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "codec/codec.h"
 #include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 #include "routing/kmeans.h"
@@ -142,6 +143,17 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
   });
 }
 
+// Returns evenly spaced rows of `sample`, as many as a codec is trained on.
+RowBatch SelectCodecSample(const RowBatch& sample) {
+  const size_t count = std::min(sample.ids.size(), Codec::kMaxSampleRowCount);
+  RowBatch rows{.dimension = sample.dimension};
+  for (size_t i = 0; i < count; ++i) {
+    const size_t index = i * sample.ids.size() / count;
+    rows.AppendRow(sample.ids[index], sample.GetVectors().GetRow(index));
+  }
+  return rows;
+}
+
 // The manifest keeps its file for a fingerprint that it already has, so a
 // replacement must differ. Moves the largest component of the first centroid by
 // one ULP at a time. The direction keeps the component finite and nonzero.
@@ -218,6 +230,11 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
 
   CollectionContext& context = task.context;
   proto::ModelInfo& info = *response.mutable_model();
+  RowBatch codec_sample;
+  if (request.list_count() > 0) {
+    codec_sample = co_await task.RunInBackground(
+        [&] { return SelectCodecSample(sample); });
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       std::shared_ptr<const RoutingModel> model,
       co_await CreateModel(task, request, stream, source_row_count,
@@ -230,8 +247,15 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
   info.set_fingerprint(model->GetFingerprint());
   info.set_list_count(model->GetListCount());
 
-  const std::string contents = co_await task.RunInBackground(
-      [&] { return std::exchange(model, nullptr)->Serialize(); });
+  const std::string contents = co_await task.RunInBackground([&] {
+    // Both are freed on this thread.
+    const auto serialized_model = std::move(model);
+    const RowBatch rows = std::move(codec_sample);
+    return rows.ids.empty()
+               ? serialized_model->Serialize()
+               : serialized_model->SerializeWithTrainedCodec(
+                     rows.GetVectors(), context.node.background_executor);
+  });
   SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());
   info.set_trained_row_count(
       request.list_count() == 0 ? 0 : std::max<uint64_t>(source_row_count, 1));

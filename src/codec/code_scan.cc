@@ -1,0 +1,558 @@
+#include "codec/code_scan.h"
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <limits>
+#include <numeric>
+#include <type_traits>
+#include <utility>
+
+#include "codec/code_factors.h"
+#include "codec/code_kernels.h"
+#include "codec/value_selection.h"
+#include "kernels/prefetch.h"
+
+namespace sivf {
+namespace {
+
+constexpr float kInfinity = std::numeric_limits<float>::infinity();
+// Arrays have this many elements after those in use.
+constexpr size_t kSpareCount = 64;
+constexpr size_t kPrefetchLineCount = 80;
+constexpr size_t kPrefetchRecordCount = 32;
+constexpr size_t kPrefetchCenterCount = 4;
+constexpr size_t kMinimaBlockCount = 8;
+// The first round of Advance expands this many local lists, and this many fine
+// lists more than its rank. Each further round expands 4 times as many.
+constexpr size_t kFirstLocalCount = 24;
+constexpr size_t kFirstFineCount = 14;
+constexpr size_t kRoundGrowth = 4;
+constexpr size_t kMaxRank = size_t{1} << 32;
+
+template <typename Vector>
+SIVF_INLINE void ReserveElements(Vector& vector, size_t count) {
+  if (vector.size() < count + kSpareCount) [[unlikely]] {
+    vector.resize(count + count / 2 + kSpareCount);
+  }
+}
+
+// Calls `body` with `word_count`, as a constant for the most common sizes.
+template <size_t kFirst, size_t kSecond, typename Body>
+SIVF_INLINE void SpecializeWordCount(size_t word_count, const Body& body) {
+  if (word_count == kFirst) {
+    body(std::integral_constant<size_t, kFirst>());
+  } else if (word_count == kSecond) {
+    body(std::integral_constant<size_t, kSecond>());
+  } else {
+    body(word_count);
+  }
+}
+
+// Calls `body(index)` for the blocks in [begin, end), and prefetches ahead.
+template <typename Block, typename Body>
+SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
+                             size_t word_count, const Body& body) {
+  const auto prefetch_block = [&](const Block& block) SIVF_INLINE_LAMBDA {
+    for (size_t w = 0; w < word_count; ++w) {
+      __builtin_prefetch(block.words + w * block.size);
+    }
+    __builtin_prefetch(block.words + word_count * block.size - 1);
+  };
+  const size_t distance = kPrefetchLineCount / word_count + 1;
+  for (size_t i = begin; i < std::min(end, begin + distance); ++i) {
+    prefetch_block(blocks[i]);
+  }
+  for (size_t i = begin; i < end; ++i) {
+    prefetch_block(blocks[std::min(i + distance, end - 1)]);
+    body(i);
+  }
+}
+
+// Returns the bits of a block's `size` rows from `position`, and reads only
+// their words.
+SIVF_INLINE uint32_t GetLaneMask(const uint64_t* row_mask, size_t position,
+                                 size_t size) {
+  constexpr size_t kBitCount = 64;
+  const size_t shift = position % kBitCount;
+  const uint64_t low = row_mask[position / kBitCount] >> shift;
+  const uint64_t high = row_mask[(position + size - 1) / kBitCount]
+                        << 1 << (kBitCount - 1 - shift);
+  return (low | high) & ((uint32_t{1} << size) - 1);
+}
+
+SIVF_INLINE Float32x16 ComputeRoots(Float32x16 scores) {
+  return __builtin_elementwise_sqrt(SelectMaxima(scores, Float32x16{}));
+}
+
+// Returns the greater of `bounds` and `parent_bound` in the lanes of `mask`,
+// and infinity in the others.
+SIVF_INLINE Float32x16 MaskBounds(Float32x16 bounds, float parent_bound,
+                                  uint32_t mask) {
+  const Int32x16 lane_bits = (Int32x16{} + 1) << kLaneIndexes;
+  return (lane_bits & static_cast<int32_t>(mask)) != 0
+             ? SelectMaxima(bounds, BroadcastFloat(parent_bound))
+             : BroadcastFloat(kInfinity);
+}
+
+// Writes word w of records[i] to block[16 w + i]. `word_count` is a multiple of
+// 4.
+SIVF_INLINE void TransposeRecords(const uint32_t* const* records,
+                                  size_t word_count, uint32_t* block) {
+  using Quarter = Lanes<int32_t, 4>;
+  for (size_t w = 0; w < word_count; w += 4) {
+    const auto load_pair = [&](size_t i) SIVF_INLINE_LAMBDA {
+      return __builtin_shufflevector(LoadLanes<Quarter>(records[i] + w),
+                                     LoadLanes<Quarter>(records[i + 4] + w), 0,
+                                     1, 2, 3, 4, 5, 6, 7);
+    };
+    Int32x16 words[4];
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      words[i] =
+          __builtin_shufflevector(load_pair(i), load_pair(i + 8), 0, 1, 2, 3, 4,
+                                  5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+    }
+#pragma unroll
+    for (int round = 0; round < 2; ++round) {
+      const Int32x16 input[] = {words[0], words[1], words[2], words[3]};
+#pragma unroll
+      for (size_t i = 0; i < 2; ++i) {
+        words[2 * i] =
+            __builtin_shufflevector(input[i], input[i + 2], 0, 16, 1, 17, 4, 20,
+                                    5, 21, 8, 24, 9, 25, 12, 28, 13, 29);
+        words[2 * i + 1] =
+            __builtin_shufflevector(input[i], input[i + 2], 2, 18, 3, 19, 6, 22,
+                                    7, 23, 10, 26, 11, 27, 14, 30, 15, 31);
+      }
+    }
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      StoreLanes(block + (w + i) * kBlockCodeCount, words[i]);
+    }
+  }
+}
+
+}  // namespace
+
+void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
+                     size_t k, std::span<const ScannedList> lists) {
+  query_ = &query;
+  margins_ = margins;
+  lists_ = lists;
+  rank_ = k;
+  refined_limit_ = -kInfinity;
+  work_ = {};
+  for (Level* level : {&fine_, &rows_}) {
+    level->block_count = 0;
+    level->scanned_count = 0;
+  }
+  refined_count_ = 0;
+  ScoreCenters();
+}
+
+void CodeScan::ScoreCenters() {
+  const PreparedQuery& query = *query_;
+  const Codec& codec = *query.codec_;
+  const size_t size = codec.GetPaddedDimension();
+  for (const ScannedList& list : lists_) __builtin_prefetch(list.codes);
+  sections_.resize(lists_.size());
+  locals_.clear();
+  centers_.clear();
+  for (uint32_t index = 0; index < lists_.size(); ++index) {
+    const char* const codes = lists_[index].codes;
+    const auto& header = *reinterpret_cast<const ListHeader*>(codes);
+    const ListLayout layout(codec, header);
+    const auto get_words = [&](size_t offset) {
+      return reinterpret_cast<const uint32_t*>(codes + offset);
+    };
+    sections_[index] = {get_words(layout.fine_codes),
+                        get_words(layout.row_codes),
+                        get_words(layout.refinements)};
+    if (header.local_count == 0) {
+      locals_.push_back({nullptr, index});
+      centers_.push_back(codec.GetCenterValues(lists_[index].list_id));
+    }
+    const auto* const locals = reinterpret_cast<const LocalList*>(&header + 1);
+    for (size_t i = 0; i < header.local_count; ++i) {
+      locals_.push_back({locals + i, index});
+      centers_.push_back(
+          reinterpret_cast<const int8_t*>(codes + layout.centers) + i * size);
+    }
+  }
+  const size_t count = locals_.size();
+  work_.center_count = count;
+  local_bounds_.assign(RoundUpToMultiple(count, kFloatLaneCount), kInfinity);
+  RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    for (size_t i = 0; i < std::min(count, kPrefetchCenterCount); ++i) {
+      PrefetchBytes(centers_[i], size);
+    }
+    for (size_t i = 0; i < count; ++i) {
+      PrefetchBytes(centers_[std::min(i + kPrefetchCenterCount, count - 1)],
+                    size);
+      ScoredLocalList& local = locals_[i];
+      const CenterScale& scale =
+          local.list != nullptr
+              ? local.list->center
+              : codec.GetCenterScale(lists_[local.list_index].list_id);
+      const double product =
+          Kernels::ComputeIntegerDot(query.point_.data(), centers_[i], size);
+      const auto squared_distance = static_cast<float>(
+          query.squared_norm_ +
+          scale.step * (double{scale.step} * scale.squared_norm -
+                        2 * product * query.step_));
+      const float distance = std::sqrt(std::max(squared_distance, 0.0F));
+      // The factor covers the rounding of the sums of which this is a term.
+      local.score =
+          squared_distance * (1 - 0x1p-19F) -
+          query.rounding_error_ * (2 * distance + query.rounding_error_);
+      if (local.list != nullptr) {
+        local_bounds_[i] = local.score + local.list->bias -
+                           margins_.list * local.list->radius *
+                               (distance + query.rounding_error_);
+      }
+    }
+  });
+  for (const ScoredLocalList& local : locals_) {
+    if (local.list != nullptr) continue;
+    const auto& header =
+        *reinterpret_cast<const ListHeader*>(lists_[local.list_index].codes);
+    AddRowBlocks(local.list_index, 0, header.row_count, local.score,
+                 std::numeric_limits<float>::lowest(), header.row_width);
+  }
+}
+
+SIVF_INLINE void CodeScan::AddRowBlocks(uint32_t list_index, uint32_t first_row,
+                                        uint32_t row_count, float parent_score,
+                                        float parent_bound, float row_width) {
+  const ScannedList& list = lists_[list_index];
+  const size_t word_count = query_->codec_->GetSizes().row_word_count;
+  const uint32_t* const words =
+      sections_[list_index].row_codes + first_row * word_count;
+  ReserveElements(rows_.blocks,
+                  rows_.block_count + row_count / kBlockCodeCount);
+  Block* blocks = &rows_.blocks[rows_.block_count];
+  const auto create_block = [&](uint32_t begin) SIVF_INLINE_LAMBDA {
+    const uint32_t size =
+        std::min<uint32_t>(kBlockCodeCount, row_count - begin);
+    return Block{words + std::min(begin, row_count) * word_count,
+                 parent_score,
+                 parent_bound,
+                 list_index,
+                 first_row + begin,
+                 row_width,
+                 static_cast<uint16_t>(size),
+                 static_cast<uint16_t>((1 << size) - 1)};
+  };
+  if (list.row_mask != nullptr) {
+    for (uint32_t begin = 0; begin < row_count; begin += kBlockCodeCount) {
+      *blocks = create_block(begin);
+      blocks->lane_mask = GetLaneMask(
+          list.row_mask, list.first_position + blocks->first_row, blocks->size);
+      work_.row_code_count += std::popcount(blocks->lane_mask);
+      blocks += blocks->lane_mask != 0 ? 1 : 0;
+    }
+    rows_.block_count = blocks - rows_.blocks.data();
+    return;
+  }
+  // Writing the first blocks unconditionally avoids a mispredicted branch.
+  constexpr uint32_t kUnconditionalCount = 4;
+#pragma unroll
+  for (uint32_t i = 0; i < kUnconditionalCount; ++i) {
+    blocks[i] = create_block(i * kBlockCodeCount);
+  }
+  for (uint32_t i = kUnconditionalCount; i * kBlockCodeCount < row_count; ++i) {
+    blocks[i] = create_block(i * kBlockCodeCount);
+  }
+  rows_.block_count += (row_count + kBlockCodeCount - 1) / kBlockCodeCount;
+  work_.row_code_count += row_count;
+}
+
+std::span<const CodeCandidate> CodeScan::TakeCandidates(double threshold) {
+  const ScoreScale& scale = query_->score_scale_;
+  const float limit = scale.ToScore(threshold);
+  size_t count = 0;
+  for (float reached = -kInfinity; count == 0 && reached < limit;) {
+    reached = Advance(limit);
+    count = SelectSlots(bounds_.data(), refined_count_, reached);
+    // If the threshold stays above the estimate, the rows read were not live.
+    rank_ = std::min(2 * rank_ + kBlockCodeCount, kMaxRank);
+  }
+  candidates_.resize(count);
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t slot = refined_slots_[slots_[i]];
+    const Block& block = rows_.blocks[slot / kBlockCodeCount];
+    candidates_[i] = {
+        block.list_index,
+        static_cast<uint32_t>(lists_[block.list_index].first_position +
+                              block.first_row + slot % kBlockCodeCount),
+        scale.ToDistance(std::exchange(bounds_[slots_[i]], kInfinity))};
+  }
+  return candidates_;
+}
+
+float CodeScan::Advance(float limit) {
+  limit = EstimateLimit(limit);
+  if (limit <= refined_limit_) return limit;
+  size_t local_count = kFirstLocalCount;
+  size_t fine_count = kFirstFineCount + rank_;
+  for (bool is_complete = false; !is_complete;) {
+    const size_t first_block = rows_.scanned_count;
+    const bool has_all_locals = ExpandLocalLists(limit, local_count);
+    is_complete = ExpandFineLists(limit, fine_count) && has_all_locals;
+    local_count = std::min(local_count * kRoundGrowth, kMaxRank);
+    fine_count = std::min(fine_count * kRoundGrowth, kMaxRank);
+    const size_t new_count = rows_.block_count - first_block;
+    if (new_count == 0 || (is_complete && new_count < first_block)) continue;
+    // The best of the new rows lower the limit for all others.
+    const size_t minima_count =
+        (new_count + kMinimaBlockCount - 1) / kMinimaBlockCount;
+    RefineRows(first_block, FindLimitAtRank({row_minima_.data(),
+                                             minima_count * kBlockCodeCount},
+                                            2 * rank_ + rank_ / 2, limit));
+    limit = EstimateLimit(limit);
+  }
+  RefineRows(0, limit);
+  refined_limit_ = std::max(refined_limit_, limit);
+  return EstimateLimit(limit);
+}
+
+float CodeScan::EstimateLimit(float limit) const {
+  if (refined_count_ < rank_) return limit;
+  return FindLimitAtRank(
+      {estimates_.data(), RoundUpToMultiple(refined_count_, kFloatLaneCount)},
+      rank_, limit);
+}
+
+size_t CodeScan::SelectSlots(const float* bounds, size_t count, float limit) {
+  ReserveElements(slots_, count);
+  return SelectValues({bounds, RoundUpToMultiple(count, kFloatLaneCount)},
+                      limit, slots_.data());
+}
+
+size_t CodeScan::SelectLowestSlots(const float* bounds, size_t count,
+                                   float limit, size_t max_count,
+                                   bool& is_complete) {
+  const size_t selected_count = SelectSlots(bounds, count, limit);
+  if (selected_count <= max_count + max_count / 2) return selected_count;
+  const size_t lowest_count = SelectSlots(
+      bounds, count,
+      FindLimitAtRank({bounds, RoundUpToMultiple(count, kFloatLaneCount)},
+                      max_count, limit));
+  is_complete = lowest_count == selected_count;
+  return lowest_count;
+}
+
+bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
+  bool is_complete = true;
+  const size_t count = SelectLowestSlots(local_bounds_.data(), locals_.size(),
+                                         limit, max_count, is_complete);
+  const size_t word_count = query_->codec_->GetSizes().fine_word_count;
+  for (const uint32_t slot : std::span(slots_).first(count)) {
+    const auto [list, list_index, score] = locals_[slot];
+    const float bound = std::exchange(local_bounds_[slot], kInfinity);
+    const uint32_t* const words =
+        sections_[list_index].fine_codes + list->first_fine_list * word_count;
+    ReserveElements(fine_.blocks,
+                    fine_.block_count + list->fine_count / kBlockCodeCount);
+    for (uint32_t i = 0; i < list->fine_count; i += kBlockCodeCount) {
+      const auto size =
+          std::min<uint32_t>(kBlockCodeCount, list->fine_count - i);
+      fine_.blocks[fine_.block_count++] = {
+          words + i * word_count,
+          score,
+          bound,
+          list_index,
+          list->first_row,
+          list->row_width,
+          static_cast<uint16_t>(size),
+          static_cast<uint16_t>((1 << size) - 1)};
+    }
+    work_.fine_code_count += list->fine_count;
+  }
+  if (count > 0) ScanFineBlocks();
+  return is_complete;
+}
+
+void CodeScan::ScanFineBlocks() {
+  ReserveElements(fine_.bounds, fine_.GetSlotCount());
+  ReserveElements(fine_scores_, fine_.GetSlotCount());
+  RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    const CodeTable& table = query_->fine_table_;
+    const size_t word_count = query_->codec_->GetSizes().fine_word_count;
+    const Block* const blocks = fine_.blocks.data();
+    float* const bounds = fine_.bounds.data();
+    float* const scores = fine_scores_.data();
+    const float margin = margins_.list;
+    VisitBlocks(
+        blocks, fine_.scanned_count, fine_.block_count, word_count,
+        [&](size_t index) SIVF_INLINE_LAMBDA {
+          const Block block = blocks[index];
+          constexpr size_t kFactorCount = CodeSizes::kFineFactorCount;
+          Int32x16 sums;
+          Kernels::SumTableEntries(block.words + kFactorCount * block.size,
+                                   block.size, word_count - kFactorCount, table,
+                                   sums);
+          const auto factors = LoadLanes<Int32x16>(block.words);
+          const auto extents = LoadLanes<Int32x16>(block.words + block.size);
+          const Float32x16 scales = UnpackLengths(factors);
+          const Float32x16 errors = scales * (2 * table.error);
+          const Float32x16 score =
+              (UnpackTerms(factors) + block.parent_score) -
+              scales * (ConvertToFloats(sums) * (2 * table.step));
+          const Float32x16 bound =
+              (score - errors) + UnpackTerms(extents) -
+              UnpackLengths(extents) * margin * ComputeRoots(score + errors);
+          GetLanes(scores + index * kBlockCodeCount) = score - errors;
+          GetLanes(bounds + index * kBlockCodeCount) =
+              MaskBounds(bound, block.parent_bound, block.lane_mask);
+        });
+  });
+  fine_.scanned_count = fine_.block_count;
+}
+
+bool CodeScan::ExpandFineLists(float limit, size_t max_count) {
+  bool is_complete = true;
+  const size_t count = SelectLowestSlots(
+      fine_.bounds.data(), fine_.GetSlotCount(), limit, max_count, is_complete);
+  for (const uint32_t slot : std::span(slots_).first(count)) {
+    const Block& block = fine_.blocks[slot / kBlockCodeCount];
+    const auto rows = std::bit_cast<FineListRows>(
+        block.words[kFineRowsWordIndex * block.size + slot % kBlockCodeCount]);
+    AddRowBlocks(block.list_index, block.first_row + rows.first_row,
+                 rows.row_count, fine_scores_[slot],
+                 std::exchange(fine_.bounds[slot], kInfinity), block.row_width);
+  }
+  if (rows_.scanned_count < rows_.block_count) ScanRowBlocks();
+  return is_complete;
+}
+
+void CodeScan::ScanRowBlocks() {
+  const size_t begin = rows_.scanned_count;
+  const size_t end = rows_.block_count;
+  ReserveElements(rows_.bounds, rows_.GetSlotCount());
+  ReserveElements(row_sums_, rows_.GetSlotCount());
+  ReserveElements(row_minima_,
+                  (end - begin) * kBlockCodeCount / kMinimaBlockCount);
+  RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    const CodeTable& table = query_->row_table_;
+    const Block* const blocks = rows_.blocks.data();
+    float* const bounds = rows_.bounds.data();
+    float* const all_minima = row_minima_.data();
+    int16_t* const halved_sums = row_sums_.data();
+    const float step = 2 * table.step;
+    const float error = 2 * table.error;
+    const float margin = margins_.row;
+    Float32x16 minima = {};
+    const auto scan_blocks = [&](auto word_count) SIVF_INLINE_LAMBDA {
+      VisitBlocks(
+          blocks, begin, end, word_count, [&](size_t index) SIVF_INLINE_LAMBDA {
+            const Block block = blocks[index];
+            Int32x16 sums;
+            Kernels::SumTableEntries(block.words + block.size, block.size,
+                                     word_count - 1, table, sums);
+            const auto factors = LoadLanes<Int32x16>(block.words);
+            const Float32x16 products =
+                ConvertToFloats(sums) * step +
+                (margin * block.row_width *
+                     std::sqrt(std::max(block.parent_score, 0.0F)) +
+                 error);
+            const Float32x16 bound =
+                MaskBounds((UnpackTerms(factors) + block.parent_score) -
+                               UnpackLengths(factors) * products,
+                           block.parent_bound, block.lane_mask);
+            minima = (index - begin) % kMinimaBlockCount == 0
+                         ? bound
+                         : SelectMinima(bound, minima);
+            GetLanes(bounds + index * kBlockCodeCount) = bound;
+            GetLanes(all_minima + (index - begin) / kMinimaBlockCount *
+                                      kBlockCodeCount) = minima;
+            StoreLanes(halved_sums + index * kBlockCodeCount,
+                       __builtin_convertvector(sums >> 1, Lanes<int16_t>));
+          });
+    };
+    SpecializeWordCount<6, 8>(query_->codec_->GetSizes().row_word_count,
+                              scan_blocks);
+  });
+  rows_.scanned_count = end;
+}
+
+void CodeScan::RefineRows(size_t first_block, float limit) {
+  const size_t first_slot = first_block * kBlockCodeCount;
+  const size_t count = SelectSlots(rows_.bounds.data() + first_slot,
+                                   rows_.GetSlotCount() - first_slot, limit);
+  if (count == 0) return;
+  const size_t first = refined_count_;
+  refined_count_ += count;
+  work_.refinement_count += count;
+  ReserveElements(refined_slots_, refined_count_);
+  ReserveElements(records_, refined_count_);
+  for (auto* values : {&parent_scores_, &estimates_, &bounds_}) {
+    ReserveElements(*values, refined_count_);
+  }
+  const size_t word_count = query_->codec_->GetSizes().refinement_word_count;
+  for (size_t i = 0; i < count; ++i) {
+    const uint32_t slot = first_slot + slots_[i];
+    const Block& block = rows_.blocks[slot / kBlockCodeCount];
+    const uint32_t* const record =
+        sections_[block.list_index].refinements +
+        (block.first_row + slot % kBlockCodeCount) * word_count;
+    if (i < kPrefetchRecordCount) {
+      PrefetchBytes(record, word_count * sizeof(uint32_t));
+    }
+    refined_slots_[first + i] = slot;
+    records_[first + i] = record;
+    parent_scores_[first + i] = block.parent_score;
+    estimates_[first + i] = row_sums_[slot];  // ApplyRefinements replaces it.
+    bounds_[first + i] = std::exchange(rows_.bounds[slot], kInfinity);
+  }
+  std::fill_n(&records_[refined_count_], kSpareCount,
+              records_[refined_count_ - 1]);
+  ApplyRefinements(first);
+  std::fill_n(&estimates_[refined_count_], kFloatLaneCount, kInfinity);
+  std::fill_n(&bounds_[refined_count_], kFloatLaneCount, kInfinity);
+}
+
+void CodeScan::ApplyRefinements(size_t first) {
+  RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    const CodeTable& row_table = query_->row_table_;
+    const CodeTable& table = query_->refinement_table_;
+    constexpr size_t kFactorCount = CodeSizes::kRefinementFactorCount;
+    const auto refine_rows = [&](auto word_count) SIVF_INLINE_LAMBDA {
+      for (size_t i = first; i < refined_count_; i += kBlockCodeCount) {
+        for (size_t j = 0; j < kBlockCodeCount; ++j) {
+          PrefetchBytes(records_[i + j + kPrefetchRecordCount],
+                        word_count * sizeof(uint32_t));
+        }
+        alignas(kCacheLineByteCount) uint32_t
+            block[(kMaxCodeWordCount + kFactorCount) * kBlockCodeCount];
+        TransposeRecords(&records_[i], word_count, block);
+        Int32x16 sums;
+        Kernels::SumTableEntries(block + kFactorCount * kBlockCodeCount,
+                                 kBlockCodeCount, word_count - kFactorCount,
+                                 table, sums);
+        const auto factors = LoadLanes<Int32x16>(block);
+        const auto scales = LoadLanes<Int32x16>(block + kBlockCodeCount);
+        const Float32x16 first_scales = UnpackHighScales(scales);
+        const Float32x16 second_scales = UnpackLowScales(scales);
+        const Float32x16 parent_scores = GetLanes(&parent_scores_[i]);
+        const Float32x16 estimate =
+            (parent_scores + UnpackTerms(factors)) -
+            first_scales * (GetLanes(&estimates_[i]) * (4 * row_table.step) +
+                            2 * row_table.error) -
+            second_scales *
+                (ConvertToFloats(sums) * (2 * table.step) + 2 * table.error);
+        const Float32x16 bound = estimate - UnpackLengths(factors) *
+                                                margins_.refinement *
+                                                ComputeRoots(parent_scores);
+        const Float32x16 first_bound = GetLanes(&bounds_[i]);
+        GetLanes(&estimates_[i]) = SelectMaxima(estimate, first_bound);
+        GetLanes(&bounds_[i]) = SelectMaxima(bound, first_bound);
+      }
+    };
+    SpecializeWordCount<8, 32>(query_->codec_->GetSizes().refinement_word_count,
+                               refine_rows);
+  });
+}
+
+}  // namespace sivf
