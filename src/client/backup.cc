@@ -12,6 +12,7 @@
 #include "api/http/response_encoding.h"
 #include "base/async.h"
 #include "base/thread_pool.h"
+#include "client/backup_stream.h"
 #include "client/backup_writer.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
@@ -88,7 +89,7 @@ bool ContainsValue(const json::value& array, const json::value& value) {
 class BackupDownloader {
  public:
   BackupDownloader(const ClusterEndpoints& endpoints,
-                   const BackupSettings& settings, BackupWriter& writer)
+                   const BackupSettings& settings, BackupSink& writer)
       : endpoints_(endpoints),
         settings_(settings),
         writer_(writer),
@@ -109,6 +110,10 @@ class BackupDownloader {
 
   // Returns the response that started the job, or null.
   const json::value& GetJob() const { return job_; }
+
+  json::object GetManifest() const {
+    return MakeBackupManifest(settings_.collection_name, start_time_, job_);
+  }
 
  private:
   struct Part {
@@ -152,6 +157,8 @@ class BackupDownloader {
                                      loop_.GetTime() + settings_.timeout,
                                      {.attempt_timeout = GetAttemptTimeout()}));
     centroids_.parts.resize(GetCountField(job_, "centroid_part_count"));
+    SIVF_CO_RETURN_IF_ERROR(
+        writer_.Begin(GetManifest(), centroids_.parts.size()));
     for (const json::value& node_ids : GetArrayField(job_, "part_node_ids")) {
       rows_.parts.emplace_back().holder_node_ids = node_ids;
     }
@@ -259,7 +266,8 @@ class BackupDownloader {
 
   const ClusterEndpoints& endpoints_;
   const BackupSettings& settings_;
-  BackupWriter& writer_;
+  BackupSink& writer_;
+  const absl::Time start_time_ = absl::Now();
   json::value job_;
   std::string collection_path_;
   PartSequence centroids_{kBackupCentroids};
@@ -284,14 +292,18 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
                                              const BackupSettings& settings) {
   // Outlives `writer`, whose destructor removes an incomplete backup's files.
   std::optional<InterruptHandler> interrupt_handler(std::in_place);
-  SIVF_ASSIGN_OR_RETURN(
-      std::unique_ptr<BackupWriter> writer,
-      BackupWriter::Create(GetPosixFileSystem(), settings.directory));
-  const absl::Time start_time = absl::Now();
+  std::unique_ptr<BackupSink> writer;
+  if (settings.directory == kBackupStreamPath) {
+    writer = CreateBackupStreamSink(stdout);
+  } else {
+    SIVF_ASSIGN_OR_RETURN(
+        writer, BackupWriter::Create(GetPosixFileSystem(), settings.directory));
+  }
   auto downloader =
       std::make_unique<BackupDownloader>(endpoints, settings, *writer);
   const absl::Status status = downloader->Run();
   const json::value job = downloader->GetJob();
+  json::object manifest = downloader->GetManifest();
   downloader.reset();
   if (!status.ok()) {
     // Without files, a signal may end the process during the release.
@@ -302,8 +314,7 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
   SIVF_RETURN_IF_ERROR(InterruptHandler::CheckNotInterrupted());
   SIVF_RETURN_IF_ERROR(status);
 
-  SIVF_RETURN_IF_ERROR(writer->Complete(
-      MakeBackupManifest(settings.collection_name, start_time, job)));
+  SIVF_RETURN_IF_ERROR(writer->Complete(std::move(manifest)));
   return BackupSummary{settings.collection_name,
                        GetStringField(job, "snapshot_version"),
                        GetCountField(job, "row_count")};
@@ -322,7 +333,8 @@ absl::StatusOr<BackupSummary> BackUpCollection(
   for (int snapshot_count = 1;; ++snapshot_count) {
     absl::StatusOr<BackupSummary> summary = BackUpSnapshot(endpoints, settings);
     if (!absl::IsAborted(summary.status()) ||
-        snapshot_count == kMaxSnapshotCount) {
+        snapshot_count == kMaxSnapshotCount ||
+        settings.directory == kBackupStreamPath) {
       return summary;
     }
     settings.report_progress("the cluster lost the snapshot; starting again");

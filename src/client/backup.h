@@ -16,7 +16,7 @@ namespace sivf {
 
 struct BackupSettings {
   std::string collection_name;
-  Path directory;
+  Path directory;  // Or kBackupStreamPath.
   // Bounds the retries of one request, and how long the cluster keeps the
   // snapshot after this process has stopped requesting parts.
   Duration timeout = kDefaultBackupTimeout;
@@ -27,7 +27,8 @@ struct BackupSettings {
 
 // Writes one snapshot of a collection to an empty or absent directory. Spreads
 // the requests over `endpoints`, and continues while one of them serves. Starts
-// again with a later snapshot if restarted nodes have lost the first.
+// again with a later snapshot if restarted nodes have lost the first,
+// except for a stream.
 //
 // Handles SIGINT and SIGTERM while it runs, by returning Cancelled. After any
 // error it removes the files that it wrote.

@@ -1,4 +1,4 @@
-// What the writer and the reader of a backup directory share. docs/backup.md
+// What the writers and the readers of backups share. docs/backup.md
 // specifies the format.
 
 #pragma once
@@ -9,6 +9,8 @@
 #include <string_view>
 
 #include "absl/strings/str_format.h"
+#include "base/status.h"
+#include "kernels/matrix.h"
 
 namespace sivf {
 
@@ -29,6 +31,21 @@ struct BackupSequence {
 
 inline constexpr BackupSequence kBackupRows = {"rows", /*has_ids=*/true};
 inline constexpr BackupSequence kBackupCentroids = {"centroids"};
+
+// The path that stands for the standard output or input.
+inline constexpr std::string_view kBackupStreamPath = "-";
+
+// Returns DataLoss unless the two counts are equal.
+absl::Status CheckBackupRowCount(uint64_t row_count, uint64_t expected_count);
+
+// Decodes a part, which may be empty.
+absl::StatusOr<RowBatch> DecodeBackupPart(std::string_view part,
+                                          const BackupSequence& sequence,
+                                          size_t dimension);
+
+// Appends the rows [`begin`, `begin` + `count`) of `part` to `rows`.
+void AppendBackupRows(const RowBatch& part, size_t begin, size_t count,
+                      RowBatch& rows);
 
 // The outcome of a backup or restore.
 struct BackupSummary {

@@ -4,12 +4,12 @@
 #include <mutex>
 #include <sstream>
 
-#include "api/http/attribute_decoding.h"
 #include "api/http/response_encoding.h"
 #include "base/quoted_text.h"
+#include "base/resource_limits.h"
 #include "base/sha256.h"
+#include "base/thread_pool.h"
 #include "client/json_fields.h"
-#include "formats/import_part.h"
 
 namespace sivf {
 namespace {
@@ -41,7 +41,60 @@ size_t MeasureMaxAttributeBytes(const RowBatch& rows) {
   return byte_count;
 }
 
+class BackupDirectorySource final : public BackupSource {
+ public:
+  explicit BackupDirectorySource(OpenedBackup backup)
+      : backup_(std::move(backup)) {}
+
+  const boost::json::value& GetManifest() const override {
+    return backup_.manifest;
+  }
+
+  std::string GetRestoreToken() const override {
+    std::string checksums;
+    for (const auto& [name, checksum] : backup_.checksums) {
+      checksums += checksum;
+    }
+    return ComputeSha256(checksums);
+  }
+
+  bool IsEmpty() const override {
+    const auto has_rows = [&](const BackupSequence& sequence) {
+      return std::ranges::any_of(GetArrayField(backup_.manifest, sequence.name),
+                                 [](const boost::json::value& file) {
+                                   return GetCountField(file, "row_count") > 0;
+                                 });
+    };
+    return !has_rows(kBackupRows) && !has_rows(kBackupCentroids);
+  }
+
+  absl::StatusOr<Readers> OpenReaders(
+      const std::function<void(std::string_view)>& report_progress) override {
+    constexpr size_t kMaxThreadCount = 16;
+    ThreadPool pool("verify",
+                    std::min(GetAvailableCoreCount(), kMaxThreadCount));
+    SIVF_ASSIGN_OR_RETURN(BackupRowReader centroids,
+                          BackupRowReader::Open(backup_, kBackupCentroids, pool,
+                                                report_progress));
+    SIVF_ASSIGN_OR_RETURN(
+        BackupRowReader rows,
+        BackupRowReader::Open(backup_, kBackupRows, pool, report_progress));
+    return Readers{std::make_unique<BackupRowReader>(std::move(centroids)),
+                   std::make_unique<BackupRowReader>(std::move(rows))};
+  }
+
+ private:
+  const OpenedBackup backup_;
+};
+
 }  // namespace
+
+absl::StatusOr<std::unique_ptr<BackupSource>> OpenBackupDirectory(
+    FileSystem& file_system, const Path& directory) {
+  SIVF_ASSIGN_OR_RETURN(OpenedBackup backup,
+                        OpenBackup(file_system, directory));
+  return std::make_unique<BackupDirectorySource>(std::move(backup));
+}
 
 absl::StatusOr<OpenedBackup> OpenBackup(FileSystem& file_system,
                                         const Path& directory) {
@@ -121,11 +174,9 @@ absl::StatusOr<RowBatch> BackupRowReader::ReadRows(uint64_t begin,
     const size_t index =
         std::ranges::upper_bound(row_offsets_, row) - row_offsets_.begin() - 1;
     SIVF_ASSIGN_OR_RETURN(const RowBatch file, ReadFile(index));
-    for (; row < std::min(begin + count, row_offsets_[index + 1]); ++row) {
-      const size_t i = row - row_offsets_[index];
-      rows.AppendRow(file.ids[i], file.GetVectors().GetRow(i),
-                     GetAttributeRecord(file.attribute_records, i));
-    }
+    const uint64_t end = std::min(begin + count, row_offsets_[index + 1]);
+    AppendBackupRows(file, row - row_offsets_[index], end - row, rows);
+    row = end;
   }
   return rows;
 }
@@ -141,18 +192,14 @@ absl::StatusOr<RowBatch> BackupRowReader::ReadFile(size_t index) const {
                         contents.size(), byte_counts_[index]));
   }
   SIVF_RETURN_IF_ERROR(VerifyChecksum(*backup_, name, contents));
-  // A part is empty if all rows at its positions were deleted.
-  absl::StatusOr<RowBatch> rows = RowBatch{.dimension = dimension_};
-  if (GetImportPartRowCount(contents) > 0) {
-    rows = DecodePartWithAttributes(contents, sequence_.has_ids);
-  }
+  absl::StatusOr<RowBatch> rows =
+      DecodeBackupPart(contents, sequence_, dimension_);
   SIVF_RETURN_IF_ERROR(AddContext(rows.status(), path));
   const uint64_t row_count = row_offsets_[index + 1] - row_offsets_[index];
-  if (rows->ids.size() != row_count || rows->dimension != dimension_) {
-    return absl::DataLossError(absl::StrFormat(
-        "%s has %d rows of dimension %d, expected %d of dimension %d as in %s",
-        path, rows->ids.size(), rows->dimension, row_count, dimension_,
-        kBackupManifestName));
+  if (rows->ids.size() != row_count) {
+    return absl::DataLossError(
+        absl::StrFormat("%s has %d rows, expected %d as in %s", path,
+                        rows->ids.size(), row_count, kBackupManifestName));
   }
   return rows;
 }

@@ -12,6 +12,7 @@
 #include "base/executor.h"
 #include "base/file_system.h"
 #include "client/backup_format.h"
+#include "client/backup_source.h"
 #include "client/row_reader.h"
 
 namespace sivf {
@@ -26,6 +27,10 @@ struct OpenedBackup {
 
 absl::StatusOr<OpenedBackup> OpenBackup(FileSystem& file_system,
                                         const Path& directory);
+
+// Its readers have verified all files.
+absl::StatusOr<std::unique_ptr<BackupSource>> OpenBackupDirectory(
+    FileSystem& file_system, const Path& directory);
 
 // The rows or centroids of a backup. Every read verifies its files again.
 class BackupRowReader final : public RowReader {

@@ -69,11 +69,7 @@ absl::Status BackupWriter::Complete(boost::json::object manifest) {
       if (sequence.has_ids) row_count += file.row_count;
     }
   }
-  if (row_count != expected_row_count) {
-    return absl::DataLossError(
-        absl::StrFormat("the parts of the backup have %d rows, expected %d",
-                        row_count, expected_row_count));
-  }
+  SIVF_RETURN_IF_ERROR(CheckBackupRowCount(row_count, expected_row_count));
   SIVF_RETURN_IF_ERROR(AddFile(kBackupManifestName,
                                boost::json::serialize(manifest) + "\n",
                                /*row_count=*/0));

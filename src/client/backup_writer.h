@@ -9,11 +9,11 @@
 
 #include "absl/time/time.h"
 #include "base/file_system.h"
-#include "client/backup_format.h"
+#include "client/backup_sink.h"
 
 namespace sivf {
 
-// Returns the argument of BackupWriter::Complete. `description` is a response
+// Returns the argument of BackupSink::Complete. `description` is a response
 // of POST /v1/collections/{name}/backups.
 boost::json::object MakeBackupManifest(const std::string& collection_name,
                                        absl::Time start_time,
@@ -21,23 +21,23 @@ boost::json::object MakeBackupManifest(const std::string& collection_name,
 
 // Writes the directory of a backup. Its destruction removes the written files,
 // unless Complete has succeeded.
-class BackupWriter {
+class BackupWriter final : public BackupSink {
  public:
   // Creates `directory` if it is absent. Returns AlreadyExists unless it is
   // empty, also if another process starts to write it at the same time.
   static absl::StatusOr<std::unique_ptr<BackupWriter>> Create(
       FileSystem& file_system, Path directory);
 
-  ~BackupWriter();
+  ~BackupWriter() override;
 
   // Writes and syncs one file. Thread-safe.
   absl::Status WritePart(const BackupSequence& sequence, size_t index,
-                         std::string_view part);
+                         std::string_view part) override;
 
   // Adds the format version and the files to `manifest`, and durably marks the
   // backup as complete. Returns DataLoss unless the files with consecutive
   // indexes from 0 hold as many rows as the field "row_count" states.
-  absl::Status Complete(boost::json::object manifest);
+  absl::Status Complete(boost::json::object manifest) override;
 
  private:
   struct WrittenFile {

@@ -318,6 +318,9 @@ class Importer {
                    .endpoint_count = share ? share->process_count
                                            : client_->GetEndpointCount()})};
     const size_t part_count = pass.parts.size();
+    if (reader->IsSequential()) {
+      std::ranges::sort(pass.parts, {}, &PlannedPart::row_begin);
+    }
     if (share.has_value()) {
       std::erase_if(pass.parts, [&](const PlannedPart& part) {
         return part.endpoint_index != share->process_index;

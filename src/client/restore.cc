@@ -5,10 +5,8 @@
 #include <vector>
 
 #include "absl/strings/str_join.h"
-#include "base/resource_limits.h"
-#include "base/sha256.h"
-#include "base/thread_pool.h"
 #include "client/backup_reader.h"
+#include "client/backup_stream.h"
 #include "client/cluster_client.h"
 #include "client/importer.h"
 #include "client/json_fields.h"
@@ -21,20 +19,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kMaxVerificationThreadCount = 16;
 constexpr Duration kCollectionCallTimeout = 60s;
-
-struct BackupReaders {
-  BackupRowReader centroids;
-  BackupRowReader rows;
-};
-
-// Distinguishes the backups of different snapshots or collections.
-std::string MakeRestoreToken(const OpenedBackup& backup) {
-  std::string checksums;
-  for (const auto& [name, checksum] : backup.checksums) checksums += checksum;
-  return ComputeSha256(checksums);
-}
 
 // Returns the collection's description, or null if it is absent.
 absl::StatusOr<json::value> FindCollection(const ClusterEndpoints& endpoints,
@@ -58,9 +43,9 @@ absl::Status CheckUnused(const json::value& collection) {
       row_count == 0 ? " and a model" : ""));
 }
 
-json::object GetSettings(const OpenedBackup& backup,
+json::object GetSettings(const BackupSource& backup,
                          std::optional<uint64_t> replication_factor) {
-  const json::value& stored = GetField(backup.manifest, "settings");
+  const json::value& stored = GetField(backup.GetManifest(), "settings");
   json::object settings =
       stored.is_object() ? stored.get_object() : json::object();
   if (replication_factor.has_value()) {
@@ -99,27 +84,16 @@ absl::Status CheckCurrentSettings(const json::value& collection,
       GetStringField(collection, "name"), absl::StrJoin(names, ", ")));
 }
 
-// Returns whether `backup` has neither rows nor a model, and so needs no job.
-bool IsEmpty(const OpenedBackup& backup) {
-  const auto has_rows = [](const json::value& file) {
-    return GetCountField(file, "row_count") > 0;
-  };
-  return std::ranges::none_of(GetArrayField(backup.manifest, kBackupRows.name),
-                              has_rows) &&
-         std::ranges::none_of(
-             GetArrayField(backup.manifest, kBackupCentroids.name), has_rows);
-}
-
 // Checks an existing collection before a job makes it refuse reads. This
 // command must not undo that, since another restore may have begun meanwhile.
 absl::Status CheckTarget(const json::value& collection,
-                         const OpenedBackup& backup,
+                         const BackupSource& backup,
                          const RestoreSettings& settings) {
   const absl::Status status = CheckCurrentSettings(
       collection, GetSettings(backup, settings.replication_factor));
   // The server accepts a used collection if its rows were written since a
   // failed attempt of this restore.
-  if (status.ok() && !IsEmpty(backup)) return absl::OkStatus();
+  if (status.ok() && !backup.IsEmpty()) return absl::OkStatus();
   SIVF_RETURN_IF_ERROR(CheckUnused(collection));
   SIVF_RETURN_IF_ERROR(status);
   if (!GetBoolField(collection, "restoring")) return absl::OkStatus();
@@ -131,23 +105,14 @@ absl::Status CheckTarget(const json::value& collection,
 
 // Verifies the files, then creates the collection or checks its settings.
 // `job_id` is empty unless the restore has a job already.
-absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
-                                            const RestoreSettings& settings,
-                                            const OpenedBackup& backup,
-                                            const std::string& collection_path,
-                                            bool has_existed,
-                                            const std::string& job_id) {
+absl::StatusOr<BackupSource::Readers> PrepareImport(
+    const ClusterEndpoints& endpoints, const RestoreSettings& settings,
+    BackupSource& backup, const std::string& collection_path, bool has_existed,
+    const std::string& job_id) {
   std::optional<ImportRenewer> renewer;
   if (!job_id.empty()) renewer.emplace(endpoints, job_id);
-  const auto& report_progress = settings.report_progress;
-  ThreadPool pool(
-      "verify", std::min(GetAvailableCoreCount(), kMaxVerificationThreadCount));
-  SIVF_ASSIGN_OR_RETURN(
-      BackupRowReader centroids,
-      BackupRowReader::Open(backup, kBackupCentroids, pool, report_progress));
-  SIVF_ASSIGN_OR_RETURN(
-      BackupRowReader rows,
-      BackupRowReader::Open(backup, kBackupRows, pool, report_progress));
+  SIVF_ASSIGN_OR_RETURN(BackupSource::Readers readers,
+                        backup.OpenReaders(settings.report_progress));
   // Without a job, the import would replace the rows of a collection that
   // another client has created meanwhile.
   if (!has_existed) {
@@ -159,36 +124,40 @@ absl::StatusOr<BackupReaders> PrepareImport(const ClusterEndpoints& endpoints,
   json::object request = body;
   // With the token, the collection refuses reads from its creation, and all its
   // writes rank above this restore and its repetitions.
-  if (!has_existed && !IsEmpty(backup)) {
-    request["restore_token"] = MakeRestoreToken(backup);
+  if (!has_existed && !backup.IsEmpty()) {
+    request["restore_token"] = backup.GetRestoreToken();
   }
   const absl::StatusOr<json::value> collection =
       CreateCollection(endpoints, collection_path, request);
   SIVF_RETURN_IF_ERROR(collection.status());
   SIVF_RETURN_IF_ERROR(CheckCurrentSettings(*collection, body));
-  return BackupReaders{std::move(centroids), std::move(rows)};
+  return readers;
 }
 
 }  // namespace
 
 absl::StatusOr<BackupSummary> RestoreCollection(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings) {
-  SIVF_ASSIGN_OR_RETURN(const OpenedBackup backup,
-                        OpenBackup(GetPosixFileSystem(), settings.directory));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<BackupSource> source,
+      settings.directory == kBackupStreamPath
+          ? OpenBackupStream(stdin)
+          : OpenBackupDirectory(GetPosixFileSystem(), settings.directory));
+  BackupSource& backup = *source;
   const std::string name = settings.collection_name.value_or(
-      GetStringField(backup.manifest, "collection"));
+      GetStringField(backup.GetManifest(), "collection"));
   SIVF_ASSIGN_OR_RETURN(const std::string collection_path,
                         MakeCollectionPath(name));
   SIVF_ASSIGN_OR_RETURN(const json::value target,
                         FindCollection(endpoints, collection_path));
   const bool exists = !target.is_null();
   if (exists) SIVF_RETURN_IF_ERROR(CheckTarget(target, backup, settings));
-  const std::string restore_token = MakeRestoreToken(backup);
+  const std::string restore_token = backup.GetRestoreToken();
   // Verification may take minutes, and the writes during it rank above the job.
   // A running attempt has an earlier rank, so it is replaced only afterwards.
   std::string job_id;
   std::string replaced_job_id;
-  if (exists && !IsEmpty(backup)) {
+  if (exists && !backup.IsEmpty()) {
     const absl::StatusOr<json::value> job =
         CallCluster(endpoints,
                     {"POST", collection_path + "/imports",
@@ -203,21 +172,21 @@ absl::StatusOr<BackupSummary> RestoreCollection(
       job_id = GetStringField(*job, "job_id");
     }
   }
-  const absl::StatusOr<BackupReaders> readers = PrepareImport(
+  const absl::StatusOr<BackupSource::Readers> readers = PrepareImport(
       endpoints, settings, backup, collection_path, exists, job_id);
-  const bool has_model = readers.ok() && readers->centroids.GetRowCount() > 0;
-  if (readers.ok() && !IsEmpty(backup)) {
+  const bool has_model = readers.ok() && readers->centroids->GetRowCount() > 0;
+  if (readers.ok() && !backup.IsEmpty()) {
     // Every search scans all rows of a collection without a model, as it does
     // with one list. A model of one row is outgrown at the size at which the
     // first training is due.
     SIVF_RETURN_IF_ERROR(ImportRows(
-        endpoints, readers->rows,
+        endpoints, *readers->rows,
         {.collection_name = name,
          .list_count = has_model ? 0U : 1U,
-         .centroids = has_model ? &readers->centroids : nullptr,
-         .trained_row_count =
-             has_model ? GetCountField(backup.manifest, "trained_row_count")
-                       : 1,
+         .centroids = has_model ? readers->centroids.get() : nullptr,
+         .trained_row_count = has_model ? GetCountField(backup.GetManifest(),
+                                                        "trained_row_count")
+                                        : 1,
          .requires_unwritten_collection = !exists,
          .restore_token = restore_token,
          .replaced_job_id = replaced_job_id,
@@ -237,8 +206,8 @@ absl::StatusOr<BackupSummary> RestoreCollection(
   }
   SIVF_RETURN_IF_ERROR(readers.status());
   return BackupSummary{name,
-                       GetStringField(backup.manifest, "snapshot_version"),
-                       readers->rows.GetRowCount()};
+                       GetStringField(backup.GetManifest(), "snapshot_version"),
+                       readers->rows->GetRowCount()};
 }
 
 }  // namespace sivf

@@ -14,7 +14,7 @@
 namespace sivf {
 
 struct RestoreSettings {
-  Path directory;
+  Path directory;  // Or kBackupStreamPath.
   // The defaults are those in the backup.
   std::optional<std::string> collection_name;
   std::optional<uint64_t> replication_factor;
@@ -24,7 +24,8 @@ struct RestoreSettings {
 };
 
 // Verifies all files, creates the collection, and imports the rows with the
-// saved centroids. Has the contract of ImportRows from there on.
+// saved centroids. Has the contract of ImportRows from there on. A stream
+// is verified while it is imported.
 //
 // Returns AlreadyExists if the collection has rows, a model or other settings.
 // A failed restore can be repeated, and the writes since its start still win,

@@ -9,7 +9,7 @@
 
 namespace sivf {
 
-// The rows of an import, with random access. Thread-safe.
+// The rows of an import. Thread-safe.
 class RowReader {
  public:
   virtual ~RowReader() = default;
@@ -19,6 +19,10 @@ class RowReader {
 
   // Returns the most bytes that a row's attributes add to an import part.
   virtual size_t GetMaxAttributeBytes() const { return 0; }
+
+  // Returns whether each row can be read only once, and in ascending order. A
+  // call of ReadRows then waits until the rows before `begin` have been read.
+  virtual bool IsSequential() const { return false; }
 
   // Returns the rows [begin, begin + count).
   virtual absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
