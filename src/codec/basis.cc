@@ -185,6 +185,10 @@ Basis::Basis(size_t padded_dimension, std::span<const int8_t> weights)
                                   : weights.size() / padded_dimension),
       weights_(weights.begin(), weights.end()) {
   if (IsIdentity()) return;
+  // 3.5 standard deviations, for weights whose largest is 3.3 of theirs.
+  constexpr float kProductErrorFactor = 0.037F;
+  product_error_ =
+      kProductErrorFactor / std::sqrt(static_cast<float>(padded_dimension));
   for (size_t axis = 0; axis < axis_count_; ++axis) {
     int32_t squared_norm = 0;
     for (size_t j = 0; j < padded_dimension; ++j) {

@@ -16,10 +16,6 @@ namespace sivf {
 // instruction set. Thread-safe.
 class Basis {
  public:
-  // Bounds the relative error of a projection, as the axes are not exactly
-  // orthogonal.
-  static constexpr float kRelativeError = 0.012F;
-
   // Keeps the leading axes of the covariance of `directions`, which have length
   // 1 or 0 and a padded dimension. `executor` may be null.
   static Basis Train(MatrixView directions, size_t dimension,
@@ -31,6 +27,9 @@ class Basis {
   bool IsIdentity() const { return weights_.empty(); }
   // Returns a multiple of kPointPadding.
   size_t GetAxisCount() const { return axis_count_; }
+  // The rounded axes are not exactly orthogonal. Returns by how much that may
+  // change the inner product of two directions.
+  float GetProductError() const { return product_error_; }
   std::span<const int8_t> GetWeights() const { return weights_; }
 
   // Writes the coordinates of `count` consecutive points.
@@ -50,6 +49,7 @@ class Basis {
  private:
   size_t padded_dimension_;
   size_t axis_count_;
+  float product_error_ = 0;
   // By group of 16 axes, pair of components, axis and component.
   AlignedVector<int8_t> weights_;
   std::vector<float> axis_scales_;

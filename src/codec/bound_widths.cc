@@ -22,7 +22,7 @@ constexpr float kPriorWeight = 4;
 
 // The assumed limit of the cosine between the residuals of a query and of its
 // neighbors is a base plus a multiple of the spread.
-constexpr float kFineBaseCosine = 0.1F;
+constexpr float kFineBaseCosine = 0.15F;
 constexpr float kLocalBaseCosine = 0.4F;
 constexpr float kSpreadFactor = 2.5F;
 // A list's radius reaches at least this share of the way to its farthest row.
@@ -30,6 +30,13 @@ constexpr float kMinRadiusShare = 0.75F;
 // A fine list in which this share of the rows has near duplicates gets a bound
 // that is valid for queries among those.
 constexpr float kDuplicateShare = 0.25F;
+
+// Without principal axes, errors are larger, and a given number of deviations
+// loses more neighbors.
+float GetBasisFactor(const Codec& codec) {
+  constexpr float kIdentityFactor = 1.3F;
+  return codec.GetParts().basis.IsIdentity() ? kIdentityFactor : 1;
+}
 
 float GetPriorCosine(size_t dimension) {
   return 1 /
@@ -43,7 +50,7 @@ ListBound ComputeListBound(std::span<const RowShape> rows, float cosine) {
   float mean_energy = 0;
   for (const RowShape& row : rows) {
     min_term = std::min(min_term, row.energy - row.credit);
-    max_energy = std::max(max_energy, row.energy + row.squared_noise);
+    max_energy = std::max(max_energy, row.energy + row.outside_energy);
     mean_energy += row.energy / rows.size();
   }
   const float max_length = std::sqrt(max_energy);
@@ -64,15 +71,26 @@ float ErrorSpread::GetDeviation(float prior) const {
                    (count_ + kPriorWeight));
 }
 
-float ErrorSpread::GetRowWidth(size_t dimension) const {
-  return kRowDeviationCount * GetDeviation(GetPriorCosine(dimension));
+float ErrorSpread::GetRowWidth(const Codec& codec) const {
+  return kRowDeviationCount * GetBasisFactor(codec) *
+         GetDeviation(GetPriorCosine(codec.GetDimension()));
 }
 
-float ErrorSpread::GetRefinementWidth(size_t dimension) const {
+float ErrorSpread::GetRefinementWidth(const Codec& codec) const {
+  const size_t dimension = codec.GetDimension();
   const float deviation_count =
-      kRefinementDeviationCount + kShortRowDeviationCount / dimension;
+      kRefinementDeviationCount * GetBasisFactor(codec) +
+      kShortRowDeviationCount / dimension;
   return std::min(
       kMaxWidth, deviation_count * GetDeviation(2 * GetPriorCosine(dimension)));
+}
+
+float GetListWidthFactor(size_t k) {
+  // The 16th root of this over k. std::pow is not specified bit for bit.
+  constexpr float kReferenceK = 50;
+  float factor = std::max(1.0F, kReferenceK / k);
+  for (int i = 0; i < 4; ++i) factor = std::sqrt(factor);
+  return factor;
 }
 
 ListBound ComputeLocalBound(std::span<const RowShape> rows, float spread) {

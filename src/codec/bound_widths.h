@@ -7,6 +7,8 @@
 #include <limits>
 #include <span>
 
+#include "codec/codec.h"
+
 namespace sivf {
 
 // A row relative to its parent.
@@ -14,7 +16,8 @@ struct RowShape {
   float energy = 0;  // The squared length of its residual on the axes.
   // Subtracted from its scores: its norm bonus and its energy outside the axes.
   float credit = 0;
-  float squared_noise = 0;  // Of its coordinates.
+  // The rest of its squared length, give or take the rounding of the axes.
+  float outside_energy = 0;
   // The squared distance from the nearest row with the same parent.
   float neighbor_distance = std::numeric_limits<float>::max();
 };
@@ -33,11 +36,11 @@ class ErrorSpread {
   void AddSample(float ratio);
 
   // A row's first bound is its estimate - this * scale * sqrt(parent's score).
-  float GetRowWidth(size_t dimension) const;
+  float GetRowWidth(const Codec& codec) const;
 
   // Its second bound is its estimate - this * error norm * sqrt(parent's
   // score).
-  float GetRefinementWidth(size_t dimension) const;
+  float GetRefinementWidth(const Codec& codec) const;
 
  private:
   float GetDeviation(float prior) const;
@@ -49,5 +52,9 @@ class ErrorSpread {
 // `spread` is the root mean square cosine between unrelated residuals.
 ListBound ComputeLocalBound(std::span<const RowShape> rows, float spread);
 ListBound ComputeFineBound(std::span<const RowShape> rows, float spread);
+
+// Returns the factor on the radii of lists. The nearest few rows are more
+// aligned with the query than later ones.
+float GetListWidthFactor(size_t k);
 
 }  // namespace sivf

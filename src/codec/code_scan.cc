@@ -8,6 +8,7 @@
 #include <type_traits>
 #include <utility>
 
+#include "codec/bound_widths.h"
 #include "codec/code_factors.h"
 #include "codec/code_kernels.h"
 #include "codec/value_selection.h"
@@ -139,6 +140,7 @@ void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
                      size_t k, std::span<const ScannedList> lists) {
   query_ = &query;
   margins_ = margins;
+  margins_.list *= GetListWidthFactor(k);
   lists_ = lists;
   rank_ = k;
   refined_limit_ = -kInfinity;
@@ -384,6 +386,8 @@ void CodeScan::ScanFineBlocks() {
     float* const bounds = fine_.bounds.data();
     float* const scores = fine_scores_.data();
     const float margin = margins_.list;
+    const float basis_error =
+        2 * query_->codec_->GetParts().basis.GetProductError();
     VisitBlocks(
         blocks, fine_.scanned_count, fine_.block_count, word_count,
         [&](size_t index) SIVF_INLINE_LAMBDA {
@@ -396,14 +400,16 @@ void CodeScan::ScanFineBlocks() {
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
           const Float32x16 scales = UnpackLengths(factors);
-          const Float32x16 errors = scales * (2 * table.error);
-          const Float32x16 score =
+          const Float32x16 estimate =
               (UnpackTerms(factors) + block.parent_score) -
               scales * (ConvertToFloats(sums) * (2 * table.step));
-          const Float32x16 bound =
-              (score - errors) + UnpackTerms(extents) -
-              UnpackLengths(extents) * margin * ComputeRoots(score + errors);
-          GetLanes(scores + index * kBlockCodeCount) = score - errors;
+          const Float32x16 distance =
+              ComputeRoots(estimate + scales * (2 * table.error));
+          const Float32x16 score =
+              estimate - scales * (2 * table.error + basis_error * distance);
+          const Float32x16 bound = score + UnpackTerms(extents) -
+                                   UnpackLengths(extents) * margin * distance;
+          GetLanes(scores + index * kBlockCodeCount) = score;
           GetLanes(bounds + index * kBlockCodeCount) =
               MaskBounds(bound, block.parent_bound, block.lane_mask);
         });

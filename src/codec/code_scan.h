@@ -39,8 +39,8 @@ struct CodeCandidate {
 
   uint32_t list_index;  // In the argument of Start.
   uint32_t position;
-  // An estimated lower bound of the distance. It depends only on the query, the
-  // margins and the list's codes.
+  // An estimated lower bound of the distance. It depends only on the query, k,
+  // the margins and the list's codes.
   double bound;
 };
 
@@ -59,8 +59,7 @@ struct CodeScanWork {
 // of the lists. Not thread-safe.
 class CodeScan {
  public:
-  // The arguments must outlive the following calls. `k` >= 1 only orders the
-  // work.
+  // The arguments must outlive the following calls. Requires `k` >= 1.
   void Start(const PreparedQuery& query, const ScanMargins& margins, size_t k,
              std::span<const ScannedList> lists);
 

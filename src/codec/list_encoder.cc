@@ -21,15 +21,17 @@ namespace {
 // A shorter list would not repay its own center, in bytes or in time.
 constexpr size_t kMinDividedRowCount = 128;
 constexpr size_t kTaskRowCount = 256;
-// The norm bonus of a row without a point. It makes all its bounds negative.
-constexpr float kUnboundedBonus = 0x1p100F;
 // A row this many times as far from the shared centroid as the median row, in
 // squared distance, does not move a local list's center.
 constexpr float kOutlierEnergyRatio = 100;
 // Limits the gain of a code that explains little of its residual.
 constexpr float kMinExplainedShare = 0.05F;
-// Of a point's distance from the shared centroid: covers its rounding.
-constexpr float kProjectionRoundoff = 3e-4F;
+// Coordinates are rounded relative to the distance from the shared centroid. A
+// row is projected again if that is this many times its squared distance from
+// the local center.
+constexpr float kReprojectionRatio = 256;
+// Covers the float32 rounding of squared lengths, which may cancel in a term.
+constexpr float kEnergyRoundoff = 0x1p-18F;
 // A row's nearest neighbor is sought among so many preceding and following
 // ones.
 constexpr size_t kNeighborWindow = 32;
@@ -74,8 +76,7 @@ ListPoints ProjectRows(const Codec& codec, ListId list_id, MatrixView rows,
         RunVectorized([&] {
           for (size_t row = begin; row < end; ++row) {
             float* const offset = &offsets[(row - begin) * size];
-            points.bonuses[row] = parts.space.MapRow(rows.GetRow(row), offset)
-                                      .value_or(kUnboundedBonus);
+            points.bonuses[row] = parts.space.MapRow(rows.GetRow(row), offset);
             AddScaled(-1, points.shared_center.data(), size, offset);
             points.squared_offsets[row] = ComputeDot(offset, offset, size);
           }
@@ -176,9 +177,7 @@ class LocalEncoder {
     }
   }
 
-  float GetRowWidth() const {
-    return row_spread_.GetRowWidth(points_.codec.GetDimension());
-  }
+  float GetRowWidth() const { return row_spread_.GetRowWidth(points_.codec); }
 
  private:
   float* GetResidual(size_t index) { return &residuals_[index * axis_count_]; }
@@ -219,7 +218,7 @@ class LocalEncoder {
     std::vector<float> point = center;
     std::vector<float> shift(axis_count_);
     AddScaled(-1, points_.shared_center.data(), size, point.data());
-    const float squared_shift = ComputeDot(point.data(), point.data(), size);
+
     parts_.basis.ProjectPoints(point.data(), 1, shift.data());
     parts_.basis.ProjectPoints(center.data(), 1, center_.data());
     RunVectorized([&] {
@@ -228,19 +227,24 @@ class LocalEncoder {
         float* const residual = GetResidual(i);
         std::ranges::copy(points_.GetCoordinates().GetRow(row), residual);
         AddScaled(-1, shift.data(), axis_count_, residual);
+        float energy = 0;
+        if (!parts_.basis.IsIdentity()) {
+          parts_.space.MapRow(points_.rows.GetRow(row), point.data());
+          AddScaled(-1, center.data(), size, point.data());
+          energy = ComputeDot(point.data(), point.data(), size);
+          if (points_.squared_offsets[row] > kReprojectionRatio * energy) {
+            parts_.basis.ProjectPoints(point.data(), 1, residual);
+          }
+        }
         RowShape& shape = shapes_[i];
         shape.energy = Multiply(residual, residual);
-        shape.credit = points_.bonuses[row];
-        if (parts_.basis.IsIdentity()) continue;
+        if (!parts_.basis.IsIdentity()) {
+          shape.outside_energy = std::abs(energy - shape.energy);
+        }
         // The query may share the part of the residual that the axes miss.
-        parts_.space.MapRow(points_.rows.GetRow(row), point.data());
-        AddScaled(-1, center.data(), size, point.data());
-        const float energy = ComputeDot(point.data(), point.data(), size);
-        shape.credit += energy - shape.energy;
-        shape.squared_noise =
-            Basis::kRelativeError * Basis::kRelativeError * energy +
-            kProjectionRoundoff * kProjectionRoundoff *
-                (points_.squared_offsets[row] + squared_shift);
+        shape.credit =
+            points_.bonuses[row] + shape.outside_energy +
+            kEnergyRoundoff * (shape.energy + std::abs(points_.bonuses[row]));
       }
     });
   }
@@ -370,9 +374,9 @@ class LocalEncoder {
     std::copy_n(residual, axis_count_, error);
     AddScaled(-first_scale, first, axis_count_, error);
     AddScaled(-second_scale, second, axis_count_, error);
-    error_norms_[index] =
-        std::sqrt(Multiply(error, error) + shape.squared_noise);
-    sample_error(error_norms_[index], refinement_spread_);
+    const float error_energy = Multiply(error, error);
+    sample_error(std::sqrt(error_energy), refinement_spread_);
+    error_norms_[index] = std::sqrt(error_energy + shape.outside_energy);
     record[0] =
         PackTerm(term - compute_self_error() + first_scale * first_cross_term +
                  second_scale * 2 * Multiply(parent_.data(), second));
@@ -395,8 +399,7 @@ class LocalEncoder {
   }
 
   void StoreErrorNorms() {
-    const float width =
-        refinement_spread_.GetRefinementWidth(points_.codec.GetDimension());
+    const float width = refinement_spread_.GetRefinementWidth(points_.codec);
     for (size_t i = 0; i < rows_.size(); ++i) {
       output_.refinements[i * sizes_.refinement_word_count] |=
           PackLength(width * error_norms_[i]);

@@ -38,7 +38,7 @@ float ScoreScale::ToScore(double distance) const {
   const double score =
       (distance - intercept + std::abs(intercept) * 0x1p-50) / slope;
   if (!(score < kMaxScore)) return kMaxScore;
-  return std::nextafter(static_cast<float>(std::max<double>(score, -kMaxScore)),
+  return std::nextafter(static_cast<float>(std::max<double>(score, kMinScore)),
                         kMaxScore);
 }
 
@@ -88,18 +88,17 @@ bool PointSpace::MapVector(std::span<const float> vector, double scale,
   return false;
 }
 
-std::optional<float> PointSpace::MapRow(std::span<const float> row,
-                                        float* point) const {
+float PointSpace::MapRow(std::span<const float> row, float* point) const {
   const double norm = metric_ == Metric::kL2 ? 1 : ComputeNorm(row);
   if (!MapVector(row, metric_ == Metric::kCosine ? 1 / norm : 1, point)) {
-    return std::nullopt;
+    return kUnboundedBonus;
   }
   if (metric_ != Metric::kDot) return 0;
   const double bonus = (norm - parameters_.query_norm) / parameters_.unit *
                        ((norm + parameters_.query_norm) / parameters_.unit);
   if (std::abs(bonus) <= kMaxNormBonus) return static_cast<float>(bonus);
   std::fill_n(point, GetPaddedDimension(), 0);
-  return std::nullopt;
+  return kUnboundedBonus;
 }
 
 ScoreScale PointSpace::MapQuery(std::span<const float> query,

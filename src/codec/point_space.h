@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
+#include <limits>
 #include <span>
 #include <vector>
 
@@ -14,11 +14,19 @@ namespace sivf {
 // Points and their coordinates are padded with zeros to a multiple of this.
 inline constexpr size_t kPointPadding = 32;
 
+// The norm bonus of a row without a point. Its scores map to minus infinity.
+inline constexpr float kUnboundedBonus = 0x1p100F;
+
 // Maps a query's scores to distances under the metric.
 struct ScoreScale {
+  static constexpr float kMinScore = -kUnboundedBonus / 2;
+
   // Both functions are monotonic. If ToDistance(score) <= distance, then
   // score <= ToScore(distance).
-  double ToDistance(float score) const { return slope * score + intercept; }
+  double ToDistance(float score) const {
+    return score <= kMinScore ? -std::numeric_limits<double>::infinity()
+                              : slope * score + intercept;
+  }
   float ToScore(double distance) const;
 
   double slope = 0;
@@ -44,8 +52,8 @@ class PointSpace {
       : metric_(metric), parameters_(std::move(parameters)) {}
 
   // Writes the point of a valid `row` and returns its norm bonus. If a score
-  // could overflow, writes zeros and returns nothing.
-  std::optional<float> MapRow(std::span<const float> row, float* point) const;
+  // could overflow, writes zeros and returns kUnboundedBonus.
+  float MapRow(std::span<const float> row, float* point) const;
 
   // Writes the point of a valid `query`. If a score could overflow, writes
   // zeros and returns a scale that maps every score to minus infinity.
