@@ -38,7 +38,7 @@ from scale_cluster import CONTROL_HOST_COUNT, NODE_ROLES, Cluster, Process, plan
 from scale_report import format_summary, summarize_trial
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-READY_TIMEOUT_S = 300
+READY_TIMEOUT_S = 120
 WARM_UP_S = 1  # That of `sivf bench`.
 
 
