@@ -14,6 +14,7 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "controller/term.h"
+#include "controller/worker_balancer.h"
 
 namespace sivf {
 namespace {
@@ -111,6 +112,7 @@ class ControllerImpl final : public Controller {
                  std::move(run_trials),
                  node.background_executor},
         recall_(context_, registry),
+        balancer_(node.loop),
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
     registry.AddListener(
@@ -137,6 +139,7 @@ class ControllerImpl final : public Controller {
       if (token.ok()) {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
+        balancer_.AddTerm(term);
         Spawn(context_.loop, RunTerm(term, recall_));
         while (term->IsActive()) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
@@ -168,6 +171,7 @@ class ControllerImpl final : public Controller {
   NodeTracker nodes_;
   ControllerContext context_;
   RecallCollector recall_;
+  WorkerBalancer balancer_;
   Notifier view_changed_;
 };
 
