@@ -29,6 +29,8 @@ struct ControllerContext {
   Executor& executor;  // For planning that would stall the loop.
   // The batches of different collections' calibrations take turns.
   Semaphore calibration_turn{loop, 1};
+  // A worker's memory holds the centroids of one distributed training.
+  Semaphore training_turn{loop, 1};
 };
 
 // One controller's authority over one collection: from its ClaimCollection

@@ -47,8 +47,9 @@ Task<bool> WorkerBalancer::MoveNextSegment() {
     AddStoredBytes(*terms.emplace_back(term)->GetManifest(), byte_counts);
   }
   // Collections take turns, so one whose moves fail blocks no other.
-  std::ranges::rotate(terms, std::ranges::upper_bound(
-                                 terms, last_collection_id_, {}, GetCollectionId));
+  std::ranges::rotate(terms,
+                      std::ranges::upper_bound(terms, last_collection_id_, {},
+                                               GetCollectionId));
   const NodeTracker& nodes = terms.front()->GetContext().nodes;
   const MovePlanner planner(std::move(byte_counts),
                             nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "rpc/rpc.h"
+#include "sivf/training.pb.h"
 #include "sivf/worker_task.pb.h"
 
 namespace sivf {
@@ -12,6 +13,10 @@ inline constexpr Method<proto::SampleRowsRequest, proto::SampleRowsResponse>
 
 inline constexpr Method<proto::BuildModelRequest, proto::BuildModelResponse>
     kBuildModel{{111, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::RunTrainingStageRequest,
+                        proto::RunTrainingStageResponse>
+    kRunTrainingStage{{180, TrafficClass::kBulk}};
 
 inline constexpr Method<proto::BuildSegmentsRequest,
                         proto::BuildSegmentsResponse>

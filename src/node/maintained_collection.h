@@ -32,6 +32,7 @@ class MaintainedCollection {
     ControllerOptions controller;
     SimulatedNodes::ZoneFunction get_zone;
     LogOptions log;
+    WorkerOptions worker;
   };
 
   explicit MaintainedCollection(const Options& options)
@@ -41,6 +42,7 @@ class MaintainedCollection {
              .coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
                                  options.max_extra_list_count},
+             .worker = options.worker,
              .controller = options.controller},
             options.get_zone),
         next_seed_(options.seed) {

@@ -27,6 +27,7 @@ class Node {
 
   Service& GetService() { return coordinator_; }
   CollectionRegistry& GetRegistry() { return registry_; }
+  Worker& GetWorker() { return *worker_; }
 
  private:
   const std::unique_ptr<ClusterDirectory> directory_;

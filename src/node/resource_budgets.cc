@@ -24,6 +24,8 @@ void FitBudgetsToMemory(uint64_t memory_bytes, NodeOptions& node,
   // minimum exceeds a tail whose flush is due.
   node.coordinator.max_tail_bytes =
       std::max(memory_bytes / 4, uint64_t{192} << 20);
+  // A sample's codes add a quarter to its size.
+  node.worker.max_training_sample_bytes = memory_bytes / 4;
   node.worker.max_concurrent_builds =
       std::clamp<uint64_t>(memory_bytes / kMemoryBytesPerBuild, 1,
                            node.worker.max_concurrent_builds);

@@ -101,10 +101,9 @@ std::vector<float> Clustering::FitCentroids(RowIndexes rows,
   return centroids;
 }
 
-std::vector<uint32_t> FindNearestRowsInParallel(Metric metric, MatrixView rows,
+std::vector<uint32_t> FindNearestRowsInParallel(const ExactIndex& index,
                                                 MatrixView queries, size_t k,
                                                 Executor& executor) {
-  const ExactIndex index(metric, rows);
   const size_t query_count = queries.GetRowCount();
   std::vector<uint32_t> nearest(query_count * k);
   ForEachRange(

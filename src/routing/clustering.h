@@ -9,6 +9,7 @@
 
 #include "base/executor.h"
 #include "kernels/distance.h"
+#include "kernels/exact_search.h"
 #include "kernels/matrix.h"
 
 namespace sivf {
@@ -58,8 +59,8 @@ class Clustering {
   Executor& executor_;
 };
 
-// Returns the result of an ExactIndex of `rows`, computed in parallel.
-std::vector<uint32_t> FindNearestRowsInParallel(Metric metric, MatrixView rows,
+// Returns the result of `index`, computed in parallel.
+std::vector<uint32_t> FindNearestRowsInParallel(const ExactIndex& index,
                                                 MatrixView queries, size_t k,
                                                 Executor& executor);
 

@@ -236,6 +236,17 @@ class Trainer {
 
 }  // namespace
 
+uint64_t ChooseSampleRowCount(uint64_t list_count, uint64_t row_count) {
+  // Training time is proportional to the sample rows times the lists, so models
+  // with many lists get fewer rows per list.
+  constexpr uint64_t kMinRowsPerList = 64;
+  constexpr uint64_t kMaxRowsPerList = 256;
+  constexpr uint64_t kPreferredRowCount = uint64_t{1} << 18;
+  return std::min(row_count,
+                  std::clamp(kPreferredRowCount, list_count * kMinRowsPerList,
+                             list_count * kMaxRowsPerList));
+}
+
 absl::StatusOr<TrainedCentroids> TrainCentroids(Metric metric,
                                                 MatrixView sample,
                                                 size_t list_count,
@@ -258,8 +269,8 @@ void RefineCentroids(MatrixView sample, Executor& executor,
   const size_t list_count = centroids.row_counts.size();
   const ClusterPartition lists(
       ListAllRows(sample.GetRowCount()),
-      FindNearestRowsInParallel(metric, centroids.GetVectors(), sample, 1,
-                                executor),
+      FindNearestRowsInParallel(ExactIndex(metric, centroids.GetVectors()),
+                                sample, 1, executor),
       list_count);
   const Clustering clustering(metric, sample, executor);
   ParallelFor(executor, list_count, [&](size_t list) {
@@ -283,28 +294,26 @@ void RefineCentroids(MatrixView sample, Executor& executor,
 }
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> CreateOrderedModel(
-    const TrainedCentroids& centroids, ListDivision division,
-    Executor& executor) {
+    TrainedCentroids centroids, ListDivision division, Executor& executor) {
   const Metric metric = centroids.metric;
   const std::vector<uint32_t> order = OrderByLocality(
       GetAssignmentMetric(metric), centroids.GetVectors(), executor);
-  const std::vector<float> ordered_values =
-      GatherRows(centroids.GetVectors(), order);
-  const MatrixView ordered = {ordered_values, centroids.dimension};
+  centroids.values = GatherRows(centroids.GetVectors(), order);
   std::vector<double> weights;
   for (const ListId list : order) weights.push_back(centroids.row_counts[list]);
-  const std::vector<float> values = GatherRows(
-      ordered, PartitionLists(metric, ordered, weights, division, executor));
-  return RoutingModel::Create(metric, {values, centroids.dimension});
+  centroids.values = GatherRows(centroids.GetVectors(),
+                                PartitionLists(metric, centroids.GetVectors(),
+                                               weights, division, executor));
+  return RoutingModel::Create(metric, centroids.GetVectors());
 }
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(
     Metric metric, MatrixView sample, size_t list_count, uint64_t seed,
     Executor& executor, ListDivision division) {
   SIVF_ASSIGN_OR_RETURN(
-      const TrainedCentroids centroids,
+      TrainedCentroids centroids,
       TrainCentroids(metric, sample, list_count, seed, executor));
-  return CreateOrderedModel(centroids, division, executor);
+  return CreateOrderedModel(std::move(centroids), division, executor);
 }
 
 }  // namespace sivf

@@ -23,6 +23,12 @@ struct TrainedCentroids {
   std::vector<double> row_counts;  // Per centroid: its training rows, plus 1.
 };
 
+// No node trains on a larger sample; see mini_batch.h.
+inline constexpr uint64_t kMaxSampleBytes = uint64_t{1} << 30;
+
+// Returns how many of `row_count` rows TrainCentroids should get.
+uint64_t ChooseSampleRowCount(uint64_t list_count, uint64_t row_count);
+
 // Trains min(`list_count`, sample rows) centroids. Accepts any valid vectors,
 // including all-equal ones. Returns InvalidArgument if `sample` or `list_count`
 // is empty.
@@ -38,8 +44,7 @@ void RefineCentroids(MatrixView sample, Executor& executor,
 
 // Gives nearby centroids nearby list IDs, in an order that suits `division`.
 absl::StatusOr<std::shared_ptr<const RoutingModel>> CreateOrderedModel(
-    const TrainedCentroids& centroids, ListDivision division,
-    Executor& executor);
+    TrainedCentroids centroids, ListDivision division, Executor& executor);
 
 // TrainCentroids, then CreateOrderedModel.
 absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(

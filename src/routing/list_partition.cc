@@ -35,7 +35,7 @@ ClusterPartition FindProbingQueries(Metric metric, MatrixView centroids,
   const size_t probe_count =
       std::min(kMaxProbeCount, static_cast<size_t>(std::sqrt(list_count)));
   const std::vector<uint32_t> lists = FindNearestRowsInParallel(
-      metric, centroids, centroids, probe_count, executor);
+      ExactIndex(metric, centroids), centroids, probe_count, executor);
   std::vector<uint32_t> queries(lists.size());
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = i / probe_count;
   return {queries, lists, list_count};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <utility>
 
@@ -11,8 +12,10 @@
 
 namespace sivf {
 
+struct TrainingState;
+
 // A collection and this node's files of it. Use it on the event loop.
-struct CollectionContext {
+struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
   CollectionContext(const NodeContext& node, Rpc peer_rpc,
                     const ClusterDirectory& directory, Semaphore disk_slots,
                     std::shared_ptr<Collection> opened_collection)
@@ -49,6 +52,8 @@ struct CollectionContext {
   FileCache cache;
   LoadCounter load_counter{node.loop.GetTime()};
   LogIndex required_index = 0;  // The highest `min_index` of any task.
+  uint64_t max_training_sample_bytes = UINT64_MAX;  // See WorkerOptions.
+  std::map<uint64_t, std::shared_ptr<TrainingState>> trainings;  // By ID.
 };
 
 }  // namespace sivf

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "rpc/rpc.h"
+#include "sivf/training.pb.h"
 #include "sivf/worker_peer.pb.h"
 
 namespace sivf {
@@ -12,5 +13,9 @@ inline constexpr Method<proto::ReadFileRequest, proto::ReadFileResponse>
 
 inline constexpr Method<proto::ReadRowsRequest, proto::ReadRowsResponse>
     kReadRows{{121, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::ReadTrainingVectorsRequest,
+                        proto::ReadTrainingVectorsResponse>
+    kReadTrainingVectors{{181, TrafficClass::kBulk}};
 
 }  // namespace sivf

@@ -19,6 +19,7 @@
 #include "worker/read/segment_reader.h"
 #include "worker/tasks/snapshot_rows.h"
 #include "worker/tasks/tasks.h"
+#include "worker/tasks/training_tasks.h"
 
 namespace sivf {
 namespace {
@@ -58,7 +59,7 @@ class WorkerImpl final : public Worker {
         registry_(registry),
         options_(options),
         peer_rpc_(node.loop, registry.GetLogService().EnableRelaying(
-                                 {kReadFile, kReadRows})),
+                                 {kReadFile, kReadTrainingVectors, kReadRows})),
         // The other disk threads stay free for the log's syncs.
         disk_slots_(node.loop, std::max<size_t>(
                                    1, node.disk_executor.GetConcurrency() / 2)),
@@ -101,6 +102,8 @@ class WorkerImpl final : public Worker {
     ServeTask(kBuildRecordFiles, BuildRecordFiles, &short_task_slots_);
     ServeTask(kAssignTailRows, AssignTailRows, &short_task_slots_);
     ServeTask(kCountListRows, CountListRows, &short_task_slots_);
+    ServeTask(kReadTrainingVectors, ReadTrainingVectors);
+    ServeTask(kRunTrainingStage, RunTrainingStage);
     ServeTask(kBuildModel, BuildModel, &build_slots_);
     ServeTask(kBuildSegments, BuildSegments, &build_slots_);
   }
@@ -158,6 +161,7 @@ class WorkerImpl final : public Worker {
   void OpenCollection(const std::shared_ptr<Collection>& collection) {
     const auto context = std::make_shared<CollectionContext>(
         node_, peer_rpc_, directory_, disk_slots_, collection);
+    context->max_training_sample_bytes = options_.max_training_sample_bytes;
     const auto reconciler = std::make_shared<Reconciler>(context);
     collections_[collection->GetId()] = {context, reconciler,
                                          std::make_shared<RowCounter>()};

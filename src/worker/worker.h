@@ -20,6 +20,9 @@ struct WorkerOptions {
   // Each build holds one output segment or one training sample in memory. With
   // two, the I/O of one overlaps the computation of the other.
   size_t max_concurrent_builds = 2;
+  // A training that needs a larger sample streams its rows through many
+  // workers.
+  uint64_t max_training_sample_bytes = UINT64_MAX;
   // The estimated bytes that admitted scans read, per query thread: about a
   // second of work, which is the default timeout of a query.
   uint64_t max_queued_scan_bytes_per_thread = uint64_t{4} << 30;

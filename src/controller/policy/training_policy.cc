@@ -34,6 +34,11 @@ constexpr double kDriftProbeFactor = 1.5;
 // Keeps small counts from reaching that factor by noise.
 constexpr uint32_t kMinDriftProbeGain = 4;
 
+// A search for a typical row scans its lists' mean size times the imbalance.
+// K-means leaves about 1.2. See journal/bug-drift-within-lists.md.
+constexpr double kMinDriftImbalance = 3;
+constexpr double kDriftImbalanceFactor = 2;
+
 uint64_t GetTrainingThreshold(const proto::CollectionSettings& settings) {
   return std::min(
       kFirstTrainingRowCount,
@@ -59,6 +64,21 @@ bool HasOutgrownModel(const proto::Manifest& manifest,
              kMinListGrowthFactor * model.list_count();
 }
 
+// Equal rows cause an imbalance that no training removes. So it must have
+// risen, or half of the rows must be newer than the model.
+bool HasUnevenLists(const proto::Manifest& manifest,
+                    const proto::ModelInfo& model) {
+  const proto::Calibration& calibration = manifest.calibration();
+  const uint64_t known_row_count =
+      std::max(model.added_row_count(), model.trained_row_count());
+  return calibration.summary_fingerprint() == model.fingerprint() &&
+         calibration.list_imbalance() >= kMinDriftImbalance &&
+         (calibration.list_imbalance() >=
+              kDriftImbalanceFactor * calibration.first_list_imbalance() ||
+          calibration.added_row_count() >
+              known_row_count + (calibration.row_count() / 2));
+}
+
 bool HasDriftedFromModel(const proto::Manifest& manifest,
                          const proto::ModelInfo& model) {
   const proto::Calibration& calibration = manifest.calibration();
@@ -71,7 +91,7 @@ bool HasDriftedFromModel(const proto::Manifest& manifest,
          manifest.settings().list_count() == 0 && first_count > 0 &&
          CountUnmarkedRows(manifest) >=
              GetTrainingThreshold(manifest.settings()) &&
-         has_risen;
+         (has_risen || HasUnevenLists(manifest, model));
 }
 
 }  // namespace
@@ -89,6 +109,23 @@ uint32_t ChooseListCount(const proto::CollectionSettings& settings,
   return std::max<uint64_t>(
       1, std::min<uint64_t>(std::llround(std::sqrt(row_count)),
                             row_count / kMinRowsPerList));
+}
+
+void RecordListImbalance(const std::string& fingerprint,
+                         std::span<const ListSummary> lists,
+                         proto::Calibration& calibration) {
+  double sum = 0;
+  double square_sum = 0;
+  for (const ListSummary& list : lists) {
+    sum += list.row_count;
+    square_sum += double{list.row_count} * list.row_count;
+  }
+  calibration.set_list_imbalance(
+      sum == 0 ? 1 : square_sum * lists.size() / (sum * sum));
+  if (calibration.summary_fingerprint() != fingerprint ||
+      calibration.first_list_imbalance() == 0) {
+    calibration.set_first_list_imbalance(calibration.list_imbalance());
+  }
 }
 
 std::optional<proto::Job> PlanTrainingJob(const proto::Manifest& manifest,

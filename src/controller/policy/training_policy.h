@@ -4,8 +4,10 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/types.h"
+#include "probing/list_statistics.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {
@@ -18,6 +20,12 @@ uint32_t ChooseListCount(const proto::CollectionSettings& settings,
 // Returns whether a model has a user's centroids, which no automatic job may
 // replace.
 bool HasSuppliedCentroids(const proto::Manifest& manifest);
+
+// Records how uneven the `lists` of the model with `fingerprint` are. Requires
+// that `calibration` still has the `summary_fingerprint` of the previous lists.
+void RecordListImbalance(const std::string& fingerprint,
+                         std::span<const ListSummary> lists,
+                         proto::Calibration& calibration);
 
 // Returns the job that trains the collection's first model or replaces a model
 // that it has outgrown or drifted from, if one is due and no job is running.

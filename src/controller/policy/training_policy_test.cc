@@ -66,6 +66,40 @@ TEST(TrainingPolicyTest, RetrainsWhenTheCalibratedProbeCountRisesByHalf) {
   }
 }
 
+// Calibrates 100 lists of 600 rows, of which one has `extra_row_count` more.
+void CalibrateLists(proto::Manifest& manifest, float extra_row_count,
+                    uint64_t added_row_count) {
+  std::vector<ListSummary> lists(100, {.row_count = 600});
+  lists.front().row_count += extra_row_count;
+  proto::Calibration& calibration = *manifest.mutable_calibration();
+  RecordListImbalance("a", lists, calibration);
+  calibration.set_summary_fingerprint("a");
+  calibration.set_first_probe_count(10);
+  calibration.set_probe_count(10);
+  calibration.set_row_count(60'000 + static_cast<uint64_t>(extra_row_count));
+  calibration.set_added_row_count(added_row_count);
+}
+
+TEST(TrainingPolicyTest, RetrainsWhenNewRowsFillOneList) {
+  proto::Manifest manifest = MakeGrownManifest(100, 60'000, 75'000);
+  CalibrateLists(manifest, 0, 60'000);
+  CalibrateLists(manifest, 5'000, 65'000);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  CalibrateLists(manifest, 15'000, 75'000);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+}
+
+TEST(TrainingPolicyTest, RetrainsUnevenListsOnceHalfOfTheRowsAreNew) {
+  proto::Manifest manifest = MakeGrownManifest(100, 120'000, 120'000);
+  CalibrateLists(manifest, 60'000, 120'000);
+  CalibrateLists(manifest, 60'000, 170'000);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+  CalibrateLists(manifest, 60'000, 190'000);
+  EXPECT_TRUE(PlanTrainingJob(manifest, 0));
+  manifest.mutable_models(0)->set_added_row_count(190'000);
+  EXPECT_FALSE(PlanTrainingJob(manifest, 0));
+}
+
 TEST(TrainingPolicyTest, KeepsSuppliedCentroids) {
   EXPECT_FALSE(PlanTrainingJob(MakeGrownManifest(4, 0, 1'000'000), 0));
 }

@@ -95,8 +95,8 @@ std::optional<SegmentMove> MovePlanner::PlanMove(
     for (const NodeId& destination : destination_ids_) {
       if (ContainsNode(holders, destination)) continue;
       for (size_t i = 0; i < holders.size(); ++i) {
-        const double gain =
-            ComputeMoveGain(segment, get_load(holders[i]), get_load(destination));
+        const double gain = ComputeMoveGain(segment, get_load(holders[i]),
+                                            get_load(destination));
         if (gain <= best_gain) continue;
         NodeIds new_holders = holders;
         new_holders[i] = destination;

@@ -10,6 +10,7 @@
 #include "base/async.h"
 #include "base/logging.h"
 #include "controller/policy/calibration_policy.h"
+#include "controller/policy/training_policy.h"
 #include "controller/procedures/calibration_trials.h"
 #include "controller/steps/list_step.h"
 #include "controller/steps/transaction.h"
@@ -62,6 +63,7 @@ CalibrationResult SummarizeRows(const Scope& scope,
                     static_cast<float>(lists.radii[i])};
   }
   proto::Calibration calibration = manifest.calibration();
+  RecordListImbalance(model.fingerprint(), summaries, calibration);
   calibration.set_summary_fingerprint(model.fingerprint());
   calibration.set_list_summaries(EncodeListSummaries(summaries));
   calibration.mutable_center()->Assign(region.center.begin(),

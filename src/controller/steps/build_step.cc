@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "controller/policy/calibration_policy.h"
-#include "controller/policy/shard_policy.h"
 #include "controller/steps/install_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
@@ -13,10 +12,6 @@
 
 namespace sivf {
 namespace {
-
-// For the timeout only: k-means compares each row with each centroid this
-// often.
-constexpr uint64_t kTrainingPassCount = 20;
 
 // A second task overlaps one task's copying with another's computation. Small
 // tasks mostly wait for round trips and syncs, so more of them run at once.
@@ -29,49 +24,6 @@ constexpr size_t kShardTasksPerWorker = 3;
 
 // A sixth of a gigabit link. A builder of shards runs one paced task at a time.
 constexpr uint64_t kPacedBytesPerSecond = 20'000'000;
-
-Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
-    const Scope& scope, const TaskInput& input, uint32_t list_count,
-    const TaskInput& indexed_rows) {
-  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
-  const auto local = std::ranges::find_first_of(workers, input.local_node_ids);
-  proto::BuildModelRequest request;
-  request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
-  request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
-                                         indexed_rows.sources.end());
-  request.set_list_count(list_count);
-  if (const size_t shard_count =
-          ChooseShardCount(scope.term.GetManifest()->settings(), list_count,
-                           input.row_count, workers.size());
-      shard_count > 0) {
-    request.set_worker_count(std::min(shard_count, workers.size()));
-    request.set_shards_per_worker(shard_count / request.worker_count());
-  }
-  if (IsModelReplacement(scope)) {
-    const auto manifest = scope.term.GetManifest();
-    for (const proto::ModelInfo& model : manifest->models()) {
-      request.add_replaced_fingerprints(model.fingerprint());
-    }
-  }
-  request.set_seed(scope.term.GetLoop().GenerateRandomBits());
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::BuildModelResponse response,
-      co_await CallWorker(
-          scope, local != workers.end() ? *local : workers.front(), kBuildModel,
-          std::move(request),
-          EstimateTaskTimeout(scope, input.row_count,
-                              kTrainingPassCount * list_count)));
-  if (!response.has_model()) co_return std::nullopt;
-
-  proto::ModelInfo model = response.model();
-  model.set_has_complete_row_history(list_count != 0);
-  const auto manifest = scope.term.GetManifest();
-  if (model.fingerprint() == manifest->current_fingerprint()) {
-    co_return *FindModel(*manifest, model.fingerprint());
-  }
-  SIVF_CO_RETURN_IF_ERROR(co_await InstallModel(scope, model));
-  co_return model;
-}
 
 // The state that the tasks of one BuildSegments call share.
 class SegmentBuilder {
@@ -214,23 +166,6 @@ size_t ChooseConcurrency(const Term& term, const BuildPlan& plan) {
 }
 
 }  // namespace
-
-bool IsModelReplacement(const Scope& scope) {
-  const auto manifest = scope.term.GetManifest();
-  const proto::Job* job = FindJob(*manifest, scope.job_id);
-  return job != nullptr && job->replaces_lost_model();
-}
-
-Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
-    const Scope& scope, TaskInput input, uint32_t list_count,
-    TaskInput indexed_rows) {
-  scope.ReportProgress(list_count == 0
-                           ? "loading the centroids"
-                           : absl::StrFormat("training %d lists", list_count));
-  co_return co_await RetryStep(scope, [&] {
-    return TryBuildModel(scope, input, list_count, indexed_rows);
-  });
-}
 
 void AddModelToEdit(const proto::Manifest& manifest,
                     const proto::ModelInfo& model,

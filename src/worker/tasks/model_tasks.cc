@@ -1,30 +1,25 @@
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "codec/codec.h"
-#include "kernels/resident_buffer.h"
 #include "metadata/manifest.h"
 #include "routing/kmeans.h"
 #include "routing/list_assignment.h"
-#include "worker/tasks/row_stream.h"
+#include "worker/tasks/row_sample.h"
 #include "worker/tasks/tasks.h"
+#include "worker/tasks/training_tasks.h"
 #include "worker/tasks/wire_rows.h"
 
 namespace sivf {
 namespace {
 
-// Training time is proportional to the sample rows times the lists, so models
-// with many lists get fewer rows per list.
-constexpr uint64_t kMinSampleRowsPerList = 64;
-constexpr uint64_t kMaxSampleRowsPerList = 256;
-constexpr uint64_t kPreferredSampleRowCount = uint64_t{1} << 18;
-
-// Holds 64 rows for each of 65,536 lists at dimension 128.
-constexpr uint64_t kMaxSampleBytes = uint64_t{5} << 29;
+// The rows that accompany the centroids of a distributed training.
+constexpr uint64_t kBuilderSampleRowCount = 65'536;
 
 // Where the sources are much larger than the sample, mini-batches of further
 // rows refine the centroids. They lower nprobe by up to 7%; see
@@ -33,55 +28,26 @@ constexpr uint64_t kMaxBatchCount = 12;
 constexpr uint64_t kBatchesPerSample = 4;
 constexpr uint64_t kSourceRowsPerBatchRow = 16;
 
-// Reads about `row_count` of the `source_row_count` rows of `stream`.
-Task<absl::StatusOr<RowBatch>> ReadSample(const TaskContext& task,
-                                          RowStream& stream,
-                                          uint64_t source_row_count,
-                                          uint64_t row_count, uint64_t seed) {
-  RowBatch sample{.dimension = task.settings.dimension()};
-  row_count = std::min(row_count, source_row_count);
-  if (row_count == 0) co_return sample;
-  stream.SelectSample(
-      static_cast<double>(row_count) / static_cast<double>(source_row_count),
-      seed);
-  // The margin avoids a reallocation when the sample exceeds its expectation.
-  constexpr uint64_t kMarginDivisor = 16;
-  sample.values.reserve((row_count + row_count / kMarginDivisor + 1) *
-                        sample.dimension);
-  AdviseHugePages(sample.values.data(),
-                  sample.values.capacity() * sizeof(float));
-  while (!stream.IsAtEnd()) {
-    SIVF_CO_ASSIGN_OR_RETURN(const auto chunks, co_await stream.ReadChunks());
-    co_await task.RunInBackground([&] {
-      for (const RowChunk& chunk : chunks) {
-        for (size_t row = 0; row < chunk.row_count; ++row) {
-          sample.AppendRow(chunk.rows.ids[row],
-                           chunk.rows.GetVectors().GetRow(row));
-        }
-      }
-    });
-  }
-  co_return sample;
-}
-
-// A `list_count` of 0 makes each source row a centroid.
-absl::StatusOr<uint64_t> ChooseSampleRowCount(uint64_t list_count,
-                                              uint64_t source_row_count,
-                                              size_t dimension) {
-  const uint64_t max_row_count = kMaxSampleBytes / GetRowBytes(dimension);
-  const uint64_t centroid_count = list_count == 0
-                                      ? source_row_count
-                                      : std::min(list_count, source_row_count);
-  if (centroid_count > max_row_count) {
-    return absl::InvalidArgumentError(absl::StrFormat(
-        "the model has %d lists, expected at most %d at dimension %d",
-        centroid_count, max_row_count, dimension));
-  }
+// Returns nullopt if the sample would exceed the worker's memory.
+absl::StatusOr<std::optional<uint64_t>> PlanSampleRowCount(
+    const TaskContext& task, const proto::BuildModelRequest& request,
+    uint64_t source_row_count) {
+  const size_t dimension = task.settings.dimension();
+  const uint64_t list_count = request.list_count();
+  SIVF_RETURN_IF_ERROR(
+      CheckModelSize(list_count == 0 ? source_row_count
+                                     : std::min(list_count, source_row_count),
+                     dimension));
   if (list_count == 0) return source_row_count;
-  return std::min(
-      max_row_count,
-      std::clamp(kPreferredSampleRowCount, list_count * kMinSampleRowsPerList,
-                 list_count * kMaxSampleRowsPerList));
+  const uint64_t max_row_count =
+      std::min(kMaxSampleBytes, task.context.max_training_sample_bytes) /
+      GetRowBytes(dimension);
+  if (!request.slices().empty()) {
+    return std::min(kBuilderSampleRowCount, max_row_count);
+  }
+  const uint64_t row_count = ChooseSampleRowCount(list_count, source_row_count);
+  if (row_count > max_row_count) return std::nullopt;
+  return row_count;
 }
 
 // Overlaps the read of the next batch with the step on the previous one.
@@ -114,6 +80,24 @@ Task<absl::Status> RefineOnBatches(const TaskContext& task, RowStream& stream,
   co_return absl::OkStatus();
 }
 
+Task<absl::StatusOr<TrainedCentroids>> TrainOnSample(
+    const TaskContext& task, const proto::BuildModelRequest& request,
+    RowStream& stream, uint64_t source_row_count, RowBatch sample) {
+  const uint64_t batch_row_count =
+      DivideRoundingUp(sample.ids.size(), kBatchesPerSample);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      TrainedCentroids centroids, co_await task.RunInBackground([&] {
+        const RowBatch rows = std::move(sample);  // Freed on this thread.
+        return TrainCentroids(GetMetric(task.settings), rows.GetVectors(),
+                              request.list_count(), request.seed(),
+                              task.context.node.background_executor);
+      }));
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await RefineOnBatches(task, stream, source_row_count, batch_row_count,
+                               request.seed(), centroids));
+  co_return centroids;
+}
+
 Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
     const TaskContext& task, const proto::BuildModelRequest& request,
     RowStream& stream, uint64_t source_row_count, RowBatch sample) {
@@ -124,22 +108,17 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
                                   std::exchange(sample, {}).GetVectors());
     });
   }
-  Executor& executor = task.context.node.background_executor;
-  const uint64_t batch_row_count =
-      DivideRoundingUp(sample.ids.size(), kBatchesPerSample);
   SIVF_CO_ASSIGN_OR_RETURN(
-      TrainedCentroids centroids, co_await task.RunInBackground([&] {
-        const RowBatch rows = std::move(sample);  // Freed on this thread.
-        return TrainCentroids(metric, rows.GetVectors(), request.list_count(),
-                              request.seed(), executor);
-      }));
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await RefineOnBatches(task, stream, source_row_count, batch_row_count,
-                               request.seed(), centroids));
+      TrainedCentroids centroids,
+      co_await (request.slices().empty()
+                    ? TrainOnSample(task, request, stream, source_row_count,
+                                    std::move(sample))
+                    : TakeTrainedCentroids(task, request)));
   co_return co_await task.RunInBackground([&] {
     return CreateOrderedModel(
-        centroids, {request.worker_count(), request.shards_per_worker()},
-        executor);
+        std::move(centroids),
+        {request.worker_count(), request.shards_per_worker()},
+        task.context.node.background_executor);
   });
 }
 
@@ -212,16 +191,17 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
   RowStream stream(task);
   SIVF_CO_ASSIGN_OR_RETURN(const uint64_t source_row_count,
                            co_await stream.AddSources(request.sources()));
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const uint64_t sample_row_count,
-      ChooseSampleRowCount(request.list_count(), source_row_count,
-                           task.settings.dimension()));
+  SIVF_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> sample_row_count,
+                           PlanSampleRowCount(task, request, source_row_count));
+  proto::BuildModelResponse response;
+  response.set_is_sample_too_large(!sample_row_count.has_value());
+  if (!sample_row_count.has_value()) co_return response;
   SIVF_CO_ASSIGN_OR_RETURN(
       RowBatch sample, co_await ReadSample(task, stream, source_row_count,
-                                           sample_row_count, request.seed()));
-  proto::BuildModelResponse response;
+                                           *sample_row_count, request.seed()));
   if (sample.ids.empty()) {
-    if (request.replaced_fingerprints().empty()) co_return response;
+    if (request.replaced_fingerprints().empty() && request.slices().empty())
+      co_return response;
     // No command removes the current model, so any valid centroid replaces it.
     std::vector<float> centroid(sample.dimension);
     if (GetMetric(task.settings) == Metric::kCosine) centroid.front() = 1;

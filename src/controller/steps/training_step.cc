@@ -1,0 +1,108 @@
+#include "controller/steps/training_step.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "controller/policy/shard_policy.h"
+#include "controller/steps/distributed_training.h"
+#include "controller/steps/install_step.h"
+#include "controller/steps/worker_calls.h"
+#include "metadata/manifest.h"
+#include "metadata/task_methods.h"
+#include "routing/kmeans.h"
+
+namespace sivf {
+namespace {
+
+// For the timeout only: k-means compares each row with each centroid this
+// often.
+constexpr uint64_t kTrainingPassCount = 20;
+
+// `request` lacks its sources.
+Task<absl::StatusOr<proto::BuildModelResponse>> WriteOnOneWorker(
+    const Scope& scope, const TaskInput& input,
+    proto::BuildModelRequest request, const NodeIds& workers) {
+  request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
+  const auto local = std::ranges::find_first_of(workers, input.local_node_ids);
+  const Duration timeout = EstimateTaskTimeout(
+      scope, input.row_count, kTrainingPassCount * request.list_count());
+  return CallWorker(scope, local != workers.end() ? *local : workers.front(),
+                    kBuildModel, std::move(request), timeout);
+}
+
+Task<absl::StatusOr<proto::BuildModelResponse>> WriteModel(
+    const Scope& scope, const TaskInput& input,
+    const proto::BuildModelRequest& request, const NodeIds& workers) {
+  const uint64_t sample_byte_count =
+      ChooseSampleRowCount(request.list_count(), input.row_count) *
+      scope.term.GetManifest()->settings().dimension() * sizeof(float);
+  if (sample_byte_count <= kMaxSampleBytes) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        proto::BuildModelResponse response,
+        co_await WriteOnOneWorker(scope, input, request, workers));
+    if (!response.is_sample_too_large()) co_return response;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(proto::BuildModelResponse response,
+                           co_await TrainOnManyWorkers(scope, input, request));
+  if (response.has_model()) co_return response;
+  // A lost model is replaced even without a live row.
+  co_return co_await WriteOnOneWorker(scope, input, request, workers);
+}
+
+Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
+    const Scope& scope, const TaskInput& input, uint32_t list_count,
+    const TaskInput& indexed_rows) {
+  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+  proto::BuildModelRequest request;
+  request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
+                                         indexed_rows.sources.end());
+  request.set_list_count(list_count);
+  if (const size_t shard_count =
+          ChooseShardCount(scope.term.GetManifest()->settings(), list_count,
+                           input.row_count, workers.size());
+      shard_count > 0) {
+    request.set_worker_count(std::min(shard_count, workers.size()));
+    request.set_shards_per_worker(shard_count / request.worker_count());
+  }
+  if (IsModelReplacement(scope)) {
+    const auto manifest = scope.term.GetManifest();
+    for (const proto::ModelInfo& model : manifest->models()) {
+      request.add_replaced_fingerprints(model.fingerprint());
+    }
+  }
+  request.set_seed(scope.term.GetLoop().GenerateRandomBits());
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::BuildModelResponse response,
+                           co_await WriteModel(scope, input, request, workers));
+  if (!response.has_model()) co_return std::nullopt;
+
+  proto::ModelInfo model = response.model();
+  model.set_has_complete_row_history(list_count != 0);
+  const auto manifest = scope.term.GetManifest();
+  model.set_added_row_count(manifest->added_row_count());
+  if (model.fingerprint() == manifest->current_fingerprint()) {
+    co_return *FindModel(*manifest, model.fingerprint());
+  }
+  SIVF_CO_RETURN_IF_ERROR(co_await InstallModel(scope, model));
+  co_return model;
+}
+
+}  // namespace
+
+bool IsModelReplacement(const Scope& scope) {
+  const auto manifest = scope.term.GetManifest();
+  const proto::Job* job = FindJob(*manifest, scope.job_id);
+  return job != nullptr && job->replaces_lost_model();
+}
+
+Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
+    const Scope& scope, TaskInput input, uint32_t list_count,
+    TaskInput indexed_rows) {
+  scope.ReportProgress(list_count == 0
+                           ? "loading the centroids"
+                           : absl::StrFormat("training %d lists", list_count));
+  co_return co_await RetryStep(scope, [&] {
+    return TryBuildModel(scope, input, list_count, indexed_rows);
+  });
+}
+
+}  // namespace sivf
